@@ -30,6 +30,7 @@ from faults.raw import Access
 from faults.record import Mishap, Record
 from faults.schedule import KINDS, play, possible_kinds
 from faults.statements import Definer
+from foresum.model.config import Limits
 
 PLANTS = ["double_count", "stale_read", "early_ack", "late_write", "departed_rows", "blind"]
 CLASSES = ["slow", "slow", "cheap", "cheap", "cheap"]
@@ -155,6 +156,7 @@ def run(
         [CLASSES[number % len(CLASSES)] for number in range(workers)],
         sandboxed=sandboxed,
         settings=f"planners = {1 + seed % 2}\naudit.batch = 100\noutputs = ['{out}/copies']\n"
+        + _no_lookup(data) * joins
         + _tuned(HELD * held + SHARDS * shards + WAVES * waves + CELLS * cells + EXCHANGE * joins),
         environment={"PYTHONPATH": path, "FORESUM_PLANT": plant} if plant else {},
     )
@@ -219,7 +221,8 @@ def at_peak(data: Path, out: Path, jobs: int, seed: int) -> None:
 @seed_option
 def in_each_phase(data: Path, out: Path, victim: tuple[str, ...], seed: int) -> None:
     """Kill nodes as shards are built, read, merged and repaired, and in an exchange."""
-    settings = "planners = 1\ngateways = 1\n" + _tuned(HELD + SHARDS + EXCHANGE)
+    settings = "planners = 1\ngateways = 1\nlimits.lookup_mb = 1\n"
+    settings += _tuned(HELD + SHARDS + EXCHANGE)
     cluster = Cluster(out, 3, 4 * ["standard"], sandboxed=sandbox.enter(), settings=settings)
     record = Record(out)
     record.begin()
@@ -319,6 +322,12 @@ def slow_coordinator(
 def check_again(out: Path, data: Path) -> None:
     """Check the record that an earlier command left in OUT."""
     _judge(out, data)
+
+
+def _no_lookup(data: Path) -> str:
+    """A limit that the table exceeds, since a join of a lookup runs whole and needs no exchange."""
+    half_mb = sum(file.stat().st_size for file in data.glob("*.parquet")) >> 21
+    return f"limits.lookup_mb = {min(max(1, half_mb), Limits().lookup_mb)}\n"
 
 
 def _tuned(settings: list[str]) -> str:

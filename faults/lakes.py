@@ -58,6 +58,9 @@ class Editor:
             is_right = [tuple(row.values()) for row in rows] == duck.sql(sql).fetchall()
             outcome = "right" if is_right else "wrong"
             self._record.add(Asked("Python", f"a lake's {name}", outcome, f"job {job.id}: {sql}"))
+            if name == "window" and is_right:
+                route = "fragments" if insist(job.snapshot).manifest.fragments else "a lookup"
+                self._record.add(Asked(route, "a lake's window", outcome))
 
     def _rows(self, number: int) -> pa.Table:
         dice = self._dice

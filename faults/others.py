@@ -18,7 +18,7 @@ import psycopg
 import pyarrow as pa
 
 import foresum
-from faults.beside import beside
+from faults.beside import beside, insist
 from faults.raw import Access
 from faults.record import Asked, Record
 
@@ -81,7 +81,8 @@ def other_clients(
     with beside(record, {name: partial(keep_asking, name, ask) for name, ask in asks.items()}):
         yield
     with access.connect() as db:
-        for asked in failed(db.jobs(limit=100_000), tables):
+        jobs = db.jobs(limit=100_000)
+        for asked in *failed(jobs, tables), *_routes(jobs, tables):
             record.add(asked)
 
 
@@ -91,6 +92,17 @@ def failed(jobs: Iterable[foresum.Job], tables: list[str]) -> Iterator[Asked]:
     for job in jobs:
         if job.request.sql in names and job.progress.state == "failed":
             yield Asked(f"job {job.id}", names[job.request.sql], "failed", job.progress.message)
+
+
+def route_of(job: foresum.Job) -> Asked:
+    """A join that ran whole was answered with no exchange, and so tested none."""
+    has_fragments = insist(job.snapshot).manifest.fragments
+    return Asked("fragments", "a join", "right" if has_fragments else "failed", job.request.sql)
+
+
+def _routes(jobs: Iterable[foresum.Job], tables: list[str]) -> Iterator[Asked]:
+    texts = {sql.format(table) for sql in JOINS.values() for table in tables}
+    return (route_of(j) for j in jobs if j.request.sql in texts and j.progress.state == "exact")
 
 
 def _by_python(access: Access, sql: str) -> Rows | None:

@@ -5,6 +5,7 @@ without its disk, or else all coordinators are. Answers must be DuckDB's at once
 each segment has two copies. Once the table is dropped, nothing of it may stay on any worker.
 """
 
+import glob
 import shutil
 import time
 from collections import Counter
@@ -20,7 +21,7 @@ import foresum
 from faults.beside import PATIENCE, insist
 from faults.cluster import Cluster, Node, wait_until
 from faults.inject import killed
-from faults.others import JOINS
+from faults.others import JOINS, route_of
 from faults.record import Asked, Fault, Record
 from faults.schedule import recover
 
@@ -46,9 +47,8 @@ class Trial:
         chunks = self._dice.sample(sorted(data.glob("*.parquet")), 2 * FILES)
         self._folder.mkdir()
         self._link(chunks[:FILES])
-        with self._striking("dealing", PARCELS):
-            self._db.add_table(TABLE, self._folder, seed=1, pinned=True)
-            wait_until(partial(self._packs, "samples"), PATIENCE)
+        with self._striking("dealing", PARCELS, self._deal_again):
+            self._add()
         with self._striking("writing segments", SEGMENTS):
             self._link(chunks[FILES:])
             self._db.table(TABLE).refresh()
@@ -69,10 +69,13 @@ class Trial:
         self._expect("nothing is left", lambda: not left(), lambda: str(list(left())[:5]))
 
     @contextmanager
-    def _striking(self, phase: str, sign: str) -> Iterator[list[str]]:
+    def _striking(
+        self, phase: str, sign: str, again: Callable[[], None] = lambda: None
+    ) -> Iterator[list[str]]:
         """The block sets the phase going, or lists queries that do.
 
         Those are asked each second until the phase is met, as a job may end before its submit does.
+        `again` is called as often, for another phase that can pass unseen.
         """
         workers, jobs, queries = self._cluster.workers, list[foresum.Job](), list[str]()
         old, new = _files(workers, sign), {}
@@ -82,6 +85,7 @@ class Trial:
             return bool(new)
 
         def provoke() -> bool:
+            again()
             jobs.extend(self._submit(*queries))
             return wait_until(has_begun, 1, 0.002)
 
@@ -103,6 +107,16 @@ class Trial:
         paths = set(insist(jobs[0].story)["access"].to_pylist())
         log = "; ".join(event.text for event in insist(jobs[0].log))
         self._note("a read of healed shards", paths == {"layout"}, f"{kind}: {log}")
+
+    def _add(self) -> None:
+        self._db.add_table(TABLE, self._folder, seed=1, pinned=True)
+        wait_until(partial(self._packs, "samples"), PATIENCE)
+
+    def _deal_again(self) -> None:
+        """Parcels go once the shards are stored, so a quick build leaves no sign of its dealing."""
+        if self._packs("shards"):
+            self._db.table(TABLE).drop()
+            self._add()
 
     def _link(self, chunks: list[Path]) -> None:
         for chunk in chunks:
@@ -136,6 +150,8 @@ class Trial:
             is_right = [tuple(row.values()) for row in rows] == duck.sql(job.request.sql).fetchall()
             outcome = "right" if is_right else "wrong"
             self._record.add(Asked("Python", "an answer", outcome, f"{when}: {job.request.sql}"))
+            if job.request.sql == QUERIES["join"].format(TABLE):
+                self._record.add(route_of(job))
 
     def _expect(self, what: str, holds: Callable[[], bool], state: Callable[[], str]) -> None:
         self._note(what, wait_until(holds, PATIENCE, 0.25), state())
@@ -148,7 +164,10 @@ def _files(nodes: list[Node], *patterns: str) -> dict[tuple[Path, int], Node]:
     """Gives the node of each such file, by its path and inode."""
     found = {}
     for node in nodes:
-        with suppress(FileNotFoundError):
-            paths = (p for pattern in patterns for p in node.folder.glob(pattern) if p.is_file())
-            found.update(((path, path.stat().st_ino), node) for path in paths)
+        matching = partial(glob.iglob, root_dir=node.folder, recursive=True, include_hidden=True)
+        for pattern in patterns:
+            for name in matching(pattern):
+                with suppress(FileNotFoundError):  # One that goes must not hide the others.
+                    if (path := node.folder / name).is_file():
+                        found[path, path.stat().st_ino] = node
     return found

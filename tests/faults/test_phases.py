@@ -7,6 +7,7 @@ def test_a_worker_and_its_disk_are_lost_in_each_phase(chunks, tmp_path):
     verdict = run(chunks, tmp_path, "--victim", "a worker and its disk", command="phases")
     assert verdict["broken"] == {}
     assert [kind.split()[0] for kind in verdict["faults"]] == ["kill"] * 6
+    assert verdict["met"]["a join by fragments"]
 
 
 def test_no_promise_breaks_for_joins_lakes_and_copies(chunks, tmp_path):
@@ -14,3 +15,4 @@ def test_no_promise_breaks_for_joins_lakes_and_copies(chunks, tmp_path):
     verdict = run(chunks, tmp_path, *loads, "--faults", "4", "--seed", "0")
     assert verdict["broken"] == {}
     assert verdict["met"].keys() >= {"a COPY of rows by Python", "a lake's window by Python"}
+    assert verdict["met"].keys() >= {"a join by fragments", "a lake's window by a lookup"}

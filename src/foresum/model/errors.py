@@ -3,6 +3,8 @@
 import re
 from collections.abc import Sequence
 
+NO_BLOB = "there is no blob"
+
 
 class Error(Exception):
     """The base of every error that Foresum raises."""

@@ -18,6 +18,7 @@ from foresum.coordinator.audit import records
 from foresum.coordinator.audit.recorder import Recorder
 from foresum.coordinator.catalog.columns import censored
 from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.jobs.overtaking import if_overtaken
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.reach import listed
 from foresum.coordinator.restoring import require_open
@@ -141,7 +142,11 @@ class Door:
             await self._store.mirror.sync()
             self._access.table(ask.caller, ask.name)
         try:
-            async with self._waiting(ask), self._recording(ask):
+            async with (
+                self._waiting(ask),
+                self._recording(ask),
+                if_overtaken(self._store, Unavailable),
+            ):
                 reply = await answer(visit, ask)
         except Unavailable:
             raise

@@ -24,6 +24,8 @@ class WorkerHost(Protocol):
     packs: PackStore
     lookups: LookupCache
     pieces: WorkerPieces
+    chore_cpu: dict[str, float]
+    """Chores have computed for so many seconds, by the name of their function."""
 
     async def background(
         self, function: Callable[..., T], *args: object, reads: int = 0, urgent_for: str = ""

@@ -11,6 +11,7 @@ import logging
 import signal
 import socket
 import time
+from collections import defaultdict
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from functools import partial
@@ -150,6 +151,7 @@ class Worker:
         tls = node_context(config.certificates, server=False)
         self._relay = Relay(name, config.tuning, tls, self._stop_if_drained)
         self._chores: dict[Chore, asyncio.Future[Result]] = {}
+        self.chore_cpu: dict[str, float] = defaultdict(float)
         self._building = asyncio.Lock()
         """Builds have one chore begun at a time, or paused ones would take jobs' executors."""
         self._errands = Background()
@@ -254,6 +256,7 @@ class Worker:
             raise
         finally:
             del self._chores[chore]
+        self.chore_cpu[getattr(function, "__name__", "").strip("_")] += result.cpu
         if result.error is not None:
             raise result.error
         return cast(T, result.products[0])

@@ -72,13 +72,20 @@ def test_a_join_stops_when_it_is_ready_if_asked_to(db):
     assert last.ready and not last.exact
 
 
-@pytest.mark.parametrize("headline", [None, 3])
-def test_a_series_over_a_join_is_ready_early_only_for_its_largest_rows(db, headline):
+@pytest.mark.parametrize(
+    ("only", "headline", "is_early"),
+    [
+        ("true", None, True),
+        ("day(ts) < 6 OR user_id = 0", None, False),
+        ("day(ts) < 6 OR user_id = 0", 3, True),
+    ],
+)
+def test_a_series_over_a_join_is_not_ready_while_it_may_lack_a_row(db, only, headline, is_early):
     firsts = "SELECT user_id, min(ts) AS first FROM events GROUP BY user_id"
     sql = f"SELECT ts::DATE, count(DISTINCT user_id) FROM events JOIN ({firsts}) USING (user_id)"
-    sql += " WHERE ts > first GROUP BY 1"
+    sql += f" WHERE ts > first AND ({only}) GROUP BY 1"
     job = db.submit(sql, error=0.5, headline=headline, reuse=False)
-    assert job.wait_ready().exact == (headline is None)
+    assert job.wait_ready().exact != is_early
 
 
 def test_the_log_says_why_a_join_has_no_early_answer(db):

@@ -16,6 +16,7 @@ from foresum.model.slices import KeySlice
 from foresum.model.table import Column
 from foresum.plan import Binder, cut, lookup_facts, tree_sql
 from foresum.plan.slicing import Amount, KeyFacts, NoSlice, slice_tree
+from foresum.plan.slicing.series import origin_of
 from foresum.synopses.shards import dealing
 from foresum.synopses.shards.slices import rows_in
 from tests.differential.joining import Joiner, random_tables
@@ -156,7 +157,27 @@ def test_what_keys_do_not_add_up_to_is_refused(engine, sql):
 def test_a_series_is_known_through_joins(engine, keys, where, expected):
     sql = "WITH c AS (SELECT u, g + 1 h, epoch_ms(t) seen, min(seen) OVER (PARTITION BY u) AS first"
     sql += f" FROM a) SELECT {keys}, count(*) FROM c JOIN b USING (u) WHERE {where} GROUP BY ALL"
-    assert sliced(engine, sql)[1].is_series == expected
+    assert sliced(engine, sql)[1].plan.is_series == expected
+
+
+@pytest.mark.parametrize(
+    ("key", "expected"),
+    [
+        ("p.g + 1", ("a", "g", 1)),
+        ("first", ("a", "t", 0)),
+        ("b.g", None),
+        ("some_t", None),
+        ("p.g + first", None),
+    ],
+)
+def test_a_key_of_a_series_is_traced_only_to_a_column_that_has_all_its_values(
+    engine, key, expected
+):
+    inner = "SELECT u, g, min(t) AS first, min(t) FILTER (x > 0) AS some_t FROM a WHERE g > 0"
+    sql = f"SELECT {key}, count(*) FROM ({inner} GROUP BY ALL) p LEFT JOIN b USING (u) GROUP BY 1"
+    tree = Binder({name: lookup_facts(rows) for name, rows in LARGE.items()}).bind(sql)
+    origin = origin_of(tree, tree.root.columns[0], "g0", LARGE)
+    assert (origin and (origin.table, origin.column, len(origin.conditions))) == expected
 
 
 @pytest.mark.parametrize("kind", [pa.int32(), pa.string(), pa.dictionary(pa.int32(), pa.string())])
@@ -177,7 +198,9 @@ def test_a_slice_names_the_shards_of_finer_and_coarser_tables():
 
     wanted, mark = KeySlice("u", 3, ChunkSet([2, 3, 7]), b""), np.uint32(1 << 31).tobytes()
     assert wanted.shards(dealt(2)) == [1, 3] and wanted.shards(dealt(4)) == [4, 5, 6, 7, 14, 15]
-    assert wanted.shards(dealt(2, "v")) == [*wanted.shards(dealt(2, heavy=mark))] == [0, 1, 2, 3]
+    spread = dealt(2, heavy=np.uint32(3 << 29).tobytes())
+    assert wanted.shards(dealt(2, "v")) == [*wanted.shards(spread)] == [0, 1, 2, 3]
+    assert wanted.shards(dealt(2, heavy=mark)) == [1, 3]
     heavy = KeySlice("u", 3, ChunkSet([0]), mark, has_heavy=True)
     assert heavy.homes(dealt(2)) == [0, 2] and heavy.homes(dealt(2, heavy=mark)) == [0]
 

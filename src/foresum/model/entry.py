@@ -140,6 +140,8 @@ class Entry(Struct, frozen=True, kw_only=True):
     """How many live copies of each file the workers' own disks should have, if that is stated."""
     added: float | None = None
     """The Unix time at which its add began. Every holder has been listed since then."""
+    joined: tuple[str, ...] = ()
+    """Its thin shards were last chosen for joins on these columns."""
 
     @property
     def kind(self) -> str:

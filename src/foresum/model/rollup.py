@@ -76,6 +76,8 @@ class Demand(Struct, frozen=True, array_like=True):
     uses: tuple[Use, ...] = ()
     """What excerpts would need to serve it."""
     footprint: Footprint | None = None
+    joined: tuple[str, ...] = ()
+    """Thin shards by these columns would give it an early answer."""
 
 
 class Derivation(Struct, frozen=True, array_like=True):

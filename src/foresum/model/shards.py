@@ -34,10 +34,20 @@ class Sharding(Struct, frozen=True):
     """There are `2**bits` shards."""
     heavy: bytes = b""
     """The top 32 bits of each heavy key's hash, as rising uint32. The catalog so holds no id."""
+    thin: int = 0
+    """The shards have only the light keys whose hashes begin with so many zero bits."""
+    keeps_spread: bool = True
+    """Whether they have all the rows of null and heavy keys. Thin shards may have none instead."""
+    is_census: bool = False
+    """Whether rows are dealt only to be counted, so that each segment is empty."""
 
     @property
     def count(self) -> int:
         return 1 << self.bits
+
+    def has_keys_of(self, other: "Sharding") -> bool:
+        """Whether the two have the same light keys."""
+        return (self.key, self.heavy) == (other.key, other.heavy)
 
     def segment_id(self, span: str, shard: int) -> str:
         return segment_id(self.name, span, shard)
@@ -67,6 +77,9 @@ class Span(Struct, frozen=True):
     """Jobs were taken to filter these columns by order, and not for equality."""
     shed: tuple[str, ...] = ()
     """It goes without these columns of the design, to keep the table within its budget."""
+    key_rows: int = 0
+    """Thin shards keep here the most rows that one light key has in the span's chunks, whether they
+    hold that key or not. Zero means that it is not known."""
 
 
 class Design(Struct, frozen=True):

@@ -30,12 +30,22 @@ class KeySlice(Struct, frozen=True):
 
     def shards(self, sharding: Sharding) -> Sequence[int]:
         """Gives the shards that may have its rows. A heavy key has some in every shard."""
-        is_spread = self.has_heavy or _marks(sharding.heavy) - _marks(self.heavy)
-        return range(sharding.count) if is_spread else self.homes(sharding)
+        return range(sharding.count) if self._is_spread(sharding) else self.homes(sharding)
+
+    def is_within(self, sharding: Sharding) -> bool:
+        """Whether those shards are dealt by its key and have all its rows, as thin ones may not."""
+        has_spread = sharding.keeps_spread or not self._is_spread(sharding)
+        is_keyed = sharding.key is not None and sharding.key.name == self.column
+        return is_keyed and has_spread and max(self.homes(sharding), default=0) < sharding.count
+
+    def _is_spread(self, sharding: Sharding) -> bool:
+        """Whether it has any key that the sharding spreads."""
+        others = _marks(sharding.heavy) - _marks(self.heavy)
+        return self.has_heavy or any(mark >> 32 - self.bits in self.ranges for mark in others)
 
     def homes(self, sharding: Sharding) -> list[int]:
         """Gives the shards of those of its keys that the sharding does not spread."""
-        bits = sharding.bits
+        bits = sharding.bits + sharding.thin
         if not (sharding.key and sharding.key.name == self.column):
             return list(range(sharding.count))
         finer, coarser = max(bits - self.bits, 0), max(self.bits - bits, 0)

@@ -5,12 +5,13 @@ of weight w is kept at depth d with probability `min(1, rates[d] * w)`. Depths a
 layer d holds just the rows that depth d adds, so a read at depth d covers layers 0 to d.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import cached_property
 from typing import Literal, TypeAlias
 
 import pyarrow as pa
 from msgspec import Struct, field, json
+from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
 from foresum.model.excerpt import Extremes, KeySample, Use
@@ -97,10 +98,16 @@ class Synopsis(Struct, frozen=True, dict=True, weakref=True):
     """A generation that is being built. It replaces the other once it has as many chunks."""
     unsharded_at: int = 0
     """The table's bytes when it was last found that no shards would fit their budget."""
+    thin: tuple[Shards, ...] = ()
+    """Each has a small share of one id that jobs may join on. Only early answers read them."""
 
     @property
     def generations(self) -> list[Shards]:
-        return [each for each in (self.shards, self.next_shards) if each]
+        return [each for each in (self.shards, self.next_shards, *self.thin) if each]
+
+    def with_generations(self, change: Callable[[Shards], Shards]) -> "Synopsis":
+        shards, coming = (each and change(each) for each in (self.shards, self.next_shards))
+        return replace(self, shards=shards, next_shards=coming, thin=tuple(map(change, self.thin)))
 
     def packs_of(self, part: str) -> list[Pack]:
         """All jobs share the list: never change it."""

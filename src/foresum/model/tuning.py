@@ -347,6 +347,8 @@ class RollupTuning(Section, frozen=True):
     total_budget: float = 1.0
     """The most that all of a table's synopses may take, as a share of its bytes. Two copies of its
     shards have what the others leave."""
+    thin_budget: float = 0.3
+    """The most that thin shards may take, as a share of that budget."""
     shard_rows: int = 6_000_000
     least_shards: int = 32
     """A table is dealt into the fewest shards, from this many up, that have no more rows each."""

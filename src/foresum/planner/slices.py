@@ -9,7 +9,8 @@ import random
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
-from math import inf
+from itertools import pairwise
+from math import ceil, inf
 
 from msgspec import DecodeError, Struct
 
@@ -20,13 +21,15 @@ from foresum.model.job import Request
 from foresum.model.snapshot import Answer
 from foresum.planner.slicing import SlicePlan
 from foresum.scheduler import Dispatcher, Execution, Host
-from foresum.scheduler.fragments import TableScan
+from foresum.scheduler.fragments import ShardedChunks, TableScan
 from foresum.scheduler.pool import Machine
 
 ROW_CPU, QUICK_SCANS = 4e-7, 10
 """A join or a window is taken to cost so many seconds a row. A job is sliced if it should take as
 long as so many of `quick_scan`."""
-MOST_FIRST_RANGES, MOST_WAVES = 32, 4
+FIRST_SECONDS, MOST_FIRST_SHARE = 0.2, 1 / 32
+"""The first slice should take the pool so long, which is about what its own steps take anyway."""
+MOST_WAVES = 4
 SPARE_KEYS = 16
 """These stand for null, which a FULL JOIN may keep once for each side, and for the few keys that
 share a heavy key's mark."""
@@ -41,12 +44,24 @@ class Slice(Struct, frozen=True):
     ranges: ChunkSet
     has_heavy: bool = False
 
-    def of_scans(self, plan: SlicePlan, scans: Mapping[int, TableScan]) -> dict[int, TableScan]:
-        tables = {each.id: each.scan.table for each in plan.graph.fragments if each.scan}
-        return {
-            id: scan.only(plan.slice_of(tables[id], self.ranges, self.has_heavy))
-            for id, scan in scans.items()
-        }
+    def of_scans(
+        self,
+        plan: SlicePlan,
+        scans: Mapping[int, TableScan],
+        thin: Mapping[int, list[ShardedChunks]],
+    ) -> dict[int, TableScan]:
+        """A scan reads thin shards if they have all of the slice, for as many of its chunks."""
+        tables, found = {f.id: f.scan.table for f in plan.graph.fragments if f.scan}, {}
+        for id, scan in scans.items():
+            wanted = plan.slice_of(tables[id], self.ranges, self.has_heavy)
+            able = (
+                s
+                for s in (*thin.get(id, ()), scan.sharded)
+                if s and wanted.is_within(s.read.sharding)
+            )
+            best = max(able, key=lambda each: len(each.read.chunks), default=scan.sharded)
+            found[id] = scan._replace(sharded=best).only(wanted)
+        return found
 
 
 def slices_in(basis: bytes, plan: SlicePlan | None) -> list[Slice]:
@@ -64,9 +79,17 @@ def slices_in(basis: bytes, plan: SlicePlan | None) -> list[Slice]:
 
 def is_worth_slicing(dispatcher: Dispatcher, scans: Mapping[int, TableScan]) -> bool:
     """Whether the exact answer should take well over the time of a slice's own steps."""
+    return _seconds(dispatcher, scans) > QUICK_SCANS * dispatcher.tuning.planner.quick_scan
+
+
+def first_share_for(dispatcher: Dispatcher, scans: Mapping[int, TableScan]) -> float:
+    seconds = _seconds(dispatcher, scans)
+    return min(FIRST_SECONDS / seconds, MOST_FIRST_SHARE) if 0 < seconds < inf else MOST_FIRST_SHARE
+
+
+def _seconds(dispatcher: Dispatcher, scans: Mapping[int, TableScan]) -> float:
     speed = sum(machine.speed for machine in dispatcher.machines.values()) or 1.0
-    seconds = sum(scan.rows for scan in scans.values()) * ROW_CPU / speed
-    return seconds > QUICK_SCANS * dispatcher.tuning.planner.quick_scan
+    return sum(scan.rows for scan in scans.values()) * ROW_CPU / speed
 
 
 class SlicedExecution:
@@ -80,16 +103,19 @@ class SlicedExecution:
         publish: Callable[[Answer, list[Slice]], None],
         run_all: Callable[[], Execution] | None,
         replay: list[Slice] | None = None,
+        first_share: float = 1 / 64,
     ) -> None:
         """With `replay`, it publishes the estimate from just those slices, and has no `run_all`."""
         self._host, self._plan, self._request = host, plan, request
         self._run_slice, self._publish, self._run_all = run_slice, publish, run_all
         self._running: dict[Slice | None, Execution] = {}
         self._totals: dict[Slice, Totals | None] = {}
-        first, count = () if plan.counts_keys else plan.first, 1 << plan.bits
-        frame = [number for number in range(count) if number not in first]
-        self._unread = random.Random(seed).sample(frame, int(MOST_LATER * count))
-        self._begin(replay or [self._draw(min(max(count // 64, 1), MOST_FIRST_RANGES))])
+        self._unread, chance, count = list[int](), random.Random(seed), 1 << plan.bits
+        for start, end in pairwise([0, *plan.tiers]):
+            tier = [number for number in range(start, end) if number not in plan.first]
+            self._unread += chance.sample(tier, len(tier))
+        del self._unread[int(MOST_LATER * count) :]
+        self._begin(replay or [self._draw(ceil(first_share * count))])
 
     def step(self, now: float) -> float:
         return min([inf, *(execution.step(now) for execution in list(self._running.values()))])
@@ -122,13 +148,13 @@ class SlicedExecution:
         if None in self._totals.values():
             self._end("it has too many groups to estimate")
             return
-        unread = len(plan.heavy) // 4 + SPARE_KEYS if plan.counts_keys else 0
-        args = plan.outer, self._request, plan.bits, list(self._totals.values()), unread
+        unread = len(plan.heavy) // 4 + SPARE_KEYS if plan.outer.counts_keys else 0
+        args = plan.outer, plan.ends, self._request, plan.bits, list(self._totals.values()), unread
         self._host.call("estimating", estimate_slices, args, self._go_on)
 
     def _go_on(self, found: tuple[Answer, int]) -> None:
         (answer, more), slices = found, list(self._totals)
-        lacks_heavy = not (self._plan.counts_keys or any(each.has_heavy for each in slices))
+        lacks_heavy = self._plan.needs_heavy and not any(each.has_heavy for each in slices)
         if not lacks_heavy:
             self._publish(answer, slices)
         waves = sum(not each.has_heavy for each in slices)

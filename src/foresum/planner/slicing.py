@@ -1,33 +1,49 @@
 """Which slices of its keys a job of fragments may be estimated from, by its tables' shards.
 
-One large table must have shards by the query's key, so that a slice of it is cheap to read. The
-other tables are sliced by the same hash: from their own shards if those have that key, and else by
-reading them whole.
+A slice is cheap to read from shards that are dealt by the query's key, whether they are whole or
+thin. Most of the query's rows must be in such shards. Any other table is read in full, and sliced
+by the same hash.
 """
 
 from collections.abc import Iterator, Mapping
+from functools import reduce
 from itertools import islice, product
 from math import inf
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec.structs import replace
 
 from foresum.estimate.gamma import Floats
 from foresum.estimate.shards.significance import swollen
+from foresum.estimate.shards.slices import Ends
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
-from foresum.model.fragments import FragmentGraph
+from foresum.model.exchange import ShardRows
+from foresum.model.fragments import FragmentGraph, TableRead
 from foresum.model.job import Request
 from foresum.model.shards import Shards
 from foresum.model.slices import KeySlice
 from foresum.model.synopsis import Synopsis
-from foresum.model.table import Table
-from foresum.model.types import INTEGERS
+from foresum.model.table import Column, Table
+from foresum.model.types import INTEGERS, is_moment
 from foresum.plan import Tree, cut
-from foresum.plan.slicing import Amount, KeyFacts, NoSlice, Outer, slice_tree
+from foresum.plan.slicing import (
+    Amount,
+    KeyFacts,
+    NoSlice,
+    Outer,
+    Unbounded,
+    WrongKey,
+    goes_by,
+    slice_tree,
+)
 from foresum.plan.tree import Scan
 from foresum.sql.mistake import pointing_into
 from foresum.sql.summary import Summaries
+from foresum.synopses.shards.dealing import KEY_TYPES
 from foresum.synopses.shards.segments import can_store
 
 Tables = Mapping[str, tuple[Table, Synopsis | None]]
@@ -40,10 +56,9 @@ MOST_FIRST = 1 / 16
 """No more than this share of the ranges are counted first."""
 MOST_UNSHARDED = 0.2
 """Of the rows that the query reads. A slice must read all of those."""
-MINOR_SHARE = 0.05
-"""A table with under this share of the largest one's rows is read whole. Its own heavy keys, which
-may be thousands more, are then sampled like any others."""
-MOST_TRIES = 32
+MOST_TRIES = 64
+UNSTORED = "too few of its rows and columns are in shards by the id that it goes by"
+"""A job that is refused with these words could have an early answer from thin shards."""
 
 
 class SlicePlan(NamedTuple):
@@ -54,127 +69,214 @@ class SlicePlan(NamedTuple):
     """By large table, the column that has the key."""
     bits: int
     heavy: bytes
-    """The keys that are heavy in any of the tables, as in a `Sharding`."""
+    """The keys that are heavy in the tables, as in a `Sharding`."""
     first: ChunkSet
     """The ranges that are counted with the heavy keys, as they have an outsize key."""
-
-    @property
-    def counts_keys(self) -> bool:
-        """Whether a heavy key adds no more than any other, and so need not be read."""
-        return self.outer.counts_keys
+    needs_heavy: bool
+    """Whether the null and heavy keys must be counted. They need not be if there are none, or if
+    they add no more than any other key."""
+    thin: dict[int, list[ShardRows]]
+    """By fragment, the thin shards that can serve its scan."""
+    ends: dict[str, Ends]
+    """For each of `outer.origins`."""
+    tiers: tuple[int, ...] = ()
+    """The ranges below the first of these numbers cost least to read, and so on. Those from the
+    last one up would cost too much."""
 
     def slice_of(self, table: str, ranges: ChunkSet, has_heavy: bool) -> KeySlice:
         return KeySlice(self.keys[table], self.bits, ranges, self.heavy, has_heavy)
 
 
+class _Keyed:
+    """One large table, with its shards by one column."""
+
+    def __init__(self, table: Table, synopsis: Synopsis | None, key: str) -> None:
+        def by_key(*generations: Shards | None) -> Shards | None:
+            own = (g for g in generations if g and g.sharding.key and g.sharding.key.name == key)
+            return next((g for g in own if g.sharding.count >= LEAST_SHARDS), None)
+
+        self.table, self.key = table, key
+        self.known = Summaries(table.layout, (synopsis or table).summaries)
+        self.whole = by_key(synopsis.shards) if synopsis else None
+        self.thin = by_key(*synopsis.thin) if synopsis else None
+        self.best = self.whole or self.thin
+
+    def thin_rows(self, read: TableRead) -> list[ShardRows]:
+        names, layout = [column.name for column in read.columns], self.table.layout
+        if not (thin := self.thin) or not all(thin.holders):
+            return []
+        if not (spans := [s for s in thin.spans if set(read.columns).issubset(s.columns)]):
+            return []
+        stored = sum(s.size / (layout.share([c.name for c in s.columns]) or 1) for s in spans)
+        rows, size = sum(span.rows for span in spans), int(stored * layout.share(names))
+        chunks, count = ChunkSet().union(*(span.chunks for span in spans)), thin.sharding.count
+        what = read.columns, thin.sharding, tuple(span.name for span in spans), chunks
+        return [ShardRows("", *what, rows // count, size // count)]
+
+    def ends(self, column: str) -> Ends:
+        known, kind, ends = self.known, self.known.types[column], {}
+        for end in ("min", "max") if kind in INTEGERS or is_moment(kind) else ():
+            if known.is_complete(end, column):
+                ends[end] = pa.repeat(
+                    pc.call_function(end, [known.table[known.name(end, column)]]), 1
+                )
+        return Ends(kind, ends.get("min"), ends.get("max"), known.has_nulls(column))
+
+    def share_served(self, read: TableRead, wanted: KeySlice) -> float:
+        """Gives the share of the chunks whose part of the slice is in shards by the key."""
+        everything, names, served = self.table.everything, [c.name for c in read.columns], 0
+        for shards in self.whole, self.thin:
+            if shards and wanted.is_within(shards.sharding):
+                own = (s.chunks.intersection_cardinality(everything) for s in shards.serving(names))
+                served = max(served, sum(own))
+        return served / max(len(everything), 1)
+
+    @np.errstate(all="ignore")
+    def facts(self, bits: int, heavy: bytes, first: ChunkSet) -> KeyFacts:
+        """All the rows that no shards have counted could be one key's."""
+        known, best, none = self.known, self.best, ChunkSet()
+        is_known = best and np.isin(_marks(best), np.frombuffer(heavy, np.uint32)).all()
+        shards = self.whole if is_known else None
+
+        def rows_outside(chunks: ChunkSet) -> float:
+            is_outside = ~np.isin(self.table.ids, chunks.to_array())
+            return float(np.fmin(known.rows[is_outside].sum(), inf))
+
+        def most(name: str, column: str | None = None) -> float:
+            by_range = _by_range(shards.fact(name, column) if shards else None, bits)
+            return float(np.delete(by_range, [*first]).max())
+
+        amounts = {}
+        for name in filter(known.is_number, known.types):
+            span, spans = known.span(name), shards.serving([name]) if shards else []
+            ends = Amount(float(span.low.min(initial=inf)), float(span.high.max(initial=-inf)))
+            outside = rows_outside(none.union(none, *(each.chunks for each in spans)))
+            amounts[name] = ends._replace(mass=most("peak", name) + ends.in_rows(outside).mass)
+        rows = most("key_rows") + rows_outside(shards.chunks if shards else none)
+        if best and is_known and not shards:
+            counted = [span for span in best.spans if span.key_rows]
+            rows = rows_outside(none.union(none, *(span.chunks for span in counted)))
+            rows += sum(span.key_rows for span in counted)
+        return KeyFacts(self.key, max(rows, 1.0), amounts)
+
+
 def plan_slices(tree: Tree, tables: Tables, request: Request) -> tuple[Tree, SlicePlan]:
     """`tables` has the large ones. Raises `NoSlice` if the query can have no early answer."""
+    refusals = []
+    for keys in _keys_of(tree, tables):
+        keyed = {name: _Keyed(*tables[name], key) for name, key in keys.items()}
+        marks = [_marks(each.best) for each in keyed.values() if each.best]
+        # Thin shards lack the keys that are heavy only elsewhere, so those may have to be sampled.
+        lists = (reduce(join, marks).tobytes() for join in (np.union1d, np.intersect1d) if marks)
+        for heavy in dict.fromkeys(lists):
+            try:
+                return _plan(tree, keyed, heavy, request)
+            except Unbounded as refusal:
+                refusals.append(refusal if len(marks) == len(keyed) else NoSlice(UNSTORED))
+            except NoSlice as refusal:
+                refusals.append(refusal)
+    raise refusals[-1] if refusals else NoSlice(UNSTORED)
+
+
+def _keys_of(tree: Tree, tables: Tables) -> Iterator[dict[str, str]]:
+    """Gives each choice of a column for every table that the query goes by. There must be one."""
     read: dict[str, set[str]] = {}
     for scan in tree.walk():
         if isinstance(scan, Scan) and scan.table in tables:
             read.setdefault(scan.table, set()).update(scan.names.values())
-    largest = max(read, key=lambda name: tree.tables[name].rows, default=None)
-    shards = _shards_of(tables[largest]) if largest else None
-    if not (shards and (key := shards.sharding.key) and shards.sharding.count >= LEAST_SHARDS):
-        raise NoSlice("its largest table has no shards by an id")
 
-    def candidates(name: str) -> list[str]:
-        kinds = INTEGERS - {"HUGEINT", "UHUGEINT"} if key.type in INTEGERS else {key.type}
-        alike = [
-            c.name for c in tree.tables[name].columns if c.type in kinds and c.name in read[name]
-        ]
-        return [key.name] if name == largest else sorted(alike, key=lambda n: n != key.name)
+    def ids(name: str) -> list[Column]:
+        synopsis = tables[name][1]
+        dealt = [each.sharding.key for each in synopsis.generations] if synopsis else []
+        able = (
+            c for c in tree.tables[name].columns if c.type in KEY_TYPES and c.name in read[name]
+        )
+        return sorted(able, key=lambda column: column not in dealt)
 
-    refusals = []
-    for columns in islice(product(*map(candidates, read)), MOST_TRIES):
-        try:
-            keys, bits = (
-                dict(zip(read, columns, strict=True)),
-                min(shards.sharding.bits + FINER_BITS, MOST_BITS),
-            )
-            return _plan(tree, tables, keys, bits, request)
-        except NoSlice as refusal:
-            refusals.append(refusal)
-    raise refusals[0] if refusals else NoSlice(f"its tables do not meet by {largest}.{key.name}")
+    def alike(name: str, key: Column) -> list[str]:
+        own = (c.name for c in ids(name) if c.type == key.type or {c.type, key.type} <= INTEGERS)
+        return [key.name] if name == largest else sorted(own, key=lambda n: n != key.name)
+
+    largest, refusals, is_found = (
+        max(read, key=lambda n: tree.tables[n].rows, default=""),
+        [],
+        False,
+    )
+    firsts = ids(largest) if largest else []
+    for key in firsts:
+        for columns in islice(
+            product(*(alike(n, key) for n in read)), 1 + MOST_TRIES // len(firsts)
+        ):
+            try:
+                goes_by(tree, keys := dict(zip(read, columns, strict=True)))
+            except NoSlice as refusal:
+                refusals.append(refusal)
+            else:
+                is_found = True
+                yield keys
+    if not is_found:
+        telling = [each for each in refusals if not isinstance(each, WrongKey)]
+        raise next(iter(telling + refusals), NoSlice("its tables do not meet by an id"))
 
 
 def _plan(
-    tree: Tree, tables: Tables, keys: dict[str, str], bits: int, request: Request
+    tree: Tree, keyed: dict[str, _Keyed], heavy: bytes, request: Request
 ) -> tuple[Tree, SlicePlan]:
-    least = MINOR_SHARE * max(tree.tables[name].rows for name in keys)
-    major = (name for name in keys if tree.tables[name].rows >= least)
-    dealt = {name: each for name in major if (each := _shards_of(tables[name], keys[name]))}
-    largest_keys = [_by_range(each.fact("key_rows"), bits) for each in dealt.values()]
-    first = swollen(largest_keys, int(MOST_FIRST * (1 << bits)))
-    facts = {n: _key_facts(*tables[n], dealt.get(n), keys[n], bits, first) for n in keys}
+    dealt = [each.best.sharding for each in keyed.values() if each.best]
+    thin = [each.thin.sharding for each in keyed.values() if each.thin]
+    bits = MOST_BITS if thin else min(max(each.bits for each in dealt) + FINER_BITS, MOST_BITS)
+    first = ChunkSet()
+    if not any(each.thin for each in dealt):  # thin shards would lack most such ranges
+        largest = [_by_range(k.whole.fact("key_rows"), bits) for k in keyed.values() if k.whole]
+        first = swollen(largest, int(MOST_FIRST * (1 << bits)))
+    facts = {name: each.facts(bits, heavy, first) for name, each in keyed.items()}
     totals, outer = slice_tree(tree, facts, zone := request.time_zone)
-    if outer.is_series and not isinstance(request.headline, int):
-        raise NoSlice("every row of a series is a headline row, and a slice may miss one")
+    ends = {name: keyed[each.table].ends(each.column) for name, each in outer.origins.items()}
+    if isinstance(request.headline, int):
+        outer = outer._replace(plan=replace(outer.plan, is_series=False))
+    elif outer.plan.is_series and len(ends) < len(outer.plan.keys):
+        raise NoSlice("nothing tells which rows the series can have, and a slice may miss one")
     try:
         with pointing_into(""):
             graph = cut(totals, zone)
     except QueryError as error:
         raise NoSlice(str(error)) from None
-    whole, unsharded = map(sum, zip(*_rows_read(graph, tree, tables, dealt), strict=True))
-    if unsharded > MOST_UNSHARDED * whole:
-        raise NoSlice("too many of its rows or columns are not in shards by its key")
-    marks = [np.frombuffer(each.sharding.heavy, np.uint32) for each in dealt.values()]
-    return totals, SlicePlan(
-        graph, outer, keys, bits, np.unique(np.concatenate(marks)).tobytes(), first
+    scans = {fragment.id: fragment.scan for fragment in graph.fragments if fragment.scan}
+    if not all(can_store(column.type) for scan in scans.values() for column in scan.columns):
+        raise NoSlice("it reads a column of a type that shards do not hold")
+    has_heavy = heavy or first or any(each.known.has_nulls(each.key) for each in keyed.values())
+    plan = SlicePlan(
+        graph,
+        outer,
+        {name: each.key for name, each in keyed.items()},
+        bits,
+        heavy,
+        ChunkSet() if outer.counts_keys else first,
+        bool(has_heavy) and not outer.counts_keys,
+        {id: keyed[scan.table].thin_rows(scan) for id, scan in scans.items()},
+        ends,
     )
 
+    def is_cheap(ranges: ChunkSet, has_heavy: bool) -> bool:
+        rows = [tree.tables[scan.table].rows for scan in scans.values()]
+        shares = [
+            keyed[scan.table].share_served(scan, plan.slice_of(scan.table, ranges, has_heavy))
+            for scan in scans.values()
+        ]
+        return bool(np.dot(rows, shares) >= (1 - MOST_UNSHARDED) * sum(rows))
 
-def _shards_of(pinned: tuple[Table, Synopsis | None], column: str = "") -> Shards | None:
-    shards = pinned[1].shards if pinned[1] else None
-    key = shards.sharding.key if shards else None
-    return shards if key and column in ("", key.name) else None
+    tops = sorted({1 << bits, *(1 << bits - each.thin for each in thin)})
+    tiers = tuple(top for top in tops if is_cheap(ChunkSet([top - 1]), False))
+    if not tiers or (plan.needs_heavy and not is_cheap(plan.first, True)):
+        raise NoSlice(UNSTORED)
+    return totals, plan._replace(tiers=tiers)
 
 
-def _rows_read(
-    graph: FragmentGraph, tree: Tree, tables: Tables, dealt: dict[str, Shards]
-) -> Iterator[tuple[float, float]]:
-    """Gives for each scan about how many rows it has, and how many of them no shard serves."""
-    for scan in filter(None, (fragment.scan for fragment in graph.fragments)):
-        if not all(can_store(column.type) for column in scan.columns):
-            raise NoSlice("it reads a column of a type that shards do not hold")
-        everything, rows = tables[scan.table][0].everything, tree.tables[scan.table].rows
-        spans = (
-            dealt[scan.table].serving(c.name for c in scan.columns) if scan.table in dealt else []
-        )
-        served = sum(span.chunks.intersection_cardinality(everything) for span in spans)
-        yield rows, rows * (1 - served / max(len(everything), 1))
+def _marks(shards: Shards) -> np.ndarray:
+    return np.frombuffer(shards.sharding.heavy, np.uint32)
 
 
 def _by_range(fact: Floats | None, bits: int) -> Floats:
     if fact is None:
         return np.full(1 << bits, inf)
     return np.asarray(fact.repeat(max((1 << bits) // len(fact), 1)).reshape(1 << bits, -1).max(1))
-
-
-@np.errstate(all="ignore")
-def _key_facts(
-    table: Table,
-    synopsis: Synopsis | None,
-    shards: Shards | None,
-    key: str,
-    bits: int,
-    first: ChunkSet,
-) -> KeyFacts:
-    """All the rows that are not in the shards could be one key's."""
-    known = Summaries(table.layout, (synopsis or table).summaries)
-
-    def rows_outside(chunks: ChunkSet) -> float:
-        return float(np.fmin(known.rows[~np.isin(table.ids, chunks.to_array())].sum(), inf))
-
-    def most(name: str, column: str | None = None) -> float:
-        by_range = _by_range(shards.fact(name, column) if shards else None, bits)
-        return float(np.delete(by_range, [*first]).max())
-
-    amounts = {}
-    for name in filter(known.is_number, known.types):
-        span, spans = known.span(name), shards.serving([name]) if shards else []
-        ends = Amount(float(span.low.min(initial=inf)), float(span.high.max(initial=-inf)))
-        outside = rows_outside(ChunkSet().union(ChunkSet(), *(each.chunks for each in spans)))
-        amounts[name] = ends._replace(mass=most("peak", name) + ends.in_rows(outside).mass)
-    rows = most("key_rows") + rows_outside(shards.chunks if shards else ChunkSet())
-    return KeyFacts(key, max(rows, 1.0), amounts)

@@ -48,6 +48,7 @@ def carry_over(synopsis: Synopsis, before: Table, after: Table) -> Synopsis:
     summaries = pa.concat_tables(rows, promote_options="permissive")
     shards, next_shards = (each and _fitted(each, after) for each in (old.shards, old.next_shards))
     shards, next_shards = (shards, next_shards) if shards else (next_shards, None)
+    old = replace(old, thin=tuple(filter(None, (_fitted(each, after) for each in old.thin))))
     return replace(old, summaries=summaries, packs=packs, shards=shards, next_shards=next_shards)
 
 

@@ -38,11 +38,10 @@ def census(synopsis: Synopsis) -> dict[str, Part]:
         kind: Part(len(packs), sum(pack.size for pack in packs), len(chunks_of(packs) & read))
         for kind, packs in by_kind.items()
     }
-    if synopsis.shards:
-        spans = [(each, span) for each in synopsis.generations for span in each.spans]
-        segments, size = (
-            sum(each.sharding.count for each, _ in spans),
-            sum(s.size for _, s in spans),
-        )
-        parts["shards"] = Part(segments, size, len(synopsis.shards.chunks & read))
+    whole = [each for each in synopsis.generations if not each.sharding.thin]
+    for kind, own in ("shards", whole), ("thin shards", synopsis.thin):
+        if own:
+            segments = sum(each.sharding.count * len(each.spans) for each in own)
+            size = sum(span.size for each in own for span in each.spans)
+            parts[kind] = Part(segments, size, len(own[0].chunks & read))
     return parts

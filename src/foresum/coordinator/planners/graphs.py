@@ -24,7 +24,8 @@ from foresum.model.digests import digested
 from foresum.model.errors import NeedsRows, NotFound, Overloaded, QueryError
 from foresum.model.exchange import ShardRows
 from foresum.model.job import STAGE_MARK, ColumnsByTable, Job
-from foresum.model.snapshot import Answer, ChunkStates
+from foresum.model.rollup import Demand
+from foresum.model.snapshot import Answer, ChunkStates, Manifest
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import NO_TABLE, Table
 from foresum.model.tasks import fragment_brief
@@ -40,9 +41,17 @@ from foresum.planner.inputs import Source
 from foresum.planner.planner import ENDED_KEPT
 from foresum.planner.rollups import checks_files
 from foresum.planner.scripts import attempt
-from foresum.planner.slices import Slice, SlicedExecution, is_worth_slicing, slices_in
+from foresum.planner.slices import (
+    Slice,
+    SlicedExecution,
+    first_share_for,
+    is_worth_slicing,
+    slices_in,
+)
+from foresum.planner.slicing import UNSTORED, SlicePlan
 from foresum.scheduler import Execution, Host
 from foresum.scheduler.fragments import FragmentExecution, ShardedChunks, TableScan
+from foresum.synopses.rollups.layout import demand_key
 
 T = TypeVar("T")
 
@@ -72,10 +81,11 @@ class Process(Protocol):
 
 def _sharded(job: Job, read: ShardRows | None, pinned: PinnedTable) -> ShardedChunks | None:
     _, table, synopsis = pinned
-    if not (read and synopsis and synopsis.shards):
+    if not (read and read.chunks and synopsis):
         return None
+    (shards,) = (each for each in synopsis.generations if each.sharding == read.sharding)
     ids = read.chunks if checks_files(Source(job, table, synopsis, {}), len(read.chunks)) else ()
-    return ShardedChunks(read, synopsis.shards.holders, [table.by_id[id] for id in ids])
+    return ShardedChunks(read, shards.holders, [table.by_id[id] for id in ids])
 
 
 def _scans(job: Job, prepared: PreparedGraph, tables: list[PinnedTable]) -> dict[int, TableScan]:
@@ -90,6 +100,34 @@ def _scans(job: Job, prepared: PreparedGraph, tables: list[PinnedTable]) -> dict
             sharded = _sharded(job, prepared.sharded.get(scan.fragment), pinned)
             scans[scan.fragment] = TableScan(table.layout, chunks, scan.version, rows, sharded)
     return scans
+
+
+def _thin(
+    job: Job, plan: SlicePlan, prepared: PreparedGraph, tables: list[PinnedTable]
+) -> dict[int, list[ShardedChunks]]:
+    """By fragment, the thin shards that have some of the chunks which it scans."""
+    by_version, found = {each.version: each for each in tables}, {}
+    for fragment, version, _, wanted, _ in prepared.scans:
+        if fragment is not None:
+            reads = (replace(read, chunks=read.chunks & wanted) for read in plan.thin[fragment])
+            found[fragment] = [s for r in reads if (s := _sharded(job, r, by_version[version]))]
+    return found
+
+
+def _asking_for_thin(
+    manifest: Manifest, prepared: PreparedGraph, tables: dict[str, Table]
+) -> Manifest:
+    """The same snapshot, with a demand for thin shards by the columns that each scan is cut by."""
+    stages = list(manifest.stages)
+    for place, scan in enumerate(prepared.scans):
+        origins = (
+            () if scan.fragment is None else prepared.graph.fragments[scan.fragment].output.origins
+        )
+        if joined := tuple(filter(None, origins)):
+            table, stage = tables[scan.version], stages[place]
+            demand = Demand(demand_key(table.name, table.layout), (), (), 0.0, (), joined=joined)
+            stages[place] = replace(stage, manifest=replace(stage.manifest, demand=demand))
+    return replace(manifest, stages=stages)
 
 
 class GraphJobs:
@@ -215,7 +253,10 @@ class GraphJobs:
 
         def answering(host: Host, prepared: PreparedGraph) -> Execution:
             def finish(answer: Answer) -> None:
-                host.finish(manifest := manifest_of(job, prepared, answer))
+                manifest = manifest_of(job, prepared, answer)
+                if prepared.no_slices == UNSTORED and is_worth_slicing(host.dispatcher, scans):
+                    manifest = _asking_for_thin(manifest, prepared, by_version)
+                host.finish(manifest)
                 self._chunks[key] = own, manifest.chunks
 
             def exact() -> Execution:
@@ -231,7 +272,7 @@ class GraphJobs:
                 )
 
             def sliced(wanted: Slice, then: Callable[[Answer], None]) -> Execution:
-                own = wanted.of_scans(plan, wholes)
+                own = wanted.of_scans(plan, wholes, thin)
                 return FragmentExecution(host.dispatcher, plan.graph, own, job.lookups, most, then)
 
             def publish(answer: Answer, slices: list[Slice]) -> None:
@@ -246,8 +287,9 @@ class GraphJobs:
             plan, early = prepared.slices
             wholes = _scans(job, early._replace(sharded={}) if replay else early, tables)
             seed = job.id if job.request.seed is None else job.request.seed
-            rest = None if replay else exact
-            return SlicedExecution(host, plan, job.request, seed, sliced, publish, rest, replay)
+            thin, rest = ({}, None) if replay else (_thin(job, plan, early, tables), exact)
+            steps, share = (sliced, publish, rest), first_share_for(host.dispatcher, scans)
+            return SlicedExecution(host, plan, job.request, seed, *steps, replay, share)
 
         age = max(time.time() - job.submitted, last.elapsed if last else 0.0)
         inputs = Inputs(job, order.epoch, last, own, None, {}, age, order.spent)

@@ -70,16 +70,16 @@ class ShardRepair(Rounds):
         return busy
 
     async def _move(self, entry: Entry, shards: Shards, moves: list[Move]) -> None:
-        def placed(now: Shards | None) -> Shards | None:
+        def placed(now: Shards) -> Shards:
             """A build may meanwhile have changed holders, or added a span to copy first."""
-            if now is None or now.sharding != shards.sharding or _spans(now) - _spans(shards):
+            if now.sharding != shards.sharding or _spans(now) - _spans(shards):
                 return now
             return replace(
                 now, holders=tuple(made.get(old, old[1]) for old in enumerate(now.holders))
             )
 
         def change(old: Synopsis) -> Synopsis:
-            return replace(old, shards=placed(old.shards), next_shards=placed(old.next_shards))
+            return old.with_generations(placed)
 
         arrived, made = await self._copy(entry, moves), {}
         for move in moves:
@@ -139,7 +139,7 @@ class ShardRepair(Rounds):
             return True
         if (await self._entries.require(entry.name))[0].synopsis == entry.synopsis:
             pinned = [await self._entries.load(blob, Synopsis) for blob in await self._pinned()]
-            read = [synopsis.shards for synopsis in pinned if synopsis.shards]
+            read = [each for own in pinned for each in (own.shards, *own.thin) if each]
             spare = await asyncio.to_thread(surplus, shards, read, disks)
             orders = {name: Remove(ids, stocks[name].version) for name, ids in spare.items()}
             await ask_all(self._workers, orders, type(None))

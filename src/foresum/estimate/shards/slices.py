@@ -35,14 +35,29 @@ class Totals(NamedTuple):
     """Whether it also covers the null and heavy keys. Its ranges are then no sample."""
 
 
+class Ends(NamedTuple):
+    """What the summaries tell of a whole column. Each end is one value, if it is known."""
+
+    type: str
+    min: pa.Array | None
+    max: pa.Array | None
+    has_nulls: bool
+
+
 def estimate_slices(
-    engine: Engine, outer: Outer, request: Request, bits: int, slices: list[Totals], unread: int
+    engine: Engine,
+    outer: Outer,
+    ends: dict[str, Ends],
+    request: Request,
+    bits: int,
+    slices: list[Totals],
+    unread: int,
 ) -> tuple[Answer, int]:
     """Gives the answer, and how many more of the `2**bits` ranges would make it ready, or 0.
 
     So many keys are `unread`, in any range.
     """
-    table, catalog = _stand_ins(outer, bits)
+    table, catalog = _stand_ins(outer, ends, bits)
     digests, first = [], ChunkSet()
     for ranges, rows, has_heavy in slices:
         named = rows.rename_columns(outer.names)
@@ -62,12 +77,17 @@ def _shards(ranges: ChunkSet, batches: Iterable[int]) -> list[int]:
     return [number * BATCHES + batch for batch in batches for number in ranges]
 
 
-def _stand_ins(outer: Outer, bits: int) -> tuple[Table, Shards]:
+def _stand_ins(outer: Outer, ends: dict[str, Ends], bits: int) -> tuple[Table, Shards]:
     columns = tuple(Column(n, "DOUBLE" if n[0] == "x" else "BOOLEAN") for n in outer.amounts)
     summaries: dict[str, object] = {"rows": pa.nulls(1, pa.int64())}
     for i, (name, (low, high, _)) in enumerate(outer.amounts.items()):
         if name[0] == "x":
             summaries |= {f"min{i}": [float(low)], f"max{i}": [float(high)], f"nan{i}": [False]}
+    for i, (name, own) in enumerate(ends.items(), len(columns)):
+        columns += (Column(name, own.type),)
+        summaries[f"nulls{i}"] = pa.array([None if own.has_nulls else 0], pa.int64())
+        if own.min is not None and own.max is not None:
+            summaries |= {f"min{i}": own.min, f"max{i}": own.max}
     table = Table("", Layout("parquet", columns), [Chunk(0, "", "", 1)], pa.table(summaries))
     extents = {name: Extent(*amount) for name, amount in outer.amounts.items()}
     sharding = Sharding("", None, bits + BATCH_BITS)

@@ -7,7 +7,17 @@ give totals by batch of keys, and describes the outer aggregation as a `Plan` fo
 """
 
 from foresum.plan.slicing.amounts import Amount
-from foresum.plan.slicing.locality import KeyFacts, NoSlice
-from foresum.plan.slicing.totals import BATCH_BITS, Outer, slice_tree
+from foresum.plan.slicing.locality import KeyFacts, NoSlice, Unbounded, WrongKey
+from foresum.plan.slicing.totals import BATCH_BITS, Outer, goes_by, slice_tree
 
-__all__ = ["BATCH_BITS", "Amount", "KeyFacts", "NoSlice", "Outer", "slice_tree"]
+__all__ = [
+    "BATCH_BITS",
+    "Amount",
+    "KeyFacts",
+    "NoSlice",
+    "Outer",
+    "Unbounded",
+    "WrongKey",
+    "goes_by",
+    "slice_tree",
+]

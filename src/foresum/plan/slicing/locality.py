@@ -37,6 +37,14 @@ class NoSlice(Exception):
     """The query has no early answer. The message says why, as a clause."""
 
 
+class WrongKey(NoSlice):
+    """The query does not go by the columns that were tried, though it may by others."""
+
+
+class Unbounded(NoSlice):
+    """The facts that were given do not limit what one key can add."""
+
+
 class KeyFacts(NamedTuple):
     """What is known of the light keys of one large table."""
 
@@ -146,7 +154,7 @@ class Localizer:
         facts = self._facts[scan.table]
         keys = [column for column, name in scan.names.items() if name == facts.column]
         if not keys:
-            raise NoSlice(f"the query does not go by {scan.table}.{facts.column}")
+            raise WrongKey(f"the query does not go by {scan.table}.{facts.column}")
         amounts = {c: facts.amounts.get(name, Amount()) for c, name in scan.names.items()}
         return Local(scan, keys[0], frozenset(keys), facts.rows, amounts)
 
@@ -162,7 +170,7 @@ class Localizer:
             a for a, way, b in equal if way in ways and tests[way](left, a) and tests[way](right, b)
         ]
         if not on:
-            raise NoSlice("a join is not on the key of the table's shards")
+            raise WrongKey("its joins do not all go by one id")
         matches = 1.0 if _matches_once(join) else right.rows_by(pair.right for pair in equal)
         copies = left.rows_by(pair.left for pair in equal)
         amounts = {c: x.repeated(matches) for c, x in left.amounts.items()}
@@ -216,7 +224,7 @@ class Localizer:
             )
             return Local(rel, key, frozenset([key, *keys]), rows, amounts)
         if not keys:
-            raise NoSlice(f"an {rel.operator} does not compare the key of the table's shards")
+            raise WrongKey(f"an {rel.operator} does not compare the id that the rest goes by")
         grain = None if rel.operator.endswith("ALL") else frozenset(rel.outputs) - {*keys}
         rows = 1.0 if grain == frozenset() else inputs[0].rows
         return Local(rel, keys[0], frozenset(keys), rows, amounts, grain)
@@ -243,7 +251,7 @@ def _filter(rel: Filter, below: Local) -> Local:
 
 def _window(window: Window, below: Local) -> Local:
     if not any(map(below.is_key, window.partition)):
-        raise NoSlice("a window is not partitioned by the key of the table's shards")
+        raise WrongKey("a window is not partitioned by an id that the whole query goes by")
     own = {c: amount_of_call(call, below.amounts, below.rows) for c, call in window.calls.items()}
     within = frozenset(x for x in window.partition if not below.is_key(x))
     numbers = {c: within for c, call in window.calls.items() if call.name == "row_number"}
@@ -258,7 +266,7 @@ def _most_values(column: Expr, amount: Amount) -> float:
 
 def _aggregate(rel: Aggregate, below: Local) -> Local:
     if not (keys := list(filter(below.is_key, rel.keys))):
-        raise NoSlice("an inner aggregation is not by the key of the table's shards")
+        raise WrongKey("an inner aggregation is not by an id that the whole query goes by")
     amounts = {c: amount_of_call(call, below.amounts, below.rows) for c, call in rel.calls.items()}
     amounts |= {column: below.amount(column) for column in rel.keys}
     grain = frozenset(rel.keys) - {*keys}

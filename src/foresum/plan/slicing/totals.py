@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from foresum.model import plan as model
 from foresum.model.table import Column
-from foresum.model.types import is_moment, is_numeric
+from foresum.model.types import is_numeric
 from foresum.plan.expressions import (
     Call,
     Expr,
@@ -19,7 +19,8 @@ from foresum.plan.expressions import (
     only_if,
 )
 from foresum.plan.slicing.amounts import Amount
-from foresum.plan.slicing.locality import KeyFacts, Local, Localizer, NoSlice
+from foresum.plan.slicing.locality import KeyFacts, Local, Localizer, NoSlice, Unbounded
+from foresum.plan.slicing.series import Origin, is_series, origin_of
 from foresum.plan.tree import (
     Aggregate,
     Filter,
@@ -28,7 +29,6 @@ from foresum.plan.tree import (
     Project,
     Rel,
     SetOperation,
-    Shared,
     Sort,
     Tree,
 )
@@ -56,7 +56,8 @@ class Outer(NamedTuple):
     """The most that one key adds to one group's `_rows`."""
     counts_keys: bool
     """Whether every aggregate is a count to which a key adds at most 1, however many its rows."""
-    is_series: bool
+    origins: dict[str, Origin]
+    """A series has a further column for each key whose values the summaries can list."""
 
 
 class _Measure(NamedTuple):
@@ -77,38 +78,53 @@ class _Arm(NamedTuple):
     measures: dict[int, _Measure]
 
 
+def goes_by(tree: Tree, keys: Mapping[str, str]) -> bool:
+    """Raises `NoSlice` unless each value of these columns adds to the answer on its own.
+
+    It says whether the query only counts them, as `Outer.counts_keys` does.
+    """
+    blind = _Reader(Localizer(tree, {table: KeyFacts(key) for table, key in keys.items()}))
+    blind.values(tree.root)
+    if not (measures := [x for arm in blind.arms for x in arm.measures.values()]):
+        raise NoSlice("the query lists values, and aggregates nothing")
+    return all((x.function, x.rows) == ("count", 1) for x in measures)
+
+
 def slice_tree(tree: Tree, facts: Mapping[str, KeyFacts], time_zone: str) -> tuple[Tree, Outer]:
     """The new tree gives `_batch` and the columns that `fold.groups` would, for any slice of keys.
 
     Raises `NoSlice` unless the query goes by these keys, and what one can add is bounded.
     """
-    blind = _Reader(Localizer(tree, {name: KeyFacts(x.column) for name, x in facts.items()}))
-    blind.values(tree.root)
-    counts_keys = all(
-        (x.function, x.rows) == ("count", 1) for arm in blind.arms for x in arm.measures.values()
-    )
+    counts_keys = goes_by(tree, {name: x.column for name, x in facts.items()})
     reader = _Reader(localizer := Localizer(tree, facts))
     values, arms = reader.values(tree.root), reader.arms
     measures = [measure for arm in arms for measure in arm.measures.values()]
-    if not measures:
-        raise NoSlice("the query lists values, and aggregates nothing")
     is_distinct = counts_keys and any(measure.is_distinct for measure in measures)
     key_rows = 1.0 if is_distinct else sum(arm.rows.rows_by(arm.keys) for arm in arms)
     amounts = {f"x{i}": measure.amount for i, measure in enumerate(measures)}
     amounts |= {f"f{i}": Amount(0, 1, measure.rows) for i, measure in enumerate(measures)}
     if key_rows > 2**60 or any(x.mass == inf or isnan(sum(x)) for x in amounts.values()):
-        raise NoSlice("the most that one key can add is not known")
+        raise Unbounded("the most that one key can add is not known")
     outputs = [
         model.Output(name, cast(values[x], kind).sql, reader.is_measure(values[x]))
         for x, (name, kind) in zip(
             tree.root.columns, ((c.name, c.type) for c in tree.columns), strict=True
         )
     ]
+    keys, has_series = (
+        {f"g{i}": x for i, x in enumerate(arms[0].keys)},
+        is_series(tree, arms[0].keys),
+    )
+    origins = {
+        n: own for n, x in keys.items() if has_series and (own := origin_of(tree, x, n, facts))
+    }
     plan = model.Plan(
         "",
-        tuple(amounts),
-        None,
-        tuple(model.Key("NULL", key.type) for key in arms[0].keys),
+        (*amounts, *origins),
+        " AND ".join(x for each in origins.values() for x in each.conditions) or None,
+        tuple(
+            model.Key(origins[n].key if n in origins else "NULL", x.type) for n, x in keys.items()
+        ),
         tuple(
             model.Aggregate(each.function, f't."x{i}"', "DOUBLE", each.type, f't."f{i}"')
             for i, each in enumerate(measures)
@@ -118,11 +134,12 @@ def slice_tree(tree: Tree, facts: Mapping[str, KeyFacts], time_zone: str) -> tup
         tuple(model.Order(x.sql, "DESC" in way, "FIRST" in way) for x, way in reader.order),
         *((reader.cut.count, reader.cut.offset) if reader.cut else (None, 0)),
         time_zone=time_zone,
+        is_series=has_series,
     )
     ctes = tree.ctes | {number: local.rel for number, local in localizer.ctes.items()}
     totals, most = _totals(replace(tree, ctes=ctes), arms, is_distinct)
-    names, has_series = [c.name for c in totals.columns], _is_series(tree, arms[0].keys)
-    return totals, Outer(names, most, plan, amounts, key_rows, counts_keys, has_series)
+    names = [column.name for column in totals.columns]
+    return totals, Outer(names, most, plan, amounts, key_rows, counts_keys, origins)
 
 
 class _Reader:
@@ -225,58 +242,3 @@ def _totals(tree: Tree, arms: list[_Arm], counts_keys: bool) -> tuple[Tree, int]
     most = MOST_CELLS // len(named)
     root = Project([Limit([rel], most)], {fresh(x.type): x for x in named.values()})
     return replace(tree, root=root, columns=[Column(n, x.type) for n, x in named.items()]), most
-
-
-def _is_series(tree: Tree, keys: list[Expr]) -> bool:
-    """Whether the keys are time buckets or listed values. An age, of two times, is no bucket."""
-    sources, conditions = dict[Expr, Expr](), list[Expr]()
-    for rel in tree.walk():
-        match rel:
-            case Project():
-                sources |= rel.items
-            case Shared():
-                sources |= rel.names
-            case SetOperation():
-                sources.update(zip(rel.outputs, rel.arms[0], strict=True))
-            case Filter():
-                conditions += rel.conditions
-            case Join():
-                conditions += rel.rest
-
-    def source(x: Expr) -> Expr:
-        while sources.get(x, x) != x:
-            x = sources[x]
-        return x
-
-    listed = {source(term) for each in conditions for term in _listed(each)}
-
-    def is_fixed(key: Expr) -> bool:
-        left, seen, times = [key], set(listed), 0
-        while left:
-            if (x := source(left.pop())) in seen:
-                continue
-            seen.add(x)
-            if is_moment(x.type):
-                times += not _is_constant(x)
-            elif x.is_column:
-                return False
-            else:
-                left += x.args
-        return times < 2
-
-    return bool(keys) and all(map(is_fixed, keys))
-
-
-def _listed(condition: Expr) -> set[Expr]:
-    """The terms that must equal one of some constants, for `condition` to be true."""
-    if condition.name in ("AND", "OR"):
-        join = set.union if condition.name == "AND" else set.intersection
-        return join(*map(_listed, condition.args))
-    terms = {x for x in condition.args if not _is_constant(x)}
-    is_list = condition.name.endswith(("contains", "_has"))
-    is_list |= condition.name in ("=", "IN", "IS NULL", "IS NOT DISTINCT FROM")
-    return terms if is_list and len(terms) == 1 else set()
-
-
-def _is_constant(x: Expr) -> bool:
-    return not any(part.is_column for part in x.walk())

@@ -13,7 +13,7 @@ from collections import defaultdict
 from pathlib import Path
 
 EFFORT = r"waited (\S+) ran (\S+) CPU (\S+) s, (\S+) MB"
-CALLS = re.compile(rf"time in ([\w ]+): (\d+) on .*?{EFFORT}; slowest (\S+) s .*?{EFFORT}")
+CALLS = re.compile(rf"time in ([\w ]+): (\d+) on .*?{EFFORT};.*? slowest (\S+) s .*?{EFFORT}")
 PLANNING = re.compile(r"([a-z][a-z ]*) ([\d.]+) s")
 
 

@@ -101,6 +101,14 @@ class Scans(ScanPlacer):
     def uncounted(self) -> BitMap:
         return self.wanted - self.done
 
+    @property
+    def to_scan(self) -> BitMap:
+        """The uncounted chunks, but for those that are being read from rollups."""
+        return (
+            self.waiting.union(BitMap(), *(grant.left for grant in self.grants.values()))
+            - self.done
+        )
+
     def grant(self, assignments: dict[str, list[int]], reporting: Reporting, now: float) -> None:
         at_once(self.granting)(assignments, reporting, lambda: now)
 

@@ -10,6 +10,7 @@ Shards' runs are kept apart from chunks' runs until every shard is in, so that t
 
 from collections.abc import Callable, Iterable, Mapping
 from math import inf
+from statistics import median_low
 
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap
@@ -31,8 +32,8 @@ from foresum.scheduler.speculation import Speculation
 from foresum.synopses.shards.access import ShardPath
 
 NO_PATH = ShardPath(ChunkSet(), ShardRead("", (), ChunkSet()), 0.0, 0.0)
-HEDGE_SLACK = 0.02
-"""A read is late after twice the time of its peers, and so many seconds more."""
+HEDGE_FACTOR, HEDGE_SLACK = 1.25, 0.02
+"""An urgent read is late after so many times the time of its peers, and so many seconds more."""
 THRIFT_MARGIN = 10
 """A ready job leans to cheap holders if its deadline leaves so many times the time it needs."""
 TASK_ROWS = 500_000_000
@@ -60,6 +61,9 @@ class ShardReads(TaskSet):
         """The money left buys no shard, and none is being read."""
         self.pace, self._paces = 1.0, 0
         """A shard's measured time over its predicted time, and how many reports that rests on."""
+        self._work = self.dispatcher.pool.work(self.path.cpu, self.path.read.size)
+        self._finished: set[Machine] = set()
+        """These have done their part of the present read, so its turn has come there."""
         self._is_released = self._is_folded = False
         self._asked: dict[int, str] = {}
         self._apart = BitMap()
@@ -154,7 +158,7 @@ class ShardReads(TaskSet):
     # Hooks
 
     def cost(self, split: int) -> float:
-        return self.pace * self.path.cpu
+        return self.pace * self._work
 
     def holders(self, split: int) -> tuple[str, ...]:
         return self.catalog.holders[split]
@@ -216,6 +220,8 @@ class ShardReads(TaskSet):
 
     def _wait(self, machine: Machine, now: float) -> float:
         own = self._loads.get(machine, 0.0) / machine.speed
+        if machine in self._finished and self.attempts:
+            return own
         return max(self.dispatcher.wait(machine, "sweep", now), own)
 
     def _place(
@@ -237,20 +243,36 @@ class ShardReads(TaskSet):
         has_time = budget.seconds(now) > THRIFT_MARGIN * self.need(now)
         is_thrifty = budget.most < inf or (has_time and not self.dispatcher.is_urgent)
         names = {name for own in choices.values() for name in own} if is_few else machines
-        return balance(choices, {n: self._taker(machines[n], is_thrifty, now) for n in names})
+        waits = {name: self._wait(machines[name], now) for name in names}
+        heed = 1.0 if is_few else self._heed(list(waits.values()), now)
+        takers = {n: self._taker(machines[n], is_thrifty, heed * waits[n]) for n in names}
+        return balance(choices, takers)
 
-    def _taker(self, machine: Machine, is_thrifty: bool, now: float) -> Taker:
+    def _heed(self, waits: list[float], now: float) -> float:
+        """How much of each worker's wait counts. A job that tried to level long queues by itself
+        would pile onto half of the workers, as would all that were placed before the next reports.
+        So a worker whose queue is a tenth longer than usual only gets a tenth less of each job."""
+        need = self.need(now)
+        return need / (need + median_low(waits)) if need and waits else 1.0
+
+    def _taker(self, machine: Machine, is_thrifty: bool, wait: float) -> Taker:
         kind, setup = machine.hello.machine, self.policy.setup / machine.speed
         weight = kind.price / kind.cpu if is_thrifty and kind.price else 1.0
-        start = self._wait(machine, now) + setup
-        return Taker(start, self.seconds(machine), setup * machine.users, weight)
+        return Taker(wait + setup, self.seconds(machine), setup * min(machine.users, 2), weight)
 
     def _launch(self, placement: Placement[int], now: float) -> None:
         if shares := self._affordable(placement.assignments):
             if not self.attempts:  # these are predicted at another pace than the earlier ones were
                 self._slowness.clear()
+                self._finished.clear()
+                self._note_prediction(sum(map(len, shares.values())), placement)
             self._choose_inline_rows()
             self._send_shares(shares, placement.finish, now)
+
+    def _note_prediction(self, count: int, placement: Placement[int]) -> None:
+        read, seconds = self.path.read, max(placement.finish.values())
+        work = f"{count * read.rows:,} rows and {count * read.size / 1e6:.0f} MB"
+        self.dispatcher.note(f"{count} shards should have {work}, and take {seconds:.3f} s")
 
     def _choose_inline_rows(self) -> None:
         dispatcher, workers = self.dispatcher, len(self.dispatcher.machines)
@@ -324,7 +346,13 @@ class ShardReads(TaskSet):
         if len(ratios := self._slowness) < len(self.attempts):
             return attempt.due
         usual = ratios[len(ratios) // 2] * attempt.predicted
+        if self.dispatcher.is_urgent:
+            return attempt.began + HEDGE_FACTOR * usual + HEDGE_SLACK
         return attempt.began + self.speculation.allowance(usual)
+
+    def distrust(self, attempt: Attempt, now: float) -> None:
+        super().distrust(attempt, now)
+        self.dispatcher.timings.note_late(attempt.number, attempt.machine)
 
     def _learn(self, attempt: Attempt, splits: BitMap, outcome: Outcome, now: float) -> None:
         super()._learn(attempt, splits, outcome, now)

@@ -76,7 +76,7 @@ class Sweep:
 
     def need(self, now: float) -> float:
         """About how many seconds of the pool the job needs to be ready or, if it is, exact."""
-        chunks = self._scans.uncounted
+        chunks = self._scans.to_scan
         speed = sum(machine.speed for machine in self._scans.machines(now).values()) or 1.0
         is_near = self.ranking and not (self._publisher.is_ready or self._rounds.is_hopeless)
         share = (
@@ -89,7 +89,8 @@ class Sweep:
         scans, context, source = self._scans, self._context, self._context.source
         scans.recall("early")
         yield from self._pause()
-        chosen, self._context.dispatcher.need = self._allotment.sweepers(now), self.need(now)
+        chosen = self._allotment.sweepers(now)
+        context.dispatcher.need = max(context.dispatcher.need, self.need(now))  # of shards too
         is_few = len(scans.waiting) <= FEW_CHUNKS and context.dispatcher.is_urgent
         if is_few or not chosen or self._allotment.is_set or not is_busy(chosen, now):
             return

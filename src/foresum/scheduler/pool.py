@@ -5,7 +5,7 @@ that each report corrects, so being wrong costs time and never an answer.
 """
 
 from bisect import insort
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Sized
 from dataclasses import dataclass, field
 from math import exp, inf
@@ -17,7 +17,8 @@ from cachetools import LRUCache
 from pyroaring import BitMap
 
 from foresum.model.cells import KNOWN_TABLES, MemberLoad
-from foresum.model.machine import Hello
+from foresum.model.costs import machine_seconds
+from foresum.model.machine import Hello, MachineClass
 from foresum.model.tasks import Report
 from foresum.model.tuning import PlannerTuning
 from foresum.scheduler.pacing import Steps, step_on
@@ -172,6 +173,7 @@ class Pool:
         self.duplicates = DuplicateBudget(tuning, self.machines)
         self._usable: dict[str, Machine] = {}
         self._speed: tuple[object, float] = None, 0.0
+        self._classes = Counter[MachineClass]()
         self._idle: dict[Queue, tuple[float, list[Machine]]] = {}
         """When to search again, and the machines that were last found idle."""
         self._usable_until = -inf
@@ -191,15 +193,16 @@ class Pool:
 
     def join(self, hello: Hello, now: float) -> None:
         self.first_met = min(self.first_met, now)
-        if hello.name not in self.machines:
-            insort(self.names, hello.name)
+        self.leave(hello.name)
+        insort(self.names, hello.name)
+        self._classes[hello.machine] += 1
         self.machines[hello.name] = Machine(hello, now + self._tuning.idle_silence, heard=now)
-        self._usable_until = -inf
 
     def leave(self, name: str) -> Machine | None:
         self._usable_until = -inf
         if name in self.machines:
             self.names.remove(name)
+            self._classes -= Counter([self.machines[name].hello.machine])
         return self.machines.pop(name, None)
 
     def do_chore(self) -> float:
@@ -282,6 +285,12 @@ class Pool:
         if self._speed[0] is not (usable := self.usable(now)):
             self._speed = usable, sum(machine.speed for machine in usable.values())
         return self._speed[1]
+
+    def work(self, cpu: float, size: float) -> float:
+        """The seconds of a full core that so much computing and reading are worth on this pool."""
+        classes = self._classes.items()
+        pace = sum(count / (machine_seconds(kind, cpu, size) or inf) for kind, count in classes)
+        return sum(count * kind.cpu for kind, count in classes) / pace if pace else cpu
 
     def _excuse_correlated_silence(self, now: float) -> None:
         """To duplicate the work of all that a full network keeps quiet would only fill it more."""

@@ -21,6 +21,9 @@ class _Calls:
     ran: float = 0.0
     cpu: float = 0.0
     size: int = 0
+    late: list[str] = field(default_factory=list)
+    replies: list[float] = field(default_factory=list)
+    """How long each took to come."""
     slowest: tuple[float, Machine, Outcome] | None = None
 
     def describe(self, born: float) -> str:
@@ -28,11 +31,16 @@ class _Calls:
         if self.slowest is None:
             return f"{text} s, with no reply"
         seconds, machine, last = self.slowest
+        replies = sorted(self.replies)
+        half, most = (replies[tenths * len(replies) // 10] for tenths in (5, 9))
         return (
             f"{text} to {self.ended - born:.2f} s, "
             f"{_effort(self.waited, self.ran, self.cpu, self.size)}; "
+            f"p50 {half:.3f}, p90 {most:.3f}; "
             f"slowest {seconds:.3f} s on {machine.name} ({machine.hello.machine.name}), "
             f"{_effort(last.waited, last.seconds, last.cpu, last.bytes_read)}"
+            + f"; {len(self.late)} duplicated, last from {', '.join(self.late[-3:])}"
+            * bool(self.late)
         )
 
 
@@ -52,12 +60,18 @@ class Timings:
         if outcome.number in self._open and not isinstance(outcome, Released):
             calls, sent = self._open[outcome.number]
             calls.ended = now
+            calls.replies.append(now - sent)
             calls.waited += outcome.waited
             calls.ran += outcome.seconds
             calls.cpu += outcome.cpu
             calls.size += outcome.bytes_read
             if calls.slowest is None or now - sent > calls.slowest[0]:
                 calls.slowest = now - sent, machine, _figures_of(outcome)
+
+    def note_late(self, number: int, machine: Machine) -> None:
+        """A task is being duplicated."""
+        if number in self._open:
+            self._open[number][0].late.append(machine.name)
 
     def note_closed(self, number: int) -> None:
         self._open.pop(number, None)

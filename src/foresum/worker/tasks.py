@@ -32,6 +32,7 @@ from foresum.model.tasks import (
     Released,
     Scan,
     Scanned,
+    ShardRead,
     Urgency,
     weight,
 )
@@ -202,7 +203,7 @@ class Tasks:
         task, kind, is_early = order.task, kind_of(order.task), order.lane == "early"
         if order.urgent is not None:
             self._set_urgency(job, order.urgent, order.need or job.demand.need, now)
-        demand = job.demand if kind.is_bulk else Demand(now)
+        demand = job.demand if kind.is_bulk or isinstance(task, ShardRead) else Demand(now)
         if kind.fetches_runs:
             demand = job.folding = job.folding or demand
         if isinstance(task, Reduce | RunFragment):

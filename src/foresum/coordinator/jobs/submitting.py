@@ -31,6 +31,7 @@ from foresum.coordinator.jobs.admission import Admission
 from foresum.coordinator.jobs.changing import Changes, Check, Settle, Statement, report, view_of
 from foresum.coordinator.jobs.doomed import origins_of
 from foresum.coordinator.jobs.forecasts import Forecaster
+from foresum.coordinator.jobs.overtaking import if_overtaken
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.pinning import large_of, pin
 from foresum.coordinator.jobs.resolving import Resolver
@@ -164,7 +165,8 @@ class Submits:
             await self._store.mirror.sync()
             if submission.id not in self._store.jobs:
                 with suppress(Fenced):
-                    await self._create(submission, names)
+                    async with if_overtaken(self._store, Fenced):
+                        await self._create(submission, names)
             if submission.id in self._store.jobs:
                 return self._store.jobs[submission.id]
         raise Unavailable(f"job {submission.id} could not be started here")
@@ -281,7 +283,8 @@ class Submits:
                 left = await self._prepared(submission, statement)
                 names = await planners.table_names(left.caller.user, left.request.sql)
                 with suppress(Fenced):
-                    await self._create(left, names)
+                    async with if_overtaken(self._store, Fenced):
+                        await self._create(left, names)
             if id in self._store.jobs:
                 return self._store.jobs[id]
         self._changes.is_needed(statement)  # which may know why

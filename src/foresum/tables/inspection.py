@@ -212,7 +212,8 @@ def _held_still(
             yield Path(copy.path), file, copy.wait()
     else:
         try:
-            yield folder / path, file, storage.fingerprint(folder / path, whole)
+            digest = storage.digest_whole if whole else storage.fingerprint
+            yield folder / path, file, digest(folder / path)
         except (ValueError, QueryError):  # which a change would explain
             if _describe(path, folder) == file:
                 unfinished.require_closed(folder / path)

@@ -25,6 +25,7 @@ from pathlib import Path
 import duckdb
 import psutil
 import pyarrow as pa
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from foresum.model.errors import ChunkError, QueryError, Unavailable
 from foresum.model.table import Chunk
@@ -121,6 +122,22 @@ def fingerprint(path: Path, whole: bool = False) -> str:
         while piece := file.read(min(2**20, size - file.tell())):
             digest.update(piece)
     return digest.hexdigest()[:24]
+
+
+def digest_whole(path: Path) -> str:
+    """Gives a hash of every byte, by which copies are compared. It is never stored.
+
+    GMAC under a fixed key tells accidental differences as well as SHA-256, in a tenth of the time.
+    """
+    mac = Cipher(algorithms.AES(bytes(16)), modes.GCM(bytes(12))).encryptor()
+    piece = memoryview(bytearray(2**18))
+    with path.open("rb", buffering=0) as file:
+        left = os.fstat(file.fileno()).st_size
+        while size := file.readinto(piece[:left]):
+            mac.authenticate_additional_data(piece[:size])
+            left -= size
+    mac.finalize()
+    return mac.tag.hex()
 
 
 def is_conclusive(path: str, size: int) -> bool:

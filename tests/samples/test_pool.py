@@ -36,7 +36,7 @@ class Host:
     def __init__(self, name: str, folder: Path) -> None:
         self.name, self.folder, self.data = name, folder, folder
         self.source, self.packs = ChunkSource(folder), PackStore(folder / "packs")
-        self.before, self.served, self.is_frozen = {}, [], False
+        self.before, self.served, self.is_frozen, self.chore_cpu = {}, [], False, {}
         self._engine, self._turn, self._links = Engine(), asyncio.Lock(), set()
 
     async def start(self, workers: Workers) -> None:

@@ -67,6 +67,7 @@ def handlers(host: WorkerHost) -> Handlers:
         calls.Hold: builder.hold,
         calls.Keep: builds.keep,
         calls.EndBuild: builds.end,
+        calls.TakeCosts: lambda *_: {name: host.chore_cpu.pop(name) for name in [*host.chore_cpu]},
     }
 
 

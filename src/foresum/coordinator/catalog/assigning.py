@@ -67,13 +67,16 @@ async def assign(
     errands: list[Errand],
     pool: Callable[[], Mapping[str, Worker]],
     on_delay: Callable[[str | None], object] = lambda _: None,
-) -> None:
+) -> float:
     """Return once every errand is done or given up. `pool` gives the workers that may be used.
 
-    `on_delay` is told what they have long been waiting for, or None.
+    `on_delay` is told what they have long been waiting for, or None. The result is the seconds
+    for which the workers had calls, each weighted by its speed.
     """
-    if errands:
-        await (await asyncio.to_thread(_Batch, errands, pool, on_delay)).run()
+    if not errands:
+        return 0.0
+    await (batch := await asyncio.to_thread(_Batch, errands, pool, on_delay)).run()
+    return batch.busy
 
 
 def speed(worker: Worker) -> float:
@@ -120,7 +123,7 @@ class _Batch(TaskSet):
         """The second are left to their `best` workers."""
         self._timely: dict[str, float] = {}
         """The speed of each worker that others may leave errands to."""
-        self._whole_speed = self._top_speed = 0.0
+        self._whole_speed = self._top_speed = self.busy = 0.0
         for split, errand in enumerate(errands):
             for own in [self._only[name] for name in errand.only] or [self._anyone]:
                 own.add(split)
@@ -220,6 +223,7 @@ class _Batch(TaskSet):
                 "%s failed at an errand: %s", machine.name, error, exc_info=error is not cause
             )
         line.running, now, outcome = None, monotonic(), Outcome(job="", number=number)
+        self.busy += (now - line.began) * machine.speed
         if error is None or split in self.wanted - self.done:
             errand.error = error
         if error is None:

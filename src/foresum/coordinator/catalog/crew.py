@@ -69,6 +69,15 @@ class Crew:
             self.workers, dict.fromkeys(self._joined, calls.EndBuild(self.build)), type(None)
         )
 
+    async def log_costs(self) -> None:
+        """The costs are those of all the workers' chores since the last long build."""
+        if (seconds := monotonic() - self._began) > 5 * LOGGED_SECONDS:
+            asks = dict.fromkeys(self._joined, calls.TakeCosts())
+            replies = await ask_all(self.workers, asks, dict[str, float])
+            costs = sum(map(Counter, replies.values()), Counter[str]()).most_common()
+            told = ", ".join(f"{name} {cpu:.1f}" for name, cpu in costs)
+            log.info("a build ended after %.1f s. Its CPU seconds: %s", seconds, told)
+
     async def tell(self, messages: Mapping[str, object]) -> set[str]:
         """Gives those of the workers that act on theirs in good time."""
         if self._has_ended:
@@ -100,11 +109,13 @@ class Crew:
             for errand in errands:
                 errand.only = sound.intersection(errand.only or among or sound) or errand.only
                 errand.best = None if errand.best in barred else errand.best
-        await assign(errands, pool, partial(setattr, self._troubles, "delay"))
+        busy = await assign(errands, pool, partial(setattr, self._troubles, "delay"))
         if errands and (seconds := monotonic() - began) > LOGGED_SECONDS:
             log.info(
-                "a build took %.1f s over %d errands, such as %s",
+                "a build took %.1f s, from %.1f s on, with %.1f cores at %d errands such as %s",
                 seconds,
+                began - self._began,
+                busy / seconds,
                 len(errands),
                 errands[0].purpose,
             )

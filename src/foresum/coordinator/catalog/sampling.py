@@ -89,10 +89,12 @@ async def build_synopsis(
             if not await Holdings.of([synopsis]).find_lost(workers):
                 break
             synopsis = await executor.build(replace(wanted, review=False), sizes, synopsis)
-        return await publication.hand_over(synopsis, conclude, is_final=True)
+        synopsis = await publication.hand_over(synopsis, conclude, is_final=True)
     finally:
         executor.stop()
         await crew.disband()
+    await crew.log_costs()
+    return synopsis
 
 
 async def _await_holders(workers: Workers, held: Holdings) -> None:

@@ -136,6 +136,10 @@ class EndBuild(Struct, frozen=True):
     build: str
 
 
+class TakeCosts(Struct, frozen=True):
+    """Reply: the CPU seconds of each kind of chore, since the worker was last asked."""
+
+
 class Hold(Struct, frozen=True):
     """Fetch and decode packs ahead of any query, while there is room for them."""
 

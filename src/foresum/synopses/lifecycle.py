@@ -47,6 +47,7 @@ from foresum.synopses.samples.draw import SAMPLES
 from foresum.synopses.samples.executor import BuildExecutor, Harvest, Sizes
 from foresum.synopses.samples.summary import complete
 from foresum.synopses.samples.update import LEEWAY, compact
+from foresum.synopses.shards.building.thin import ThinShards
 from foresum.synopses.shards.building.upkeep import ShardExecutor, keep_shards
 from foresum.tables.summaries import rows_at
 
@@ -71,6 +72,8 @@ class Wanted(Struct, frozen=True):
     review: bool = False
     """Whether to choose views again, though the table is as it was."""
     tuning: RollupTuning = RollupTuning()
+    joined: tuple[str, ...] | None = None
+    """If this is given, thin shards are chosen again, for joins on these columns."""
 
 
 def build(
@@ -109,6 +112,7 @@ class _Build:
         """What jobs could use so far. It has the old views until the new ones can replace them."""
         self._sharded = old
         """Only its shards count. They are kept apart, as another thread builds them."""
+        self._joined = wanted.joined
         self._publishing = Lock()
         self._published: tuple[object, ...] = (None,)
         self._known: pa.Table | None = None
@@ -193,7 +197,10 @@ class _Build:
             self._publish(at_once=True)
 
         jobs = [demand.footprint for demand in self._wanted.demands if demand.footprint]
-        self._sharded = keep_shards(executor, self._table, now, choice, jobs, is_review, publish)
+        joined, self._joined = self._joined, None
+        thin = ThinShards(executor, self._table, now, choice, joined)
+        now = keep_shards(executor, self._table, now, thin.rest, jobs, is_review, publish)
+        self._sharded = thin.keep(now, publish)
 
     def _keep(self, summaries: pa.Table) -> None:
         self._now, ids = replace(self._now, summaries=summaries), summaries["id"]
@@ -349,12 +356,12 @@ class _Build:
         self._now = replace(self._now, recipe=drawn[0], packs=drawn[1] + others)
 
     def _whole(self) -> Synopsis:
-        names = "shards", "next_shards", "unsharded_at"
+        names = "shards", "next_shards", "unsharded_at", "thin"
         return replace(self._now, **{name: getattr(self._sharded, name) for name in names})
 
     def _publish(self, at_once: bool = False) -> None:
         with self._publishing:
-            parts = self._now, self._sharded.shards, self._sharded.next_shards
+            parts = self._now, self._sharded.shards, self._sharded.next_shards, self._sharded.thin
             is_due = (at_once or self._is_growing) and not all(map(is_, parts, self._published))
             if is_due and self._executor.publish(self._whole(), at_once):
                 self._published = parts

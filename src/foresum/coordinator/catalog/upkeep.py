@@ -37,6 +37,7 @@ from foresum.coordinator.catalog.holding import (
     known_stocks,
     sweep_packs,
 )
+from foresum.coordinator.catalog.joining import SharedIds
 from foresum.coordinator.catalog.sampling import build_synopsis
 from foresum.coordinator.catalog.traffic import Traffic, settled_until
 from foresum.coordinator.workers import Workers
@@ -125,7 +126,7 @@ class _Watch:
         self.claimed_since = self.claimed_since or self.beat[1]
         return STALE_SECONDS * min(1 + (self.beat[1] - self.claimed_since) / 60, MOST_STALE)
 
-    def is_due(self, entry: Entry, traffic: Traffic) -> bool:
+    def is_due(self, entry: Entry, traffic: Traffic, shared: Set[str] = frozenset()) -> bool:
         now = time.monotonic()
         if entry.built != self.built[0]:
             self.built = entry.built, now
@@ -134,7 +135,8 @@ class _Watch:
             return False
         if (self.failing_since or entry.table == self.retry[0]) and now < self.retry[1]:
             return False
-        return not entry.sampled or bool(self.lack.due()) or traffic.is_due(entry)
+        is_lacking = bool(self.lack.due() or shared - set(entry.joined))
+        return not entry.sampled or is_lacking or traffic.is_due(entry)
 
 
 class _Contents(NamedTuple):
@@ -173,15 +175,15 @@ def _with_shard_moves(made: Synopsis, base: Sequence[Shards], stored: Synopsis |
     later = stored.generations if stored else []
     was, now = ({shards.sharding: shards.holders for shards in each} for each in (base, later))
 
-    def placed(shards: Shards | None) -> Shards | None:
-        if shards is None or shards.sharding not in was.keys() & now.keys():
+    def placed(shards: Shards) -> Shards:
+        if shards.sharding not in was.keys() & now.keys():
             return shards
         triples = zip(shards.holders, was[shards.sharding], now[shards.sharding], strict=True)
         return replace(
             shards, holders=tuple(new if own == old else own for own, old, new in triples)
         )
 
-    return replace(made, shards=placed(made.shards), next_shards=placed(made.next_shards))
+    return made.with_generations(placed)
 
 
 @contextmanager
@@ -194,7 +196,7 @@ def _noting_why(table: str) -> Iterator[None]:
 
 class Upkeep:
     def __init__(self, entries: Entries, workers: Workers, traffic: Traffic) -> None:
-        self._traffic = traffic
+        self._traffic, self._shared_ids = traffic, SharedIds(entries, traffic.tuning)
         self._entries, self._ledger, self._workers = entries, entries.ledger, workers
         self._watches: dict[str, _Watch] = {}
         self._contents = alru_cache(maxsize=4)(self._load_contents)
@@ -210,20 +212,28 @@ class Upkeep:
             await self._ledger.commit({}, {}, [CLAIMS + lineage, BEATS + lineage])
         self._manned_at = time.monotonic() if self._workers.live else self._manned_at
         can_try = self._workers.live or time.monotonic() > self._manned_at + NO_WORKER_SECONDS
+        shared = await self._shared_ids.of(entries)
         for lineage, entry in wanted.items():
             watch = self._watches.setdefault(lineage, _Watch())
             is_free = watch.build is None or watch.build.done()
-            if is_free and can_try and watch.is_due(entry, self._traffic):
+            if (
+                is_free
+                and can_try
+                and watch.is_due(entry, self._traffic, shared.get(lineage, set()))
+            ):
                 watch.build = asyncio.create_task(self._claim_and_build(entry, watch))
 
     async def wait(self, name: str) -> Entry:
         """The entry, once the workers hold all that is wanted for the files and jobs it has now."""
         started, (asked, _) = time.monotonic(), await self._entries.require(name)
-        newest = self._traffic.insist(asked)
+        newest, shared = self._traffic.insist(asked), await self._shared(asked)
         self._entries.changed.set()
         while (entry := (await self._entries.require(name))[0]).wants_synopses:
             is_overtaken = entry.lineage == asked.lineage and entry.built >= asked.version
             is_built = entry.sampled or (is_overtaken and entry.version > asked.version)
+            if is_built and not shared <= set(entry.joined):  # the other table may have gone since
+                shared &= await self._shared(entry)
+                is_built = shared <= set(entry.joined)
             if is_built and (entry.reviewed or 0.0) >= newest and await self._is_stored(entry):
                 break
             self._watches.setdefault(entry.lineage, _Watch()).awaited = asked.version
@@ -233,6 +243,9 @@ class Upkeep:
                 raise Unavailable(f"cannot sample {entry.name}: no worker is connected")
             await asyncio.sleep(min(0.02 + (time.monotonic() - started) / 20, BEAT_SECONDS / 2))
         return entry
+
+    async def _shared(self, entry: Entry) -> set[str]:
+        return (await self._shared_ids.of(await self._entries.all())).get(entry.lineage, set())
 
     async def _is_stored(self, entry: Entry) -> bool:
         """Whether the workers have all its packs. If not, its repair is due at once."""
@@ -321,8 +334,11 @@ class Upkeep:
         keys = {demand_key(name, table.layout), *(previous.forebears if previous else ())}
         demands = [demand for demand in demands if demand.table in keys]
         is_due, tuning = self._traffic.is_due(entry), self._traffic.tuning
-        wanted = Wanted(entry.seed, entry.rollups, demands, is_due, tuning)
+        ids = (await self._shared(entry)).union(*(demand.joined for demand in demands))
+        joined = tuple(sorted(ids)) if is_due or ids - set(entry.joined) else None
+        wanted = Wanted(entry.seed, entry.rollups, demands, is_due, tuning, joined)
         built = replace(entry, reviewed=newest) if wanted.review else entry
+        built = built if joined is None else replace(built, joined=joined)
         base = Holdings.of([previous] if previous else [])
 
         async def commit(synopsis: Synopsis, is_final: bool = False) -> None:
@@ -415,7 +431,7 @@ class Upkeep:
             new = replace(entry, synopsis=blob, problem=problem, delay=None)
             if is_final:
                 new = replace(new, sampled=is_current, built=built.version, reviewed=built.reviewed)
-                new = replace(new, settled_until=built.settled_until)
+                new = replace(new, settled_until=built.settled_until, joined=built.joined)
             purged = self._traffic.cleared
             if purged != cleared and quoting(synopsis, self._traffic.asked(built.name)):
                 raise Fenced(f"the rollups of {built.name} were chosen for jobs that are purged")

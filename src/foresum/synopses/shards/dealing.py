@@ -5,6 +5,8 @@ values of unlike integer types, so tables that share an id can meet without an e
 key is null or heavy is *spread*: it is dealt by its chunk and its place there. So shards are even,
 a light key lies in one shard, and dealing is a pure function of the files.
 
+Thin shards are the first few of many more. A row that they lack is given a number past their last.
+
 Stored shards depend on every constant here, so none may change.
 """
 
@@ -72,7 +74,7 @@ def deal(
     if keys is None:
         shards = np.full(len(places), _NO_SHARD)
     else:
-        shards = _top(hashed := hashes(keys.values), sharding)
+        shards = _top(hashed := hashes(keys.values), sharding.bits + sharding.thin)
         shards[is_heavy(sharding, hashed)] = _NO_SHARD
         if keys.values.null_count:
             shards[keys.values.is_null().to_numpy(zero_copy_only=False)] = _NO_SHARD
@@ -81,7 +83,9 @@ def deal(
             shards = shards.take(keys.codes, mode="clip")
     spread = np.flatnonzero(is_spread := shards == _NO_SHARD)
     seeds = mix(chunks[spread].astype(np.uint64) ^ _ROW_SALT)
-    shards[spread] = _top(mix(seeds + places[spread]), sharding)
+    shards[spread] = _top(mix(seeds + places[spread]), sharding.bits)
+    if not sharding.keeps_spread:
+        shards[spread] = sharding.count
     return Dealt(shards, is_spread)
 
 
@@ -91,5 +95,5 @@ def deal_piece(sharding: Sharding, chunk: Chunk, piece: Piece) -> Dealt:
     return deal(sharding, keys, piece.for_rows(chunk, lambda c: np.uint32(c.id)), piece.places())
 
 
-def _top(hashed: Hashes, sharding: Sharding) -> npt.NDArray[np.uint16]:
-    return (hashed >> np.uint64(48)).astype(np.uint16) >> np.uint16(16 - sharding.bits)
+def _top(hashed: Hashes, bits: int) -> npt.NDArray[np.uint16]:
+    return (hashed >> np.uint64(48)).astype(np.uint16) >> np.uint16(16 - bits)

@@ -11,6 +11,8 @@ from foresum.model.table import Chunk, Column, Layout
 class Chosen(Struct, frozen=True):
     sharding: Sharding
     design: Design
+    thin: "tuple[Chosen, ...] | None" = None
+    """The reply to a lesson with `joined` columns has these, and no design of its own."""
 
 
 class Lesson(Struct, frozen=True):
@@ -26,6 +28,8 @@ class Lesson(Struct, frozen=True):
     """One copy of the shards may take so many bytes."""
     row_bytes: float = 0.0
     """The present design has proved to take so many bytes a row, if that is known."""
+    joined: tuple[str, ...] = ()
+    """If it names any columns, the choice is of thin shards by those."""
 
 
 class Choose(Struct, frozen=True):

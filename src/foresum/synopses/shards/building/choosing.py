@@ -28,7 +28,7 @@ from foresum.scan.source import ChunkSource
 from foresum.synopses.samples.packfile import PackFile, conformed
 from foresum.synopses.samples.weights import names_a_thing
 from foresum.synopses.shards import dealing, segments
-from foresum.synopses.shards.building import writer
+from foresum.synopses.shards.building import thin_choice, writer
 from foresum.synopses.shards.building.calls import Chosen, Lesson
 from foresum.synopses.shards.building.spans import new_name
 from foresum.synopses.shards.building.upkeep import SAMPLE_ROWS, STRETCH
@@ -107,6 +107,15 @@ def choose(
         return None
     ids = {c: _survey(rows, c.name, choice.rows) for c in columns if c.type in dealing.KEY_TYPES}
     sharding = _sharding(choice, ids, lesson.present.sharding if lesson.present else None)
+    if lesson.joined:
+        joined = {
+            c: _as_thin_key(id, len(rows)) for c, id in ids.items() if c.name in lesson.joined
+        }
+        trial = Sharding("", None, 0), Span("", ChunkSet(), tuple(columns))
+        thin = thin_choice.choose_thin(
+            choice, sharding, joined, _row_bytes(rows, *trial, ids, scratch)
+        )
+        return Chosen(sharding, Design(), tuple(thin))
     needs = {column.name: _guessed_need(column, ids.get(column)) for column in columns}
     if times := [column.name for column in columns if is_moment(column.type)]:
         needs[max(times, key=lambda name: name in (choice.ranged or ()))] = TIME_NEED
@@ -241,6 +250,12 @@ def _heavy(id: _Id, bits: int) -> bytes:
     most = np.argsort(-id.sightings, kind="stable")[:MOST_HEAVY]
     most = most[id.sightings[most] >= max(HEAVY_SIGHTINGS, share * id.sightings.sum())]
     return bytes(np.unique(id.marks[most]))
+
+
+def _as_thin_key(id: _Id, sampled: int) -> thin_choice.Id:
+    heavy = _heavy(id, dealing.MOST_BITS)
+    light = id.sightings[~np.isin(id.marks, np.frombuffer(heavy, np.uint32))].sum()
+    return thin_choice.Id(id.values, heavy, 1 - float(light) / sampled)
 
 
 def _guessed_need(column: Column, id: _Id | None) -> float:

@@ -8,7 +8,7 @@ import numpy as np
 from foresum.engine import Engine
 from foresum.model.table import Chunk
 from foresum.native import Codes
-from foresum.scan.decode import Texts, Unsupported, Vector
+from foresum.scan.decode import Texts, Unsupported, Vector, from_arrow
 from foresum.scan.decode.vector import constant, own_codes
 from foresum.scan.pieces import Bundle, Piece, read_bundle, read_pieces
 from foresum.scan.source import ChunkSource
@@ -65,8 +65,15 @@ class _Dealer:
         if not piece.count:
             return
         shards, is_spread = deal_piece(self._call.sharding, self._chunk, piece)
-        vectors = [piece.batch(t).column(n) for n, t in zip(self.columns, self._texts, strict=True)]
-        vectors += [self._owners(piece), _by_row(is_spread)]
+        named = zip(self.columns, self._texts, strict=True)
+        if self._call.sharding.thin:
+            kept = np.flatnonzero(shards < self._call.sharding.count)
+            shards, taken = shards[kept], piece.take(self.columns, kept)
+            vectors = [from_arrow(taken[name], texts) for name, texts in named]
+            vectors += [_by_row(piece.owners(self._chunk, kept)), _by_row(is_spread[kept])]
+        else:
+            vectors = [piece.batch(texts).column(name) for name, texts in named]
+            vectors += [self._owners(piece), _by_row(is_spread)]
         self._pieces += ((self._slots.take(shards), vectors),)
         rows = sum(len(slots) for slots, _ in self._pieces)
         text = rows * sum(texts.size / len(texts) for texts in self._texts if len(texts) > 256)

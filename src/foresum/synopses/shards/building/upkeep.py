@@ -102,7 +102,7 @@ def keep_shards(
     room = (tuning.total_budget * choice.size - taken) / COPIES
     if now.ranged is None or room <= 0 or choice.rows < max(tuning.least_layout_rows, 1):
         return replace(now, shards=None, next_shards=None)
-    keeper = _Keeper(executor, table.everything, now, room, publish)
+    keeper = Keeper(executor, table.everything, now, room, publish)
     shards, most = now.next_shards or now.shards, STRETCH * room / choice.rows
     if not (shards or is_review or choice.size > 2 * now.unsharded_at):
         return now
@@ -111,7 +111,7 @@ def keep_shards(
             publish(keeper.now)
             present = Chosen(shards.sharding, shards.design) if shards else None
             proved = spans.row_bytes(shards) if shards else 0.0
-            lesson = Lesson(*_sample(now), footprints, present, room, proved)
+            lesson = Lesson(*lesson_sample(now), footprints, present, room, proved)
             chosen = executor.choose([table.by_id[id] for id in keeper.rows], choice, lesson)
             if chosen is None:
                 return replace(now, shards=None, next_shards=None, unsharded_at=choice.size)
@@ -125,7 +125,7 @@ def keep_shards(
     return keeper.now
 
 
-def _sample(now: Synopsis) -> tuple[list[Pack], float]:
+def lesson_sample(now: Synopsis) -> tuple[list[Pack], float]:
     """Gives some packs, and the rate at which they hold the rows."""
     packs, rate = list[Pack](), 0.0
     for layer, rate in enumerate(now.recipe.rates["rank"] if now.recipe else ()):  # noqa: B007
@@ -135,7 +135,7 @@ def _sample(now: Synopsis) -> tuple[list[Pack], float]:
     return packs, rate
 
 
-class _Keeper:
+class Keeper:
     def __init__(
         self,
         executor: ShardExecutor,

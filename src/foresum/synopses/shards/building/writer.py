@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from foresum.engine import Engine
 from foresum.model.errors import DiskFull
@@ -30,7 +31,18 @@ def require_spare(folder: Path, size: float) -> None:
 
 def write(path: Path, sharding: Sharding, span: Span, rows: pa.Table) -> Facts:
     key = sharding.key.name if sharding.key else None
+    if key and sharding.is_census:
+        size = segments.write(path, rows[:0], span.chunks, span.columns, key, {}).size
+        return Facts(len(rows), _most_repeats(rows[key].filter(pc.invert(rows[SPREAD]))), {}, size)
     return segments.write(path, rows, span.chunks, span.columns, key, span.order, span.ranged)
+
+
+def _most_repeats(keys: pa.ChunkedArray) -> int:
+    """The keys are integers, or a dictionary that has each text once."""
+    values = keys.combine_chunks()
+    rising = np.sort((values.indices if pa.types.is_dictionary(keys.type) else values).to_numpy())
+    ends = np.flatnonzero(rising[1:] != rising[:-1]) + 1
+    return int(np.diff(ends, prepend=0, append=len(rising)).max())
 
 
 def from_parts(

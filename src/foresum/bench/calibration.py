@@ -38,7 +38,7 @@ from foresum.synopses.samples.summary import complete
 from foresum.system import spawning
 from foresum.tables import survey_here
 
-WAVE_MODES = (*calibration_shards.MODES, calibration_slices.MODE)
+WAVE_MODES = (*calibration_shards.MODES, *calibration_slices.MODES)
 MODES = ("warm", "half warm", "cold", "slid", *WAVE_MODES)
 ERROR, CONFIDENCE = 0.1, 0.95
 STEP = 0.15
@@ -171,8 +171,9 @@ class Bench:
             sql, ERROR, CONFIDENCE, headline=case.headline, simultaneous=case.simultaneous
         )
         lookups = {name: rows for name, rows in self._suite.lookups.items() if name in sql}
-        if calibration_slices.MODE in case.modes:
-            return SlicedRehearsal(self._engine, self.table, self.dealt("shards"), request, lookups)
+        if (mode := case.modes[0]) in calibration_slices.MODES:
+            dealt = self.dealt("shards")
+            return SlicedRehearsal(self._engine, self.table, dealt, request, lookups, mode)
         return Rehearsal(self._engine, self._source, self._store, self.table, request, lookups)
 
     def _truth(self, case: Case, cut: str = "") -> dict[tuple[Any, ...], dict[int, Any]]:

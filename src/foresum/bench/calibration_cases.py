@@ -10,6 +10,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet as pq
 
+from foresum.bench.calibration_auctions import AUCTIONS_SUITE
 from foresum.bench.calibration_ids import IDS
 from foresum.bench.calibration_journeys import JOURNEYS
 from foresum.bench.calibration_shops import SHOPS
@@ -209,6 +210,7 @@ SUITES = {
     "dealt": _TRAPS._replace(cases=_DEALT, key="visitor"),
     "users": USERS_SUITE,
     "journeys": JOURNEYS,
+    "auctions": AUCTIONS_SUITE,
     "ids": IDS,
     "shops": SHOPS,
     "flights": Suite(_write_flights, Sizes(budget=0.05, shallowest_rows=2000), {}, FLIGHTS),

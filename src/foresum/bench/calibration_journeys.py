@@ -1,6 +1,6 @@
 """Funnels, retention and sessions, over the table whose users were built to fool a sample."""
 
-from foresum.bench.calibration_slices import MODE
+from foresum.bench.calibration_slices import WHOLE
 from foresum.bench.calibration_suite import Case
 from foresum.bench.calibration_users import USERS_SUITE
 
@@ -33,6 +33,8 @@ _QUERIES = {
     "mean rows of a user": f"SELECT avg(n) FROM {_USERS}",
     "spend of returning users": f"SELECT sum(spent) FROM {_USERS} WHERE n > 1",
     "sessions by outcome": f"SELECT won, {_SESSIONS} FROM {_GAPS} GROUP BY 1",
+    "sessions of each day": f"SELECT ts::DATE, {_SESSIONS} FROM {_GAPS} GROUP BY 1",
+    "new users of each day": f"SELECT ts::DATE, count(*) FROM ({_FIRST}) GROUP BY 1",
     "rows for each session": f"SELECT count(*) / {_SESSIONS} FROM {_GAPS}",
     "rows past a daily cap": "SELECT count(*), sum(price) FROM (FROM events QUALIFY "
     "row_number() OVER (PARTITION BY user_id, ts::DATE ORDER BY ts) > 3)",
@@ -48,4 +50,4 @@ _QUERIES = {
     "JOIN (FROM events WHERE team = 2) b USING (user_id)",
 }
 
-JOURNEYS = USERS_SUITE._replace(cases=[Case(*each, modes=(MODE,)) for each in _QUERIES.items()])
+JOURNEYS = USERS_SUITE._replace(cases=[Case(*each, modes=(WHOLE,)) for each in _QUERIES.items()])

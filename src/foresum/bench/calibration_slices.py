@@ -6,12 +6,17 @@ It uses the product's own rules, waves and estimator. DuckDB runs each slice as 
 from collections.abc import Callable
 from typing import Any, cast
 
+import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from foresum.bench.calibration_shards import DealtTable
 from foresum.engine import Engine
+from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
+from foresum.model.shards import Shards
 from foresum.model.snapshot import Answer
+from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.plan import Binder, TableFacts, lookup_facts, tree_sql
 from foresum.planner.slices import Slice, SlicedExecution
@@ -19,7 +24,9 @@ from foresum.planner.slicing import plan_slices
 from foresum.scheduler import Execution, Host
 from foresum.synopses.shards.slices import rows_in
 
-MODE = "slices"
+MODES = WHOLE, THIN = "slices", "thin slices"
+"""Thin shards have an eighth of the keys. Each seed stands for another hash."""
+THIN_BITS = 3
 
 
 class SlicedRehearsal:
@@ -30,20 +37,26 @@ class SlicedRehearsal:
         dealt: DealtTable,
         request: Request,
         lookups: dict[str, pa.Table],
+        mode: str = WHOLE,
     ) -> None:
         self._engine, self._dealt, self._request, self._lookups = engine, dealt, request, lookups
         facts = {name: lookup_facts(rows) for name, rows in lookups.items()}
         facts["events"] = TableFacts(table.layout.columns, 10**6, is_large=True)
         tree = Binder(facts).bind(request.sql)
-        self._tree, self.slices = plan_slices(tree, {"events": (table, dealt.synopsis)}, request)
+        self._is_thin = mode == THIN
+        synopsis = _thinned(dealt.synopsis, dealt.catalog) if self._is_thin else dealt.synopsis
+        self._tree, self.slices = plan_slices(tree, {"events": (table, synopsis)}, request)
         self.plan = self.slices.outer.plan
         self._heavy: pa.Table | None = None
 
     def waves(self, seed: int) -> list[tuple[Answer, float]]:
         """Gives each answer that is published, and the share of the ranges that it rests on."""
         host, published = _Host(self._engine), list[tuple[Answer, float]]()
+        shuffled = np.random.default_rng(seed).permutation(1 << self.slices.bits)
 
         def run(wanted: Slice, then: Callable[[Answer], None]) -> Execution:
+            if self._is_thin:
+                wanted = replace(wanted, ranges=ChunkSet(shuffled[[*wanted.ranges]].tolist()))
             host.due.append(lambda: then(Answer(self._totals(wanted), [], True)))
             return cast(Execution, None)
 
@@ -65,6 +78,14 @@ class SlicedRehearsal:
         totals = self._engine.query(sql, _slice=rows, **self._lookups)
         self._heavy = totals if wanted.has_heavy else self._heavy
         return totals
+
+
+def _thinned(synopsis: Synopsis, whole: Shards) -> Synopsis:
+    sharding = replace(whole.sharding, bits=whole.sharding.bits - THIN_BITS, thin=THIN_BITS)
+    most = max(each.key_rows for each in whole.by_shard())
+    spans = tuple(replace(span, key_rows=most) for span in whole.spans)
+    thin = Shards(sharding, spans, ((),) * sharding.count, whole.facts[: sharding.count])
+    return replace(synopsis, shards=None, thin=(thin,))
 
 
 class _Host:

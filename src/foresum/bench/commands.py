@@ -185,7 +185,9 @@ def check(answers: TextIO, data: Path, threads: int) -> None:
 @bench.command()
 @option(
     "--suite",
-    type=click.Choice(["traps", "dealt", "users", "journeys", "ids", "shops", "flights"]),
+    type=click.Choice(
+        ["traps", "dealt", "users", "journeys", "auctions", "ids", "shops", "flights"]
+    ),
     default="traps",
 )
 @option("--only", multiple=True, help="Run just this case.")

@@ -1,0 +1,81 @@
+"""Early answers for joins on an id that is no table's key, on a real cluster."""
+
+import duckdb
+import pytest
+
+import foresum
+from foresum.bench.calibration import Bench, misses_too_often
+from foresum.bench.calibration_cases import SUITES
+from foresum.model.config import Limits
+from foresum.model.tuning import PlannerTuning, RollupTuning, Tuning
+
+TUNING = Tuning(
+    planner=PlannerTuning(quick_scan=0), rollups=RollupTuning(least_layout_rows=0, total_budget=9)
+)
+TABLES = {
+    "shown": "SELECT * EXCLUDE value, (hash(auction_id) % 90000)::INT AS user_id "
+    "FROM events WHERE NOT is_click",
+    "clicks": "SELECT auction_id, ts, value FROM events WHERE is_click",
+    "sales": "SELECT auction_id AS lot, ts, price FROM shown",
+}
+JOINED = "count(value) / count(*) FROM shown s LEFT JOIN clicks USING (auction_id)"
+QUERIES = {
+    "a rate": f"SELECT country, {JOINED} GROUP BY 1",
+    "a series": f"SELECT s.ts::DATE, {JOINED} WHERE s.ts >= '2026-01-02' GROUP BY 1",
+    "keys": "SELECT count(DISTINCT auction_id) FROM shown JOIN clicks USING (auction_id)",
+}
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    (folder := tmp_path_factory.mktemp("thin") / "events").mkdir()
+    SUITES["auctions"].write(folder)
+    return folder
+
+
+@pytest.fixture(scope="module")
+def duck(folder):
+    duck = duckdb.connect()
+    duck.execute(f"CREATE VIEW events AS FROM '{folder}/*.parquet'")
+    for name, sql in TABLES.items():
+        duck.execute(f"CREATE VIEW {name} AS {sql}; COPY {name} TO '{folder}-{name}.parquet'")
+    return duck
+
+
+@pytest.fixture(scope="module")
+def db(duck, folder):
+    cluster = foresum.LocalCluster(workers=2, tuning=TUNING, limits=Limits(lookup_mb=1))
+    with cluster, foresum.connect(cluster.url) as db:
+        for name in TABLES:
+            db.add_table(name, f"{folder}-{name}.parquet", seed=1).wait()
+        db.table("shown").wait()  # it has since come to share an id
+        yield db
+
+
+def assert_is_early_and_right(db, duck, sql):
+    job = db.submit(sql, error=0.7, confidence=0.99999, seed=1, reuse=False)
+    early, wanted = job.wait_ready(), duck.sql(sql).fetchall()
+    assert not early.exact, [event.text for event in job.log()]
+    assert job.verify(early.version) == []
+    lows, highs = early.low.columns[-1].to_pylist(), early.high.columns[-1].to_pylist()
+    assert all(low <= row[-1] <= high for low, row, high in zip(lows, wanted, highs, strict=True))
+    assert job.result().columns[-1].to_pylist() == pytest.approx([row[-1] for row in wanted])
+
+
+@pytest.mark.parametrize("name", QUERIES)
+def test_a_join_on_a_shared_id_is_ready_early_with_nothing_declared(db, duck, name):
+    assert_is_early_and_right(db, duck, f"{QUERIES[name]} ORDER BY 1")
+
+
+def test_an_id_under_another_name_is_learned_from_a_job(db, duck):
+    sql = "SELECT count(value) FROM sales LEFT JOIN clicks ON lot = auction_id"
+    assert db.submit(sql, error=0.7).wait_ready().exact
+    db.table("sales").wait()
+    assert_is_early_and_right(db, duck, sql)
+
+
+def test_bounds_from_thin_shards_hold(folder):
+    bench = Bench("auctions", folder)
+    trials = [bench.trial_of_waves(case, "thin slices", n) for n, case in enumerate(bench.cases)]
+    assert sum(trial.ready is not None for trial in trials) > 5
+    assert not misses_too_often([trial.ready for trial in trials if trial.ready])

@@ -1,0 +1,89 @@
+"""Thin shards: which a table gets, what they hold, and what they know of other keys."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from foresum.model.codec import ChunkSet
+from foresum.model.shards import Sharding
+from foresum.model.slices import KeySlice
+from foresum.model.table import Column
+from foresum.synopses.local import build_here
+from foresum.synopses.shards import segments
+from foresum.synopses.shards.building import thin_choice
+from foresum.synopses.shards.slices import rows_in
+from tests.samples.lab import SMALL
+from tests.sharding.rig import ROWS, VISITS, Rig, wanted
+
+ORDERS = f"""{VISITS}, CASE WHEN n % 101 = 0 THEN NULL
+    WHEN n % 1500 = 1 THEN 'again' ELSE 'o' || n END AS order_id"""
+JOINED = "order_id", "shop_id", "user_id"
+
+
+@pytest.fixture
+def rig(tmp_path, monkeypatch):
+    monkeypatch.setattr(thin_choice, "LEAST_VALUES", 1000)
+    return Rig(tmp_path, 3, ORDERS)
+
+
+def update(rig, joined=None, **tuning):
+    old, asked = rig.refresh(), replace(wanted(**tuning), joined=joined)
+    rig.synopsis = build_here(rig.engine, rig.source, rig.table, 1, rig.store, SMALL, old, asked)
+    return {each.sharding.key.name: each for each in rig.synopsis.thin}
+
+
+def assert_has_its_slice(rig, shards):
+    own, held = shards.sharding, Counter()
+    for span in shards.spans:
+        for shard in range(own.count):
+            path = rig.store.path(own.segment_id(span.name, shard))
+            rows = segments.read(rig.engine, path, span.columns, rig.table.everything)
+            held.update(rows["n"].to_pylist())
+    everything = rig.engine.query(f"FROM '{rig.data}/*.parquet'")
+    part = KeySlice(own.key.name, own.thin, ChunkSet([0]), own.heavy, own.keeps_spread)
+    assert part.is_within(own) and held == Counter(rows_in(part, everything)["n"].to_pylist())
+
+
+def test_they_follow_the_files_and_count_the_keys_that_they_lack(rig):
+    assert update(rig) == {}
+    thin = update(rig, JOINED)
+    assert {name: each.sharding.keeps_spread for name, each in thin.items()} == {
+        "order_id": True,
+        "user_id": False,
+    }
+    assert [span.key_rows for span in thin["order_id"].spans] == [6]
+    assert thin["order_id"].fact("key_rows").max() == 1
+    for files in range(4, 8):
+        rig.fill(files, ORDERS, ROWS)
+        later = update(rig)
+    assert sum(span.key_rows for span in later["order_id"].spans) >= 14
+    for name, shards in later.items():
+        assert shards.sharding == thin[name].sharding and len(shards.spans) < 4
+        assert_has_its_slice(rig, shards)
+    assert update(rig, JOINED)["order_id"].sharding == thin["order_id"].sharding
+    assert update(rig, ()) == {}
+
+
+def test_whole_shards_leave_them_room(rig):
+    update(rig, total_budget=2.5)
+    assert update(rig, JOINED[:1], total_budget=2.5)
+    spans = [span for each in rig.synopsis.generations for span in each.spans]
+    taken = sum(pack.size for pack in rig.synopsis.packs) + 2 * sum(span.size for span in spans)
+    assert taken <= 2.5 * rig.table.sizes.sum()
+
+
+def test_a_slice_is_not_within_shards_that_lack_some_of_its_keys():
+    def mark(top):
+        return np.uint32(top << 28).tobytes()
+
+    thin = Sharding("g", Column("u", "BIGINT"), 1, mark(1), thin=2)
+    lean, none = replace(thin, keeps_spread=False), ChunkSet()
+    assert KeySlice("u", 4, ChunkSet([1, 3]), mark(1)).is_within(lean)
+    assert KeySlice("u", 4, none, mark(1) + mark(2), True).is_within(thin)
+    assert not KeySlice("u", 4, ChunkSet([4]), mark(1)).is_within(thin)
+    assert not KeySlice("v", 4, ChunkSet([0]), mark(1)).is_within(thin)
+    assert not KeySlice("u", 4, ChunkSet([1]), b"").is_within(lean)
+    assert not KeySlice("u", 4, none, mark(1), True).is_within(lean)
+    assert not KeySlice("u", 4, none, mark(1) + mark(9), True).is_within(thin)

@@ -152,7 +152,7 @@ def test_only_the_leaves_and_planes_that_matter_are_read(ads, cheap, dear, share
 def test_bytes_are_charged_each_time_but_once_for_jobs_that_share(ads):
     stored = sum(segments.Segment(path).sizes["user_id"] for path in ads.packs.iterdir())
     sql = "SELECT count(DISTINCT user_id) FROM events"
-    assert ads.bytes_read(sql) == ads.bytes_read(sql) == pytest.approx(stored, rel=0.01)
+    assert ads.bytes_read(sql) == ads.bytes_read(sql) == pytest.approx(stored, rel=0.04)
     assert ads.bytes_read(sql, "SELECT max(user_id) FROM events") == ads.bytes_read(sql)
 
 

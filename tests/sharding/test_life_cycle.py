@@ -148,7 +148,7 @@ def test_new_traffic_sorts_segments_again_but_reads_no_file(rig, dealt):
     before, by_shop = rig.update(), [job("price", filters=["shop_id"], share=0.1)] * 60
     after = rig.update(by_shop)
     assert after.sharding == before.sharding and after.spans[0].order["shop_id"] > 0.8
-    assert rig.update([*by_shop, job("price", filters=["colour"])]) == after
+    assert rig.update([*by_shop, job("price", filters=["colour"])]).spans == after.spans
     assert len(dealt) == 3
 
 

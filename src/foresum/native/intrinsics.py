@@ -13,6 +13,7 @@ extending: Any = import_module("numba.extending")
 cgutils: Any = import_module("numba.core.cgutils")
 _WORD = ir.IntType(32)
 _LANES = ir.VectorType(_WORD, memory.LANES)
+_SLICE, _FLAGS = ir.IntType(memory.LANES), ir.VectorType(ir.IntType(1), memory.LANES)
 _kept_apart: list[str] = []
 
 
@@ -33,6 +34,9 @@ def register(routines: list[Callable[..., Any]]) -> None:
     _define(memory.unpack_lanes, types.none, _unpack_lanes)
     _define(memory.add_up_lanes, types.none, _add_up_lanes)
     _define(memory.pack_lanes, types.none, _pack_lanes)
+    _define(memory.slice_lanes, types.none, _slice_lanes)
+    _define(memory.join_slices, types.none, _join_slices)
+    _define(memory.bit_length, types.int64, _bit_length)
     _define(memory.bits_at, types.int64, _bits_at)
     _define(memory.lowest_bit, types.int64, lambda b, _, value: b.cttz(value, ir.IntType(1)(0)))
     _define(memory.narrow_product, types.uint32, _narrow_product)
@@ -92,6 +96,29 @@ def _pack_lanes(builder: Any, _: Any, source: Any, shift: Any, mask: Any, target
     high = builder.lshr(half, _spread(builder, builder.sub(shift.type(31), shift)))
     for row, words in enumerate((low, high)):
         builder.store(words, _row(builder, target, row), align=4)
+
+
+def _bit_length(builder: Any, kind: Any, value: Any) -> Any:
+    return builder.sub(kind(64), builder.ctlz(value, ir.IntType(1)(0)))
+
+
+def _slice_lanes(builder: Any, _: Any, source: Any, width: Any, target: Any) -> None:
+    row, slices = _load(builder, source, 0), builder.inttoptr(target, _SLICE.as_pointer())
+    with cgutils.for_range(builder, width) as bit:
+        flags = builder.trunc(builder.lshr(row, _spread(builder, bit.index)), _FLAGS)
+        builder.store(builder.bitcast(flags, _SLICE), builder.gep(slices, [bit.index]), align=1)
+
+
+def _join_slices(builder: Any, _: Any, source: Any, width: Any, target: Any) -> None:
+    slices = builder.inttoptr(source, _SLICE.as_pointer())
+    row, unit = (cgutils.alloca_once_value(builder, _LANES([n] * memory.LANES)) for n in (0, 1))
+    with cgutils.for_range(builder, width) as bit:
+        flags = builder.load(builder.gep(slices, [bit.index]), align=1, typ=_SLICE)
+        before, added = builder.load(row), builder.load(unit)
+        after = builder.select(builder.bitcast(flags, _FLAGS), builder.or_(before, added), before)
+        builder.store(after, row)
+        builder.store(builder.add(added, added), unit)
+    builder.store(builder.load(row), _row(builder, target, 0), align=4)
 
 
 def _add_up_lanes(builder: Any, _: Any, address: Any, rows: Any, start: Any) -> None:

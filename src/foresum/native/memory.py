@@ -57,6 +57,20 @@ def pack_lanes(source: Any, shift: Any, mask: Any, target: Any) -> None:
     raise NotImplementedError
 
 
+def slice_lanes(source: Any, width: Any, target: Any) -> None:
+    """Writes a uint16 for each of the `width` low bits of a row, with that bit of every lane."""
+    raise NotImplementedError
+
+
+def join_slices(source: Any, width: Any, target: Any) -> None:
+    """Undoes `slice_lanes`."""
+    raise NotImplementedError
+
+
+def bit_length(value: Any) -> Any:
+    raise NotImplementedError
+
+
 def bits_at(address: Any) -> Any:
     """Gives a word with a bit for each of the 64 bytes there that is not zero."""
     raise NotImplementedError

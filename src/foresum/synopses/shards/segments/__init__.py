@@ -13,7 +13,8 @@
 | `programs` | A planner translates a plan into formulas. |
 | `assembly`, `conditions`, `tabulating`, `lowering` | Formulas become tests and instructions. |
 | `totalling`, `grouping`, `measures`, `pairs` | Groups and totals are set up, and become state. |
-| `machine`, `loop`, `selecting`, `fetching`, `computing`, `adding` | These are compiled. |
+| `machine`, `loop`, `selecting`, `fetching` | The compiled loop chooses rows, and reads them. |
+| `computing`, `adding`, `extremes` | It then computes values, and totals them. |
 | `scanning`, `decoding` | The loop's declined plans go to the kernel or DuckDB, as rows. |
 """
 

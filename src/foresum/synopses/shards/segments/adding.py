@@ -13,7 +13,7 @@ from foresum.native.memory import as_array, codes_at, int64s_at, narrow_product
 from foresum.scan.decode.hashing import number_integers
 from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments.computing import stop, valid_of, values_of
-from foresum.synopses.shards.segments.fetching import make_constant, padded
+from foresum.synopses.shards.segments.fetching import padded
 
 LANES = 4
 PADDING, BUCKET_BITS = 13, 4
@@ -55,7 +55,7 @@ def count_rows(at: Any) -> None:
 
 
 @routine
-def _groups(at: Any) -> Any:
+def groups_of(at: Any) -> Any:
     """Gives the group of each row, even if all have the same."""
     state, groups = int64s_at(at), codes_at(at + m.GROUPS_AT)
     fixed, lane = np.uint32(state[m.FIXED_GROUP]), np.uint32(state[m.LANE_STRIDE])
@@ -127,7 +127,7 @@ def add_floats(at: Any, code: Any) -> None:
         code[m.B], code[m.C] = low, high
         stop(at, m.DECLINED if most >> 52 == 0x7FF else m.OUT_OF_WINDOW)
         return
-    groups, places = _groups(at), codes_at(at + m.PLACES_AT)
+    groups, places = groups_of(at), codes_at(at + m.PLACES_AT)
     lows, highs = int64s_at(at + m.LOWS_AT), int64s_at(at + m.HIGHS_AT)
     for i in range(count):
         size, sign = bits[i] & m.TOP, bits[i] >> 63
@@ -148,37 +148,12 @@ def _position(size: Any) -> Any:
 
 
 @routine
-def keep_best(at: Any, code: Any) -> None:
-    """Keeps the greatest of each value's XOR with Y, as unsigned, so that a new total has none.
-
-    `BEATS` only says whether any value would be kept.
-    """
-    state, flip, nulls = int64s_at(at), code[m.Y], int64s_at(code[m.A])[m.NULLS]
-    totals, ranks = int64s_at(state[m.TOTALS] + 8 * code[m.X]), int64s_at(at + m.LOWS_AT)
-    count, groups = state[m.CHOSEN_COUNT] * (nulls != m.ALL), codes_at(at + m.GROUPS_AT)
-    values, valid = int64s_at(values_of(code[m.A], count)), valid_of(at, code[m.A])
-    best, is_beaten, is_trial = np.uint64(0), False, code[m.OP] == m.BEATS
-    for i in range(count):
-        ranks[i] = (values[i] ^ flip) & -np.int64(valid[i])
-        best = max(best, np.uint64(ranks[i]))
-    if count and state[m.IS_ONE_GROUP]:
-        count, ranks[0], groups[0] = 1, best, state[m.FIXED_GROUP]
-    for i in range(count):
-        if np.uint64(ranks[i]) > np.uint64(totals[groups[i]]):
-            if is_trial:
-                is_beaten = True
-                break
-            totals[groups[i]] = ranks[i]
-    make_constant(code[m.OUT], is_beaten, True)
-
-
-@routine
 def add_pairs(at: Any, code: Any) -> None:
     """Notes each pair of a group and the number of a key. Number 0 stands for null."""
     pairs, nulls = int64s_at(code[m.X]), int64s_at(code[m.A])[m.NULLS]
     if nulls == m.ALL:
         return
-    count, groups, shift = int64s_at(at)[m.CHOSEN_COUNT], _groups(at), pairs[m.GROUP_SHIFT]
+    count, groups, shift = int64s_at(at)[m.CHOSEN_COUNT], groups_of(at), pairs[m.GROUP_SHIFT]
     numbers, valid = int64s_at(values_of(code[m.A], count)), valid_of(at, code[m.A])
     for i in range(count if nulls else 0):
         numbers[i] &= -np.int64(valid[i])

@@ -70,7 +70,7 @@ class _Arena(local):
         data = data[-address_of(data) % 64 :][: len(data) - 64]
         data[m.ONES_AT : m.ONES_AT + m.ROOM] = 1
         set_bits = np.argsort(~np.arange(256)[:, None] >> np.arange(8) & 1, kind="stable")
-        data[m.SET_BITS_AT : m.REGISTERS_AT].view(np.uint32)[:] = set_bits.ravel()
+        data[m.SET_BITS_AT : m.SPARE_LINES_AT].view(np.uint32)[:] = set_bits.ravel()
         self.at, self.words = address_of(data), data.data.cast("q")
 
 
@@ -101,10 +101,13 @@ class Assembly:
         """Masks the other chunks, and takes the conditions that can be tests. Gives the rest."""
         source, tests, rest = self.source, [], []
         for formula in conditions.conjuncts_of(formulas):
-            if test := self._test(formula):
-                tests.append(test)
-            else:
+            if (test := self._test(formula)) is None:
                 rest.append(formula)
+            elif test.table and test.table.grain < source.shelf.domain(test.column).period:
+                tests.append(test._replace(table=None))  # first planes cannot tell its gaps
+                rest.append(formula)
+            else:
+                tests.append(test)
         self._tests = sorted(conditions.joined(tests), key=self._share)
         if not all(each.chunks <= source.chunks for each in source.selections):
             self.slot(CHUNKS)
@@ -165,15 +168,21 @@ class Assembly:
         if (column, mode) not in self.known:
             at = self.emit(m.LOAD, x=self.slot(column, mode), y=mode)
             domain = self.source.shelf.domain(column)
-            low, high, nulls = domain.low, domain.high, domain.nulls / max(domain.rows, 1)
-            for test in self._tests:
-                if test.column == column and test.ranks is None:
-                    low, high = max(low, test.low), min(high, test.high)
+            (low, high), nulls = self.bounds(column), domain.nulls / max(domain.rows, 1)
             if mode == m.AS_NUMBER:
                 low, high = 1, max(len(each.shard.keys) for each in self.source.selections) - 1
             low, high = (low, high) if low <= high else (0, 0)
             self.known[column, mode] = Value(at, low, high, column.type in FLOATS, nulls)
         return self.known[column, mode]
+
+    def bounds(self, column: Column) -> tuple[int, int]:
+        """Bounds the values of an open column, in the rows that pass the tests."""
+        domain = self.source.shelf.domain(column)
+        low, high = domain.low, domain.high
+        for test in self._tests:
+            if test.column == column and test.ranks is None:
+                low, high = max(low, test.low), min(high, test.high)
+        return (low, high) if low <= high else (0, 0)
 
     def look_up(self, column: Column, table: Table) -> Value:
         at, domain = (

@@ -81,6 +81,7 @@ def joined(tests: Iterable[Test]) -> list[Test]:
         name = place if test.table else test.column
         other = found.get(name, test)
         low, high = max(test.low, other.low), min(test.high, other.high)
+        low, high = (low, high) if low <= high else (m.TOP, m.BOTTOM)
         found[name] = Test(test.column, low, high, test.null_passes & other.null_passes, *test[4:])
     return list(found.values())
 

@@ -4,6 +4,8 @@ A dictionary is sorted, and is stored as the steps between rising numbers, and t
 *shuffled* one also has a class for each entry, and codes are given by class. A class is the code of
 the entry's *parent*, as a country's region is, and then its rarity. So a cut by either column
 narrows the bounds of both, and rare values share leaves with no common ones.
+
+A parent with nearly as many values as its child is *derived* from it, and needs no pages.
 """
 
 from collections.abc import Mapping
@@ -24,6 +26,8 @@ from foresum.synopses.shards.segments.forms import GLANCE, Encoded, ranks_of
 MOST_SHUFFLED, MOST_PARENTS = 2**16, 8
 LEAST_AGREEMENT = 0.95
 """Of the rows that repeat a child's value, this share must repeat its parent's too."""
+MOST_CHILDREN = 4
+"""A derived column has on average at most so many entries for each value."""
 _CODEC = pa.Codec("zstd", 1)
 
 
@@ -61,6 +65,23 @@ def shuffled(
         if weights.get(name) and seen[name].max() < 0.8 * len(order):
             candidates = [*candidates, name][-MOST_PARENTS:]
     return made, parents
+
+
+def derived(parent: Encoded, child: Encoded) -> Encoded | None:
+    """Gives a column of integers with the codes of its shuffled child, if that has no exception."""
+    stored, (codes,) = parent.stored, child.planes
+    if stored.is_shuffled or stored.nulls != child.stored.nulls:
+        return None
+    coding.scatter(parent.planes[0], codes, above := np.zeros(child.stored.codes + 1, np.uint32))
+    if above[0] or len(above) > MOST_CHILDREN * np.count_nonzero(np.diff(above)):
+        return None
+    if not np.array_equal(take(above, codes), parent.planes[0]):
+        return None
+    places = above[1:].astype(np.int64) - 1
+    is_listed = stored.form == m.LISTED
+    rising = parent.rising[places] if is_listed else stored.origin + places * parent.units[0]
+    stored = replace(stored, form=m.LISTED, codes=len(places), is_derived=True)
+    return Encoded(stored, (), [], rising)
 
 
 def packed(column: Encoded) -> tuple[Bytes, int]:

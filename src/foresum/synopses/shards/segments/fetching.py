@@ -1,6 +1,7 @@
 """The part of the loop that reads the chosen rows of a leaf's pages into registers.
 
-A page is checked and charged for when a read first meets it. Jobs that share a stamp share that.
+A block of a page is checked and charged for when a read first needs it. Jobs that share a stamp
+share that.
 """
 
 from typing import Any
@@ -8,12 +9,20 @@ from typing import Any
 import numpy as np
 
 from foresum.native import helper, routine
-from foresum.native.memory import bytes_at, codes_at, doubles_at, int64s_at, prefetch
+from foresum.native.memory import (
+    bytes_at,
+    codes_at,
+    doubles_at,
+    int64s_at,
+    lowest_bit,
+    narrow_product,
+    prefetch,
+)
 from foresum.synopses.shards.segments import machine as m
-from foresum.synopses.shards.segments.pages import checksum, size_of, unpack, unpack_some
+from foresum.synopses.shards.segments import pages
 
 SPARSE = 16
-"""If fewer than one row in so many are chosen, each is unpacked alone."""
+"""If the chosen rows are on average more than so far apart, each is unpacked alone."""
 
 
 @helper
@@ -88,24 +97,58 @@ def settle(register: Any, count: Any) -> None:
         make_constant(register, 0, False)
 
 
-@routine
+@helper
 def fetch(at: Any, column: Any, plane: Any) -> None:
     """Puts the codes of the chosen rows in `CODES_AT`."""
-    state, out, chosen = int64s_at(at), codes_at(at + m.CODES_AT), codes_at(at + m.CHOSEN_AT)
-    head, rows, count = head_of(column, plane, state[m.LEAF]), state[m.ROWS], state[m.CHOSEN_COUNT]
-    page = 0 if is_constant(head) else _opened(state, column, plane)
-    if not page:
+    fetch_rows(at, column, np.int64(plane), at + m.CHOSEN_AT, int64s_at(at)[m.CHOSEN_COUNT])
+
+
+@routine
+def fetch_rows(at: Any, column: Any, plane: Any, listed: Any, count: Any) -> None:
+    """Does the same for any list of at least one row. A list of all the rows is not looked at."""
+    head, out = head_of(column, plane, int64s_at(at)[m.LEAF]), codes_at(at + m.CODES_AT)
+    if is_constant(head) or not _unpack(at, column, plane, codes_at(listed), count):
         code = head[m.MOST_CODE]
         for i in range(count):
             out[i] = code
-    elif count == rows:
-        unpack(page, head, rows, at + m.CODES_AT)
-    elif count * SPARSE < rows and not head[m.SHAPE] & m.STEPS_BIT:
-        unpack_some(page, head, rows, chosen, count, out)
-    else:
-        unpack(page, head, rows, at + m.PLACES_AT)
+
+
+@helper
+def _unpack(at: Any, column: Any, plane: Any, chosen: Any, count: Any) -> bool:
+    """Says whether the page is sound."""
+    leaf, rows, out = int64s_at(at)[m.LEAF], int64s_at(at)[m.ROWS], codes_at(at + m.CODES_AT)
+    head, page = head_of(column, plane, leaf), _page_of(column, plane, leaf)
+    first, last, target, shape = 0, rows - 1, at + m.CODES_AT, np.int64(head[m.SHAPE])
+    if count < rows:
+        first, last, target = chosen[0], chosen[count - 1], at + m.PLACES_AT
+    if shape & m.STEPS_BIT:
+        if not fetch_steps(at, column, plane, last + 1, np.int64(m.TOP), target):
+            return False
+    elif (count - 1) * SPARSE <= last - first and count < rows:
+        blocks = 0
         for i in range(count):
-            out[i] = codes_at(at + m.PLACES_AT)[chosen[i]]
+            blocks |= pages.blocks_of_rows(rows, shape, np.int64(chosen[i]), np.int64(chosen[i]))
+        if not _check(at, column, plane, blocks):
+            return False
+        pages.unpack_some(page, head, rows, chosen, count, at + m.SPARE_LINES_AT, out)
+        return True
+    else:
+        if not _check(at, column, plane, pages.blocks_of_rows(rows, shape, first, last)):
+            return False
+        pages.unpack(page, head, rows, first, last + 1, at + m.SPARE_LINES_AT, target)
+    for i in range(count if count < rows else 0):
+        out[i] = codes_at(target)[chosen[i]]
+    return True
+
+
+@routine
+def fetch_steps(at: Any, column: Any, plane: Any, end: Any, most: Any, target: Any) -> Any:
+    """Gives the rows that `unpack_steps` has read, or 0 if they are damaged."""
+    leaf = int64s_at(at)[m.LEAF]
+    head = head_of(column, plane, leaf)
+    done, used = pages.unpack_steps(_page_of(column, plane, leaf), head, end, most, target)
+    blocks = pages.blocks_between(np.int64(head[m.SHAPE]) >> m.PATCHES_SHIFT, 0, used)
+    return done if _check(at, column, plane, blocks) else 0
 
 
 @helper
@@ -115,22 +158,51 @@ def is_constant(head: Any) -> Any:
 
 
 @helper
-def _opened(state: Any, column: Any, plane: Any) -> Any:
-    """Gives the address of the leaf's page, or 0 if that is damaged."""
-    own, head = m.FIRST_PLANE + plane * m.PLANE_SIZE, head_of(column, plane, state[m.LEAF])
-    note = codes_at(column[own + m.NOTES] + 4 * m.NOTE_SIZE * state[m.LEAF])
-    page = column[own + m.PAGES] + 8 * note[m.START]
+def _note_of(column: Any, plane: Any, leaf: Any) -> Any:
+    return codes_at(column[m.FIRST_PLANE + plane * m.PLANE_SIZE + m.NOTES] + 4 * m.NOTE_SIZE * leaf)
+
+
+@helper
+def _page_of(column: Any, plane: Any, leaf: Any) -> Any:
+    start = column[m.FIRST_PLANE + plane * m.PLANE_SIZE + m.PAGES]
+    return start + 8 * _note_of(column, plane, leaf)[m.START]
+
+
+@helper
+def unit_of(column: Any, plane: Any) -> Any:
+    return column[m.FIRST_PLANE + plane * m.PLANE_SIZE + m.UNIT]
+
+
+@routine
+def _check(at: Any, column: Any, plane: Any, blocks: Any) -> bool:
+    """Says whether these blocks of the leaf's page are sound, and charges for them."""
+    state = int64s_at(at)
+    head, note = head_of(column, plane, state[m.LEAF]), _note_of(column, plane, state[m.LEAF])
     if note[m.READ_AT] != state[m.STAMP]:
-        size = size_of(state[m.ROWS], np.int64(head[m.SHAPE]))
-        coming = 8 * codes_at(column[own + m.NOTES])[m.NOTE_SIZE * state[m.NEXT_LEAF] + m.START]
-        for at in range(coming, coming + size, 64):  # the processor cannot foresee so short a read
-            prefetch(column[own + m.PAGES] + at)
-        if checksum(page, size) != head[m.CHECKSUM]:
-            state[m.STATUS] = m.DAMAGED
-            return 0
-        note[m.READ_AT] = state[m.STAMP]
-        state[m.BYTES_READ] += size + 4 * m.HEAD_SIZE
-    return page
+        note[m.READ_AT], note[m.CHECKED] = state[m.STAMP], 0
+        state[m.BYTES_READ] += 4 * m.HEAD_SIZE
+    page, size = (
+        _page_of(column, plane, state[m.LEAF]),
+        pages.size_of(state[m.ROWS], np.int64(head[m.SHAPE])),
+    )
+    left, is_sound = blocks & ~np.int64(note[m.CHECKED]), True
+    coming = _page_of(column, plane, state[m.NEXT_LEAF])  # the processor cannot foresee that read
+    if left == pages.blocks_between(size, 0, size):
+        for line in range(0, size + m.LINE, m.LINE):
+            prefetch(coming + line)
+        left, is_sound = 0, pages.checksum(page, size) == head[m.CHECKSUM]
+        state[m.BYTES_READ] += size
+    while left:
+        block = lowest_bit(left)
+        start, length = pages.block_at(size, block)
+        is_sound &= pages.checksum(page + start, length) == codes_at(page + size)[block]
+        state[m.BYTES_READ] += length + 4
+        left ^= 1 << block
+    if is_sound:
+        note[m.CHECKED] |= blocks
+    else:
+        state[m.STATUS] = m.DAMAGED
+    return is_sound
 
 
 @routine
@@ -142,9 +214,9 @@ def load(at: Any, column: Any, mode: Any, register: Any) -> None:
     if not head[m.MOST_CODE] or (mode == m.AS_PRESENCE and not has_nulls):
         make_constant(register, 0, not has_nulls)
         return
-    if mode >= m.AS_FLOOR or (planes == 1 and is_constant(head)):
+    if planes == 1 and is_constant(head):
         make_constant(register, 0, True)
-        codes[0] = head[m.LEAST_CODE if mode == m.AS_FLOOR else m.MOST_CODE]
+        codes[0] = head[m.MOST_CODE]
         count, has_nulls = 1, False
     else:
         fetch(at, column, 0)
@@ -182,7 +254,7 @@ def _look_up(at: Any, column: Any, mode: Any, values: Any, count: Any) -> None:
 @helper
 def _add_planes(at: Any, column: Any, mode: Any, values: Any, count: Any) -> None:
     codes, out = codes_at(at + m.CODES_AT), int64s_at(values)
-    unit, least, most = column[m.FIRST_PLANE + m.UNIT], column[m.LEAST], column[m.MOST]
+    unit = unit_of(column, 0)
     base = column[m.ORIGIN] - unit
     if unit == 1:
         for i in range(count):
@@ -190,13 +262,9 @@ def _add_planes(at: Any, column: Any, mode: Any, values: Any, count: Any) -> Non
     else:
         for i in range(count):
             out[i] = base + codes[i] * unit
-    if mode != m.AS_VALUE:
-        rest = np.uint64(unit - 1 if mode in (m.AS_MOST, m.AS_CEILING) else 0)
-        for i in range(count):
-            out[i] = max(out[i] + np.int64(min(rest, np.uint64(most - out[i]))), least)
     for plane in range(1, column[m.PLANES] if mode == m.AS_VALUE else 1):
         fetch(at, column, plane)
-        unit = column[m.FIRST_PLANE + plane * m.PLANE_SIZE + m.UNIT]
+        unit = unit_of(column, plane)
         for i in range(count):
             out[i] += codes[i] * unit
 
@@ -227,39 +295,51 @@ def places_in(table: Any, column: Any) -> Any:
 
 
 @helper
-def _find_places(at: Any, column: Any, table: Any) -> None:
-    """Replaces the codes that were fetched by the places of their results in a table."""
+def _find_places(at: Any, column: Any, table: Any, planes: Any) -> None:
+    """Puts in `RIVALS_AT` the places of the rows' results in a table, by so many planes."""
     state, codes, entries = int64s_at(at), codes_at(at + m.CODES_AT), int64s_at(column[m.ENTRIES])
     (start, unit), count = places_in(table, column), state[m.CHOSEN_COUNT]
+    places = codes_at(at + m.RIVALS_AT)
+    fetch(at, column, 0)
     if column[m.FORM] == m.LISTED:
         pay_for_entries(state, column, count)
         for i in range(count):
-            codes[i] = (start + entries[codes[i]]) & -np.int64(codes[i] != 0)
+            places[i] = (start + entries[codes[i]]) & -np.int64(codes[i] != 0)
     else:
         for i in range(count):
-            codes[i] = np.uint32(start + unit * codes[i]) if codes[i] else np.uint32(0)
+            places[i] = np.uint32(start + unit * codes[i]) if codes[i] else np.uint32(0)
+    for plane in range(1, planes):
+        fetch(at, column, plane)
+        unit = unit_of(column, plane) // table[m.STEP]
+        for i in range(count):
+            places[i] += narrow_product(unit, codes[i])
 
 
 @routine
 def map_column(at: Any, column: Any, table: Any, register: Any) -> None:
     """Looks up each row's result. No page is read if the leaf's bounds allow only one result."""
-    state, fields, places = int64s_at(at), int64s_at(register), codes_at(at + m.CODES_AT)
+    state, fields, places = int64s_at(at), int64s_at(register), codes_at(at + m.RIVALS_AT)
     head, count = head_of(column, 0, state[m.LEAF]), state[m.CHOSEN_COUNT]
     results, known = int64s_at(table[m.RESULTS]), bytes_at(table[m.KNOWN])
     (start, unit), runs = places_in(table, column), codes_at(table[m.RUNS])
-    has_nulls, place = head[m.SHAPE] & m.NULLS_BIT != 0, start + unit * head[m.MOST_CODE]
+    has_nulls, planes = head[m.SHAPE] & m.NULLS_BIT != 0, 1
+    least, place = start + unit * head[m.LEAST_CODE], start + unit * head[m.MOST_CODE]
+    while planes < column[m.PLANES] and unit_of(column, planes - 1) > table[m.GRAIN]:
+        finer, unit = head_of(column, planes, state[m.LEAF]), unit_of(column, planes)
+        least += unit // table[m.STEP] * finer[m.LEAST_CODE]
+        place += unit // table[m.STEP] * finer[m.MOST_CODE]
+        planes += 1
     if not head[m.MOST_CODE]:
         is_same, place = True, 0
     elif column[m.FORM] == m.LISTED:
         is_same = is_constant(head)
         place = start + int64s_at(column[m.ENTRIES])[head[m.MOST_CODE]]
     else:
-        is_same = not has_nulls and runs[start + unit * head[m.LEAST_CODE]] == runs[place]
+        is_same = not has_nulls and runs[least] == runs[place]
     if is_same:
         make_constant(register, results[place], known[place] != 0 if table[m.KNOWN] else place != 0)
         return
-    fetch(at, column, 0)
-    _find_places(at, column, table)
+    _find_places(at, column, table, planes)
     out, valid = int64s_at(register + m.VALUES_AT), bytes_at(register + m.VALID_AT)
     for i in range(count):
         out[i] = results[places[i]]

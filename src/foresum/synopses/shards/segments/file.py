@@ -24,7 +24,7 @@ from foresum.synopses.shards.segments import pages
 
 TRAILER = struct.Struct("<II4sI")
 """It has the footer's length and checksum, and then the two below."""
-MAGIC, VERSION = b"FSSG", 3
+MAGIC, VERSION = b"FSSG", 4
 CHUNK = "_chunk"
 
 
@@ -82,10 +82,13 @@ class Stored(Struct, frozen=True, array_like=True, gc=False):
     planes: tuple[Plane, ...] = ()
     kind: str = ""
     """This is DuckDB's type."""
+    is_derived: bool = False
+    """Whether its planes are another column's. Its dictionary has an entry for each code."""
 
     @property
     def size(self) -> int:
-        return self.dictionary.size + sum(p.heads.size + p.pages.size for p in self.planes)
+        own = () if self.is_derived else self.planes
+        return self.dictionary.size + sum(plane.heads.size + plane.pages.size for plane in own)
 
 
 class Footer(Struct, frozen=True, array_like=True):

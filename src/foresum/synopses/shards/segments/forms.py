@@ -1,7 +1,8 @@
 """A column's values as planes of small codes, in the forms that `file.Stored` lists.
 
-A wide column is cut so that its first plane is of use alone. That plane has the minute of a time,
-or the sign, exponent and first eight bits of a float. Most filters and keys then need no other.
+A wide column is cut so that its first planes are of use alone. They have the day, hour and minute
+of a time, or the sign, exponent and first eight bits of a float. Most filters and keys then need no
+other.
 """
 
 from math import gcd, log2
@@ -23,6 +24,8 @@ GLANCE = 4096
 """So many rows say whether a dictionary or a scale is worth trying."""
 SPARE_BITS = 3
 """A dictionary must save so many bits a row, as every read of the column pays for it."""
+PERIODS = (1440, 60, 1)
+"""A time has a plane for each of these numbers of minutes, of which it spans more than half."""
 _UNITS = {m.SINGLE: (2**15, 1), m.DOUBLE: (2**44, 2**22, 1)}
 _MINUTES = {"TIMESTAMP_S": 60, "TIMESTAMP_MS": 60 * 10**3, "TIMESTAMP_NS": 60 * 10**9}
 
@@ -96,14 +99,17 @@ def _cuts(stored: Stored, numbers: Int64s, minute: int) -> tuple[int, tuple[int,
     origin, span = stored.least, stored.most - stored.least
     if units := _UNITS.get(stored.form):  # a code ends at a round number, for the sake of `>`
         return (origin - 1) // units[0] * units[0] + 1, units
-    by_minute = minute and span // minute < MOST_CODES - 2 and origin > m.BOTTOM + minute
-    origin -= origin % minute if by_minute else 0
+    margin = PERIODS[0] * minute
+    by_minute = minute and span // minute < MOST_CODES - 2 * PERIODS[0]
+    by_minute = by_minute and m.BOTTOM + margin < origin and stored.most < m.TOP - margin
+    periods = [n * minute for n in PERIODS if by_minute and (n == 1 or 2 * span > n * minute)]
+    origin -= origin % periods[0] if periods else 0
     common = int(np.gcd.reduce((numbers - origin).view(np.uint64)))
     step = gcd(stored.most - origin, common, minute if by_minute else 0)
     step = step if 1 < step < 2**40 else 1
     count = (minute if by_minute else span) // step
     shifts = [44] * (count >= 2**52) + [22] * (count >= MOST_CODES - 2) + [0]
-    coarse = [minute] if by_minute and step < minute else []
+    coarse = [period for period in periods if step < period]
     return origin, (*coarse, *(step << shift for shift in shifts))
 
 

@@ -8,11 +8,11 @@ from foresum.native import compiled, helper, in_background, include, routine
 from foresum.native.memory import bytes_at, codes_at, int64s_at
 from foresum.scan.decode import hashing
 from foresum.scan.kernel import nodes
-from foresum.synopses.shards.segments import adding, computing, fetching, pages, selecting
+from foresum.synopses.shards.segments import adding, computing, extremes, fetching, pages, selecting
 from foresum.synopses.shards.segments import machine as m
 
 in_background(__name__)
-include(__name__, m, pages, fetching, selecting, computing, adding, hashing, nodes)
+include(__name__, m, pages, fetching, selecting, computing, adding, extremes, hashing, nodes)
 
 
 @compiled
@@ -82,7 +82,7 @@ def _move(at: Any, code: Any) -> Any:
     else:
         count = 1 if int64s_at(code[m.A])[m.IS_CONSTANT] else count
         computing.mark_true(at, code[m.A], count)
-        if not selecting.is_any_set(at + m.MARKS_AT, count):
+        if not selecting.count_set(at + m.MARKS_AT, count):
             fetching.make_constant(code[m.OUT], 0, False)
             return code[m.X]
     return 0
@@ -101,8 +101,10 @@ def _add(at: Any, code: Any) -> None:
         adding.add_floats(at, code)
     elif op == m.DISTINCT:
         adding.add_pairs(at, code)
+    elif op == m.BEST_OF:
+        extremes.keep_best_of(at, code)
     else:
-        adding.keep_best(at, code)
+        extremes.keep_best(at, code)
 
 
 @routine

@@ -13,11 +13,13 @@ LINE = 4 * LANES
 TOP, BOTTOM = 2**63 - 1, -(2**63)
 
 # The head of a page is four uint32. Its `SHAPE` has its width, flags and count of patches.
+# A page of steps has its size in place of that count.
 LEAST_CODE, MOST_CODE, SHAPE, CHECKSUM, HEAD_SIZE = range(5)
 WIDTH_MASK, NULLS_BIT, STEPS_BIT, WIDE_PATCHES_BIT, PATCHES_SHIFT = 63, 64, 128, 256, 9
 ROW_BITS = LEAF_ROWS.bit_length() - 1
-# A process keeps two more for each page: its first word, and the stamp of its last read.
-START, READ_AT, NOTE_SIZE = range(3)
+# A process keeps three more for each page: its first word, the stamp of its last read, and a bit
+# for each block that this read has checked.
+START, READ_AT, CHECKED, NOTE_SIZE = range(4)
 
 # These are the forms of a column, which `file.Stored` describes.
 WHOLE, SCALED, SINGLE, DOUBLE, BITS, LISTED = range(6)
@@ -29,7 +31,7 @@ WHOLE, SCALED, SINGLE, DOUBLE, BITS, LISTED = range(6)
 FORM, IS_FLOAT, ORIGIN, LEAST, MOST, SCALE, CODES, HAS_NULLS, PLANES = range(9)
 ENTRIES, NUMBERS, ORDER, DICTIONARY_BYTES, PAID_AT, UNPAID, FIRST_PLANE = range(9, 16)
 UNIT, HEADS, PAGES, NOTES, PLANE_SIZE = range(5)
-MOST_PLANES = 3
+MOST_PLANES = 5
 COLUMN_SIZE = FIRST_PLANE + MOST_PLANES * PLANE_SIZE
 
 # A segment has a count of leaves, and the address of the row at which each starts.
@@ -43,7 +45,8 @@ FIRST, LAST, LOW_EDGE, HIGH_EDGE, HAS_GAPS, IS_SETTLED, TEST_SIZE = range(7, 14)
 
 # A table has a result for null, and then one for each `STEP` of values from `BASE` steps on.
 # `RUNS` counts the changes of result up to each. `KNOWN` is 0 if only null gives null.
-BASE, STEP, RESULTS, KNOWN, RUNS = range(5)
+# The result changes only at multiples of `GRAIN`.
+BASE, STEP, RESULTS, KNOWN, RUNS, GRAIN = range(6)
 
 # A register begins with these fields. A constant has only `FILLED` copies of its value.
 NULLS, IS_CONSTANT, FILLED = range(3)
@@ -53,15 +56,14 @@ NONE, SOME, ALL = range(3)
 # `OUT`, `A`, `B` and `C` are addresses of registers. `assembly` says what each operation takes.
 OP, OUT, A, B, C, X, Y, Z, INSTRUCTION_SIZE = range(9)
 LOAD, MAP, NARROW, UNLESS, NUMBER, EMIT = range(6)
-KEY, COUNT_ROWS, COUNT, SUM, FLOAT_SUM, BEST, BEATS, DISTINCT = range(6, 14)
+KEY, COUNT_ROWS, COUNT, SUM, FLOAT_SUM, BEST, BEST_OF, DISTINCT = range(6, 14)
 JUNCTION, IS_NULL, CHOOSE, ONLY_IF, INDEX = range(14, 19)
 COMPARE, RANK, PLUS, MINUS, TIMES, DIVIDE, HALF = range(19, 26)
 TO_FLOAT, FLOAT_PLUS, FLOAT_MINUS, FLOAT_TIMES, FLOAT_OVER, PRODUCT_ERROR = range(26, 32)
 NEGATIVE, ABSOLUTE, FLOOR, CEIL = range(32, 36)
 
-# `LOAD` gives one of these. `AS_PRESENCE` only tells which rows are null. The rest are bounds on
-# the value, from the first plane alone, or from no more than the head of its page.
-AS_VALUE, AS_CODE, AS_NUMBER, AS_PRESENCE, AS_LEAST, AS_MOST, AS_FLOOR, AS_CEILING = range(8)
+# `LOAD` gives one of these. `AS_PRESENCE` only tells which rows are null.
+AS_VALUE, AS_CODE, AS_NUMBER, AS_PRESENCE = range(4)
 
 # A set of pairs of a group and a key's number is a list, or else a bitmap for each group.
 PAIRS, PAIR_COUNT, PAIR_ROOM, BITMAPS, WORDS, GROUP_SHIFT, PAIR_SET_SIZE = range(7)
@@ -72,10 +74,13 @@ TOTALS, LANE_STRIDE, STAMP, BYTES_READ, STATUS, EMITTED, EMIT_ROOM = range(7, 14
 SEGMENT, LEAF, NEXT_LEAF, ROWS, CHOSEN_COUNT, FIXED_GROUP, IS_ONE_GROUP, STATE_SIZE = range(14, 22)
 # Its scratch arrays follow it, at these bytes.
 ONES_AT, ZEROS_AT, MARKS_AT = (256 + n * ROOM for n in range(3))
-CHOSEN_AT, CODES_AT, GROUPS_AT, PLACES_AT = (256 + (3 + 4 * n) * ROOM for n in range(4))
-LOWS_AT, HIGHS_AT, SPARE_REGISTER_AT = (256 + (19 + 8 * n) * ROOM for n in range(3))
+CHOSEN_AT, CODES_AT, GROUPS_AT, PLACES_AT, RIVALS_AT, RIVAL_GROUPS_AT = (
+    256 + (3 + 4 * n) * ROOM for n in range(6)
+)
+LOWS_AT, HIGHS_AT, SPARE_REGISTER_AT = (256 + (27 + 8 * n) * ROOM for n in range(3))
 SET_BITS_AT = SPARE_REGISTER_AT + REGISTER_BYTES
-REGISTERS_AT = SET_BITS_AT + 256 * 32
+SPARE_LINES_AT = SET_BITS_AT + 256 * 32
+REGISTERS_AT = SPARE_LINES_AT + 3 * LINE
 
 # The loop ends with one of these. After `FULL` it can go on, once its tables have been grown.
 DONE, FULL, OUT_OF_WINDOW, DECLINED, DAMAGED = range(5)

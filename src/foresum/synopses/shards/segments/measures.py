@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from foresum.model.plan import Plan
+from foresum.model.types import FLOATS
 from foresum.native import Int64s
 from foresum.scan.decode import Unsupported, arrow_type
 from foresum.scan.decode.arrow import values_to_arrow
@@ -105,30 +106,20 @@ class Measures:
         self._readers.append(partial(_read_floats, stem, place - first, range(first, last + 3)))
 
     def _extreme(self, i: int, function: str, formula: Formula) -> None:
-        """A column is read only while its bounds might beat some group: first head, then plane."""
         code, place, flip = self._code, self.width, m.BOTTOM if function == "max" else m.TOP
-
-        def keep(op: int, value: Value) -> Value:
-            rank = lowering.ranked(code, value, is_shown=op == m.BEST)
-            if flip in (rank.low, rank.high):
-                raise Unsupported("the one value that stands for none")
-            return Value(code.emit(op, rank, x=place, y=flip), is_float=value.is_float)
-
-        def keep_if_beats(modes: list[int]) -> Value:
-            if not modes:
-                return keep(m.BEST, lowering.lower(code, formula))
-            beats = keep(m.BEATS, code.load(code.source.columns[formula.columns[0]], modes[0]))
-            return code.if_any(beats, partial(keep_if_beats, modes[1:]))
-
-        bounds = []
-        if formula.kind == "Column" and formula not in code.known:
-            code.slot(column := code.source.columns[formula.columns[0]])
-            if (domain := code.source.shelf.domain(column)).is_ordered:
-                bounds = (
-                    [m.AS_CEILING, m.AS_MOST] if function == "max" else [m.AS_FLOOR, m.AS_LEAST]
-                )
-                bounds = bounds[:1] if domain.has_one_plane else bounds
-        keep_if_beats(bounds)
+        is_bare = formula.kind == "Column" and formula not in code.known
+        if is_bare:
+            slot = code.slot(column := code.source.columns[formula.columns[0]])
+            is_bare = column.type != "VARCHAR" and code.source.shelf.domain(column).is_ordered
+        if is_bare:
+            ends: tuple[int, ...] = () if column.type in FLOATS else code.bounds(column)
+            code.emit(m.BEST_OF, x=place, y=flip, z=slot)
+        else:
+            rank = lowering.ranked(code, lowering.lower(code, formula), is_shown=True)
+            ends = rank.low, rank.high
+            code.emit(m.BEST, rank, x=place, y=flip)
+        if flip in ends:
+            raise Unsupported("the one value that stands for none")
         self.width += 1
         self.extremes.append(place)
         self._readers.append(partial(self._read_extreme, function, i, place, flip))

@@ -19,16 +19,20 @@ from foresum.synopses.shards.segments.fetching import (
     column_at,
     end_of,
     fetch,
+    fetch_steps,
     head_of,
     load,
     pay_for_entries,
     places_in,
     rank_of,
+    unit_of,
     value_of,
 )
 
 FEW_CODES = 32
 """A leaf with no more codes than this tests its rows by a mask of bits."""
+THIN = 8
+"""Once tests have left under one row in so many, the next ones read only those."""
 
 
 @routine
@@ -141,7 +145,29 @@ def _verdict(test: Any, column: Any, leaf: Any) -> Any:
         verdict = m.ALL if passing > most - least else m.SOME if passing else m.NONE
     elif test[m.FIRST] <= least and most <= test[m.LAST] and column[m.FORM] != m.BITS:
         verdict = m.SOME if least == test[m.LOW_EDGE] or most == test[m.HIGH_EDGE] else m.ALL
+        if verdict == m.SOME and least == most and column[m.FORM] == m.WHOLE:
+            verdict = _finer_verdict(test, column, leaf, least)
     return m.SOME if head[m.SHAPE] & m.NULLS_BIT and verdict != of_nulls else verdict
+
+
+@helper
+def _offsets(test: Any, column: Any) -> Any:
+    """Gives the range that passes in a column of whole numbers, as distances from its origin."""
+    origin = np.uint64(column[m.ORIGIN])
+    low = np.uint64(test[m.LOW]) - origin if test[m.LOW_EDGE] else np.uint64(0)
+    return low, np.uint64(test[m.HIGH]) - origin if test[m.HIGH_EDGE] else ~np.uint64(0)
+
+
+@routine
+def _finer_verdict(test: Any, column: Any, leaf: Any, code: Any) -> Any:
+    """Judges by its second plane a leaf that has only this code in its first."""
+    (low, high), head = _offsets(test, column), head_of(column, 1, leaf)
+    start, unit = np.uint64(code - 1) * np.uint64(unit_of(column, 0)), np.uint64(unit_of(column, 1))
+    least, most = start + head[m.LEAST_CODE] * unit, start + head[m.MOST_CODE] * unit
+    if least > high or (most < low and low - most >= unit):
+        return m.NONE
+    is_within = low <= least and most <= high and high - most >= unit - np.uint64(1)
+    return m.ALL if is_within else m.SOME
 
 
 @routine
@@ -168,38 +194,90 @@ def next_leaf(at: Any, first: Any, leaves: Any) -> Any:
 def choose_rows(at: Any) -> None:
     """Chooses the rows of the leaf that pass every test."""
     state, marks, is_marked = int64s_at(at), bytes_at(at + m.MARKS_AT), False
-    rows = state[m.CHOSEN_COUNT] = state[m.ROWS]
+    state[m.CHOSEN_COUNT] = state[m.ROWS]
+    sought = _seek(at)
     for number in range(state[m.TEST_COUNT]):
         test = int64s_at(state[m.TESTS] + 8 * m.TEST_SIZE * number)
-        column = column_at(at, test[m.SLOT])
-        if test[m.IS_SETTLED] or _verdict(test, column, state[m.LEAF]) == m.ALL:
+        column, rows = column_at(at, test[m.SLOT]), state[m.CHOSEN_COUNT]
+        if number == sought or test[m.IS_SETTLED] or not rows:
             continue
-        if is_marked and not is_any_set(at + m.MARKS_AT, rows):
-            break
-        for i in range(0 if is_marked else rows):
+        if _verdict(test, column, state[m.LEAF]) == m.ALL:
+            continue
+        for i in range(0 if is_marked else rows + 63 & -64):
             marks[i] = 1
-        is_marked = True
         fetch(at, column, 0)
         if test[m.HAS_GAPS]:
             _mark_by_list(at, test, column)
         else:
             _mark_by_range(at, test, column)
+        is_marked = count_set(at + m.MARKS_AT, rows) * THIN >= rows
+        if not is_marked:
+            narrow(at)
     if is_marked:
         narrow(at)
 
 
 @helper
+def _seek(at: Any) -> Any:
+    """Chooses the one run of rows that a test of a sorted page allows, if there is such a test.
+
+    It gives the test's number if all those rows pass it, or else -1.
+    """
+    state, codes, chosen = int64s_at(at), codes_at(at + m.CODES_AT), codes_at(at + m.CHOSEN_AT)
+    for number in range(state[m.TEST_COUNT]):
+        test = int64s_at(state[m.TESTS] + 8 * m.TEST_SIZE * number)
+        column = column_at(at, test[m.SLOT])
+        if test[m.IS_SETTLED] or not head_of(column, 0, state[m.LEAF])[m.SHAPE] & m.STEPS_BIT:
+            continue
+        if test[m.NULL_PASSES] or _verdict(test, column, state[m.LEAF]) == m.ALL:
+            continue
+        rows = fetch_steps(at, column, np.int64(0), state[m.ROWS], test[m.LAST], at + m.CODES_AT)
+        low, high = np.uint32(test[m.FIRST]), np.uint32(test[m.LAST])
+        first = end = np.uint32(0)
+        for i in range(rows):
+            first, end = np.uint32(first + (codes[i] < low)), np.uint32(end + (codes[i] <= high))
+        count = state[m.CHOSEN_COUNT] = np.int64(end) - np.int64(first)
+        for i in range(count):
+            chosen[i] = first + i
+        is_open = test[m.HAS_GAPS] or test[m.LOW_EDGE] or test[m.HIGH_EDGE]
+        return -1 if is_open or column[m.FORM] == m.BITS else number
+    return -1
+
+
+@routine
+def _mark_by_planes(at: Any, test: Any, column: Any) -> None:
+    """Goes on to the finer planes of whole numbers, for as long as some marked row is in doubt."""
+    marks, codes = bytes_at(at + m.MARKS_AT), codes_at(at + m.CODES_AT)
+    rows, starts = int64s_at(at)[m.CHOSEN_COUNT], int64s_at(at + m.LOWS_AT)
+    (low, high), unit = _offsets(test, column), np.uint64(unit_of(column, 0))
+    for i in range(rows):  # a null that is marked stays so
+        starts[i] = np.uint64(codes[i] - 1) * unit if codes[i] else low
+    for plane in range(1, column[m.PLANES]):
+        fetch(at, column, plane)
+        unit, is_doubtful = np.uint64(unit_of(column, plane)), np.uint8(0)
+        rest = unit - np.uint64(1) if plane < column[m.PLANES] - 1 else np.uint64(0)
+        for i in range(rows):
+            starts[i] = start = np.uint64(starts[i]) + codes[i] * unit
+            marks[i] &= (start <= high) & (max(low, start) - start <= rest)
+            is_doubtful = np.uint8(is_doubtful | marks[i] & ((start < low) | (high - start < rest)))
+        if not is_doubtful:
+            break
+
+
+@helper
 def _mark_by_range(at: Any, test: Any, column: Any) -> None:
-    marks, codes, rows = bytes_at(at + m.MARKS_AT), codes_at(at + m.CODES_AT), int64s_at(at)[m.ROWS]
+    marks, codes = bytes_at(at + m.MARKS_AT), codes_at(at + m.CODES_AT)
     first, count = np.uint32(test[m.FIRST]), np.uint32(max(test[m.LAST] - test[m.FIRST] + 1, 0))
-    null = np.uint32(test[m.NULL_PASSES] - 1)
+    null, rows = np.uint32(test[m.NULL_PASSES] - 1), int64s_at(at)[m.CHOSEN_COUNT]
     for i in range(rows + 63 & -64):
         marks[i] &= (np.uint32(codes[i] - first) < count) | (codes[i] == null)
     low, high = np.uint32(test[m.LOW_EDGE] or -1), np.uint32(test[m.HIGH_EDGE] or -1)
     is_doubtful = np.uint8(column[m.FORM] == m.BITS)
     for i in range(rows if test[m.LOW_EDGE] or test[m.HIGH_EDGE] else 0):
         is_doubtful = np.uint8(is_doubtful | marks[i] & ((codes[i] == low) | (codes[i] == high)))
-    if is_doubtful:
+    if is_doubtful and column[m.FORM] == m.WHOLE:
+        _mark_by_planes(at, test, column)
+    elif is_doubtful:
         load(at, column, m.AS_VALUE, at + m.SPARE_REGISTER_AT)
         values = int64s_at(at + m.SPARE_REGISTER_AT + m.VALUES_AT)
         step = not int64s_at(at + m.SPARE_REGISTER_AT)[m.IS_CONSTANT]
@@ -212,7 +290,8 @@ def _mark_by_range(at: Any, test: Any, column: Any) -> None:
 @helper
 def _mark_by_list(at: Any, test: Any, column: Any) -> None:
     state, marks, codes = int64s_at(at), bytes_at(at + m.MARKS_AT), codes_at(at + m.CODES_AT)
-    head, passed, rows = head_of(column, 0, state[m.LEAF]), codes_at(test[m.PASSED]), state[m.ROWS]
+    head, passed = head_of(column, 0, state[m.LEAF]), codes_at(test[m.PASSED])
+    rows = state[m.CHOSEN_COUNT]
     least, most, first = np.int64(head[m.LEAST_CODE]), np.int64(head[m.MOST_CODE]), test[m.FIRST]
     if most - least < FEW_CODES and not head[m.SHAPE] & m.NULLS_BIT:
         bits = np.uint32(0)
@@ -230,11 +309,11 @@ def _mark_by_list(at: Any, test: Any, column: Any) -> None:
 
 
 @routine
-def is_any_set(flags: Any, count: Any) -> Any:
-    found = bits_at(flags + (count & -64)) & ~(-1 << (count & 63))
+def count_set(flags: Any, count: Any) -> Any:
+    found = count_bits(bits_at(flags + (count & -64)) & ~(-1 << (count & 63)))
     for first in range(0, count & -64, 64):
-        found |= bits_at(flags + first)
-    return found != 0
+        found += count_bits(bits_at(flags + first))
+    return found
 
 
 @routine

@@ -29,7 +29,7 @@ from foresum.scan.kernel.translate import Memos
 from foresum.synopses.samples.store import SUFFIX
 from foresum.synopses.shards.segments import dictionaries, forms
 from foresum.synopses.shards.segments import machine as m
-from foresum.synopses.shards.segments.file import Damaged, Segment, Stored
+from foresum.synopses.shards.segments.file import Damaged, Plane, Segment, Stored
 from foresum.synopses.shards.segments.keys import Keys
 
 USUAL_ROOM, CLOCK_TICK = 1 << 29, 20_000_000
@@ -60,7 +60,9 @@ class Domain:
     nulls: int = 0
     has_one_plane: bool = True
     has_minutes: bool = True
-    """Whether it is a time whose first plane says just which minute each row is in."""
+    """Whether it is a time whose first few planes say just which minute each row is in."""
+    period: int = 1
+    """If it is a time in several planes, no first one has a longer unit."""
     is_ordered: bool = True
     is_vast: bool = False
     most_shuffled: int = 0
@@ -73,8 +75,10 @@ class Domain:
         self.most_shuffled = max(self.most_shuffled, stored.codes * stored.is_shuffled)
         if stored.codes and stored.kind != "VARCHAR":
             self.low, self.high = min(self.low, stored.least), max(self.high, stored.most)
-            unit, minute = stored.planes[0].unit, forms.minute_of(stored.kind) or m.TOP
-            is_even = unit == minute or (len(stored.planes) == 1 and not unit % minute)
+            units, minute = [each.unit for each in stored.planes], forms.minute_of(stored.kind)
+            self.period = max(self.period, units[0] if minute in units and units[1:] else 1)
+            minute = minute or m.TOP
+            is_even = minute in units or (len(units) == 1 and not units[0] % minute)
             self.has_minutes &= stored.form == m.WHOLE and is_even and not stored.origin % minute
             self.has_one_plane &= len(stored.planes) == 1
             self.is_ordered &= stored.form != m.BITS and not stored.is_shuffled
@@ -96,6 +100,8 @@ class _Open(NamedTuple):
     segment: Segment
     arrays: list[np.ndarray]
     """The loop has their addresses."""
+    planes: dict[Plane, list[int]]
+    """These are the loop's fields for each plane, which two columns may share."""
 
 
 class Shard:
@@ -131,7 +137,7 @@ class Shard:
 
     def add(self, span: str, segment: Segment) -> None:
         place = next(p for p in range(len(self.open) + 1) if p not in self.open)
-        self._places[span], self.open[place] = place, _Open(segment, [])
+        self._places[span], self.open[place] = place, _Open(segment, [], {})
         self._shelf.size += SEGMENT_BYTES
 
     def close(self, place: int) -> None:
@@ -182,8 +188,11 @@ class Shard:
             fields += [stored.scale, stored.codes, stored.nulls > 0, len(stored.planes)]
             fields += [0, 0, 0, stored.dictionary.size, 0, 0]
             for plane in stored.planes:
-                heads, notes = segment.heads(plane)
-                fields += [plane.unit, kept(heads), segment.address + plane.pages.at, kept(notes)]
+                if plane not in opened.planes:
+                    heads, notes = map(kept, segment.heads(plane))
+                    at = segment.address + plane.pages.at
+                    opened.planes[plane] = [plane.unit, heads, at, notes]
+                fields += opened.planes[plane]
             record[: len(fields)] = fields
         elif mode == m.AS_NUMBER:
             self._number_keys(opened, column, record)
@@ -261,7 +270,7 @@ class Shelf:
             is_settled = time_ns() - changed_at > CLOCK_TICK  # or it may change again, unseen
             self._changed_at = changed_at if is_settled else -1
             for shard in self._shards.values():
-                for place, (segment, _) in list(shard.open.items()):
+                for place, (segment, *_) in list(shard.open.items()):
                     if _identity(segment.path) != segment.identity:
                         shard.close(place)
 

@@ -11,13 +11,13 @@ import pyarrow.compute as pc
 
 from foresum.model.table import Column
 from foresum.model.types import FLOATS
-from foresum.native import Flags, Int64s, address_of
+from foresum.native import Codes, Flags, Int64s, address_of
 from foresum.scan.decode import Unsupported, Vector, from_arrow
 from foresum.scan.decode.vector import counting
 from foresum.scan.kernel.formulas import Formula, node_of
 from foresum.scan.kernel.groups import comparable
 from foresum.scan.kernel.rows import Batch, Rows
-from foresum.synopses.shards.segments.forms import minute_of
+from foresum.synopses.shards.segments.forms import PERIODS, minute_of
 from foresum.synopses.shards.segments.shelf import Shelf
 
 MOST_VALUES, MOST_MINUTES = 2**16, 2**21
@@ -36,13 +36,26 @@ class Table:
         return (int(present.min()), int(present.max())) if len(present) else (0, 0)
 
     @cached_property
-    def address(self) -> int:
+    def _runs(self) -> Codes:
         is_new = (self.results[1:] != self.results[:-1]) | (self.known[1:] != self.known[:-1])
-        self._runs = np.zeros(len(self.results), np.uint32)
-        np.cumsum(is_new, out=self._runs[1:])
+        runs = np.zeros(len(self.results), np.uint32)
+        np.cumsum(is_new, out=runs[1:])
+        return runs
+
+    @cached_property
+    def grain(self) -> int:
+        """The result changes only at multiples of this: a day or an hour, or else the step."""
+        for minutes in PERIODS if self.step > 1 else ():
+            firsts, lasts = self._runs[1::minutes], self._runs[minutes::minutes]
+            if not self.base % minutes and np.array_equal(firsts, lasts):
+                return minutes * self.step
+        return self.step
+
+    @cached_property
+    def address(self) -> int:
         known = address_of(self.known) if self.known[0] or self.loses_values else 0
         fields = self.base, self.step, address_of(self.results), known, address_of(self._runs)
-        self._record = np.array(fields, np.int64)
+        self._record = np.array([*fields, self.grain], np.int64)
         return address_of(self._record)
 
     @cached_property
@@ -58,7 +71,8 @@ class Table:
 
 def tabulate(shelf: Shelf, column: Column, formula: Formula) -> Table | None:
     domain = shelf.domain(column)
-    name = column, formula, domain.low, domain.high, domain.has_one_plane, domain.has_minutes
+    planes = domain.has_one_plane, domain.has_minutes, domain.period
+    name = column, formula, domain.low, domain.high, planes
     if name not in shelf.tables:
         try:
             shelf.tables[name] = table = _tabulate(shelf, column, formula)
@@ -87,6 +101,8 @@ def _tabulate(shelf: Shelf, column: Column, formula: Formula) -> Table:
     elif column.type in FLOATS or not domain.has_one_plane:
         raise Unsupported("a column whose values cannot be listed")
     base, top = (domain.low // step, domain.high // step) if domain.low <= domain.high else (1, 1)
+    if step > 1 and (minutes := domain.period // step):  # a row may be placed by its period alone
+        base, top = base - base % minutes, top - top % minutes + minutes - 1
     if column.type == "VARCHAR":
         if (name := (column, "numbers", len(domain.texts))) not in shelf.tables:
             some = domain.texts.array()[1:]

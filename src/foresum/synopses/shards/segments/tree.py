@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from foresum.model.types import FLOATS
+from foresum.model.types import FLOATS, INTEGERS
 from foresum.native import Bytes, Codes, Doubles, Int64s, compiled, helper, include, on_demand
 from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments.forms import Encoded, minute_of
@@ -29,6 +29,9 @@ small ids. A window is taken to cover about so many days."""
 LEAST_TAIL, HIGH_SHARE = 0.02, 0.8
 """A filter on a measure is taken to keep a tail of its values, of any order of size down to this
 share of the rows. This share of them keep the high tail."""
+TREE_BITS, KEY_GAIN, LEAD_WEIGHT = 3, 0.3, 0.25
+"""Cuts tell about so many bits of a column. An id leads in place of the key if its further bits,
+times the share of jobs that filter by it, come to more than this. Cuts then count so much of it."""
 _SHARES = np.linspace(0, 1, 1025).clip(1e-4, 1 - 1e-4)
 _DEPTHS = -_SHARES * np.log2(_SHARES) - (1 - _SHARES) * np.log2(1 - _SHARES)
 
@@ -49,16 +52,37 @@ def sort(
 ) -> tuple[Codes, Codes]:
     """Gives the rows in their order, and the place at which each leaf starts, with the end.
 
-    A leaf's rows are in the order of their keys, whose steps take half the bits that they would.
+    A leaf's rows are in the order of one column, its *lead*.
     """
-    order = np.arange(rows, dtype=np.uint32)
+    order, lead = np.arange(rows, dtype=np.uint32), _lead(columns, kinds, traffic, key)
     starts = np.array([0, rows][: 1 + bool(rows)], np.uint32)
     if rows > MOST_ROWS:
-        starts = _into_leaves(order, columns, kinds, traffic)
-    if key and key in columns:
-        ends, scratch = np.zeros(columns[key].stored.codes + 2, np.uint32), np.empty(rows, np.int64)
-        _sort_leaves(columns[key].planes[0], starts.copy(), ends, scratch, order)
+        served = {lead, traffic.parents.get(lead)}
+        weights = {n: w * (LEAD_WEIGHT if n in served else 1) for n, w in traffic.weights.items()}
+        starts = _into_leaves(order, columns, kinds, traffic._replace(weights=weights))
+    if lead in columns:
+        ends, scratch = np.zeros(columns[lead].stored.codes + 2, np.uint32), np.empty(rows, "i8")
+        _sort_leaves(columns[lead].planes[0], starts.copy(), ends, scratch, order)
     return order, starts
+
+
+def _lead(
+    columns: Mapping[str, Encoded], kinds: Mapping[str, str], traffic: Traffic, key: str | None
+) -> str:
+    """Gives the id whose filters the tree would serve worst, or else the key.
+
+    A filter by the lead then reads one short run of each page, and its steps take few bits.
+    """
+    gains = {key or "": KEY_GAIN}
+    for name, kind in kinds.items():
+        stored, _, (codes, *finer), *_ = columns[name]
+        is_id = kind in (*INTEGERS, "VARCHAR") and name not in traffic.ranged and not finer
+        if is_id and 0 < stored.codes <= len(codes) and (weight := traffic.weights.get(name)):
+            counts = np.unique(codes[:: len(codes) // GLANCE + 1], return_counts=True)[1]
+            bits = -np.average(np.log2(counts / counts.sum()), weights=counts)
+            gains[name] = gains.get(name, 0.0) + weight * max(float(bits) - TREE_BITS, 0)
+    best = max(gains, key=gains.__getitem__)
+    return next((child for child, parent in traffic.parents.items() if parent == best), best)
 
 
 def _into_leaves(

@@ -76,14 +76,21 @@ def write(
     order, starts = tree.sort(
         len(rows), encoded, kinds, tree.Traffic(sort_by, ranged, parents), key
     )
+    sources = dict[str, str]()
+    for child, name in parents.items():
+        is_due = name not in sources and kinds[name] != "VARCHAR"
+        if is_due and (lean := dictionaries.derived(encoded[name], encoded[child])):
+            encoded[name], sources[name] = lean, child
     key_rows = int(coding.tally(owners, keys)[1:].max(initial=min(len(rows), 1)))
     with drafted(path) as draft, draft.open("wb", 1 << 20) as out:
         stored = {
             name: replace(_put(out, each, order, starts), kind=kinds.get(name, ""))
             for name, each in encoded.items()
         }
+        for name, child in sources.items():
+            stored[name] = replace(stored[name], planes=stored[child].planes)
         region = file.put(out, starts)
-        out.write(bytes(2 * m.LINE))  # unpacking reads past a page
+        out.write(bytes(4 * m.LINE))  # unpacking reads past a page
         facts = Facts(len(rows), key_rows, extents, out.tell())
         stored_key = key if key in kinds else None
         file.close(out, Footer(path.stem, facts, chunks, region, stored, stored_key, heavy))

@@ -7,6 +7,9 @@ limits p95 to ready? Fewer machines cannot hold that table at the measured 20 ch
 **The second question.** The first run's tail had three causes that one machine did not reproduce: a column that the shards lacked, scans of windows' edges that
 waited behind large reads, and slow submits. Do the fixes remove them?
 
+**The third question.** A call that takes 5 ms of CPU on one large machine is charged 70 to 150 ms on the real ones, and jobs with a few files to scan still wait.
+Where do real workers and coordinators spend that time, by their profiles and by every job's log?
+
 ## What the runs showed
 
 Both had 3.0 billion rows in 130 GB, two copies, TLS, and three coordinators of eight cores with three planners each. Each load ran once. The two runs had different

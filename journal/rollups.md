@@ -68,6 +68,12 @@ campaign's advertiser has. That was the largest gain, and cost nothing. More byt
 left needs two large ids at once. Choosing takes 2 to 3 s of CPU from the columns, and 8 to 10 s from
 traffic. Building the full set took 1.3 s a chunk on a host at twice its load.
 
+On 100 machines, one job that the first rollups already served set off a second choice of 75 s: the whole budget was filled for the guessed jobs. Now the real
+jobs must gain too. The first guess also lacked a time's minimum and maximum. They add 0.01% of the bytes, and serve 8 of the 181 dearest jobs in 1,680.
+
+By the cost that those machines measured, a choice from 300 jobs serves hardly any dear job that the first choice misses. Dear jobs have a threshold on a float, a constant in a measure,
+an id of users, or a publisher with another id. Extremes in every guessed rollup served 12 more jobs, but pushed a sum out of the budget, and were taken back.
+
 ## What failed
 
 - **A skewed amount passed for a counter.** `price_micros` spans little in a typical chunk beside its

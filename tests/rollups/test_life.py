@@ -66,7 +66,9 @@ def test_the_first_choice_serves_labels_and_traffic_then_adds_what_it_asks_for(r
     for number in range(12):
         rig.write(number, COLUMNS.replace("n * 9", "n // 4"), 60_000)
     first = rig.update()
-    assert len(rig.check("SELECT colour, sum(micros) FROM t WHERE paid GROUP BY 1")) == 12
+    served = "SELECT colour, sum(micros), min(ts) FROM t WHERE paid GROUP BY 1"
+    assert len(rig.check(served)) == 12
+    assert rig.update(review=True, demands=[rig.paths(served)[2].demand]).views == first.views
     sql = "SELECT shop, sum(price * discount) FROM t WHERE colour = 'red' GROUP BY 1"
     assert not rig.check(sql)
     demands = [rig.paths(sql)[2].demand] * 40

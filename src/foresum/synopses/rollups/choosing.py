@@ -100,8 +100,9 @@ def choose(engine: Engine, source: ChunkSource, choice: Choice, budget: float) -
     if size := _trial_size(engine, source, choice, defined(picks)):
         error = chooser.size(picks) * choice.rows / size
         picks = chooser.choose(room * FILL * min(max(error, 0.5), 2), tuning.most_count)
-    is_better = not old or chooser.cost(picks) < (1 - LEAST_IMPROVEMENT) * chooser.cost(old)
-    return defined(picks) if is_better else present
+    judges = chooser.cost, chooser.cost_of_traffic
+    is_better = all(cost(picks) < (1 - LEAST_IMPROVEMENT) * cost(old) for cost in judges)
+    return defined(picks) if is_better or not old else present
 
 
 def _trial_size(

@@ -50,11 +50,10 @@ def guess(
     for key in (key for key in keys if key.name not in labels and "DECIMAL" not in key.type):
         weight = 1.0 if names_a_thing(key.name) or key.type in ("VARCHAR", "DATE") else 0.3
         groupings |= {(key.name, *flags): weight, (key.name, *labels): 0.6 * weight}
-    measured = [column for column in columns if column.name not in spans]
     weights = {
         Demand("", grouping, aggregates, share, left): first * second * third
         for grouping, first in groupings.items()
-        for aggregates, second in _measures(measured, has_extremes=grouping == tuple(labels))
+        for aggregates, second in _measures(columns, spans, grouping == tuple(labels))
         for share, left, third in _times([c for c in columns if c.name in spans], spans)
     }
     total = sum(weights.values())
@@ -62,15 +61,16 @@ def guess(
 
 
 def _measures(
-    columns: list[Column], has_extremes: bool
+    columns: Collection[Column], ranged: Collection[str], has_extremes: bool
 ) -> Iterator[tuple[tuple[tuple[Way, ...], ...], float]]:
     yield (), 1.0
     numbers = [c for c in columns if can_measure("avg", c.type) and not names_a_thing(c.name)]
-    for column in numbers[:MOST_GUESSED_MEASURES]:
-        sql = f"t.{quote(column.name)}"
-        yield ((Way((), Measure("avg", sql)),),), 1.0
+    numbers = [c for c in numbers if c.name not in ranged][:MOST_GUESSED_MEASURES]
+    for column in numbers:
+        yield ((Way((), Measure("avg", f"t.{quote(column.name)}")),),), 1.0
+    for column in *numbers, *(c for c in columns if c.name in ranged):
         for function in _EXTREMES if has_extremes else ():
-            yield ((Way((), Measure(function, sql)),),), 0.05
+            yield ((Way((), Measure(function, f"t.{quote(column.name)}")),),), 0.05
 
 
 def _times(

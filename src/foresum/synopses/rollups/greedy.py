@@ -66,6 +66,7 @@ class Chooser:
         """`measures` gives bytes and fill. `overhead` is any rollup's, for a table's row."""
         demands, self._row_work = list(weights), row_work
         self._weights = np.array(list(weights.values()))
+        self._is_asked = np.array([bool(demand.table) for demand in demands])
         self._shares = np.array([demand.share for demand in demands])
         self._unaided = np.sqrt(self._shares + FIXED_WORK)
         self._keys, self._key_of = _numbered([frozenset(demand.keys) for demand in demands])
@@ -81,6 +82,10 @@ class Chooser:
 
     def cost(self, picks: Mapping[Shape, Measures]) -> float:
         return float(self._weights @ self._costs(picks))
+
+    def cost_of_traffic(self, picks: Mapping[Shape, Measures]) -> float:
+        """It leaves out the jobs that are only guessed from the columns."""
+        return float((self._weights * self._is_asked) @ self._costs(picks))
 
     def size(self, picks: Mapping[Shape, Measures]) -> float:
         return sum(self._candidates[shape].size(measures) for shape, measures in picks.items())

@@ -16,7 +16,7 @@ from foresum.model.slices import KeySlice
 from foresum.model.table import Column
 from foresum.plan import Binder, cut, lookup_facts, tree_sql
 from foresum.plan.slicing import Amount, KeyFacts, NoSlice, slice_tree
-from foresum.plan.slicing.series import origin_of
+from foresum.plan.slicing.series import Tracer
 from foresum.synopses.shards import dealing
 from foresum.synopses.shards.slices import rows_in
 from tests.differential.joining import Joiner, random_tables
@@ -167,16 +167,18 @@ def test_a_series_is_known_through_joins(engine, keys, where, expected):
         ("first", ("a", "t", 0)),
         ("b.g", None),
         ("some_t", None),
+        ("last - first", None),
         ("p.g + first", None),
     ],
 )
 def test_a_key_of_a_series_is_traced_only_to_a_column_that_has_all_its_values(
     engine, key, expected
 ):
-    inner = "SELECT u, g, min(t) AS first, min(t) FILTER (x > 0) AS some_t FROM a WHERE g > 0"
+    inner = "SELECT u, g, min(t) AS first, max(t) AS last, "
+    inner += "min(t) FILTER (x > 0) AS some_t FROM a WHERE g > 0"
     sql = f"SELECT {key}, count(*) FROM ({inner} GROUP BY ALL) p LEFT JOIN b USING (u) GROUP BY 1"
     tree = Binder({name: lookup_facts(rows) for name, rows in LARGE.items()}).bind(sql)
-    origin = origin_of(tree, tree.root.columns[0], "g0", LARGE)
+    origin = Tracer(tree, LARGE).origin_of(tree.root.columns[0], "g0")
     assert (origin and (origin.table, origin.column, len(origin.conditions))) == expected
 
 

@@ -12,13 +12,18 @@ from functools import partial
 from itertools import pairwise
 from math import ceil, inf
 
+import pyarrow.compute as pc
 from msgspec import DecodeError, Struct
 
 from foresum.estimate.shards.slices import Totals, estimate_slices
 from foresum.model.codec import ChunkSet, decode
 from foresum.model.errors import QueryError
 from foresum.model.job import Request
+from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer
+from foresum.model.synopsis import Synopsis
+from foresum.model.table import Table
+from foresum.model.tuning import PlannerTuning
 from foresum.planner.slicing import SlicePlan
 from foresum.scheduler import Dispatcher, Execution, Host
 from foresum.scheduler.fragments import ShardedChunks, TableScan
@@ -27,6 +32,7 @@ from foresum.scheduler.pool import Machine
 ROW_CPU, QUICK_SCANS = 4e-7, 10
 """A join or a window is taken to cost so many seconds a row. A job is sliced if it should take as
 long as so many of `quick_scan`."""
+SOME_CORES = 8
 FIRST_SECONDS, MOST_FIRST_SHARE = 0.2, 1 / 32
 """The first slice should take the pool so long, which is about what its own steps take anyway."""
 MOST_WAVES = 4
@@ -80,6 +86,21 @@ def slices_in(basis: bytes, plan: SlicePlan | None) -> list[Slice]:
 def is_worth_slicing(dispatcher: Dispatcher, scans: Mapping[int, TableScan]) -> bool:
     """Whether the exact answer should take well over the time of a slice's own steps."""
     return _seconds(dispatcher, scans) > QUICK_SCANS * dispatcher.tuning.planner.quick_scan
+
+
+def is_never_early(plan: Plan) -> bool:
+    """Whether a stage aggregates its groups again, or counts ids by the dates of a lookup."""
+    return plan.outer is not None or bool(plan.joins and plan.is_series and plan.counts_distinct)
+
+
+def may_be_sliced(
+    plan: Plan, table: Table, synopsis: Synopsis | None, tuning: PlannerTuning
+) -> bool:
+    """This goes by the table alone, so that each of a job's owners gives it the same route."""
+    keys = (each.sharding.key for each in (synopsis.generations if synopsis else ()))
+    seconds = (pc.sum((synopsis or table).summaries["rows"]).as_py() or 0) * ROW_CPU / SOME_CORES
+    is_keyed = any(key and key.name in plan.columns for key in keys)
+    return is_keyed and seconds > QUICK_SCANS * tuning.quick_scan
 
 
 def first_share_for(dispatcher: Dispatcher, scans: Mapping[int, TableScan]) -> float:

@@ -234,7 +234,7 @@ def _plan(
     ends = {name: keyed[each.table].ends(each.column) for name, each in outer.origins.items()}
     if isinstance(request.headline, int):
         outer = outer._replace(plan=replace(outer.plan, is_series=False))
-    elif outer.plan.is_series and len(ends) < len(outer.plan.keys):
+    elif outer.plan.is_series and len(ends) < len(outer.plan.keys) and not outer.groups_sql:
         raise NoSlice("nothing tells which rows the series can have, and a slice may miss one")
     try:
         with pointing_into(""):

@@ -1,7 +1,9 @@
 """Which of a table's columns jobs are likely to join on, before any has: the ids that it shares."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
+from itertools import permutations
 
 from async_lru import alru_cache
 
@@ -15,6 +17,8 @@ from foresum.synopses.shards.dealing import KEY_TYPES
 
 MOST_TABLES = 64
 """Only so many of the largest tables are compared."""
+TEXT_ROW_BYTES = 50
+"""A row is guessed to take so many bytes, if a table's rows have not been counted."""
 
 
 class SharedIds:
@@ -23,22 +27,22 @@ class SharedIds:
         self._columns = alru_cache(maxsize=2 * MOST_TABLES)(self._load_columns)
 
     async def of(self, entries: Sequence[Entry]) -> dict[str, set[str]]:
-        """Gives by lineage the columns that are named like ids, and that another large table has.
+        """Gives by lineage the columns that are named like ids, and that another table has too.
 
-        Tables with just the same columns are seldom joined, so they do not count for each other.
+        Neither table is a lookup, and one of them is large enough for shards. Tables with just the
+        same columns are seldom joined, so they do not count for each other.
         """
-        large = [e for e in entries if e.wants_synopses and not (e.lookup or e.is_deferred)]
-        large = sorted(large, key=lambda entry: -entry.size)[:MOST_TABLES]
-        able = [e for e in large if e.rollups and not 0 < e.rows < self._tuning.least_layout_rows]
-        columns = {}
-        for entry in large if able and large[1:] else ():
+        tables = [e for e in entries if e.wants_synopses and not (e.lookup or e.is_deferred)]
+        tables = sorted(tables, key=lambda entry: -entry.size)[:MOST_TABLES]
+        least = self._tuning.least_layout_rows
+        large = {e.lineage for e in tables if (e.rows or e.size / TEXT_ROW_BYTES) >= least}
+        columns, shared = {}, defaultdict[str, set[str]](set)
+        for entry in tables if large and tables[1:] else ():
             with suppress(Error):
                 columns[entry.lineage] = await self._columns(entry.table)
-        shared = {}
-        for lineage in columns.keys() & {entry.lineage for entry in able}:
-            names, ids = columns[lineage]
-            others = (ids & theirs for all, theirs in columns.values() if all != names)
-            shared[lineage] = set[str]().union(*others)
+        for (own, (names, ids)), (other, (their_names, theirs)) in permutations(columns.items(), 2):
+            if names != their_names and not large.isdisjoint([own, other]):
+                shared[own] |= ids & theirs
         return shared
 
     async def _load_columns(self, blob: str | None) -> tuple[int, set[str]]:

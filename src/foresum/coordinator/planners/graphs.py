@@ -6,6 +6,7 @@ The planner hosts each one, and so keeps its budget, publishes its answer and fe
 import asyncio
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from math import inf
 from typing import Protocol, TypeVar
 from uuid import uuid4
@@ -24,6 +25,7 @@ from foresum.model.digests import digested
 from foresum.model.errors import NeedsRows, NotFound, Overloaded, QueryError
 from foresum.model.exchange import ShardRows
 from foresum.model.job import STAGE_MARK, ColumnsByTable, Job
+from foresum.model.plan import Plan
 from foresum.model.rollup import Demand
 from foresum.model.snapshot import Answer, ChunkStates, Manifest
 from foresum.model.synopsis import Synopsis
@@ -45,7 +47,9 @@ from foresum.planner.slices import (
     Slice,
     SlicedExecution,
     first_share_for,
+    is_never_early,
     is_worth_slicing,
+    may_be_sliced,
     slices_in,
 )
 from foresum.planner.slicing import UNSTORED, SlicePlan
@@ -158,10 +162,28 @@ class GraphJobs:
             raise NeedsRows(str(prepared)) if may_need_rows else prepared
         return prepared
 
-    async def start(self, order: Start, require_wanted: Callable[[], None]) -> ColumnsByTable:
+    async def instead_of(self, job: Job, plan: Plan, key: str = "") -> PreparedGraph | None:
+        """The fragments of a job that one stage could answer, if only they can be ready early."""
+        if STAGE_MARK in job.id or not is_never_early(plan):
+            return None
+        tables = await self.tables(job)
+        if may_be_sliced(plan, *tables[0][1:], self._process.config.tuning.planner):
+            with suppress(QueryError):
+                prepared = await self.prepare(job, tables, {}, key)
+                if prepared.slices and not any(f.last_resort for f in prepared.graph.fragments):
+                    return prepared
+        return None
+
+    async def start(
+        self,
+        order: Start,
+        require_wanted: Callable[[], None],
+        prepared: PreparedGraph | None = None,
+    ) -> ColumnsByTable:
         job, tables = order.job, await self.tables(order.job)
         floors = order.last.by_table() if order.last else {}
-        prepared = await self.prepare(job, tables, floors, f"{job.id}/{order.epoch}")
+        if floors or not prepared:
+            prepared = await self.prepare(job, tables, floors, f"{job.id}/{order.epoch}")
         question = job, tables, await self._lookups(job), floors
         require_wanted()
         if order.retry_after and any(scan.wanted for scan in prepared.scans):

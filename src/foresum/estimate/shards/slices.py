@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.estimate.shards.digests import totals_digest
@@ -67,7 +68,13 @@ def estimate_slices(
             digests.append(
                 Run(units_of(_shards(ranges, [batch])), totals_digest(outer.plan, groups))
             )
-    asked = engine, outer.plan, request, table, None
+    plan = outer.plan
+    if plan.is_series and outer.groups_sql:
+        seen = pa.concat_tables(each.rows for each in slices).rename_columns(outer.names)
+        sql = f"SELECT count(*) = ({outer.groups_sql}) FROM (SELECT DISTINCT k0 FROM seen)"
+        if engine.query(sql, seen=seen)[0][0].as_py():  # no row of the series is missing
+            plan, request = replace(plan, is_series=False), replace(request, headline="all")
+    asked = engine, plan, request, table, None
     estimator = ShardEstimator(*asked, {}, catalog, table.everything)
     estimate, forecast = estimator.estimate(empty(engine, outer.plan), digests, first, unread)
     return estimate.answer, -(-forecast.shards // BATCHES)

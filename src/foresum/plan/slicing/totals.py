@@ -20,7 +20,7 @@ from foresum.plan.expressions import (
 )
 from foresum.plan.slicing.amounts import Amount
 from foresum.plan.slicing.locality import KeyFacts, Local, Localizer, NoSlice, Unbounded
-from foresum.plan.slicing.series import Origin, is_series, origin_of
+from foresum.plan.slicing.series import Origin, Tracer, is_series
 from foresum.plan.tree import (
     Aggregate,
     Filter,
@@ -58,6 +58,8 @@ class Outer(NamedTuple):
     """Whether every aggregate is a count to which a key adds at most 1, however many its rows."""
     origins: dict[str, Origin]
     """A series has a further column for each key whose values the summaries can list."""
+    groups_sql: str
+    """Or it may have this query, which gives the most groups that there can be."""
 
 
 class _Measure(NamedTuple):
@@ -115,9 +117,9 @@ def slice_tree(tree: Tree, facts: Mapping[str, KeyFacts], time_zone: str) -> tup
         {f"g{i}": x for i, x in enumerate(arms[0].keys)},
         is_series(tree, arms[0].keys),
     )
-    origins = {
-        n: own for n, x in keys.items() if has_series and (own := origin_of(tree, x, n, facts))
-    }
+    tracer = Tracer(tree, facts)
+    groups_sql = tracer.count_of(arms[0].keys) if has_series else ""
+    origins = {n: own for n, x in keys.items() if has_series and (own := tracer.origin_of(x, n))}
     plan = model.Plan(
         "",
         (*amounts, *origins),
@@ -139,7 +141,7 @@ def slice_tree(tree: Tree, facts: Mapping[str, KeyFacts], time_zone: str) -> tup
     ctes = tree.ctes | {number: local.rel for number, local in localizer.ctes.items()}
     totals, most = _totals(replace(tree, ctes=ctes), arms, is_distinct)
     names = [column.name for column in totals.columns]
-    return totals, Outer(names, most, plan, amounts, key_rows, counts_keys, origins)
+    return totals, Outer(names, most, plan, amounts, key_rows, counts_keys, origins, groups_sql)
 
 
 class _Reader:

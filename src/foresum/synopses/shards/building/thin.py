@@ -41,9 +41,8 @@ class ThinShards:
         """With `joined`, they are chosen again for those columns. Otherwise they stay the same."""
         self._executor, self._table, self._choice, tuning = executor, table, choice, choice.tuning
         self._room = tuning.thin_budget * tuning.total_budget * choice.size / COPIES
-        is_large = choice.rows >= max(tuning.least_layout_rows, 1)
         self._wanted = list(now.thin)
-        if now.ranged is None or not (is_large and self._room) or joined == ():
+        if now.ranged is None or not (choice.rows and self._room) or joined == ():
             self._wanted = []
         elif joined:
             read = [table.by_id[id] for id in now.summaries["id"].drop_null().to_pylist()]

@@ -18,8 +18,8 @@ from foresum.synopses.shards.dealing import MOST_BITS
 
 MOST_ROWS = 128_000_000
 """So many rows give a rate of 2% to within 2% of itself, for a group with a fortieth of them."""
-LEAST_THIN, KEY_THIN, MOST_THIN = 3, 5, 8
-"""Thin shards have at most one key in 2³. Those of the table's own key have one in 2⁵, as a job
+LEAST_THIN, KEY_THIN, MOST_THIN = 4, 5, 8
+"""Thin shards have at most one key in 2⁴. Those of the table's own key have one in 2⁵, as a job
 that needs more can go on to the whole shards."""
 SHARD_ROWS, LEAST_BITS = 400_000, 4
 """The slowest machine joins a shard of so many rows in a fraction of a second."""

@@ -85,11 +85,12 @@ def test_the_tail_of_a_full_list_of_heavy_keys_swells_no_shard():
     assert list(swollen([np.append(1e6, tail[1:])], 16)) == [0]
 
 
-@pytest.mark.parametrize("dimension", ["site_id", "kind", "_chunk"])
+@pytest.mark.parametrize("dimension", ["site_id", "kind", "ts", "_chunk"])
 def test_peaks_bound_every_key_in_every_value(bench, dimension):
     dealt = bench.dealt("shards")
     sums = "count(*) AS _rows, sum(abs(net)) AS net, sum(price) AS price, count_if(won) AS won"
-    units = f"SELECT {dimension} AS k, {sums} FROM (SELECT *, row_number() OVER () AS r FROM t)"
+    value = "date_trunc('hour', ts)" if dimension == "ts" else dimension
+    units = f"SELECT {value} AS k, {sums} FROM (SELECT *, row_number() OVER () AS r FROM t)"
     units += " GROUP BY k, user_id, CASE WHEN _spread THEN r END"
     sql = f"SELECT k, max(COLUMNS(* EXCLUDE k))::DOUBLE FROM ({units}) GROUP BY k"
     truth = Engine().query(sql, t=pa.concat_tables(dealt.shards))

@@ -19,12 +19,13 @@ from tests.planner.test_shards import ShardRig
 class WaveRig(ShardRig):
     """Its job is ready once it has `needs` shards. A fast and a cheap worker each hold all 128."""
 
-    def __init__(self, monkeypatch, needs, rows=10**10, **options):
+    def __init__(self, monkeypatch, needs, rows=10**10, share=0.01, **options):
         super().__init__(
             [("fast", "cheap")] * 128, rows=rows, fast="fast", cheap="cheap", **options
         )
         self.needs, self.estimates, self._answered = needs, [], set()
         monkeypatch.setattr(shard_waves, "can_estimate", lambda *_: True)
+        monkeypatch.setattr(shard_waves.Prospector, "prospect", lambda *_: Prospect(100, share))
         monkeypatch.setattr(shard_waves, "estimate_wave", self._estimate)
 
     def _estimate(self, engine, source, plan, chunks, runs, digests, first):
@@ -87,13 +88,22 @@ def test_a_job_that_no_wave_can_make_ready_counts_all_the_shards(monkeypatch, ha
     assert rig.estimates == [8] * has_digests
 
 
-@pytest.mark.parametrize(("stops", "asked"), [(False, 128), (True, 8)])
-def test_a_long_shot_has_its_wave_beside_the_other_shards(monkeypatch, stops, asked):
-    monkeypatch.setattr(shard_waves, "prospect_of", lambda *_: Prospect(100, 0.02))
-    rig = WaveRig(monkeypatch, needs=20).start(stop_when_ready=stops)
+@pytest.mark.parametrize(
+    ("share", "rows", "asked", "digested"),
+    [(0.07, 10**10, 13, 13), (0.5, 10**10, 16, 16), (2, 10**9, 128, 0), (2, 10**10, 128, 8)],
+)
+def test_the_prospect_sizes_the_first_wave_and_a_hopeless_one_holds_nothing_back(
+    monkeypatch, share, rows, asked, digested
+):
+    rig = WaveRig(monkeypatch, 20, rows, share).start()
     tasks = [order.task for order in rig.reads("fast") + rig.reads("cheap")]
     assert sum(len(task.shards) for task in tasks) == asked
-    assert sum(len(task.shards) for task in tasks if task.digest) == 8
+    assert sum(len(task.shards) for task in tasks if task.digest) == digested
+
+
+def test_workers_are_told_the_work_until_ready_and_not_that_of_one_wave(monkeypatch):
+    rig = WaveRig(monkeypatch, 64, share=0.5).start()
+    assert rig.reads("fast")[0].need == pytest.approx(rig.stage.shards.need(rig.now) / 2)
 
 
 def test_a_cheap_job_has_no_waves(monkeypatch):

@@ -40,7 +40,7 @@ def _chunk(number: int) -> pa.Table:
     seconds = (number + np.arange(rows) / rows) * 86_400 / 4
     return pa.table(
         {
-            "ts": np.datetime64("2026-01-01", "ms") + (1000 * seconds).astype(np.int64),
+            "ts": np.datetime64("2026-01-01", "us") + 1000 * (1000 * seconds).astype(np.int64),
             "user_id": pa.array(user, mask=lot < 0.1),
             "site_id": site,
             "team": chance.integers(0, 12, rows),
@@ -59,8 +59,9 @@ def _write(folder: Path) -> None:
         pq.write_table(_chunk(number), folder / f"{number:03}.parquet")
 
 
-def _case(name: str, select: str, rest: str = "", cut: str = "") -> Case:
-    return Case(name, f"SELECT {select} FROM events {rest}", cut, modes=MODES[:2])
+def _case(name: str, select: str, rest: str = "", cut: str = "", every_row: bool = False) -> Case:
+    sql = f"SELECT {select} FROM events {rest}"
+    return Case(name, sql, cut, modes=MODES[:2], every_row=every_row)
 
 
 _USERS = "count(DISTINCT user_id)"
@@ -88,6 +89,20 @@ _CASES = [
         "GROUP BY ALL",
         "ORDER BY n DESC LIMIT 4",
     ),
+    _case(
+        "means of groups that some digests cut",
+        "site_id, won, team, count(*), avg(price), sum(net)",
+        "WHERE site_id < 400 GROUP BY ALL",
+        "ORDER BY 4 DESC LIMIT 30",
+        every_row=True,
+    ),
+    _case(
+        "a top site that two bots make",
+        "site_id, count(*) AS n",
+        "WHERE user_id IN (-5, -6) OR site_id > 400 GROUP BY 1",
+        "ORDER BY n DESC LIMIT 2",
+    ),
+    _case("each hour", "date_trunc('hour', ts) AS hour, count(*), sum(price)", "GROUP BY hour"),
     _case("near ties in a top 3", *_TEAMS, "ORDER BY n DESC LIMIT 3"),
     _case("near ties at a HAVING", *_TEAMS, "HAVING n > 76750"),
     _case("each day", "ts::DATE AS day, count(*)", "GROUP BY day"),

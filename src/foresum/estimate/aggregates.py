@@ -155,6 +155,7 @@ class Aggregates:
         # Both the value and its variance are then small differences of large sums.
         variance += CANCELLATION * size**2 * self._tally.covariance(t, t) / count.value**2
         errors = gamma.allowance(variance, np.array([down, up]), self._math.z)
+        errors += sum(abs(slope) * self._tally.slack(s) for s, slope in x.slopes.items())
         stretched: Floats = errors * count.value / count.low + CANCELLATION * abs(size)
         return stretched
 
@@ -162,7 +163,7 @@ class Aggregates:
         tally, q = self._tally, self._tally.plan.aggregates[i].quantile or 0.0
         if not self._is_unscanned(i).any():
             return ranges.exactly(floats(tally.exact[f"a{i}"], np.nan))
-        tau = tally.group_tau(tally.terms.of[i][COUNT])[0]
+        tau = tally.group_tau(t := tally.terms.of[i][COUNT])[0] + tally.slack(t)
         bounds = ranges.unknown(np.zeros(tally.size, np.bool_)).within(*self._extent(i))
         bounds = bounds.within(*tally.distributions[i].bounds(q, tau, self._math.z))
         return replace(bounds, value=tally.distributions[i].value(q))

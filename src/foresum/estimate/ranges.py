@@ -228,7 +228,8 @@ class Arithmetic:
             value = np.clip(value, floor, ceiling) if is_alone else value
         is_open = tally.domain.is_open
         low, high = np.where(is_open, [low, high], value)
-        is_settled = np.where(is_open, x.is_settled & ~tally.tau[t].any(), np.isfinite(value))
+        is_sure = x.is_settled & ~tally.tau[t].any() & (slack == 0)
+        is_settled = np.where(is_open, is_sure, np.isfinite(value))
         return Range(value, low, high, is_settled, {t: np.ones(tally.size)}, slack)
 
     def _with_rest(self, t: int, plain: Range, was_found: bool) -> Range:

@@ -1,8 +1,9 @@
 """Early answers from shards: which to count before the others, and when to stop waiting for them.
 
-A job with a few large groups tries the stored samples, which then cost the least. Any other job
-first asks for the significant shards and a few at random, from the machines that should finish
-soonest. Their estimate tells how many more would make the job ready, or that the row samples would
+The catalog tells roughly what share of the shards a job needs. One that needs most of them goes
+straight to the exact answer, and one with a few large groups tries the stored samples. Any other
+asks the machines that should finish soonest for the significant shards, and for about that share at
+random. Their estimate tells how many more would make the job ready, or that the row samples would
 for less, or that nothing would. The other shards are held back until then, and go to cheap machines
 if the job is ready. Every shard of a wave is part of the exact answer.
 
@@ -21,19 +22,20 @@ from foresum.estimate import Estimate
 from foresum.estimate.shards import (
     Forecast,
     Prospect,
+    Prospector,
     ShardEstimator,
     can_estimate,
-    prospect_of,
     significant,
 )
-from foresum.estimate.shards.estimator import NEW_BATCHES
-from foresum.estimate.shards.prospects import MANY_GROUPS
+from foresum.estimate.shards.estimator import FIRST_SHARE, NEW_BATCHES
+from foresum.estimate.shards.prospects import FEW_GROUPS, MANY_GROUPS, Spread, can_sample
 from foresum.estimate.shards.tally import FIRST_WAVE
 from foresum.model import costs
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
 from foresum.model.tasks import ShardsCounted
+from foresum.model.types import is_moment
 from foresum.model.units import shards_in, units_of
 from foresum.planner import computations
 from foresum.planner.accumulator import Accumulator
@@ -43,6 +45,7 @@ from foresum.planner.inputs import Source
 from foresum.planner.publisher import Publisher
 from foresum.planner.rounds import EstimationRounds, Listener
 from foresum.planner.shards import ShardReads
+from foresum.planner.sweep import usual_urgent_wait
 from foresum.scheduler.placement import sample, without
 from foresum.scheduler.pool import Machine
 from foresum.sql.summary import Summaries
@@ -60,8 +63,14 @@ SAMPLES_SECONDS = 0.1
 """Two reads of samples and their estimates cost so much machine time, beside their rows."""
 FEW_SHARDS = 64
 """A table of no more has a first wave of half the size."""
-MOST_WORKERS = 32
-"""A wave calls no more, so that its estimate costs the same in a pool of any size."""
+MOST_PROSPECT, FIRST_MARGIN = 0.75, 1.5
+"""Waves hold back the other shards if they are guessed to need at most this share. The first has so
+many times the guess, since a second costs more time than a few shards too many."""
+PREVIEW_DELAY = 25
+"""A job that no wave should make ready has one for show, if it takes so many of `quick_scan`."""
+SOME_WORKERS, MOST_WORKERS = 32, 160
+"""A larger pool than the first is large. A wave calls no more than the second at a time, which
+bounds the cost of its estimate."""
 WEIGHED = 384
 """In a pool of over twice as many, a wave chooses among a sample of the machines."""
 MOST_WAVES = 4
@@ -93,6 +102,10 @@ class ShardWaves:
         """Whether a wave has been shown, and the samples could not make the job ready either."""
         self._until = inf
         """The samples have until then to make the job ready."""
+        self._share = 0.0
+        """The job is guessed to need this share of the shards."""
+        self._progress = 0
+        """So many shards had been counted when the samples were last put off."""
         self._known: tuple[object, dict[str, Machine]] = None, {}
         """The usable machines when it last looked, and those of them that hold shards."""
         shards.listeners.append(self._hear)
@@ -107,9 +120,9 @@ class ShardWaves:
         if has_files or not self._shards.chunks:
             self._phase, self._rounds.resting = "over", -inf
             self._shards.release()
-        if self._phase == "over":
-            return
-        if self._publisher.is_ready:
+        elif self._phase == "over":
+            self._watch(now)
+        elif self._publisher.is_ready:
             self._end(now, "")
         elif self._phase == "new" and self._holders(now):
             self._begin(now)
@@ -119,7 +132,8 @@ class ShardWaves:
         elif self._phase == "samples":
             rounds = self._rounds
             has_failed = now > self._until or rounds.is_hopeless or rounds.has_ended
-            if has_failed and not self._waves and self._can_estimate:
+            has_hope = self._share <= MOST_PROSPECT and not self._waves
+            if has_failed and has_hope and self._can_estimate:
                 self._begin_waves(now)
             elif has_failed:
                 self._end(now, "the samples have not made it ready")
@@ -127,37 +141,49 @@ class ShardWaves:
             self._estimate(now)
 
     def _begin(self, now: float) -> None:
-        context, shards, request = self._context, self._shards, self._request
+        context, shards = self._context, self._shards
         delay = WAVE_DELAY / (DISTINCT_EFFORT if context.plan.counts_distinct else 1)
-        may_stop = request.deadline or request.max_cost  # and then needs some answer
-        is_thrifty = may_stop or request.stop_when_ready
         if shards.done or context.source.job.is_input:
             self._end(now, "")
         elif shards.total < LEAST_GAIN * FIRST_WAVE or self._is_quick(now, delay):
             self._end(now, "the exact answer costs little more than an estimate")
-        elif not ((prospect := self._prospect()).suits_shards(context.plan) or may_stop):
-            self._end(now, "its groups are too small for a sample")
-        elif self._is_quick(now, WAVE_DELAY / 2):
-            if self._can_estimate:
-                self._begin_waves(now)
-                self._release(now)
-            else:
-                self._end(now, "shards cannot bound this query")
-        elif (synopsis := context.source.synopsis) and prospect.suits_samples(
-            context.plan, synopsis
-        ):
-            self._sample(now, "they should make it ready for less than shards")
         elif self._can_estimate:
-            self._begin_waves(now)
-            if prospect.is_long_shot(context.plan) and not is_thrifty:
-                self._release(now)
-        elif self._is_quick(now, SAMPLES_DELAY) or not context.plan.aggregates:
-            self._end(now, "shards cannot bound this query")
+            self._choose_waves(self._prospect(), now)
         else:
-            self._sample(now, "shards cannot bound this query")
-            if prospect.groups > MANY_GROUPS and not is_thrifty:
-                self._phase = "over"
+            self._choose_samples(now)
+
+    def _choose_waves(self, prospect: Prospect, now: float) -> None:
+        plan, synopsis = self._context.plan, self._context.source.synopsis
+        self._share, is_quick = prospect.shards, self._is_quick(now, WAVE_DELAY / 2)
+        preview = PREVIEW_DELAY * self._context.shared.tuning.planner.quick_scan
+        if not is_quick and synopsis and prospect.suits_samples(plan, synopsis):
+            self._sample(now, "they should make it ready for less than shards")
+        elif prospect.shards <= MOST_PROSPECT or self._may_stop:
+            self._begin_waves(now)
+            if is_quick:
                 self._release(now)
+        elif self._exact_seconds(now) > preview and prospect.shards < inf:
+            self._begin_waves(now)
+            self._release(now)
+        else:
+            self._end(now, "its groups are too small for a sample")
+
+    def _choose_samples(self, now: float) -> None:
+        plan, why = self._context.plan, "shards cannot bound this query"
+        is_useful = self._may_stop or can_sample(plan, self._request)
+        if self._is_quick(now, SAMPLES_DELAY) or not (plan.aggregates and is_useful):
+            self._end(now, why)
+            return
+        most = MANY_GROUPS if plan.counts_distinct else FEW_GROUPS
+        if self._may_stop or self._prospect().groups <= most:
+            self._sample(now, why)
+        else:
+            self._end(now, why)
+
+    @property
+    def _may_stop(self) -> bool:
+        """Such a job needs some answer soon, however wide."""
+        return bool(self._request.deadline or self._request.max_cost)
 
     @property
     def _can_estimate(self) -> bool:
@@ -167,7 +193,9 @@ class ShardWaves:
         self._phase, self._rounds.resting, self._until = "waves", inf, inf
         if self._request.order == "significance":
             self._first = significant(self._context.plan, self._shards.catalog)
-        self._ask(FIRST_WAVE if self._shards.total > FEW_SHARDS else -(-FIRST_WAVE // 2), now)
+        total, share = self._shards.total, self._share if self._share <= MOST_PROSPECT else 0
+        least = FIRST_WAVE if total > FEW_SHARDS else -(-FIRST_WAVE // 2)
+        self._ask(max(least, int(total * min(FIRST_MARGIN * share, FIRST_SHARE))), now)
 
     def _hear(self, outcome: ShardsCounted) -> None:
         if self._phase == "waves":
@@ -212,6 +240,7 @@ class ShardWaves:
         if 2 * by_samples < by_shards and not self._is_quick(now, SAMPLES_DELAY):
             self._sample(now, "the row samples should make it ready for less than shards")
         elif has_wave:
+            self._share = 0.0
             self._ask(forecast.shards, now)
         else:
             self._end(now, "no sample of the shards would make it ready")
@@ -224,15 +253,30 @@ class ShardWaves:
         self._context.life.note(f"reading samples, as {why}")
 
     def _end(self, now: float, why: str) -> None:
-        """Samples are read after all if the exact answer proves to be late, and none is ready."""
-        context, tuning = self._context, self._context.shared.tuning.planner
-        late = tuning.direct_wait + tuning.deferral * self._exact_seconds(now)
-        late *= 1 + context.shared.crowd() / tuning.crowd
-        self._rounds.resting = inf if self._publisher.is_ready or self._outdoes else now + late
         self._phase, self._digests = "over", []
+        self._put_off_samples(now)
         self._release(now)
         if why:
-            context.life.note(f"counting all the shards, as {why}")
+            self._context.life.note(f"counting all the shards, as {why}")
+
+    def _put_off_samples(self, now: float) -> None:
+        """They are read after all if the exact answer stalls, and none is ready."""
+        context, tuning = self._context, self._context.shared.tuning.planner
+        late = tuning.direct_wait + tuning.deferral * self._exact_seconds(now, self._shards.total)
+        late *= 1 + context.shared.crowd() / tuning.crowd
+        self._rounds.resting = inf if self._publisher.is_ready or self._outdoes else now + late
+        self._progress = len(self._shards.done)
+
+    def _watch(self, now: float) -> None:
+        """A job has not stalled while shards come in, or while most workers have long queues.
+        Reads of samples would then only lengthen those."""
+        if -inf < self._rounds.resting <= now:
+            wait = usual_urgent_wait(self._holders(now), now)
+            is_queued = wait > self._context.shared.tuning.planner.direct_wait
+            if not self._may_stop and (is_queued or len(self._shards.done) > self._progress):
+                self._put_off_samples(now)
+            else:
+                self._rounds.resting = -inf
 
     def _release(self, now: float) -> None:
         self._context.dispatcher.need = self._shards.need(now)
@@ -246,30 +290,35 @@ class ShardWaves:
             self._known = usable, without(usable, sorted(usable.keys() - held))
         return self._known[1]
 
-    def _exact_seconds(self, now: float) -> float:
-        """Predicts how long the whole pool would take over the shards that are left, if idle."""
+    def _exact_seconds(self, now: float, shards: int = 0) -> float:
+        """Predicts how long an idle pool would take over so many shards, or those that are left."""
         machines = list(self._holders(now).values())
-        some = machines[:: 1 + len(machines) // MOST_WORKERS]
+        some = machines[:: 1 + len(machines) // SOME_WORKERS]
         pace = sum(1 / self._shards.seconds(machine) for machine in some)
-        left = self._shards.total - len(self._shards.done)
+        left = shards or self._shards.total - len(self._shards.done)
         return left * len(some) / (pace * len(machines) or 1)
 
     def _is_quick(self, now: float, delay: float) -> bool:
         """A large or crowded pool's time is worth more than a job's own short wait."""
         shared, tuning = self._context.shared, self._context.shared.tuning.planner
-        worth = max(1.0, len(self._holders(now)) / MOST_WORKERS)
+        worth = max(1.0, len(self._holders(now)) / SOME_WORKERS)
         worth *= LEAST_GAIN if shared.crowd() > tuning.crowd else 1
         return worth * self._exact_seconds(now) < delay * tuning.quick_scan
 
     def _prospect(self) -> Prospect:
-        source, shards = self._context.source, self._shards
-
-        def values(name: str) -> float | None:
-            summaries = (source.synopsis or source.table).summaries
-            return most_values(Summaries(source.table.layout, summaries[-SOME_CHUNKS:]), name)
-
-        stored = sum(span.rows for span in shards.catalog.spans) / len(shards.catalog.chunks)
-        return prospect_of(self._context.plan, self._request, stored * len(shards.chunks), values)
+        source, plan, chunks = self._context.source, self._context.plan, self._shards.chunks
+        summaries, ids = (source.synopsis or source.table).summaries, source.table.ids
+        first, last = ids.searchsorted([chunks.min(), chunks.max()])
+        oldest = Summaries(source.table.layout, summaries[first : first + 1])
+        newest = Summaries(source.table.layout, summaries[: last + 1][-SOME_CHUNKS:])
+        values = {name: most_values(newest, name) for name in plan.columns}
+        seconds = {
+            name: abs(newest.seconds(name).high.max() - oldest.seconds(name).low.min())
+            for name in plan.columns
+            if is_moment(newest.types[name])
+        }
+        spread = Spread(values, seconds)
+        return Prospector(plan, self._shards.catalog, chunks, spread).prospect(self._request)
 
     # Waves
 
@@ -307,12 +356,17 @@ class ShardWaves:
                 count -= 1
         self._missing, self._asked = ChunkSet(taken) - self._asked, ChunkSet(taken)
         count, self._waves = len(self._missing), self._waves + 1
-        dispatcher.need = shards.need(now) * count / max(len(shards.waiting), 1)
-        is_apart = self._waves == 1 or (len(shares) < NEW_BATCHES and count <= 2 * NEW_BATCHES)
+        until_ready = max(count / max(len(shards.waiting), 1), min(self._share, 1))
+        dispatcher.need = shards.need(now) * until_ready
         self._context.life.note(
             f"asking {len(shares)} workers for {count} of {shards.total} shards"
         )
-        shards.ask(shares, is_apart, now)
+        # A swollen shard is no part of the sample, so its digest is its own.
+        swollen = {name: [s for s in own if s in self._first] for name, own in shares.items()}
+        is_few = len(shares) < 2 * NEW_BATCHES and (self._waves == 1 or count <= 4 * NEW_BATCHES)
+        if not is_few and any(swollen.values()):
+            shards.ask(swollen, True, now)
+        shards.ask(shares, is_few, now)
 
     def _timer(self, machines: dict[str, Machine]) -> Callable[[Machine], float]:
         """In random order, a job takes all machines to be alike."""

@@ -10,16 +10,16 @@ one unseen key can add (`reach`). From there an answer takes the same path as on
 
 from foresum.estimate.shards.digests import digest
 from foresum.estimate.shards.estimator import Forecast, ShardBasis, ShardEstimator
-from foresum.estimate.shards.prospects import Prospect, can_estimate, prospect_of
+from foresum.estimate.shards.prospects import Prospect, Prospector, can_estimate
 from foresum.estimate.shards.significance import significant
 
 __all__ = [
     "Forecast",
     "Prospect",
+    "Prospector",
     "ShardBasis",
     "ShardEstimator",
     "can_estimate",
     "digest",
-    "prospect_of",
     "significant",
 ]

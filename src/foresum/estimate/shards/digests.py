@@ -14,11 +14,11 @@ from msgspec.structs import replace
 from foresum import fold
 from foresum.engine import Engine
 from foresum.estimate.cells import find_rows
-from foresum.estimate.gamma import Floats, Places
+from foresum.estimate.gamma import Flags, Floats, Places
 from foresum.estimate.measure import key_names
 from foresum.estimate.quantiles import Bins
 from foresum.estimate.tally import floats, term_total
-from foresum.estimate.terms import COUNT, SUM, terms_of
+from foresum.estimate.terms import COUNT, SUM, aggregates_in, terms_of
 from foresum.fold.compact import plain
 from foresum.model.plan import Plan
 from foresum.model.shards import Sharding
@@ -28,6 +28,8 @@ from foresum.sql.expression import column
 from foresum.synopses.shards import dealing
 
 MOST_GROUPS = 3_000
+FEW_GROUPS, OUTCLASSED = 200, 8
+"""If a top N has more groups than the first, those so many times below its last are left out."""
 MOST_BINS = 30_000
 """A quantile has bins in the largest groups, until there are so many."""
 
@@ -63,13 +65,33 @@ def digest(engine: Engine, plan: Plan, run: Run, sharding: Sharding) -> pa.Table
         np.abs([whole[name].to_numpy() for name in totals]), nan=np.inf, posinf=np.inf
     )
     size = np.nan_to_num(sizes / sizes.max(axis=1, initial=0, keepdims=True)).max(axis=0)
-    if len(groups) > MOST_GROUPS:  # groups that tie are cut together, so their order has no say
-        is_kept = size > np.partition(size, -MOST_GROUPS - 1)[-MOST_GROUPS - 1]
+    if not (is_kept := _is_kept(plan, sizes, size)).all():
         cuts = dict(zip(totals, sizes[:, ~is_kept].max(axis=1, keepdims=True), strict=True))
         parts = [parts[0].filter(is_kept), pa.table(cuts | {"is_cut": [True]})]
         groups, size = groups.filter(is_kept), size[is_kept]
     parts += [_bins(engine, plan, run, i, groups, size) for i in terms.quantiles]
     return pa.concat_tables(parts, promote_options="default").combine_chunks()
+
+
+def _is_kept(plan: Plan, sizes: Floats, size: Floats) -> Flags:
+    """`sizes` is total × group. Groups that tie are cut together, so their order has no say."""
+    is_kept = np.ones(len(size), np.bool_)
+    if len(size) > MOST_GROUPS:
+        is_kept = size > np.partition(size, -MOST_GROUPS - 1)[-MOST_GROUPS - 1]
+    places = plan.offset + (plan.limit or 0)
+    if ranks_by_total(plan) and len(size) > max(FEW_GROUPS, places):
+        last = np.partition(sizes, -places, axis=1)[:, -places, None]
+        is_kept &= (OUTCLASSED * sizes > last).any(axis=0)
+    return is_kept
+
+
+def ranks_by_total(plan: Plan) -> bool:
+    """Whether its LIMIT keeps just the groups that have the most of one sum or count."""
+    if not (plan.limit and plan.order) or plan.having or plan.has_windows:
+        return False
+    ranked = [plan.aggregates[i] for i in aggregates_in(plan.order[0].sql, len(plan.aggregates))]
+    is_total = len(ranked) == 1 and ranked[0].function in ("sum", "count", "count_distinct")
+    return is_total and plan.order[0].descending
 
 
 def totals_digest(plan: Plan, groups: pa.Table) -> pa.Table:

@@ -40,6 +40,8 @@ from foresum.scan.columns import value_numbers
 MOST_SHARE, MOST_LATER = 0.5, 0.95
 """A job that needs more of its shards to be ready had better count them all. One that has gone on
 past its first wave seldom gives up, or the runs that were ready would be just the lucky ones."""
+FIRST_SHARE = 1 / 8
+"""A first wave has at most this share of the shards, unless that is under `FIRST_WAVE`."""
 NEW_BATCHES = 8
 """A further wave comes in at least so many batches."""
 HOPE = 1.5
@@ -171,7 +173,8 @@ class ShardEstimator(Question):
         """Widths fall as a power of the odds against a shard's being read: a half where variance
         rules them, and more where the unseen key does. One trial further on measures the power."""
         frame, now = int(sample.frame.sum()), int(sample.sizes.sum())
-        most = int(frame * (MOST_SHARE if now <= FIRST_WAVE else MOST_LATER))
+        is_first = now <= max(FIRST_WAVE, FIRST_SHARE * len(sample.frame))
+        most = int(frame * (MOST_SHARE if is_first else MOST_LATER))
 
         def odds(shards: float) -> float:
             return frame / shards - 1

@@ -1,35 +1,70 @@
-"""Whether a job should ask for a wave at all. These are judged before anything is read."""
+"""How large a sample a job should need, guessed from the catalog before anything is read.
+
+The guess decides whether a job has waves, and sizes the first. No bound rests on it. It is made in
+the planner's own process, so it matches the plan's canonical text and parses nothing.
+"""
 
 import re
-from collections.abc import Callable
+from collections.abc import Iterator
+from functools import reduce
 from math import inf, log, prod
 from typing import NamedTuple
 
+import numpy as np
+import pyarrow as pa
+
+from foresum.estimate.gamma import Floats
 from foresum.estimate.readiness import targets_of
 from foresum.estimate.shards.digests import as_totals
-from foresum.estimate.terms import COUNT, aggregates_in, terms_of
-from foresum.fold.answer import MOST_HEADLINES
+from foresum.estimate.shards.reach import by_bucket
+from foresum.estimate.terms import aggregates_in, terms_of
+from foresum.fold.answer import MOST_HEADLINES, MOST_POINTS
+from foresum.model.codec import ChunkSet
 from foresum.model.excerpt import KEYS, KeySample
 from foresum.model.job import Request
-from foresum.model.plan import Plan
-from foresum.model.shards import Sharding
+from foresum.model.plan import Aggregate, Plan
+from foresum.model.shards import Sharding, Shards
 from foresum.model.synopsis import Synopsis
 from foresum.model.types import is_numeric
 from foresum.sql.expression import column
+from foresum.synopses.shards import peaks
+from foresum.synopses.shards.peaks import ROWS
 
 SCORE = 2
-SHARDS_MARGIN, SAMPLES_MARGIN, SUM_EFFORT = 6, 4, 3
-"""The shards, or the samples, must have so many times the rows that a count is guessed to need.
-Shards are not weighted, so a sum needs so many times more again."""
-LONG_SHOT = 0.01
-"""Of the jobs that are guessed to need over this share, waves make about one in eight ready."""
-FEW_GROUPS = 64
-USUAL_VALUES, USUAL_TIMES = 8, 100
-"""A key that the summaries do not tell of may have so many values, or hours or minutes."""
-MANY_GROUPS = 2_000
-"""Of so many possible groups, some are taken to stay unseen."""
-_SHORT_TIME = re.compile(r"date_trunc\('(hour|minute|second)")
-_EQUALITY = re.compile(r'\((t\."[^"]*") = ')
+CAUTION, KEY_ALLOWANCE, UNSEEN_ALLOWANCE = 3, 3.5, 14
+"""The widest of a wave's bounds has about so many times its true variance, and allows for about so
+many of the largest keys. That of an unseen group allows for more."""
+SAMPLES_MARGIN, SMALL_WAVE = 3, 0.1
+"""The samples must have so many times the rows that they are guessed to need. If a job needs over
+that share of the shards, they are worth a look with so many times fewer."""
+FEW_GROUPS, MANY_GROUPS = 64, 2_000
+"""Samples cost the least for so few groups. Of so many, some are taken to stay unseen."""
+USUAL_VALUES, USUAL_SHARE, HEADLINE_SHARE = 8, 0.15, 0.9
+"""A key that nothing tells of has so many values, and a comparison keeps this share of the rows."""
+TELLING = 30
+"""Peaks tell how common a value is if the largest key is so many times a small one."""
+_NAME = r't\."([^"]*)"'
+_ITEM = re.compile(r"'([^']*)'|(-?\d{1,18})")
+_LISTING = re.compile(rf"\({_NAME} (?:= |IN \()((?:(?:{_ITEM.pattern}),? ?){{1,64}})\)")
+_COMPARISON = re.compile(rf"\({_NAME} [<>]=? -?\d")
+_UNIT = re.compile(r"date_trunc\('(\w+)|AS (DATE)\)$")
+_SECONDS = {"second": 1, "minute": 60, "hour": 3_600, "day": 86_400, "DATE": 86_400}
+
+
+def awaited(plan: Plan, request: Request) -> dict[int, Aggregate]:
+    """Gives the aggregates whose bounds can hold up readiness."""
+    targets = " ".join(plan.outputs[i].sql for i in targets_of(plan, request))
+    return {i: plan.aggregates[i] for i in aggregates_in(targets, len(plan.aggregates))}
+
+
+def can_sample(plan: Plan, request: Request) -> bool:
+    """Whether the stored samples may be ready before the shards are all counted.
+
+    They settle no extreme of a time or a text, and shards find extremes alone from few leaves.
+    """
+    wanted = awaited(plan, request).values()
+    extremes = [each for each in wanted if each.function in ("min", "max")]
+    return len(extremes) < len(wanted) and all(is_numeric(each.type) for each in extremes)
 
 
 def can_estimate(plan: Plan, request: Request, sharding: Sharding) -> bool:
@@ -39,28 +74,22 @@ def can_estimate(plan: Plan, request: Request, sharding: Sharding) -> bool:
         return False
     if key and any(each.sql == column("t", key.name).sql for each in plan.keys):
         return False
-    targets = " ".join(plan.outputs[i].sql for i in targets_of(plan, request))
-    awaited = {i: plan.aggregates[i] for i in aggregates_in(targets, len(plan.aggregates))}
     is_whole = not (plan.keys or plan.filter)  # facts then tell which shard has an extreme
     return all(
         terms.of[i] or (is_whole and a.function in ("min", "max") and is_numeric(a.type))
-        for i, a in awaited.items()
+        for i, a in awaited(plan, request).items()
     )
 
 
 class Prospect(NamedTuple):
     groups: float
-    share: float
-    """A sample of this share of the rows should make a count ready in every headline group."""
-
-    def suits_shards(self, plan: Plan) -> bool:
-        return self.share * _effort(plan) * SHARDS_MARGIN <= 1
-
-    def is_long_shot(self, plan: Plan) -> bool:
-        return self.share * _effort(plan) > LONG_SHOT and not plan.counts_distinct
+    shards: float
+    """This share of the shards should make the job ready. From 1 up, none would."""
+    rate: float = inf
+    """So should a sample that has this share of the rows, and more of those that weigh more."""
 
     def suits_samples(self, plan: Plan, synopsis: Synopsis) -> bool:
-        """Whether the stored samples should do with room to spare. They then cost the least."""
+        """Whether to try the stored samples first, as they cost the least if they will do."""
         rates = [
             max(synopsis.recipe.rates.get("estimate", []) if synopsis.recipe else [], default=0)
         ]
@@ -73,35 +102,149 @@ class Prospect(NamedTuple):
         rates += [
             keyed.get(a.argument, 0) for a in plan.aggregates if a.function == "count_distinct"
         ]
-        return self.groups <= FEW_GROUPS and self.share * SAMPLES_MARGIN <= min(rates)
+        margin = SAMPLES_MARGIN if self.shards <= SMALL_WAVE else 1 / SAMPLES_MARGIN
+        return self.groups <= FEW_GROUPS and self.rate * margin <= min(rates)
 
 
-def prospect_of(
-    plan: Plan, request: Request, rows: float, values_of: Callable[[str], float | None]
-) -> Prospect:
-    """Guesses how large a sample of so many rows the smallest headline group needs.
+class Spread(NamedTuple):
+    """What the summaries tell of a job's columns, by name."""
 
-    Groups are taken to follow Zipf's law, and a filter for one of n values to keep one row in √n.
-    """
-    names = {column("t", name).sql: name for name in plan.columns}
-
-    def values(sql: str) -> float:
-        usual = USUAL_TIMES if _SHORT_TIME.match(sql) else USUAL_VALUES
-        return (values_of(names[sql]) if sql in names else None) or usual
-
-    fixed = set() if " OR " in (where := plan.filter or "") else set(_EQUALITY.findall(where))
-    groups = prod(values(key.sql) for key in plan.keys if key.sql not in fixed)
-    if groups > MANY_GROUPS and _may_be_won_unseen(plan):
-        return Prospect(groups, inf)
-    asked = request.headline if isinstance(request.headline, int) else MOST_HEADLINES
-    rows /= min(groups, plan.limit or inf, asked) * (1 + log(min(groups, 1e4)))
-    rows /= prod(values(sql) for sql in fixed) ** 0.5
-    error = min((each.relative or 1.0 for each in targets_of(plan, request).values()), default=1.0)
-    return Prospect(groups, (SCORE / error) ** 2 / max(rows, 1))
+    values: dict[str, float | None]
+    seconds: dict[str, float]
+    """From a time's least value to its greatest."""
 
 
-def _effort(plan: Plan) -> int:
-    return SUM_EFFORT if any(term.power != COUNT for term in terms_of(plan).totals) else 1
+class _Part(NamedTuple):
+    """By group, what some keys or conditions leave of the rows, and of the largest key."""
+
+    rows: Floats
+    peak: Floats
+    groups: float = 1
+
+    def crossed(self, other: "_Part") -> "_Part":
+        """Columns are taken to be independent, but only the tightest bounds a key."""
+        rows = np.outer(self.rows[:MOST_POINTS], other.rows[:MOST_HEADLINES]).ravel()
+        peak = np.minimum.outer(self.peak[:MOST_POINTS], other.peak[:MOST_HEADLINES]).ravel()
+        order = np.argsort(-rows)
+        return _Part(rows[order], peak[order], self.groups * other.groups)
+
+
+class Prospector:
+    def __init__(self, plan: Plan, catalog: Shards, chunks: ChunkSet, spread: Spread) -> None:
+        self._plan, self._catalog, self._chunks, self._spread = plan, catalog, chunks, spread
+        self._spans = [span for span in catalog.spans if span.chunks.intersect(chunks)]
+        self._tables = [span.peaks for span in self._spans if span.peaks is not None]
+        self._largest, self._small = self._peaks(peaks.WHOLE, ROWS)[:2]
+        self._tells = TELLING * self._small < self._largest < inf
+
+    @np.errstate(all="ignore")
+    def prospect(self, request: Request) -> Prospect:
+        plan, chunks = self._plan, self._chunks
+        stored = sum(len(span.chunks) for span in self._spans)
+        window = min((chunks.max() - chunks.min() + 1) / stored, 1)
+        kept = dict(self._conditions())
+        free = [key.sql for key in plan.keys if key.sql not in kept]
+        parts = [self._key(sql, window) for sql in free]
+        for sql, part in kept.items():
+            is_key = any(key.sql == sql for key in plan.keys)
+            parts.append(part if is_key else _single(part.rows.sum(), part.peak.sum()))
+        parts.sort(key=lambda part: -part.groups)
+        rows, peak, groups = reduce(_Part.crossed, [*parts, _single(window, window)])
+        if groups > MANY_GROUPS and _may_be_won_unseen(plan):
+            return Prospect(groups, inf)
+        last = _headline_rows(plan, request, rows)
+        rows = rows[:last] * min(1, len(chunks) / stored / rows.sum())
+        rows = np.maximum(rows * sum(span.rows for span in self._spans), 1)
+        error = min((x.relative or 1.0 for x in targets_of(plan, request).values()), default=1.0)
+        rate = (SCORE / error) ** 2 / rows[-1]
+        peak = peak * np.nan_to_num(self._largest, posinf=0)
+        efforts = [self._efforts(each) for each in awaited(plan, request).values()]
+        variance, key, weighted = np.max([(1, 0, 1), *efforts], axis=0)
+        odds = CAUTION * variance * rate
+        share = odds / (1 + odds) + key * KEY_ALLOWANCE / error * (peak[:last] / rows).max()
+        if groups > FEW_GROUPS and not plan.is_series:
+            share = max(share, UNSEEN_ALLOWANCE * peak.max() / rows[-1])
+        return Prospect(groups, float(share), float(weighted * rate))
+
+    def _peaks(self, dimension: str, measure: str) -> Floats:
+        return by_bucket(self._tables, dimension, measure)
+
+    def _conditions(self) -> Iterator[tuple[str, _Part]]:
+        """Gives what the filter's condition on each column keeps."""
+        where = "" if " OR " in (self._plan.filter or "") else self._plan.filter or ""
+        for name in _COMPARISON.findall(where):
+            yield column("t", name).sql, _single(USUAL_SHARE, 1)
+        for name in self._flags(where):
+            yield column("t", name).sql, _single(self._mean(name), self._mean(name))
+        for name, listed, *_ in _LISTING.findall(where):
+            items = [int(number) if number else text for text, number in _ITEM.findall(listed)]
+            known = self._peaks(name, ROWS)
+            if self._tells and known[0] < inf and len(set(map(type, items))) == 1:
+                part = self._told(known[peaks.buckets_of(pa.chunked_array([items]))], known)
+            else:  # common values are asked for more often
+                values = self._spread.values.get(name) or USUAL_VALUES
+                share = np.full(len(items), min(values**-0.6, 1 / len(items)))
+                part = _Part(share, np.ones(len(items)))
+            yield column("t", name).sql, part._replace(groups=len(items))
+
+    def _told(self, own: Floats, known: Floats) -> _Part:
+        """The largest keys' rows are taken for a sample. The least peak is mostly chance."""
+        return _Part((own - 0.95 * known.min() ** 2 / own) / self._largest, own / self._largest)
+
+    def _key(self, sql: str, window: float) -> _Part:
+        """Values follow Zipf's law unless the peaks tell more, and periods are all alike."""
+        name, unit = "".join(re.findall(_NAME, sql)[:1]), _UNIT.search(sql)
+        if unit and (seconds := self._spread.seconds.get(name, inf)) < inf:
+            count = max(seconds / _SECONDS.get(unit[1] or unit[2], seconds / USUAL_VALUES + 1), 1)
+            rows = np.full(min(int(count), MOST_POINTS), 1 / count)
+            return _Part(rows, 2 * window * rows + self._small / max(self._largest, 1), count)
+        is_bare = sql == column("t", name).sql
+        count = (self._spread.values.get(name) if is_bare else None) or USUAL_VALUES
+        if is_bare and self._tells and (known := self._peaks(name, ROWS))[0] < inf:
+            listed = np.append(-np.sort(-known[known > known.min()]), [known.min()] * MOST_POINTS)
+            return self._told(listed[: int(min(count, MOST_POINTS))], known)._replace(groups=count)
+        ranks = np.arange(1.0, min(count, MOST_POINTS) + 1)
+        return _Part(1 / ranks / (1 + log(min(count, 1e4))), np.ones(len(ranks)), count)
+
+    def _flags(self, sql: str) -> list[str]:
+        """Names the columns of zeros and ones that must be true for the text to count a row."""
+        names = re.findall(rf"(?<!NOT ){_NAME}(?! [=<>I])", sql)
+        return [name for name in dict.fromkeys(names) if self._most(name) == 1]
+
+    def _most(self, name: str) -> float:
+        ends = self._catalog.fact("high", name), self._catalog.fact("low", name)
+        return 0.0 if ends[0] is None or ends[1] is None else max(ends[0].max(), -ends[1].min())
+
+    def _mean(self, name: str) -> float:
+        mean = self._peaks(peaks.WHOLE, name)[0] / self._largest if self._tells else inf
+        return float(mean if 0 < mean < inf else USUAL_SHARE * self._most(name))
+
+    def _efforts(self, aggregate: Aggregate) -> tuple[float, float, float]:
+        """Gives how many times a plain count's rows it needs: for its variance in shards, for the
+        largest key, and in a weighted sample."""
+        text = f"{aggregate.argument} {aggregate.filter or ''}"
+        flags, compared = self._flags(text), _COMPARISON.findall(text)
+        rare, chance = USUAL_SHARE ** len(compared), prod(map(self._mean, flags))
+        if aggregate.function not in ("sum", "avg", "var_pop", "var_samp"):
+            return 1 / rare / chance, (aggregate.function != "count_distinct") / rare, 1 / rare
+        amounts = set(re.findall(_NAME, aggregate.argument)) - {*flags, *compared}
+        skews = [self._most(name) / self._mean(name) for name in amounts if self._most(name) > 0]
+        if "least(" in text or not skews:
+            return (1 + len(skews)) / rare / chance, 2 / rare, 1 / rare
+        return max(skews) ** 0.5 / rare / chance, 1 / rare / chance, 1 / rare / chance**0.5
+
+
+def _single(rows: float, peak: float) -> _Part:
+    return _Part(np.array([rows]), np.array([peak]))
+
+
+def _headline_rows(plan: Plan, request: Request, rows: Floats) -> int:
+    if isinstance(request.headline, int):
+        return max(min(request.headline, plan.limit or request.headline), 1)
+    if plan.is_series or request.headline == "all":
+        return plan.limit or MOST_POINTS
+    most = 1 + int(rows.cumsum().searchsorted(HEADLINE_SHARE * rows.sum()))
+    return min(plan.limit or most, MOST_HEADLINES)
 
 
 def _may_be_won_unseen(plan: Plan) -> bool:

@@ -28,6 +28,7 @@ from foresum.synopses.shards.peaks import ROWS
 
 ROUNDING = 1 + 1e-6
 """This allows for arithmetic in single precision."""
+_BRIEF = "hour", "minute", "second"
 
 
 class Multiple(NamedTuple):
@@ -159,10 +160,11 @@ class KeyReach:
                 peak = np.minimum(peak, self._by_bucket(name, measure)[buckets].sum())
         keys, axes = [] if plan.grouping_sets else [key.sql for key in plan.keys], []
         for k, tree in enumerate(read_expressions(question.engine, keys) if keys else ()):
-            if tree.is_column() and peaks.has_buckets(groups[f"k{k}"].type):
-                own = self._by_bucket(tree.text, measure)[peaks.buckets_of(groups[f"k{k}"])]
-                peak[:-1] = np.minimum(peak[:-1], own)
-            else:
+            if (name := self._dimension(tree)) and peaks.has_buckets(groups[f"k{k}"].type):
+                known = self._by_bucket(name, measure)
+                own = np.append(known[peaks.buckets_of(groups[f"k{k}"])], known.max())
+                peak = np.minimum(peak, own)
+            if not (tree.is_column() and self._types[tree.text] in (*INTEGERS, "VARCHAR")):
                 axes += [axis for axis in question.axes if axis.values.column_names == [f"k{k}"]]
         for name, (used, blocks) in self._blocks.items():
             amounts = np.append(self._by_bucket(name, measure)[used], 0)
@@ -171,6 +173,15 @@ class KeyReach:
                 own = axis.totals(blocks, amounts)[axis.numbers(groups)]
                 peak[:-1] = np.minimum(peak[:-1], small + own)
         return peak
+
+    def _dimension(self, key: Expr) -> str:
+        """Names the column whose values have the same bucket as the key's, if there is one."""
+        match key.kind, key.text, key.args:
+            case "call", "date_trunc", (unit, time) if unit.string in _BRIEF and time.is_column():
+                is_utc = self._question.plan.time_zone == "UTC"
+                kind = self._types[time.text].removesuffix(" WITH TIME ZONE" * is_utc)
+                return time.text if kind == "TIMESTAMP" else ""
+        return key.text if key.is_column() else ""
 
     @cached_property
     def _blocks(self) -> dict[str, tuple[Places, Places]]:
@@ -184,14 +195,17 @@ class KeyReach:
         return blocks
 
     def _by_bucket(self, dimension: str, measure: str) -> Floats:
-        return _added([span.peaks for span in self._spans], dimension, measure)
+        return by_bucket([span.peaks for span in self._spans], dimension, measure)
+
+
+_read = cached(LRUCache(256), key=serial_of)(peaks.read)
 
 
 @cached(LRUCache(128), key=lambda tables, *names: (*map(serial_of, tables), *names))
-def _added(tables: list[pa.Table], dimension: str, measure: str) -> Floats:
+def by_bucket(tables: list[pa.Table], dimension: str, measure: str) -> Floats:
     """Gives the spans' peaks by bucket. One key may have its peak in every span."""
     total = np.zeros(peaks.BUCKETS)
-    for measures, dimensions in map(peaks.read, tables):
+    for measures, dimensions in map(_read, tables):
         if measure not in measures or dimension not in dimensions:
             return total + np.inf
         buckets, rows = dimensions[dimension]

@@ -71,7 +71,9 @@ class ShardTally(Tally):
         at, self._group = self.cells[is_total], self.group_of_cell[is_total]
         self._batch = cells.depth[at]
         self._reach = reach.by_group(sample.frame, self.exact)
-        self._hidden, self._slacks = np.zeros((len(terms.totals), self.size)), dict[int, Floats]()
+        self._slacks = dict[int, Floats]()
+        self._hidden = np.array([self._cut(cuts, f"sure{t}") for t in range(len(terms.totals))])
+        """Term × (total, deviation) × group, for what the digests left out."""
         self._totals, residuals, sizes = [], [], self._sizes[self._batch]
         for t in range(len(terms.totals)):
             has_ids = f"heavy{t}" in cells.table.column_names
@@ -80,17 +82,14 @@ class ShardTally(Tally):
             own = np.where(sizes > 0, light, 0)
             self._totals.append(self._by_group(own) * self._scale)
             swollen = self._by_group(np.where(sizes > 0, 0, light))
-            self.known[t], self._hidden[t] = (
-                self.subtotals[t] + swollen,
-                self._cut(cuts, f"sure{t}"),
-            )
+            self.known[t] = self.subtotals[t] + swollen
             expected = sizes * self._totals[t][self._group] / self._frame
             residuals.append((own - expected) / np.sqrt(np.maximum(sizes, 1)))
             if sample.unread_keys:
                 self._slacks[t] = sample.unread_keys * self._reach[t, 0] / 2
                 self.known[t] += self._slacks[t]
             if has_ids:
-                self._add_ids(t, heavy, self._cut(cuts, f"heavy{t}"), sample.heavy_ids)
+                self._add_ids(t, heavy, self._cut(cuts, f"heavy{t}")[0], sample.heavy_ids)
         absent = self._sizes.sum() - self._by_group(sizes)
         self._spreads = {}
         """By pair of terms, the covariance between shards, times their number."""
@@ -98,7 +97,7 @@ class ShardTally(Tally):
             zeros = absent * self._totals[s] * self._totals[t] / self._frame**2
             squares = self._by_group(residuals[s] * residuals[t]) + zeros
             self._spreads[s, t] = squares * self._frame / self._freedom
-        self._distributions = self.distributions
+        self._distributions, self._deviations = self.distributions, np.zeros(self.size)
         self._set_moments(np.ones(self.size))
 
     def at(self, z: Floats) -> "ShardTally":
@@ -106,8 +105,9 @@ class ShardTally(Tally):
         student = (stdtrit(self._freedom, ndtr(-scores)) / scores) ** 2
         lucky = LUCKY if self._freedom < FIRST_WAVE else LUCKY_LATER
         unlucky = self._freedom / chdtri(self._freedom, 1 - lucky)
-        tally = copy(self)
-        tally._set_moments(np.maximum(student, unlucky)[places])
+        tally, caution = copy(self), np.maximum(student, unlucky)[places]
+        tally._set_moments(caution)
+        tally._deviations = z * np.sqrt(caution * (1 + 1 / self._freedom))
         return tally
 
     def foreseen(self, shards: int, batches: int) -> "ShardTally":
@@ -116,13 +116,10 @@ class ShardTally(Tally):
         tally._share, tally._freedom = shards / self._frame, batches - 1
         tally.room = tally._room(self.room.live)
         tally.tau = tally.room.taus[:, :, 0]
-        tally._hidden = self._hidden * np.sqrt(self._share / tally._share)
         return tally
 
     def group_tau(self, t: int) -> Floats:
-        """What digests left out of a group is allowed for as if it were one unseen key."""
-        hidden = np.where(self._overall[t, :, None] > 0, self._hidden[t], 0)
-        return np.asarray(self._reach[t] / self._share + hidden)
+        return np.asarray(self._reach[t] / self._share)
 
     def most_unseen(self) -> float:
         """A group that is smaller than τ is within its bounds anyway, and few can be larger."""
@@ -132,7 +129,11 @@ class ShardTally(Tally):
         return float(np.fmin(np.nanmax([0, *sizes]), super().most_unseen()))
 
     def slack(self, t: int) -> Floats | float:
-        return self._slacks.get(t, 0.0)
+        """What digests left out of a group could have moved its total, and widened its bounds."""
+        total, deviation = self._hidden[t]
+        deviation = deviation if self._overall[t, 1] else deviation / 2
+        hidden = np.fmin(total + self._deviations * deviation, np.inf)
+        return np.asarray(self._slacks.get(t, 0.0) + hidden)
 
     def _room(self, live: Flags) -> Room:
         tau, none = self._overall / self._share, np.zeros_like(self._overall)
@@ -143,12 +144,15 @@ class ShardTally(Tally):
         return np.bincount(self._group, amounts, self.size).astype(np.float64, copy=False)
 
     def _cut(self, cuts: tuple[dict[str, float], ...], name: str) -> Floats:
-        """Gives by group the most that the digests which left it out would have added."""
+        """Gives by group the most that the digests which left it out would have added, and the
+        root of the sum of their squares."""
         if not self.is_cut:
-            return np.zeros(self.size)
+            return np.zeros((2, self.size))
         amounts = self._weights * [cut.get(name, 0.0) for cut in cuts]
-        missing = amounts.sum() - self._by_group(amounts[self._batch])
-        return np.asarray(np.maximum(np.fmin(missing, np.inf), 0))
+        is_whole = self._by_group(amounts[self._batch] > 0) == np.count_nonzero(amounts)
+        missing = [x.sum() - self._by_group(x[self._batch]) for x in (amounts, amounts**2)]
+        total, squares = np.where(is_whole, 0, np.maximum(np.fmin(missing, np.inf), 0))
+        return np.array([total, np.sqrt(squares)])
 
     def _add_ids(self, t: int, heavy: Floats, hidden: Floats, listed: int) -> None:
         """Adds the ids that may also lie in other units: heavy ones, and those of other chunks.

@@ -5,8 +5,9 @@ The table's largest key would be far too much for one publisher or one hour. So 
 *peaks*: for each value of each dimension, the most rows that one light key has with that value, and
 the largest total of each measure's magnitudes. A spread row counts as a key of its own.
 
-Values are known only by a short hash, their *bucket*. A dimension lists its largest buckets, and
-has one more row that bounds all others. Every peak is an upper bound, so masking keeps it true.
+Values are known only by a short hash, their *bucket*, and times by that of their hour. A dimension
+lists its largest buckets, and has one more row that bounds all others. Every peak is an upper
+bound, so masking keeps it true.
 """
 
 from collections.abc import Mapping, Sequence
@@ -16,10 +17,12 @@ from typing import Any, NamedTuple
 import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from foresum import native
 from foresum.fold import texts
-from foresum.native import Codes, Doubles, Int64s
+from foresum.native import Codes, Doubles, Flags, Int64s
+from foresum.native.memory import prefetch
 from foresum.synopses.samples.weights import as_floats, names_a_thing
 
 Buckets = npt.NDArray[np.uint16]
@@ -28,9 +31,10 @@ Singles = npt.NDArray[np.float32]
 BUCKET_BITS = 14
 BUCKETS = 1 << BUCKET_BITS
 MOST_LISTED = 256
-LISTED_SHARE = 0.25
-"""Only the largest keys, which have this share of the rows, are followed from value to value. Any
-other is taken to have all its rows in each value. See journal/shard-bounds.md."""
+FOLLOWED_SHARE = 0.4
+"""The largest keys, which have this share of the rows, are followed from value to value. So is any
+with an unusual total. The *small* ones that are left are taken to have all their rows in each
+value. See journal/shard-bounds.md."""
 MOST_DIMENSIONS, MOST_MEASURES = 12, 16
 """Further columns have no peaks, so that a wide table is not much dearer to build."""
 ROWS = "_rows"
@@ -44,9 +48,10 @@ peaks are added up over many chunks, so they leave out the small keys, which `WH
 
 _LANES = 8
 """So many measures are added by one vector instruction."""
-_CAPS = np.array([0, np.inf], np.float32)
-"""A cell's totals are capped by the first for a new unit, which takes no branch."""
-_FEW_VALUES, _FEW_ROWS = 64, 8
+_HALF, _ONE = 16, np.uint16(0x3F80)
+"""A magnitude is kept as the top half of a single, rounded up."""
+_FEW_VALUES, _FEW_ROWS, _BLOCK = 64, 8, 256
+_HOUR = 3_600_000_000
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _ROUNDING = np.float32(1 + 2.0**-20)
 _LEAST = float(np.finfo(np.float32).tiny)
@@ -73,35 +78,37 @@ def of(rows: pa.Table, key: str | None, owners: Codes, totals: Mapping[str, Doub
     `owners` numbers each row's light key from 1, and has 0 for a spread row. By numeric column,
     `totals` has the magnitudes of each key's values added up, and first the largest spread one.
     """
-    counts = np.bincount(owners, minlength=1)
-    counts[0] = min(counts[0], 1)
-    is_large = counts > _least_listed(counts)
     amounts = [name for name in totals if name != key and not names_a_thing(name)]
     measures = [ROWS, *amounts][:MOST_MEASURES]
-    by_key = (counts if name == ROWS else totals[name] for name in measures)
-    floor = np.fmin([each[~is_large[: len(each)]].max(initial=0) for each in by_key], np.inf)
-
-    is_taken = is_large.take(owners)
-    rows, owners = rows.drop_columns([key] if key else []).filter(is_taken), owners[is_taken]
-    order, units = np.empty((2, len(rows)), np.uint32)
-    _sort_units(owners, np.append(0, (counts * is_large).cumsum()), order, units)
-    values = np.zeros((-(-len(measures) // _LANES), len(rows), _LANES), np.float32)
-    values[0, :, 0] = 1
-    for m, name in enumerate(measures[1:], 1):
-        _set_magnitudes(_numbers(rows[name]), order, values[m // _LANES], m % _LANES)
-
-    ids = rows["_chunk"].cast(pa.uint32()).to_numpy()
-    buckets = {WHOLE: np.zeros(len(rows), np.uint16)}
-    buckets |= {name: chunk_buckets(ids, name) for name in CHUNK_SHIFTS}
-    labels = [f.name for f in rows.schema if has_buckets(f.type) and f.name not in buckets]
+    labels = [f.name for f in rows.schema if has_buckets(f.type) and f.name not in (key, "_chunk")]
     labels = [name for name in labels if name not in amounts or _has_few_values(rows[name])]
-    buckets |= {name: buckets_of(rows[name]) for name in labels[:MOST_DIMENSIONS]}
-    listings = {
-        name: _listing(
-            own, order, units, values, np.zeros_like(floor) if name in CHUNK_SHIFTS else floor
-        )
-        for name, own in buckets.items()
-    }
+    dimensions = [*CHUNK_SHIFTS, *labels[:MOST_DIMENSIONS]]
+    counts = np.bincount(owners, minlength=1)
+    counts[0] = min(counts[0], 1)
+    sizes = np.fmin([counts if name == ROWS else totals[name] for name in measures], np.inf)
+    is_large = _is_large(sizes)
+    taken = np.flatnonzero(is_large.take(owners))
+    rows = rows.drop_columns([key] if key else [])
+    rows = pc.take(rows, taken, boundscheck=False)
+
+    lanes = -(-len(measures) // _LANES) * _LANES
+    fields = np.zeros((lanes + len(dimensions), len(rows)), np.uint16)
+    fields[0], ids = _ONE, rows["_chunk"].cast(pa.uint32()).to_numpy()
+    for field, name in zip(fields[1:], measures[1:], strict=False):
+        _put_magnitudes(_plain(rows[name]), field)
+    for field, name in zip(fields[lanes:], dimensions, strict=True):
+        field[:] = chunk_buckets(ids, name) if name in CHUNK_SHIFTS else buckets_of(rows[name])
+    ends, records = (counts * is_large).cumsum(), np.empty(fields.size, np.uint16)
+    starts, scratch = np.append(0, ends), np.empty(_BLOCK, np.int64)
+    _sort_records(fields, owners.take(taken), starts, records, native.address_of(records), scratch)
+
+    found = np.zeros((lanes // _LANES, len(dimensions), BUCKETS, 2, _LANES), np.float32)
+    for part, cells in enumerate(found):
+        _add_by_unit(records, len(fields), part * _LANES, lanes, ends[is_large], cells)
+    largest, floor = sizes.max(axis=1), sizes[:, ~is_large].max(axis=1)
+    listings = {WHOLE: Listing(np.zeros(1, np.uint16), np.array([largest, floor]))}
+    for d, name in enumerate(dimensions):
+        listings[name] = _listing(found[:, d, :, 1], floor, has_small=name not in CHUNK_SHIFTS)
     return _write(Peaks(measures, listings))
 
 
@@ -129,7 +136,8 @@ def read(table: pa.Table) -> Peaks:
 
 def has_buckets(kind: pa.DataType) -> bool:
     kind = kind.value_type if pa.types.is_dictionary(kind) else kind
-    return bool(pa.types.is_integer(kind) or kind in (pa.string(), pa.large_string()))
+    is_time = pa.types.is_timestamp(kind) and kind.unit == "us"
+    return bool(is_time or pa.types.is_integer(kind) or kind in (pa.string(), pa.large_string()))
 
 
 def buckets_of(column: pa.ChunkedArray) -> Buckets:
@@ -146,22 +154,26 @@ def _buckets(values: pa.Array) -> Buckets:
         own = np.append(buckets_of(pa.chunked_array([values.dictionary])), np.uint16(0))
         codes = values.indices
         codes = codes.cast(pa.int64()).fill_null(len(own) - 1) if codes.null_count else codes
-        return own.take(np.asarray(codes))
-    if pa.types.is_integer(values.type):
+        return own.take(np.asarray(codes), mode="clip")
+    if pa.types.is_timestamp(values.type):
+        words = values.view(pa.int64()).fill_null(0).to_numpy() // _HOUR
+    elif pa.types.is_integer(values.type):
         words = (values.fill_null(0) if values.null_count else values).to_numpy()
     else:
         words = texts.hashes(pa.chunked_array([values])).to_numpy()
-    hashed = words.astype(np.int64).view(np.uint64)
-    hashed *= _MULTIPLIER
-    hashed >>= np.uint64(64 - BUCKET_BITS)
-    return np.asarray(hashed, np.uint16)
+    hashed = words.astype(np.int64, copy=False).view(np.uint64) * _MULTIPLIER
+    return np.asarray(hashed.astype("<u8", copy=False).view("<u2")[3::4] >> (16 - BUCKET_BITS))
 
 
-def _least_listed(counts: Int64s) -> int:
-    """Gives the size that a key must pass to be among those with `LISTED_SHARE` of the rows."""
-    sizes = np.bincount(counts)
-    smaller = np.cumsum(sizes * np.arange(len(sizes)))
-    return max(int(smaller.searchsorted((1 - LISTED_SHARE) * smaller[-1])) - 1, _FEW_ROWS)
+@np.errstate(all="ignore")
+def _is_large(sizes: Doubles) -> Flags:
+    """Says which keys to follow. `sizes` is measure × key, and first has the largest spread row."""
+    rows = np.bincount(sizes[0].astype(np.int64), sizes[0]).cumsum()
+    most = max(int(rows.searchsorted((1 - FOLLOWED_SHARE) * rows[-1])) - 1, _FEW_ROWS)
+    others = np.flatnonzero(sizes[0] <= most)
+    usual = np.quantile(sizes[:, others[:: len(others) // 4096 + 1]], 0.99, 1, method="higher")
+    limits = np.append(most, np.maximum(2 * usual, sizes[:, 0])[1:])
+    return np.asarray((sizes > limits[:, None]).any(axis=0))
 
 
 def _has_few_values(column: pa.ChunkedArray) -> bool:
@@ -173,32 +185,28 @@ def _plain(column: pa.ChunkedArray) -> pa.ChunkedArray:
     return column.cast(column.type.value_type) if pa.types.is_dictionary(column.type) else column
 
 
-def _numbers(column: pa.ChunkedArray) -> Doubles:
-    """A null counts as zero. Only the other values are cast, as a decimal's cast is slow."""
-    column = _plain(column)
-    if 4 * column.null_count < len(column):
-        return as_floats(column)
-    numbers = np.zeros(len(column))
-    numbers[np.flatnonzero(column.is_valid())] = as_floats(column.drop_null())
-    return numbers
+def _put_magnitudes(column: pa.ChunkedArray, field: Buckets) -> None:
+    """A null is left as zero. Only the other values are cast, as a decimal's cast is slow."""
+    if 4 * column.null_count > len(column):
+        present = pc.indices_nonzero(column.is_valid())
+        _put_magnitudes(column.take(present), own := np.empty(len(present), np.uint16))
+        field[present.to_numpy().view(np.int64)] = own
+    elif pa.types.is_boolean(column.type):
+        np.multiply(column.fill_null(False).cast(pa.uint8()).to_numpy(), _ONE, out=field)
+    else:
+        _set_magnitudes(as_floats(column), field)
 
 
 @np.errstate(all="ignore")
-def _listing(
-    buckets: Buckets, order: Codes, units: Codes, values: Singles, floor: Doubles
-) -> Listing:
-    seen, stamps, parts = np.empty(BUCKETS, np.uint16), np.empty(BUCKETS, np.uint32), []
-    for lanes in values:
-        cells, totals = np.zeros(BUCKETS, np.uint16), np.empty((BUCKETS, 2, _LANES), np.float32)
-        count = _add_by_unit(buckets, order, units, lanes, cells, seen, stamps, totals, _CAPS)
-        parts.append(totals[:count, 1].astype(np.float64))
-    peaks = np.hstack(parts)
+def _listing(found: Singles, floor: Doubles, has_small: bool) -> Listing:
+    """`found` is part × bucket × lane."""
+    seen = np.flatnonzero(found[0, :, 0]).astype(np.uint16)
+    peaks = np.hstack(list(found[:, seen])).astype(np.float64)[:, : len(floor)]
     peaks *= np.exp(peaks[:, :1] * 2.0**-23)  # each addition of singles may have rounded down
     peaks[peaks[:, 0] >= 2**24] = np.inf  # a single counts no further
-    peaks = peaks[:, : len(floor)]
+    floor = floor if has_small else np.zeros_like(floor)
     is_listed = (peaks > floor).any(axis=1)
-    own = np.maximum(peaks[is_listed], floor)
-    return Listing(seen[: len(peaks)][is_listed], np.vstack([own, floor]))
+    return Listing(seen[is_listed], np.vstack([np.maximum(peaks[is_listed], floor), floor]))
 
 
 def _aligned(part: Peaks, dimension: str, buckets: Buckets, measures: list[str]) -> Doubles:
@@ -231,23 +239,34 @@ def _shortened(listing: Listing) -> Listing:
 
 
 @native.compiled
-def _set_magnitudes(column: Doubles, order: Codes, values: Singles, lane: int) -> None:
+def _set_magnitudes(column: Doubles, field: Buckets) -> None:
     """A NaN counts as infinity, and a tiny value as the least normal single."""
-    for i in range(len(order)):
-        x = abs(column[order[i]])
+    for i in range(len(column)):
+        x = abs(column[i])
         x += _LEAST * (x > 0)
-        values[np.uint64(i * _LANES + lane)] = x if x == x else np.inf
+        bits = np.float32(x if x == x else np.inf).view(np.uint32)
+        field[i] = (bits + (1 << _HALF) - 1) >> _HALF
 
 
 @native.compiled
-def _sort_units(owners: Codes, starts: Int64s, order: Codes, units: Codes) -> None:
-    for row in range(len(owners)):
-        at = starts[owners[row]]
-        order[at], units[at], starts[owners[row]] = row, owners[row], at + 1
+def _sort_records(
+    fields: Buckets, units: Codes, starts: Int64s, records: Buckets, address: int, scratch: Int64s
+) -> None:
+    """Puts each unit's rows together, from its start on. `address` is that of `records`."""
+    width, u = len(fields) // max(len(units), 1), np.uint64
+    for block in range(0, len(units), _BLOCK):
+        count = min(_BLOCK, len(units) - block)
+        for i in range(count):
+            scratch[i] = width * starts[units[u(block + i)]]
+            starts[units[u(block + i)]] += 1
+            prefetch(address + 2 * (scratch[i] + width - 1))
+        for f in range(width):
+            for i in range(count):
+                records[u(scratch[i] + f)] = fields[u(f * len(units) + block + i)]
 
 
 @native.helper
-def _load(array: Singles, at: Any) -> Any:
+def _load(array: Any, at: Any) -> Any:
     x, u = array, np.uint64
     first = x[u(at)], x[u(at + 1)], x[u(at + 2)], x[u(at + 3)]
     return first + (x[u(at + 4)], x[u(at + 5)], x[u(at + 6)], x[u(at + 7)])  # noqa: RUF005
@@ -255,32 +274,27 @@ def _load(array: Singles, at: Any) -> Any:
 
 @native.compiled
 def _add_by_unit(
-    buckets: Buckets,
-    order: Codes,
-    units: Codes,
-    values: Singles,
-    cells: Buckets,
-    seen: Buckets,
-    stamps: Codes,
-    totals: Singles,
-    caps: Singles,
-) -> int:
-    """Gives each bucket that it meets a cell, and returns how many. A cell has the last unit that
-    was met in `stamps`, and that unit's totals and then the largest totals in `totals`."""
-    count = 0
-    for i in range(len(order)):
-        bucket, unit = buckets[order[i]], units[i]
-        if cells[bucket] == 0:
-            for lane in range(2 * _LANES):
-                totals[2 * _LANES * count + lane] = 0
-            seen[count], cells[bucket] = bucket, count + 1
-            count += 1
-        cell = np.int64(np.uint16(cells[bucket] - 1))
-        at, most = 2 * _LANES * cell, caps[np.uint64(stamps[cell] == unit)]
-        stamps[cell] = unit
-        own, sums, best = _load(values, _LANES * i), _load(totals, at), _load(totals, at + _LANES)
-        for lane in range(_LANES):
-            total = own[lane] + (sums[lane] if sums[lane] < most else most)
-            totals[np.uint64(at + lane)] = total
-            totals[np.uint64(at + _LANES + lane)] = total if total > best[lane] else best[lane]
-    return count
+    records: Buckets, width: int, first: int, lanes: int, ends: Int64s, cells: Singles
+) -> None:
+    """A record has so many `lanes` of magnitudes, and then its buckets. This takes eight, from
+    `first` on. A bucket's cell has the present unit's totals, and then the largest so far."""
+    start = 0
+    for end in ends:
+        for row in range(start, end):
+            own = _load(records, row * width + first)
+            for d in range(width - lanes):
+                at = 2 * _LANES * (d * BUCKETS + records[np.uint64(row * width + lanes + d)])
+                sums = _load(cells, at)
+                for lane in range(_LANES):
+                    size = np.uint32(np.uint32(own[lane]) << _HALF).view(np.float32)
+                    cells[np.uint64(at + lane)] = sums[lane] + size
+        for row in range(start, end):
+            for d in range(width - lanes):
+                at = 2 * _LANES * (d * BUCKETS + records[np.uint64(row * width + lanes + d)])
+                sums, best = _load(cells, at), _load(cells, at + _LANES)
+                for lane in range(_LANES):
+                    cells[np.uint64(at + lane)] = 0
+                for lane in range(_LANES):
+                    most = sums[lane] if sums[lane] > best[lane] else best[lane]
+                    cells[np.uint64(at + _LANES + lane)] = most
+        start = end

@@ -236,9 +236,9 @@ class PlannerProcess:
         table = await self.table(order.job.table)
         return bool(table.sizes.sum() <= self.config.limits.lookup_mb << 20)
 
-    async def start_graph(self, order: Start) -> ColumnsByTable:
+    async def start_graph(self, order: Start, graph: PreparedGraph | None = None) -> ColumnsByTable:
         with self._compiling(f"{order.job.id}/{order.epoch}") as require_wanted:
-            return await self._graphs.start(order, require_wanted)
+            return await self._graphs.start(order, require_wanted, graph)
 
     async def start_stage(self, order: Start) -> None:
         if isinstance(outcome := await self._start_alone(order), QueryError):
@@ -258,9 +258,13 @@ class PlannerProcess:
                 return prepared
             is_begun_alone = last and not last.stages and last.scanned  # by an earlier release
             is_cut_up = not is_begun_alone and await self._staged.is_better(job, prepared.plan, key)
+            may_slice = not (is_cut_up or (last and not last.fragments))
+            graph = await self._graphs.instead_of(job, prepared.plan, key) if may_slice else None
             require_wanted()
         if is_cut_up:
             return None
+        if graph:
+            return await self.start_graph(order, graph)
         spared = prepared.pruned | prepared.paths.rolled
         spared |= prepared.recorder.taken.chunks if prepared.recorder else ChunkSet()
         ask = self.config, self._planner, source, prepared, source.table.everything - spared
@@ -295,6 +299,8 @@ class PlannerProcess:
                 return await self._staged.compiled(order.job, plan)
             if await self._staged.is_better(order.job, plan):
                 return replace(await self._staged.compiled(order.job, None), plan=plan)
+            if sliced := await self._graphs.instead_of(order.job, plan):
+                return Compiled(order.job, plan, graph=sliced.graph)
         except NeedsRows as refusal:
             return Compiled(order.job, None, graph=(await self._graph(order.job, refusal)).graph)
         return Compiled(order.job, plan)
@@ -310,6 +316,8 @@ class PlannerProcess:
                 return await self._staged.outline(order.job, alone)
             plan, outline = alone
             is_cut_up = await self._staged.is_better(order.job, plan)
+            if not is_cut_up and (sliced := await self._graphs.instead_of(order.job, plan)):
+                return sliced.outline
             return await self._staged.outline(order.job, None) if is_cut_up else outline
         except NeedsRows as refusal:
             return (await self._graph(order.job, refusal)).outline

@@ -199,6 +199,8 @@ class ShardRead(Struct, frozen=True, tag=True):
     """These two are about how much it will read, for the worker's queue."""
     program: bytes = b""
     """What `segments.translate` gave for the plan. Without it, each worker translates the plan."""
+    work: float = 0.0
+    """The seconds of a full core that the planner expects each shard to be worth, if it says."""
 
 
 class ShardRecount(Struct, frozen=True, tag=True):

@@ -50,7 +50,8 @@ class CellShardReads(ShardReads):
         self._may_stand = not budget.is_set
 
     def schedule(self, now: float) -> None:
-        if self._may_stand and self._is_released and self.dispatcher.pool.cells:
+        self._review_trial(now)
+        if self._may_stand and self._is_free and self.dispatcher.pool.cells:
             self._may_stand = False
             if len(self.waiting) >= LEAST_STANDING and not self.dispatcher.bars:
                 self._sending = self._send_by_plan()

@@ -5,12 +5,16 @@ goes to whichever holder suits the job: the one that should finish soonest while
 ready, and the cheaper one after that. The other holder stands in for one that is late, silent, gone
 or damaged. If a shard has no holder left, all the chunks are counted from their files instead.
 
+Workers serve first the job that needs least, and a prediction can be wrong tenfold. So in a crowd a
+job first counts one shard as a *trial*, and sends the others with the need that this has shown.
+
 Shards' runs are kept apart from chunks' runs until every shard is in, so that they can be dropped.
 """
 
 from collections.abc import Callable, Iterable, Mapping
 from math import inf
 from statistics import median_low
+from zlib import crc32
 
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap
@@ -26,8 +30,8 @@ from foresum.planner.budget import Budget
 from foresum.planner.context import Context
 from foresum.planner.rollups import checks_files
 from foresum.scheduler import Attempt, Policy, TaskSet
-from foresum.scheduler.placement import Placement, Taker, balance, without
-from foresum.scheduler.pool import Machine
+from foresum.scheduler.placement import Placement, Taker, balance, sample, without
+from foresum.scheduler.pool import Machine, usual_users
 from foresum.scheduler.speculation import Speculation
 from foresum.synopses.shards.access import ShardPath
 
@@ -36,6 +40,12 @@ HEDGE_FACTOR, HEDGE_SLACK = 1.25, 0.02
 """An urgent read is late after so many times the time of its peers, and so many seconds more."""
 THRIFT_MARGIN = 10
 """A ready job leans to cheap holders if its deadline leaves so many times the time it needs."""
+CROWD = 6
+"""So many jobs on the planner, or users on the usual worker, make the order of jobs matter."""
+LEAST_TRIED = 0.01
+"""A job that should need fewer seconds of the pool is not worth a trial."""
+TELLING_CPU, SPEED_TRUST = 0.015, 0.35
+"""A read that is worth so many seconds of a core moves its worker's speed this far to its own."""
 TASK_ROWS = 500_000_000
 """A worker's shards are cut into tasks of about so many rows, so that none holds it for long."""
 
@@ -67,6 +77,12 @@ class ShardReads(TaskSet):
         self._is_released = self._is_folded = False
         self._asked: dict[int, str] = {}
         self._apart = BitMap()
+        self._trial: list[int] | None = None
+        """The other shards wait for one of these. It is None until that has been decided."""
+        self._observed: dict[Machine, float] = {}
+        """The pace of each worker in the present read."""
+        self._merging = 0.0
+        """The seconds of a full core that each shard's state should take to merge."""
         self._stranded_since = inf
         self._inline_rows = 0
         self.total = self.catalog.sharding.count if path else 0
@@ -101,7 +117,9 @@ class ShardReads(TaskSet):
 
     def need(self, now: float) -> float:
         """About how many seconds of the whole pool the shards that are left need."""
-        work = (self.total - len(self.done)) * self.cost(0) if self.chunks else 0.0
+        work = (
+            (self.total - len(self.done)) * (self.cost(0) + self._merging) if self.chunks else 0.0
+        )
         return work and work / (self.dispatcher.pool.speed(now) or 1.0)
 
     def is_dear(self, now: float) -> bool:
@@ -149,11 +167,35 @@ class ShardReads(TaskSet):
     def schedule(self, now: float) -> None:
         self.stranded = BitMap()
         if self.waiting and not self.loss:
+            self._review_trial(now)
             super().schedule(now)
         self._stranded_since = min(self._stranded_since, now) if self.stranded else inf
         if self.stranded and (lost := self._first_lost(now)) is not None:
             holders = " or ".join(self.holders(lost)) or "any worker"
             self.loss = f"shard {lost} cannot be read from {holders}"
+
+    @property
+    def _is_free(self) -> bool:
+        """Whether any shard may be sent."""
+        return self._is_released and not self._trial
+
+    def _review_trial(self, now: float) -> None:
+        dispatcher = self.dispatcher
+        if self._trial is None and self._is_released:
+            self._trial = []
+            if self._is_worth_trial(now):
+                lot = crc32(self._context.source.job.id.encode()) % self.total
+                self._trial = list(self._asked) or [lot]
+                self._apart.update(() if self._asked else self._trial)
+                dispatcher.need = self.need(now) / self.total
+        elif self._trial and (self.done or not dispatcher.is_urgent):
+            self._trial, dispatcher.need = [], max(dispatcher.need, self.need(now))
+
+    def _is_worth_trial(self, now: float) -> bool:
+        if self.done or not self.dispatcher.is_urgent or self.need(now) < LEAST_TRIED:
+            return False
+        users = usual_users(sample(self.dispatcher.machines, 16, 0))
+        return max(self._context.shared.crowd(), users) >= CROWD
 
     # Hooks
 
@@ -173,7 +215,9 @@ class ShardReads(TaskSet):
         return usable | draining if draining else usable
 
     def runnable(self, splits: AbstractBitMap) -> Iterable[int]:
-        return splits if self._is_released else [s for s in self._asked if s in splits]
+        if self._is_free:
+            return splits
+        return [shard for shard in self._trial or self._asked if shard in splits]
 
     def task(self, splits: list[int], machine: Machine) -> ShardRead:
         read, source, count = self.path.read, self._context.source, len(splits)
@@ -187,6 +231,7 @@ class ShardReads(TaskSet):
             files=[source.table.by_id[id] for s in splits if ids for id in ids[s :: self.total]],
             size=count * read.size,
             rows=count * read.rows,
+            work=self.cost(0),
         )
 
     def accept(self, splits: AbstractBitMap, outcome: Outcome, worker: str, now: float) -> None:
@@ -194,6 +239,10 @@ class ShardReads(TaskSet):
         for run in _runs_of(outcome):
             if not self.runs.take(run):
                 raise RuntimeError(f"{worker} counted a shard twice")
+        self._merging = sum(run.rows for run in outcome.held) * costs.MERGED_ROW_CPU / len(splits)
+        dispatcher, served = self.dispatcher, len(splits) * self.cost(0)
+        left = dispatcher.need - served / (dispatcher.pool.speed(now) or inf)
+        dispatcher.need = max(left, dispatcher.need / 2)
         for listener in self.listeners:
             listener(outcome)
 
@@ -358,8 +407,19 @@ class ShardReads(TaskSet):
         super()._learn(attempt, splits, outcome, now)
         seconds = max(outcome.seconds - self.policy.setup / attempt.machine.speed, 0.0)
         slowdown = max(seconds, outcome.seconds / 2) / len(splits) / self.seconds(attempt.machine)
-        self._paces += 1
+        pace, self._paces = self.pace, self._paces + 1
         self.pace *= 1 + (max(slowdown, 0.01) - 1) / min(self._paces, 8)
+        if seconds * attempt.machine.speed > TELLING_CPU and outcome.waited < seconds:
+            self._observed[attempt.machine] = slowdown * pace
+        if not self.attempts:
+            self._learn_speeds()
+
+    def _learn_speeds(self) -> None:
+        """Shards are alike, so workers' times for one job show how their real speeds compare."""
+        observed, self._observed = self._observed, {}
+        usual = median_low(observed.values()) if len(observed) > 1 else 0.0
+        for machine, pace in observed.items() if usual else ():
+            machine.observe(machine.speed_ratio * usual / pace, SPEED_TRUST)
 
     # Ends
 

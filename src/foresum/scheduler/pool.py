@@ -106,11 +106,10 @@ class Machine:
         self.urgent_free = now + load.urgent_backlog
         self.reads_free, self.users = min(self.reads_free, self.early_free), load.users
 
-    def observe(self, speed_ratio: float) -> None:
+    def observe(self, speed_ratio: float, trust: float = 0.1) -> None:
         """Learn slowly, since chunks differ too, and lean back towards the class's speed."""
-        self.speed_ratio += 0.1 * (min(max(speed_ratio, 0.05), 2.0) - self.speed_ratio) + 0.02 * (
-            1 - self.speed_ratio
-        )
+        seen, known = min(max(speed_ratio, 0.05), 2.0), self.speed_ratio
+        self.speed_ratio += trust * (seen - known) + 0.02 * (1 - known)
 
 
 @dataclass(slots=True, eq=False)

@@ -17,20 +17,20 @@ each byte. No read is reported until the slice ends, so only half of those that 
 
 from math import inf, log2
 
-from foresum.model.costs import LOOKUP_ROW_CPU, QUERY_CPU
+from foresum.model.costs import LOOKUP_ROW_CPU
 from foresum.model.machine import MachineClass
 from foresum.model.table import BYTE_SECONDS, Chunk, bulk
 from foresum.model.tasks import ShardRead
 from foresum.model.tuning import WorkerTuning
 from foresum.worker.costs import time_rate
-from foresum.worker.kinds import kind_of
 from foresum.worker.queue import Queue
-from foresum.worker.work import Slice, Work
+from foresum.worker.work import Slice, Turn, Work
 
 SET_UPS = 6
 """A slice is so many times as long as it takes to hash its lookups, which each slice does anew."""
-SHARED_STRETCH = 2
-"""A slice of several reads may compute for so many times as long as a scan's."""
+SHARED_DELAY, SHARED_GAIN = 0.1, 3
+"""Others may delay a read by this share of the time that it has waited, if they each add a third of
+their own time."""
 
 
 def next_slice(machine: MachineClass, tuning: WorkerTuning, queue: Queue, leader: Work) -> Slice:
@@ -61,12 +61,14 @@ def shared_read(tuning: WorkerTuning, queue: Queue, leader: Work) -> Slice:
         places = {
             w: at for w in reads if w.job is not leader.job and (at := queue.place(w))[0] <= near
         }
-        room = SHARED_STRETCH * tuning.slice_cpu - _cpu(leader)
+        room = max(tuning.slice_seconds, SHARED_DELAY * (queue.now - leader.since))
         for work in sorted(places, key=places.__getitem__)[: (len(places) + 1) // 2]:
-            if len(works) == leader.most_jobs or (room := room - _cpu(work)) < 0:
+            if len(works) == leader.most_jobs or (room := room - work.left / SHARED_GAIN) < 0:
                 break
             works.append(work)
-    return Slice(works, max(sum(work.left for work in works), leader.least_length))
+    total = sum(work.left for work in works)
+    shares: dict[Turn, float] = {work: work.left / total for work in works if len(works) > 1}
+    return Slice(works, max(total, leader.least_length), shares=shares)
 
 
 def _likeness(work: Work) -> tuple[object, ...] | None:
@@ -74,11 +76,9 @@ def _likeness(work: Work) -> tuple[object, ...] | None:
     task, brief = work.task, work.job.brief
     if not isinstance(task, ShardRead) or work.slice or work.least_length or brief.lookups:
         return None
+    if task.is_apart:  # its time must show what the job's other shards will take
+        return None
     return task.generation, brief.plan.time_zone, work.most_jobs
-
-
-def _cpu(work: Work) -> float:
-    return QUERY_CPU + kind_of(work.task).cost(work.task, work.job)[0]
 
 
 def able_sharers(tuning: WorkerTuning, leader: Work, scans: list[Work]) -> list[Work]:

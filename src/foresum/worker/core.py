@@ -215,7 +215,7 @@ class Core:
         works = [work for work in ended.works if work.slice is ended]
         for work in works:
             work.state, work.slice = "queued", None
-            work.seconds += seconds / len(ended.works)
+            work.seconds += seconds * ended.share_of(work)
         if ended.chore is not None:
             ended.chore.slice = None
         return works
@@ -230,16 +230,18 @@ class Core:
             self._out.append(Resolve(ended.chore, result))
         self._discard_strays(ended)
         products = dict(zip(ended.works, result.products, strict=False))
-        cpu, part = result.cpu, 1 / len(ended.turns)
-        size = int(result.size * part)
         for work in works:
-            work.cpu, work.bytes_read = work.cpu + cpu * part, work.bytes_read + size
+            part = ended.share_of(work)
+            work.cpu += result.cpu * part
+            work.bytes_read += int(result.size * part)
             if result.error is not None:
                 self._tasks.recover(work, ended, result.error)
             elif work in products:  # a shared read that runs long leaves its last ones undone
                 self._tasks.take(work, ended.chunks, products[work])
                 if work.is_scan:
-                    costs.learn(work, ended.chunks, cpu * part, seconds * part, products[work])
+                    costs.learn(
+                        work, ended.chunks, result.cpu * part, seconds * part, products[work]
+                    )
             self._tasks.review(work, now)
 
     def _discard_strays(self, ended: Slice) -> None:

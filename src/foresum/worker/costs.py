@@ -7,7 +7,7 @@ is predicted from their size.
 from foresum.model.costs import QUERY_CPU, SHARE_READ, machine_seconds
 from foresum.model.machine import MachineClass
 from foresum.model.table import Chunk, bulk
-from foresum.model.tasks import Held, Scan
+from foresum.model.tasks import Held, Scan, ShardRead
 from foresum.worker.kinds import kind_of
 from foresum.worker.work import Job, Product, Slice, Turn, Work
 
@@ -18,6 +18,13 @@ def predict(machine: MachineClass, work: Work) -> float:
         return work.bulk * time_rate(machine, work.job)
     cpu, size = kind_of(work.task).cost(work.task, work.job)
     return machine_seconds(machine, QUERY_CPU + cpu, size)
+
+
+def expect(machine: MachineClass, work: Work) -> float:
+    """As `predict`, but by the planner's word where it has given it. It may have measured."""
+    if isinstance(task := work.task, ShardRead) and task.work:
+        return (QUERY_CPU + task.work * len(task.shards)) / machine.cpu
+    return predict(machine, work)
 
 
 def shortest_slice(machine: MachineClass, turn: Turn) -> float:

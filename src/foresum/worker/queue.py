@@ -47,6 +47,8 @@ class Demand:
     since: float
     need: float = 0.0
     """What it is said to need still. Its queued items count instead if they come to more."""
+    weight: float = 1.0
+    """Its time here counts for this much, as this machine has more than its share of the thing."""
     used: float = 0.0
     size_class: int = 0
 
@@ -120,9 +122,9 @@ class Queue:
 
     def charge(self, item: Item, seconds: float) -> None:
         """It has been given so much. A user pays even for an item that has since been removed."""
-        demand = item.demand
+        demand, item.left = item.demand, max(0.0, item.left - seconds)
+        seconds *= demand.weight
         demand.used, demand.need = demand.used + seconds, max(0.0, demand.need - seconds)
-        item.left = max(0.0, item.left - seconds)
         if account := self._accounts.get((item.is_urgent, item.user, item.is_closing)):
             self._fade(account)
             account.given[max(demand.size_class, self._class_of(demand.used))] += seconds
@@ -201,7 +203,7 @@ class Queue:
             queued[item.demand] = queued.get(item.demand, 0.0) + item.left
         by_class, counts = account.given.copy(), [0.0] * CLASSES
         for demand, left in queued.items():
-            awaited = max(left, demand.need)
+            awaited = max(left * demand.weight, demand.need)
             demand.size_class = self._class_of(demand.used + awaited)
             kept = 2 ** ((demand.since - now) / half_life)
             by_class[demand.size_class] += awaited * kept

@@ -55,6 +55,9 @@ from foresum.worker.work import (
     Work,
 )
 
+LEAST_WEIGHT = 1 / 8
+"""A read of shards ranks by its job's need, and so alike on every worker, but never as less than
+this share of its own time."""
 EDGE_CHUNKS = 4
 """A sweep of so few, by a job that needs little of the pool, is closing work. It is usually the
 edge of a window whose other chunks come from a rollup."""
@@ -161,7 +164,7 @@ class Tasks:
                 self._unreported[work] = work.report_at
         if work.state != "over":
             work.is_runnable = work.state in ("queued", "running")
-            work.left = 0.0 if work.state == "storing" else costs.predict(self._machine, work)
+            work.left = 0.0 if work.state == "storing" else costs.expect(self._machine, work)
             self._queue.put(work)
 
     def report(self, work: Work, outcome: Callable[..., Outcome]) -> None:
@@ -226,6 +229,11 @@ class Tasks:
             work.bulk, work.report_at = sum(map(bulk, task.chunks)), now + task.report_every
             if task.report_every == 0:
                 work.most_chunks = 1
+            demand.weight = 1.0
+        elif isinstance(task, ShardRead) and order.need:
+            demand.weight = min(
+                max(order.need / costs.expect(self._machine, work), LEAST_WEIGHT), 1
+            )
         if kind.fetches_runs:
             self._folds[work] = None
         elif kind.packs(task) or job.brief.lookups or isinstance(task, CopyOutput):

@@ -33,6 +33,9 @@ from foresum.worker.work import (
 
 ROUNDING = 1e-6
 MUCH_LONGER = 4
+OVERRUN = 2.5
+"""A slice keeps its rank until it has taken so many times its prediction. In a crowd the next job
+is barely larger, so otherwise every slice would be put back just before its end."""
 SEVERAL_USERS = 3
 BUILD_SHARE, BUILD_TURN = 0.3, 0.3
 """Of a machine that several users wait for, and the seconds of it that a build is given at a time.
@@ -72,7 +75,7 @@ class Timeshare:
             self._end_if_hung(current)
             if current.paid >= current.look_at - ROUNDING:
                 current.look_at = current.paid + self._tuning.quantum
-                if current.paid > current.predicted:  # until then, a charge would move no rank
+                if current.paid > OVERRUN * current.predicted:
                     self._charge(current, current.paid)
 
     def first(self) -> Turn | None:
@@ -243,9 +246,9 @@ class Timeshare:
         for work in each.works if seconds else ():
             if work.state != "over":
                 spent, cost = self._spent[work.job.origin], seconds * self._machine.price / 3600
-                spent[work.job.name] = spent.get(work.job.name, 0.0) + cost / len(each.works)
+                spent[work.job.name] = spent.get(work.job.name, 0.0) + cost * each.share_of(work)
 
     def _charge(self, each: Slice, total: float) -> None:
-        part, each.charged = (total - each.charged) / len(each.turns), total
+        seconds, each.charged = total - each.charged, total
         for turn in each.turns:
-            self._queue.charge(turn, part)
+            self._queue.charge(turn, seconds * each.share_of(turn))

@@ -198,6 +198,11 @@ class Slice:
     result costs; and when the queue is next looked at."""
     abort_at: float = inf
     result: "Result | None" = None
+    shares: dict[Turn, float] = field(default_factory=dict)
+    """Its works pay these parts of its cost, or else equal ones."""
+
+    def share_of(self, turn: Turn) -> float:
+        return self.shares[turn] if self.shares else 1 / len(self.turns)
 
     @property
     def turns(self) -> "list[Work] | list[Chore]":

@@ -81,11 +81,14 @@ class SlicedRehearsal:
 
 
 def _thinned(synopsis: Synopsis, whole: Shards) -> Synopsis:
-    sharding = replace(whole.sharding, bits=whole.sharding.bits - THIN_BITS, thin=THIN_BITS)
+    sharding = replace(
+        whole.sharding, bits=whole.sharding.bits - THIN_BITS, thin=THIN_BITS, keeps_spread=False
+    )
     most = max(each.key_rows for each in whole.by_shard())
     spans = tuple(replace(span, key_rows=most) for span in whole.spans)
     thin = Shards(sharding, spans, ((),) * sharding.count, whole.facts[: sharding.count])
-    return replace(synopsis, shards=None, thin=(thin,))
+    spread = replace(thin, sharding=replace(sharding, keeps_spread=True))
+    return replace(synopsis, shards=None, thin=(thin, spread))
 
 
 class _Host:

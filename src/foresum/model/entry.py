@@ -142,6 +142,10 @@ class Entry(Struct, frozen=True, kw_only=True):
     """The Unix time at which its add began. Every holder has been listed since then."""
     joined: tuple[str, ...] = ()
     """Its thin shards were last chosen for joins on these columns."""
+    large_keys: dict[str, bytes] = {}
+    """For each of those, the keys that have very many rows here, listed as in a `Sharding`."""
+    others_keys: dict[str, bytes] = {}
+    """The same of the other tables that have the column, as they were known at that choice."""
 
     @property
     def kind(self) -> str:

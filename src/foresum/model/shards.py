@@ -4,7 +4,8 @@ A *span* is a set of chunks that were dealt together, and a *segment* is one sha
 catalog lists shards and spans, never segments: their ids follow from the two.
 """
 
-from collections.abc import Iterable, Sequence
+from array import array
+from collections.abc import Iterable, Sequence, Set
 from functools import cached_property
 from itertools import product
 from math import inf
@@ -37,7 +38,8 @@ class Sharding(Struct, frozen=True):
     thin: int = 0
     """The shards have only the light keys whose hashes begin with so many zero bits."""
     keeps_spread: bool = True
-    """Whether they have all the rows of null and heavy keys. Thin shards may have none instead."""
+    """Whether they have all the rows of null and heavy keys. Thin shards that are a sample have
+    none, and those that are kept for these rows have next to no others."""
     is_census: bool = False
     """Whether rows are dealt only to be counted, so that each segment is empty."""
 
@@ -51,6 +53,15 @@ class Sharding(Struct, frozen=True):
 
     def segment_id(self, span: str, shard: int) -> str:
         return segment_id(self.name, span, shard)
+
+
+def marks_in(heavy: bytes) -> set[int]:
+    """Reads a list of heavy keys, as a `Sharding` has it."""
+    return set(array("I", heavy))
+
+
+def heavy_list(marks: Set[int]) -> bytes:
+    return array("I", sorted(marks)).tobytes()
 
 
 def segment_id(generation: str, span: str, shard: int) -> str:
@@ -80,6 +91,8 @@ class Span(Struct, frozen=True):
     key_rows: int = 0
     """Thin shards keep here the most rows that one light key has in the span's chunks, whether they
     hold that key or not. Zero means that it is not known."""
+    outsize: dict[int, int] = {}
+    """That leaves out these few keys. Each is given by its mark, with its rows."""
 
 
 class Design(Struct, frozen=True):
@@ -131,6 +144,8 @@ class Facts(Struct, frozen=True, array_like=True):
     """The bytes of one copy."""
     peaks: pa.Table | None = None
     """A segment that has just been written gives its part of `Span.peaks`."""
+    outsize: dict[int, int] = {}
+    """A shard of a census gives its part of `Span.outsize`."""
 
     def __add__(self, other: "Facts") -> "Facts":
         """Gives the facts of two segments of one shard together."""
@@ -176,6 +191,11 @@ class Shards(Struct, frozen=True, dict=True):
     @cached_property
     def chunks(self) -> ChunkSet:
         return ChunkSet().union(ChunkSet(), *(span.chunks for span in self.spans))
+
+    @cached_property
+    def large_keys(self) -> set[int]:
+        """The marks of its heavy keys, and of those that a census has found to be outsize."""
+        return marks_in(self.sharding.heavy).union(*(span.outsize for span in self.spans))
 
     def serving(self, columns: Iterable[str]) -> list[Span]:
         """Gives the spans that store all these columns."""

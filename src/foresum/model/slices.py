@@ -1,12 +1,11 @@
 """A slice of a table: the rows of some of its keys, chosen by the hash that deals shards."""
 
-from array import array
 from collections.abc import Sequence
 
 from msgspec import Struct
 
 from foresum.model.codec import ChunkSet
-from foresum.model.shards import Sharding
+from foresum.model.shards import Sharding, marks_in
 
 HEAVY_SHARE = 0.2
 
@@ -22,11 +21,13 @@ class KeySlice(Struct, frozen=True):
     """These keys, and null, are not light. The list is as in a `Sharding`."""
     has_heavy: bool = False
     """Whether the slice also has every key that is not light."""
+    heavy_share: float = HEAVY_SHARE
+    """Those keys are guessed to have this share of the rows."""
 
     @property
     def share(self) -> float:
         """Guesses its share of a table's rows."""
-        return len(self.ranges) / (1 << self.bits) + HEAVY_SHARE * self.has_heavy
+        return len(self.ranges) / (1 << self.bits) + self.heavy_share * self.has_heavy
 
     def shards(self, sharding: Sharding) -> Sequence[int]:
         """Gives the shards that may have its rows. A heavy key has some in every shard."""
@@ -40,7 +41,7 @@ class KeySlice(Struct, frozen=True):
 
     def _is_spread(self, sharding: Sharding) -> bool:
         """Whether it has any key that the sharding spreads."""
-        others = _marks(sharding.heavy) - _marks(self.heavy)
+        others = marks_in(sharding.heavy) - marks_in(self.heavy)
         return self.has_heavy or any(mark >> 32 - self.bits in self.ranges for mark in others)
 
     def homes(self, sharding: Sharding) -> list[int]:
@@ -51,9 +52,5 @@ class KeySlice(Struct, frozen=True):
         finer, coarser = max(bits - self.bits, 0), max(self.bits - bits, 0)
         homes = {(n >> coarser << finer) + step for n in self.ranges for step in range(1 << finer)}
         if self.has_heavy:
-            homes |= {mark >> 32 - bits for mark in _marks(self.heavy) - _marks(sharding.heavy)}
+            homes |= {mark >> 32 - bits for mark in marks_in(self.heavy) - marks_in(sharding.heavy)}
         return sorted(homes)
-
-
-def _marks(heavy: bytes) -> set[int]:
-    return set(array("I", heavy))

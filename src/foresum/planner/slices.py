@@ -136,7 +136,11 @@ class SlicedExecution:
             tier = [number for number in range(start, end) if number not in plan.first]
             self._unread += chance.sample(tier, len(tier))
         del self._unread[int(MOST_LATER * count) :]
-        self._begin(replay or [self._draw(ceil(first_share * count))])
+        is_slight = plan.needs_heavy and plan.heavy_share < first_share
+        self._begin(
+            replay
+            or [*[Slice(plan.first, True)] * is_slight, self._draw(ceil(first_share * count))]
+        )
 
     def step(self, now: float) -> float:
         return min([inf, *(execution.step(now) for execution in list(self._running.values()))])

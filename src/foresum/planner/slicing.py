@@ -6,7 +6,6 @@ by the same hash.
 """
 
 from collections.abc import Iterator, Mapping
-from functools import reduce
 from itertools import islice, product
 from math import inf
 from typing import NamedTuple
@@ -24,8 +23,8 @@ from foresum.model.errors import QueryError
 from foresum.model.exchange import ShardRows
 from foresum.model.fragments import FragmentGraph, TableRead
 from foresum.model.job import Request
-from foresum.model.shards import Shards
-from foresum.model.slices import KeySlice
+from foresum.model.shards import heavy_list, marks_in
+from foresum.model.slices import HEAVY_SHARE, KeySlice
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Column, Table
 from foresum.model.types import INTEGERS, is_moment
@@ -82,36 +81,40 @@ class SlicePlan(NamedTuple):
     tiers: tuple[int, ...] = ()
     """The ranges below the first of these numbers cost least to read, and so on. Those from the
     last one up would cost too much."""
+    heavy_share: float = HEAVY_SHARE
+    """The null and heavy keys have about this share of the rows."""
 
     def slice_of(self, table: str, ranges: ChunkSet, has_heavy: bool) -> KeySlice:
-        return KeySlice(self.keys[table], self.bits, ranges, self.heavy, has_heavy)
+        return KeySlice(
+            self.keys[table], self.bits, ranges, self.heavy, has_heavy, self.heavy_share
+        )
 
 
 class _Keyed:
     """One large table, with its shards by one column."""
 
     def __init__(self, table: Table, synopsis: Synopsis | None, key: str) -> None:
-        def by_key(*generations: Shards | None) -> Shards | None:
-            own = (g for g in generations if g and g.sharding.key and g.sharding.key.name == key)
-            return next((g for g in own if g.sharding.count >= LEAST_SHARDS), None)
-
         self.table, self.key = table, key
         self.known = Summaries(table.layout, (synopsis or table).summaries)
-        self.whole = by_key(synopsis.shards) if synopsis else None
-        self.thin = by_key(*synopsis.thin) if synopsis else None
+        read = filter(None, (synopsis.shards, *synopsis.thin) if synopsis else ())
+        self.own = [each for each in read if each.sharding.key and each.sharding.key.name == key]
+        kinds = {(bool(each.sharding.thin), each.sharding.keeps_spread): each for each in self.own}
+        self.whole, self.thin = kinds.get((False, True)), kinds.get((True, False))
+        if self.whole and self.whole.sharding.count < LEAST_SHARDS:
+            self.own, self.whole = [each for each in self.own if each is not self.whole], None
         self.best = self.whole or self.thin
 
-    def thin_rows(self, read: TableRead) -> list[ShardRows]:
+    def thin_rows(self, read: TableRead) -> Iterator[ShardRows]:
         names, layout = [column.name for column in read.columns], self.table.layout
-        if not (thin := self.thin) or not all(thin.holders):
-            return []
-        if not (spans := [s for s in thin.spans if set(read.columns).issubset(s.columns)]):
-            return []
-        stored = sum(s.size / (layout.share([c.name for c in s.columns]) or 1) for s in spans)
-        rows, size = sum(span.rows for span in spans), int(stored * layout.share(names))
-        chunks, count = ChunkSet().union(*(span.chunks for span in spans)), thin.sharding.count
-        what = read.columns, thin.sharding, tuple(span.name for span in spans), chunks
-        return [ShardRows("", *what, rows // count, size // count)]
+        for thin in (each for each in self.own if each.sharding.thin and all(each.holders)):
+            if spans := [s for s in thin.spans if set(read.columns).issubset(s.columns)]:
+                stored = sum(
+                    s.size / (layout.share([c.name for c in s.columns]) or 1) for s in spans
+                )
+                rows, size = sum(span.rows for span in spans), int(stored * layout.share(names))
+                chunks, count = ChunkSet().union(*(s.chunks for s in spans)), thin.sharding.count
+                what = read.columns, thin.sharding, tuple(span.name for span in spans), chunks
+                yield ShardRows("", *what, rows // count, size // count)
 
     def ends(self, column: str) -> Ends:
         known, kind, ends = self.known, self.known.types[column], {}
@@ -125,8 +128,8 @@ class _Keyed:
     def share_served(self, read: TableRead, wanted: KeySlice) -> float:
         """Gives the share of the chunks whose part of the slice is in shards by the key."""
         everything, names, served = self.table.everything, [c.name for c in read.columns], 0
-        for shards in self.whole, self.thin:
-            if shards and wanted.is_within(shards.sharding):
+        for shards in self.own:
+            if wanted.is_within(shards.sharding):
                 own = (s.chunks.intersection_cardinality(everything) for s in shards.serving(names))
                 served = max(served, sum(own))
         return served / max(len(everything), 1)
@@ -134,9 +137,11 @@ class _Keyed:
     @np.errstate(all="ignore")
     def facts(self, bits: int, heavy: bytes, first: ChunkSet) -> KeyFacts:
         """All the rows that no shards have counted could be one key's."""
-        known, best, none = self.known, self.best, ChunkSet()
-        is_known = best and np.isin(_marks(best), np.frombuffer(heavy, np.uint32)).all()
-        shards = self.whole if is_known else None
+        known, none, marks = self.known, ChunkSet(), marks_in(heavy)
+        shards, thin = (
+            each if each and marks_in(each.sharding.heavy) <= marks else None
+            for each in (self.whole, self.thin)
+        )
 
         def rows_outside(chunks: ChunkSet) -> float:
             is_outside = ~np.isin(self.table.ids, chunks.to_array())
@@ -153,10 +158,14 @@ class _Keyed:
             outside = rows_outside(none.union(none, *(each.chunks for each in spans)))
             amounts[name] = ends._replace(mass=most("peak", name) + ends.in_rows(outside).mass)
         rows = most("key_rows") + rows_outside(shards.chunks if shards else none)
-        if best and is_known and not shards:
-            counted = [span for span in best.spans if span.key_rows]
-            rows = rows_outside(none.union(none, *(span.chunks for span in counted)))
-            rows += sum(span.key_rows for span in counted)
+        if counted := [span for span in (thin.spans if thin else ()) if span.key_rows]:
+            left = (
+                [n for mark, n in s.outsize.items() if mark not in marks] or [s.key_rows]
+                for s in counted
+            )
+            rows = min(
+                rows, sum(map(max, left)) + rows_outside(none.union(*(s.chunks for s in counted)))
+            )
         return KeyFacts(self.key, max(rows, 1.0), amounts)
 
 
@@ -165,14 +174,12 @@ def plan_slices(tree: Tree, tables: Tables, request: Request) -> tuple[Tree, Sli
     refusals = []
     for keys in _keys_of(tree, tables):
         keyed = {name: _Keyed(*tables[name], key) for name, key in keys.items()}
-        marks = [_marks(each.best) for each in keyed.values() if each.best]
-        # Thin shards lack the keys that are heavy only elsewhere, so those may have to be sampled.
-        lists = (reduce(join, marks).tobytes() for join in (np.union1d, np.intersect1d) if marks)
-        for heavy in dict.fromkeys(lists):
+        dealt = [each for each in keyed.values() if each.best]
+        for heavy in dict.fromkeys(_heavy_lists(dealt) if dealt else ()):
             try:
                 return _plan(tree, keyed, heavy, request)
             except Unbounded as refusal:
-                refusals.append(refusal if len(marks) == len(keyed) else NoSlice(UNSTORED))
+                refusals.append(refusal if len(dealt) == len(keyed) else NoSlice(UNSTORED))
             except NoSlice as refusal:
                 refusals.append(refusal)
     raise refusals[-1] if refusals else NoSlice(UNSTORED)
@@ -242,6 +249,8 @@ def _plan(
     except QueryError as error:
         raise NoSlice(str(error)) from None
     scans = {fragment.id: fragment.scan for fragment in graph.fragments if fragment.scan}
+    if not scans:
+        raise NoSlice("it reads no rows")
     if not all(can_store(column.type) for scan in scans.values() for column in scan.columns):
         raise NoSlice("it reads a column of a type that shards do not hold")
     has_heavy = heavy or first or any(each.known.has_nulls(each.key) for each in keyed.values())
@@ -253,7 +262,7 @@ def _plan(
         heavy,
         ChunkSet() if outer.counts_keys else first,
         bool(has_heavy) and not outer.counts_keys,
-        {id: keyed[scan.table].thin_rows(scan) for id, scan in scans.items()},
+        {id: list(keyed[scan.table].thin_rows(scan)) for id, scan in scans.items()},
         ends,
     )
 
@@ -269,11 +278,27 @@ def _plan(
     tiers = tuple(top for top in tops if is_cheap(ChunkSet([top - 1]), False))
     if not tiers or (plan.needs_heavy and not is_cheap(plan.first, True)):
         raise NoSlice(UNSTORED)
-    return totals, plan._replace(tiers=tiers)
+    return totals, plan._replace(tiers=tiers, heavy_share=_heavy_share(plan, tree, scans))
 
 
-def _marks(shards: Shards) -> np.ndarray:
-    return np.frombuffer(shards.sharding.heavy, np.uint32)
+def _heavy_share(plan: SlicePlan, tree: Tree, scans: dict[int, TableRead]) -> float:
+    """It is known if the largest table keeps those rows apart."""
+    id, scan = max(scans.items(), key=lambda pair: tree.tables[pair[1].table].rows)
+    wanted, rows = plan.slice_of(scan.table, plan.first, True), tree.tables[scan.table].rows
+    reads = (read for read in plan.thin[id] if wanted.is_within(read.sharding))
+    return min((r.rows * r.sharding.count / max(rows, 1) for r in reads), default=HEAVY_SHARE)
+
+
+def _heavy_lists(tables: list[_Keyed]) -> Iterator[bytes]:
+    """Gives the keys to leave out of the sample: all large ones, or those that can be counted."""
+    samples = [shards for each in tables for shards in (each.whole, each.thin) if shards]
+    heavy = set[int]().union(*(marks_in(shards.sharding.heavy) for shards in samples))
+    large = heavy.union(*(shards.large_keys for shards in samples))
+    yield heavy_list(large)
+    for each in tables:
+        if not each.whole:
+            large &= set[int]().union(*(marks_in(shards.sharding.heavy) for shards in each.own))
+    yield heavy_list(heavy | large)
 
 
 def _by_range(fact: Floats | None, bits: int) -> Floats:

@@ -3,20 +3,35 @@
 Thin shards are dealt, merged and restored like any others. But their facts tell only of the keys
 that they hold, and bounds must allow for the largest key that they lack. So each span also has a
 *census*: its key alone is dealt in full, and the workers report the most rows that one value has.
+
+The few keys that have far more rows are counted exactly by each job that they could mislead. A join
+needs their rows in every table, so a table also keeps those of the other tables' large keys.
 """
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Mapping
 from math import ceil, inf, log2
 
+import numpy as np
 from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import DiskFull, OutOfMemory
 from foresum.model.placement import COPIES
-from foresum.model.shards import Design, Facts, Sharding, Shards, Span, tabulate
+from foresum.model.shards import (
+    Design,
+    Facts,
+    Sharding,
+    Shards,
+    Span,
+    heavy_list,
+    marks_in,
+    tabulate,
+)
 from foresum.model.synopsis import Choice, Synopsis
 from foresum.model.table import Table
+from foresum.sql.summary import Summaries
+from foresum.synopses.shards import census
 from foresum.synopses.shards.building import spans
 from foresum.synopses.shards.building.calls import Chosen, Lesson
 from foresum.synopses.shards.building.upkeep import Keeper, ShardExecutor, lesson_sample
@@ -24,6 +39,9 @@ from foresum.synopses.shards.dealing import MOST_BITS
 
 CENSUS_ROWS = 3_000_000
 """One worker counts so many keys at a time."""
+FEW_ROWS, SWOLLEN = 100, 4
+"""Whole shards need a census only if the usual one's largest key has no more rows than that, and
+another's has so many times more."""
 log = logging.getLogger(__name__)
 
 
@@ -37,11 +55,12 @@ class ThinShards:
         now: Synopsis,
         choice: Choice,
         joined: tuple[str, ...] | None,
+        others_keys: Mapping[str, bytes] = {},
     ) -> None:
         """With `joined`, they are chosen again for those columns. Otherwise they stay the same."""
         self._executor, self._table, self._choice, tuning = executor, table, choice, choice.tuning
         self._room = tuning.thin_budget * tuning.total_budget * choice.size / COPIES
-        self._wanted = list(now.thin)
+        self._wanted, self._others_keys, self._is_chosen = list(now.thin), others_keys, bool(joined)
         if now.ranged is None or not (choice.rows and self._room) or joined == ():
             self._wanted = []
         elif joined:
@@ -63,12 +82,39 @@ class ThinShards:
         wanted = {each.sharding for each in self._wanted}
         if any(each.sharding not in wanted for each in now.thin):
             now = replace(now, thin=tuple(each for each in now.thin if each.sharding in wanted))
-        for shards in self._wanted:
-            if not shards.spans:
-                publish(now)
-            keeper = _ThinKeeper(self._executor, self._table.everything, now, inf, publish)
-            now = keeper.keep(shards, 2 * self._room)
+        for shards in sorted(self._wanted, key=lambda each: each.sharding.keeps_spread):
+            is_due = self._is_chosen and shards.sharding.keeps_spread
+            own = self._with_large_keys(shards, now) if is_due else shards
+            if own is not shards:
+                now = replace(now, thin=tuple(s for s in now.thin if s.sharding != shards.sharding))
+            if own:
+                if not own.spans:
+                    publish(now)
+                keeper = _ThinKeeper(self._executor, self._table.everything, now, inf, publish)
+                now = keeper.keep(own, 2 * self._room)
         return now
+
+    def _with_large_keys(self, spread: Shards, now: Synopsis) -> Shards | None:
+        """Gives a generation for the rows of null and of all the large keys, if there are any."""
+        old = spread.sharding
+        assert old.key
+        name = old.key.name
+        marks = marks_in(large_keys(now, [name])[name]) | marks_in(self._others_keys.get(name, b""))
+        if not (marks or Summaries(self._table.layout, now.summaries).has_nulls(name)):
+            return None
+        if marks <= marks_in(old.heavy):
+            return spread
+        sharding = replace(old, name=spans.new_name(), heavy=heavy_list(marks))
+        return replace(_empty(sharding), design=spread.design)
+
+
+def large_keys(synopsis: Synopsis, names: Iterable[str]) -> dict[str, bytes]:
+    """Gives `Entry.large_keys` for these columns."""
+    found = {name: set[int]() for name in names}
+    for shards in (synopsis.shards, *(s for s in synopsis.thin if not s.sharding.keeps_spread)):
+        if shards and (key := shards.sharding.key) and key.name in found:
+            found[key.name] |= shards.large_keys
+    return {name: heavy_list(marks) for name, marks in found.items()}
 
 
 def _empty(sharding: Sharding) -> Shards:
@@ -76,11 +122,11 @@ def _empty(sharding: Sharding) -> Shards:
 
 
 def _continued(chosen: Chosen, now: Synopsis) -> Shards:
-    """A generation stays unless its table has grown fourfold, or its spread rows now differ."""
+    """A generation stays unless its table has grown fourfold."""
     new = chosen.sharding
     for shards in now.thin:
         old = shards.sharding
-        is_alike = abs(old.thin - new.thin) + abs(old.bits - new.bits) < 2
+        is_alike = max(abs(old.thin - new.thin), abs(old.bits - new.bits)) < 2
         if is_alike and (old.key, old.keeps_spread) == (new.key, new.keeps_spread):
             return replace(shards, design=chosen.design)
     return replace(_empty(new), design=chosen.design)
@@ -89,6 +135,16 @@ def _continued(chosen: Chosen, now: Synopsis) -> Shards:
 def _size(shards: Shards, table_rows: int) -> float:
     row_bytes = spans.row_bytes(shards) or shards.design.row_bytes
     return row_bytes * max(table_rows >> shards.sharding.thin, sum(s.rows for s in shards.spans))
+
+
+def _tells_enough(whole: Shards, thin: Sharding) -> bool:
+    """Whether the whole shards' facts would gain little from a census."""
+    most = whole.fact("key_rows")
+    return (
+        whole.sharding.has_keys_of(thin)
+        and most is not None
+        and float(np.median(most)) * SWOLLEN > min(most.max(), FEW_ROWS * SWOLLEN)
+    )
 
 
 class _ThinKeeper(Keeper):
@@ -102,7 +158,7 @@ class _ThinKeeper(Keeper):
         shards = self.run(shards, inf)
         if sum(span.size for span in shards.spans) > most_bytes:
             self._take(replace(shards, spans=()))
-        elif not (whole and whole.sharding.has_keys_of(sharding)):
+        elif not (sharding.keeps_spread or (whole and _tells_enough(whole, sharding))):
             counted = (s if s.key_rows else self._counted(s, rows) for s in shards.spans)
             self._take(replace(shards, spans=tuple(counted)))
         return self.now
@@ -121,7 +177,8 @@ class _ThinKeeper(Keeper):
             return span
         if stored.chunks != keys.chunks or len(stored.facts) < sharding.count:
             return span
-        return replace(span, key_rows=max(1, *(each.key_rows for each in stored.facts.values())))
+        most, outsize = census.conclude(stored.facts.values())
+        return replace(span, key_rows=most, outsize=outsize)
 
     def _take(self, shards: Shards) -> None:
         others = [each for each in self.now.thin if each.sharding != shards.sharding]

@@ -1,7 +1,8 @@
 """Which thin shards a table should have: those of a small share of each id that jobs may join on.
 
 They have nearly every column, as they are small. All tables keep the same first part of the hash,
-so the thin shards of two tables have the same keys as far as the thinner one goes.
+so the thin shards of two tables have the same keys as far as the thinner one goes. A second
+generation has all the rows of the null and heavy keys, unless those are too many.
 """
 
 from collections.abc import Iterator, Mapping
@@ -47,16 +48,24 @@ def choose_thin(
     room = choice.tuning.thin_budget * choice.tuning.total_budget * choice.size / COPIES
     for place, key in enumerate(keys):
         names = {name for name, size in sizes.items() if size <= WIDE_BYTES or name == key.name}
-        row_bytes, is_key = sum(map(sizes.__getitem__, names)), key == whole.key
-        fitting = room / (len(keys) - place) / row_bytes / choice.rows
-        keeps_spread = not is_key and ids[key].spread <= min(MOST_SPREAD, fitting / 2)
-        spread = ids[key].spread * keeps_spread
-        share = min(fitting - spread, MOST_ROWS / choice.rows)
-        thin = min(max(ceil(-log2(share)), KEY_THIN if is_key else LEAST_THIN), MOST_THIN)
-        if (rows := (0.5**thin + spread) * choice.rows) <= fitting * choice.rows:
-            bits = min(max(ceil(log2(rows / SHARD_ROWS)), LEAST_BITS), MOST_BITS - thin)
-            heavy = whole.heavy if is_key else ids[key].heavy
-            columns = tuple(column for column in choice.layout.columns if column.name in names)
-            sharding = Sharding(new_name(), key, bits, heavy, thin, keeps_spread)
-            yield Chosen(sharding, Design(columns, row_bytes=row_bytes))
-            room -= rows * row_bytes
+        columns = tuple(column for column in choice.layout.columns if column.name in names)
+        design = Design(columns, row_bytes=sum(map(sizes.__getitem__, names)))
+        fitting, is_key = room / (len(keys) - place) / design.row_bytes, key == whole.key
+        heavy, spread = whole.heavy if is_key else ids[key].heavy, ids[key].spread * choice.rows
+        keeps_spread = spread <= min(MOST_SPREAD * choice.rows, fitting / 2)
+        most = min(fitting - spread * keeps_spread, MOST_ROWS)
+        thin = min(
+            max(ceil(log2(choice.rows / most)), KEY_THIN if is_key else LEAST_THIN), MOST_THIN
+        )
+        if (rows := (choice.rows >> thin) + spread * keeps_spread) > fitting:
+            continue
+        bits = min(max(_bits_for(choice.rows >> thin), LEAST_BITS), MOST_BITS - thin)
+        yield Chosen(Sharding(new_name(), key, bits, heavy, thin, keeps_spread=False), design)
+        if keeps_spread:
+            bits = min(_bits_for(spread), MOST_BITS - MOST_THIN)
+            yield Chosen(Sharding(new_name(), key, bits, heavy, MOST_BITS - bits), design)
+        room -= rows * design.row_bytes
+
+
+def _bits_for(rows: float) -> int:
+    return ceil(log2(max(rows / SHARD_ROWS, 2)))

@@ -127,6 +127,8 @@ def report(jobs):
 def time_first(db):
     trial = run_trial(db, PLAIN.format("events"), time.monotonic(), stop_when_ready=True)
     say("first", event="timed", ready=trial.ready, is_early=not trial.exact, error=trial.error)
+    note_access(db, job := {"id": trial.id})
+    say("first", event="logged", log=job.get("log"))
 
 
 def await_samples(db):

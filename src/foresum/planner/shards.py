@@ -40,7 +40,7 @@ HEDGE_FACTOR, HEDGE_SLACK = 1.25, 0.02
 """An urgent read is late after so many times the time of its peers, and so many seconds more."""
 THRIFT_MARGIN = 10
 """A ready job leans to cheap holders if its deadline leaves so many times the time it needs."""
-CROWD = 6
+CROWD = 4
 """So many jobs on the planner, or users on the usual worker, make the order of jobs matter."""
 LEAST_TRIED = 0.01
 """A job that should need fewer seconds of the pool is not worth a trial."""

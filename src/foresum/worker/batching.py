@@ -12,7 +12,8 @@ users wait, though, all are done sooner with everyone aboard, so the room also g
 of their number. A job that has proved far slower than another does not share with it.
 
 Reads of shards share a slice in the same way, and so one call of an executor and one reading of
-each byte. No read is reported until the slice ends, so only half of those that are near join it.
+each byte. No read is reported until the slice ends, so only half of those that are near may join
+it, and only if they are tiny or want much the same bytes. Others would just blur the order of jobs.
 """
 
 from math import inf, log2
@@ -28,6 +29,8 @@ from foresum.worker.work import Slice, Turn, Work
 
 SET_UPS = 6
 """A slice is so many times as long as it takes to hash its lookups, which each slice does anew."""
+SHARED_CALL_CPU = 0.02
+"""Reads that take no more together share a call, though they may share no bytes."""
 SHARED_DELAY, SHARED_GAIN = 0.1, 3
 """Others may delay a read by this share of the time that it has waited, if they each add a third of
 their own time."""
@@ -51,7 +54,7 @@ def next_slice(machine: MachineClass, tuning: WorkerTuning, queue: Queue, leader
     return Slice(works, rate * sum(map(bulk, chunks)), chunks)
 
 
-def shared_read(tuning: WorkerTuning, queue: Queue, leader: Work) -> Slice:
+def shared_read(machine: MachineClass, tuning: WorkerTuning, queue: Queue, leader: Work) -> Slice:
     """The slice of any task but a scan."""
     works = [leader]
     if alike := _likeness(leader):
@@ -61,14 +64,30 @@ def shared_read(tuning: WorkerTuning, queue: Queue, leader: Work) -> Slice:
         places = {
             w: at for w in reads if w.job is not leader.job and (at := queue.place(w))[0] <= near
         }
+        trifle = SHARED_CALL_CPU / machine.cpu - leader.left
         room = max(tuning.slice_seconds, SHARED_DELAY * (queue.now - leader.since))
         for work in sorted(places, key=places.__getitem__)[: (len(places) + 1) // 2]:
-            if len(works) == leader.most_jobs or (room := room - work.left / SHARED_GAIN) < 0:
+            if len(works) == leader.most_jobs:
                 break
-            works.append(work)
+            if work.left <= trifle:
+                trifle -= work.left
+                works.append(work)
+            elif work.left <= SHARED_GAIN * room and _reads_alike(leader, work):
+                room -= work.left / SHARED_GAIN
+                works.append(work)
     total = sum(work.left for work in works)
     shares: dict[Turn, float] = {work: work.left / total for work in works if len(works) > 1}
     return Slice(works, max(total, leader.least_length), shares=shares)
+
+
+def _reads_alike(leader: Work, work: Work) -> bool:
+    """Whether the leader should read most of the other's bytes."""
+    ours, theirs = leader.task, work.task
+    assert isinstance(ours, ShardRead) and isinstance(theirs, ShardRead)
+    columns = work.job.brief.plan.columns
+    share = len(set(columns).intersection(leader.job.brief.plan.columns)) / max(1, len(columns))
+    share *= len(set(theirs.shards).intersection(ours.shards)) / len(theirs.shards)
+    return share * min(1.0, ours.size / max(1, theirs.size)) >= 1 - 1 / SHARED_GAIN
 
 
 def _likeness(work: Work) -> tuple[object, ...] | None:

@@ -178,7 +178,7 @@ class Core:
         if first.is_scan:
             begun = next_slice(self._machine, self._tuning, self._queue, first)
         else:
-            begun = shared_read(self._tuning, self._queue, first)
+            begun = shared_read(self._machine, self._tuning, self._queue, first)
         self._tasks.begin(begun)
         return begun
 

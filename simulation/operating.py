@@ -15,6 +15,7 @@ from typing import Any
 
 from foresum.coordinator.jobs import ownership
 from foresum.coordinator.planners import process, supervisor
+from foresum.ledger import batcher
 from foresum.pieces import retrying
 from foresum.wire import link, tunnel
 from foresum.worker import node, pieces
@@ -55,6 +56,7 @@ def installed() -> Iterator[None]:
     with (
         patched(time, monotonic=monotonic, time=_clock(time.time)),
         patched(retrying, monotonic=monotonic),
+        patched(batcher, monotonic=monotonic),
         patched(asyncio, as_completed=_as_completed),
         patched(logging.getLogger("foresum"), handlers=[Complaints()], propagate=False),
         patched(link, accept=network.accept, encode=network.encode, decode=network.decode),

@@ -1,14 +1,30 @@
 """Compares a cluster with what a release answered just before it stopped."""
 
 import json
+from contextlib import suppress
 from pathlib import Path
 
+import foresum
 from tests.upgrade.make import JOINED, ROWS, TOTALS, facts
+from tests.waiting import eventually
 
 TRUTH = [
     {"k": key, "x": sum(n % 17 for n in range(first, ROWS, 3)), "n": ROWS // 3}
     for first, key in enumerate("abc")
 ]
+
+
+def fresh(db, sql):
+    """A job is stale if the first listing takes over 5 s, as it may on a busy machine."""
+    answers = []
+
+    def ask():
+        with suppress(foresum.Stale):
+            answers.append(db.submit(sql, reuse=False).result(60))
+        return answers
+
+    eventually(ask)
+    return answers[0]
 
 
 def check_whole(db, name):
@@ -25,14 +41,14 @@ def check_whole(db, name):
     if has_statements:
         del after["tables"]["made"]
         assert db.submit("FROM made ORDER BY k").result(60).to_pylist() == TRUTH
-        assert db.submit(TOTALS.format("firsts")).result(60).to_pylist() == TRUTH[:1]
+        assert fresh(db, TOTALS.format("firsts")).to_pylist() == TRUTH[:1]
     assert after == before
 
     for table in ("events", "own"):
         assert db.table(table).wait().info.samples == "stored"
-        assert db.submit(TOTALS.format(table), reuse=False).result(60).to_pylist() == TRUTH
+        assert fresh(db, TOTALS.format(table)).to_pylist() == TRUTH
         assert db.table(table).refresh().info.rows == ROWS
-    notes = db.submit(TOTALS.format("notes"), reuse=False).result(60)
+    notes = fresh(db, TOTALS.format("notes"))
     assert notes.to_pydict() == {"k": ["a", "b"], "x": [1, 2], "n": [1, 1]}
-    joined = db.submit(JOINED, reuse=False).result(60)
+    joined = fresh(db, JOINED)
     assert joined["x"].to_pylist() == [TRUTH[0]["x"], TRUTH[1]["x"] + TRUTH[2]["x"]]

@@ -14,7 +14,7 @@ import foresum
 from foresum.cluster import certificates, operate, ports, settings
 from tests.durability.rig import until
 from tests.ledger.rig import Replica, insist, kill, recovered, revive
-from tests.upgrade.checking import check_whole
+from tests.upgrade.checking import check_whole, fresh
 from tests.upgrade.make import PORT, TOTALS
 from tests.waiting import eventually
 
@@ -93,15 +93,13 @@ async def test_three_may_be_given_certificates_in_the_same_stop():
 def test_tables_that_it_misread_are_read_rightly_or_refused_with_no_step_by_the_user(release):
     with foresum.LocalCluster("misread", workers=1, planners=1) as cluster:
         db = foresum.connect(cluster.url)
-        assert db.submit("SELECT count(*) FROM hidden WHERE x < 2000").result()[0].to_pylist() == [
-            1
-        ]
-        assert db.submit(TOTALS.format("shadowed")).result()["k"].to_pylist() == ["a", "b", "c"]
+        assert fresh(db, "SELECT count(*) FROM hidden WHERE x < 2000")[0].to_pylist() == [1]
+        assert fresh(db, TOTALS.format("shadowed"))["k"].to_pylist() == ["a", "b", "c"]
         if release == "format-1":
             with pytest.raises(foresum.TableError, match=r"older release.*header"):
                 db.submit("SELECT count(*) FROM headless").result()
             db.add_table("headless", "shared/headless.csv", replace=True, header=False)
-            assert db.submit("SELECT count(*) FROM headless").result()[0].to_pylist() == [3]
+            assert fresh(db, "SELECT count(*) FROM headless")[0].to_pylist() == [3]
 
 
 @pytest.mark.parametrize("release", ["format-1", "format-2"], indirect=True)

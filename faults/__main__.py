@@ -218,12 +218,14 @@ def at_peak(data: Path, out: Path, jobs: int, seed: int) -> None:
 @data_option
 @out_option
 @click.option("--victim", type=click.Choice(phases.VICTIMS), multiple=True, help="[default: each]")
+@click.option("--cells", is_flag=True, help="Use nine workers, in cells of three.")
 @seed_option
-def in_each_phase(data: Path, out: Path, victim: tuple[str, ...], seed: int) -> None:
+def in_each_phase(data: Path, out: Path, victim: tuple[str, ...], cells: bool, seed: int) -> None:
     """Kill nodes as shards are built, read, merged and repaired, and in an exchange."""
     settings = "planners = 1\ngateways = 1\nlimits.lookup_mb = 1\n"
-    settings += _tuned(HELD + SHARDS + EXCHANGE)
-    cluster = Cluster(out, 3, 4 * ["standard"], sandboxed=sandbox.enter(), settings=settings)
+    settings += _tuned(HELD + SHARDS + EXCHANGE + CELLS * cells)
+    classes = ["standard"] * (9 if cells else 4)
+    cluster = Cluster(out, 3, classes, sandboxed=sandbox.enter(), settings=settings)
     record = Record(out)
     record.begin()
     with cluster.running(record), cluster.access.connect() as db:

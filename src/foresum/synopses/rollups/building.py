@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
-from foresum import fold, scan
+from foresum import fold, native, scan
 from foresum.engine import Engine, quote
 from foresum.fold.state import narrow, stack
 from foresum.model.codec import ChunkSet
@@ -16,9 +16,13 @@ from foresum.model.errors import QueryError
 from foresum.model.plan import Aggregate, Key, Plan
 from foresum.model.rollup import UNITS, WHOLE, Rollup
 from foresum.model.table import Chunk, Column, Layout
+from foresum.scan.decode import Unsupported
 from foresum.scan.kernel import Kernel
+from foresum.scan.kernel.program import programs_of
 from foresum.scan.pieces import Bundle, Piece
 from foresum.scan.source import ChunkSource
+from foresum.synopses.rollups.cube import Cube
+from foresum.synopses.rollups.ordering import sort_keys
 
 MOST_BYTES = 64 << 20
 """Of one chunk's rollup, in memory. A chunk that needs more is left to scans."""
@@ -40,19 +44,48 @@ class Roller:
     def __init__(
         self, engine: Engine, source: ChunkSource, layout: Layout, chunk: Chunk, views: list[Rollup]
     ) -> None:
-        self._plans = _plans(layout, views)
-        self._kernel = Kernel(engine, self._plans, layout)
+        plans, known = _plans(layout, views), programs_of(engine)
+        programs = list(filter(None, known.find(plans, layout))) if native.is_ready() else []
+        self._texts, self._has_rows, self._cube = known.texts, False, None
+        if len(programs) == len(plans):
+            self._cube = Cube(programs, _parents(views), known.texts)
         self._alone = partial(roll_up, engine, source, layout, chunk, views)
-        self._tables = partial(_tables, engine, [chunk], views, self._plans)
+        self._tables = partial(_tables, engine, [chunk], views, plans)
 
     def add(self, piece: Piece) -> None:
-        if piece.count:
-            self._kernel.add(piece.batch(self._kernel.texts))
+        if piece.count and self._cube:
+            try:
+                self._cube.add(piece.batch(self._texts))
+                self._has_rows = True
+            except Unsupported:
+                self._cube = None
 
     def finish(self) -> list[list[pa.Table] | None]:
-        raws = [raw for raw in self._kernel.finish() if raw is not None]
-        tables = self._tables(raws) if len(raws) == len(self._plans) else self._alone()
+        cube = self._cube if self._has_rows else None
+        tables = self._tables(cube.finish()) if cube else self._alone()
         return [None if rows is None else [rows] for rows in tables]
+
+
+def _parents(rollups: list[Rollup]) -> dict[int, int]:
+    """For those of the rollups' `_plans` that can be added up from another, gives that one."""
+
+    def fineness(place: int) -> tuple[int, int, int]:
+        return len(rollups[place - 1].keys), -rollups[place - 1].width, place
+
+    def is_within(child: Rollup, parent: Rollup) -> bool:
+        has_buckets = parent.width_of(child.bucketed) <= child.width
+        return has_buckets and set(child.keys) <= set(parent.keys)
+
+    places = sorted(range(1, len(rollups) + 1), key=fineness)
+    parents = {0: places[0]}
+    for number, place in enumerate(places, 1):
+        child = rollups[place - 1]
+        able = [other for other in places[number:] if is_within(child, rollups[other - 1])]
+        if able:
+            parents[place] = min(
+                able, key=lambda n: len({*child.measures} - {*rollups[n - 1].measures})
+            )
+    return parents
 
 
 def roll_up(
@@ -144,7 +177,10 @@ def _rows(
     """
     keys = [f"k{i}" for i in range(len(_keys(rollup)))]
     order = ["_chunk"] * (len(chunks) > 1) + keys
-    state = state.sort_by([(key, "ascending") for key in order]) if order else state
+    others = [name for name in state.column_names if name.startswith(("k", "min", "max", "_chunk"))]
+    state = narrow(state, others)
+    if order:
+        state = pc.take(state, sort_keys(state.select(order).columns)[0], boundscheck=False)
     columns = dict(zip(state.column_names, state.columns, strict=True))
     owners = columns.pop("_chunk")
     places = pc.index_in(owners, chunks.combine_chunks())
@@ -167,4 +203,14 @@ def arrange(rollup: Rollup, parts: list[pa.Table]) -> tuple[dict[str, str], pa.T
     rows = narrow(rows, [*types, "_chunk"])
     implied = [n for n in rows.column_names if n[0] == "n" and rows[n].equals(rows["_rows"])]
     rows = rows.drop_columns(implied)
+    for name in (name for name, kind in types.items() if kind == "VARCHAR"):
+        rows = rows.set_column(rows.column_names.index(name), name, _coded(rows[name]))
     return {name: types.get(name, "BIGINT") for name in rows.column_names}, rows
+
+
+def _coded(texts: pa.ChunkedArray) -> pa.DictionaryArray:
+    """The dictionary is in the order of the rows, so a pack's bytes follow from those alone."""
+    coded = texts.combine_chunks().dictionary_encode()
+    used = coded.indices.dictionary_encode()
+    entries = coded.dictionary.take(used.dictionary)
+    return pa.DictionaryArray.from_arrays(used.indices, entries, safe=False)

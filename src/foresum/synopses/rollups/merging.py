@@ -17,14 +17,14 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from foresum.engine import Engine
-from foresum.fold.cutting import in_cache
-from foresum.fold.state import combine, narrow, stack
+from foresum.fold.state import add_up, combine, narrow, stack
 from foresum.model.codec import ChunkSet
 from foresum.model.rollup import WHOLE, Rollup
 from foresum.model.synopsis import Pack, Synopsis
 from foresum.model.table import Table
 from foresum.synopses.rollups import spans
 from foresum.synopses.rollups.buckets import TICKS
+from foresum.synopses.rollups.ordering import sort_keys
 from foresum.synopses.samples import layers
 from foresum.synopses.samples.executor import BuildExecutor
 
@@ -131,44 +131,43 @@ def merge_rows(
     engine: Engine, rollup: Rollup, parts: Iterable[pa.Table], wanted: tuple[ChunkSet, ...]
 ) -> pa.Table:
     """Each span's rows, from those of its chunks or of the spans in it."""
-    keys = {f"k{i}": column.type for i, column in enumerate((*rollup.keys, *rollup.ranged))}
+    keys = [f"k{i}" for i in range(len(rollup.keys) + len(rollup.ranged))]
     measures = enumerate(rollup.measures)
     extremes = {f"{m.function}{i}": m.type for i, m in measures if m.function in ("min", "max")}
-    rows, label = stack([part.replace_schema_metadata() for part in parts]), f"k{len(keys)}"
+    rows = stack([part.replace_schema_metadata() for part in parts])
     ids = pa.array(np.concatenate([span.to_array() for span in wanted]))
     labels = np.repeat([span.min() for span in wanted], list(map(len, wanted))).astype(np.uint32)
     owners = pa.array(labels).take(pc.index_in(rows["_chunk"].cast(ids.type), ids))
-    rows = (
-        rows.drop_columns("_chunk").add_column(len(keys), label, owners).filter(owners.is_valid())
-    )
-    engine.use_time_zone("UTC")
-    if len(rows):
-        # Sums are widened as they are added, so only a cacheful is, and is then narrowed again.
-        keys, rows = {label: "UINTEGER"} | keys, _with_shared_buckets(rollup, rows, label)
-        cut = in_cache(engine, rows, list(keys), 1)
-        del rows
-        rows = stack(
-            [
-                narrow(combine(engine, part, keys, extremes, ends), keys | extremes)
-                for part, ends in cut
-            ]
-        )
-        order = pa.table({key: _sortable(rows[key]) for key in keys})
-        rows = rows.take(pc.sort_indices(order, [(key, "ascending") for key in keys]))
-    return rows.drop_columns(label).append_column("_chunk", rows[label])
+    rows = rows.drop_columns("_chunk").append_column("_chunk", owners)
+    if not len(rows := rows.filter(owners.is_valid()) if owners.null_count else rows):
+        return rows
+    named = _with_shared_buckets(rollup, rows).select(["_chunk", *keys]).combine_chunks()
+    order, ranks = sort_keys(named.columns)
+    is_first, groups = np.append(True, ranks[1:] != ranks[:-1]), np.empty(len(rows), np.intp)
+    groups[order] = is_first.cumsum() - 1
+    merged = pc.take(named, order[is_first], boundscheck=False)
+    for name in rows.drop_columns(named.column_names).column_names:  # singly, as each is widened
+        if name not in extremes:
+            total = narrow(pa.table(add_up(rows.select([name]), groups, len(merged))), ())
+            merged = merged.append_column(name, total[name])
+    if extremes:
+        engine.use_time_zone("UTC")
+        own = rows.select(list(extremes)).append_column("g", [groups])
+        best = combine(engine, own, {"g": "BIGINT"}, extremes)
+        best = best.take(sort_keys([best["g"]])[0])
+        for name in extremes:
+            merged = merged.append_column(name, best[name])
+    return merged.drop_columns("_chunk").append_column("_chunk", merged["_chunk"])
 
 
-def _sortable(keys: pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
-    """Any order will do for texts, as it serves only to put equal ones together."""
-    return keys.combine_chunks().indices if pa.types.is_dictionary(keys.type) else keys
-
-
-def _with_shared_buckets(rollup: Rollup, rows: pa.Table, label: str) -> pa.Table:
+def _with_shared_buckets(rollup: Rollup, rows: pa.Table) -> pa.Table:
     """One value for each bucket, which lies within the span."""
     for i, column in enumerate(rollup.ranged, len(rollup.keys)):
         values, width = rows[name := f"k{i}"], rollup.width_of(column.name)
-        least = rows.group_by(label, use_threads=False).aggregate([(name, "min")])
-        starts = least[f"{name}_min"].take(pc.index_in(rows[label], least[label].combine_chunks()))
+        least = rows.group_by("_chunk", use_threads=False).aggregate([(name, "min")])
+        starts = least[f"{name}_min"].take(
+            pc.index_in(rows["_chunk"], least["_chunk"].combine_chunks())
+        )
         if width != WHOLE:
             ticks, first = (
                 each.cast(pa.int64()).fill_null(0).to_numpy() for each in (values, starts)

@@ -159,4 +159,5 @@ def rows_of(
     """What a pack holds of `chunks`."""
     file, ids = PackFile(pack), pa.array(chunks.to_array(), pa.uint32())
     rows = file.read(list(file.types), keep_dictionaries=keep_dictionaries)
-    return rows.filter(pc.is_in(rows["_chunk"], ids))
+    is_wanted = pc.is_in(rows["_chunk"], ids)
+    return rows if pc.all(is_wanted).as_py() else rows.filter(is_wanted)

@@ -5,6 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from foresum.synopses import local
 from foresum.synopses.rollups.spans import spans_of
 from tests.rollups.rig import COLUMNS, Rig
 from tests.rollups.test_answers import FILTERS, GROUPS, OUTPUTS
@@ -73,3 +74,13 @@ def test_a_rollup_whose_keys_do_not_repeat_is_hardly_merged(rig):
     synopsis = rig.store_rollups(rig.rollup("micros price"))
     assert sum(p.rows for p in merged(synopsis)) < sum(p.rows for p in synopsis.packs) / 2
     assert max(len(span) for span in spans_of(synopsis.packs)) < CHUNKS / 2
+
+
+def test_replaced_rollups_serve_until_the_new_ones_are_merged(tmp_path, monkeypatch):
+    rig, shown = Rig(tmp_path, monkeypatch, 40, 300), []
+    old = rig.store_rollups(rig.rollup("shop paid"))
+    monkeypatch.setattr(local._Alone, "publish", lambda _, each, __: shown.append(each))
+    new = rig.store_rollups(rig.rollup("colour"))
+    assert merged(old) and merged(new) and set(old.packs).isdisjoint(merged(new))
+    assert any(new.views.keys() <= each.views.keys() for each in shown)
+    assert all(set(merged(old)) <= set(each.packs) for each in shown)

@@ -93,10 +93,10 @@ async def test_new_workers_get_their_share(scene):
 @pytest.mark.parametrize("step", [None, calls.Adopt, calls.Hold, calls.Keep, calls.EndBuild])
 async def test_a_drain_hands_over_all_though_a_target_dies_in_any_phase(scene, step):
     scene.pool.hosts["d"].before[step] = scene.pool.hosts["d"].die
-    await scene.drain("a")
+    await scene.drain(fullest := max("abc", key=lambda n: len(scene.pool.hosts[n].packs.on_disk())))
     packs = await scene.settle()
     assert scene.pool.hosts["d"].is_frozen == bool(step)
-    assert not any("a" in pack.holders for pack in packs)
+    assert not any(fullest in pack.holders for pack in packs)
     assert (await scene.entry()).sampled
 
 

@@ -6,10 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog import assigning, dealing, holding, sampling, upkeep
-from foresum.model.errors import DiskFull
+from foresum.model.errors import DiskFull, OutOfMemory
 from foresum.model.pieces import FetchBackground
-from foresum.synopses.samples.calls import Stock, TakeStock
-from foresum.synopses.shards.building import calls, spans, writer
+from foresum.synopses.samples.calls import ReadChunk, Stock, TakeStock
+from foresum.synopses.samples.layers import chunks_of
+from foresum.synopses.shards.building import calls, dealer, spans, writer
 from tests.samples import test_pool
 from tests.samples.lab import SMALL
 from tests.sharding.rig import ROWS, VISITS, Rig, job, wanted
@@ -70,14 +71,31 @@ async def test_a_worker_may_die_at_any_step(pool, monkeypatch, step):
     assert len(pool.up()) == 3
 
 
-async def test_later_spans_are_dealt_together_though_a_worker_dies(pool, monkeypatch):
-    async def commit(synopsis):
-        if synopsis.shards:
-            pool.hosts["a"].before[calls.Write] = pool.hosts["a"].die
-
+async def test_spans_are_dealt_together_though_a_worker_dies(pool, monkeypatch):
+    pool.hosts["a"].before[calls.Write] = pool.hosts["a"].die
     monkeypatch.setattr(spans, "SEGMENT_ROWS", ROWS // 8)
-    assert [len(span.chunks) for span in (await pool.update(commit=commit)).spans] == [1] * 4
+    assert [len(span.chunks) for span in (await pool.update()).spans] == [1] * 4
     assert len(pool.up()) == 3
+
+
+@pytest.mark.parametrize("fault", [None, "views", "worker"])
+async def test_a_long_build_derives_its_views_as_it_deals(pool, monkeypatch, fault):
+    def failing(*args, real=dealer.Views):
+        if args[-1]:
+            raise OutOfMemory("no room for views")
+        return real(*args)
+
+    monkeypatch.setattr(sampling, "LONG_SECONDS", 0)
+    if fault == "views":
+        monkeypatch.setattr(dealer, "Views", failing)
+    elif fault == "worker":
+        pool.hosts["a"].before[calls.Write] = pool.hosts["a"].die
+    shards = await pool.update(commit=lambda _: asyncio.sleep(0), budget=10)
+    built, everything = pool.lab.synopsis, pool.lab.table.everything
+    assert built.has_rollups and shards.chunks == everything
+    assert all(chunks_of(built.packs_of(name)) == everything for name in built.views)
+    if fault != "worker":
+        assert any(call.reading.views for call in pool.served(ReadChunk)) == bool(fault)
 
 
 async def test_writers_in_a_large_pool_ask_only_relays(pool, monkeypatch):

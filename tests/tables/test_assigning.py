@@ -7,7 +7,7 @@ from functools import partial
 import pytest
 
 from foresum.coordinator.catalog import assigning
-from foresum.coordinator.catalog.assigning import Errand, assign
+from foresum.coordinator.catalog.assigning import Errand, Lane, assign
 from foresum.coordinator.workers import Worker
 from foresum.model.errors import ChunkError, Unavailable
 from foresum.model.machine import UNTHROTTLED, Hello
@@ -69,3 +69,21 @@ async def test_errands_whose_workers_are_gone_are_given_up(pool):
     asyncio.get_running_loop().call_later(0.1, pool.pop, "a")
     errands, _ = await play(pool, 3, {"a": 3600}, only="a")
     assert all(isinstance(errand.error, Unavailable) for errand in errands)
+
+
+async def test_a_worker_takes_two_of_a_lanes_calls_and_the_earliest_steps_first(pool):
+    async def run(step, _):
+        steps.append(step)
+        running.append(step)
+        most.append(len(running))
+        while len(steps) < 2 or (len(steps) == 2 and len(lane.batches) < 3):
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(0)
+        running.remove(step)
+
+    lane, steps, running, most, batches = Lane({}), [], [], [], []
+    for step in range(3):
+        errands = [Errand(partial(run, step)) for _ in range(5)]
+        batches.append(assign(errands, lambda: {"a": pool["a"]}, lane=lane.at(step)))
+    await asyncio.gather(*batches)
+    assert max(most) == 2 and len(steps) == 15 and steps[-1] == 2

@@ -11,8 +11,9 @@ only in what is found to be there already, so each costs only what is missing.
 6. Meanwhile, bring the shards up to date. They are chosen from the samples.
 
 Each part is published as soon as it exists. A long first build leaves the views until the samples
-are stored, as they take most of a reading's time. A very long one does steps 2 and 3 in *waves*,
-newest chunks first, and until its last wave it publishes thin samples of what it has read.
+are stored, and derives them in the reading that deals the shards. A very long one does steps 2 and
+3 in *waves*, newest chunks first, and until its last wave it publishes thin samples of what it has
+read.
 """
 
 import logging
@@ -32,7 +33,7 @@ from msgspec.structs import replace
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.errors import Unavailable
 from foresum.model.placement import COPIES
-from foresum.model.rollup import Demand
+from foresum.model.rollup import Demand, Rollup
 from foresum.model.synopsis import Choice, Pack, Recipe, Synopsis, View
 from foresum.model.table import EDITION, Table
 from foresum.model.tuning import RollupTuning
@@ -55,6 +56,9 @@ log = logging.getLogger(__name__)
 
 MOST_GROWTH = 4
 """Views are chosen again once the table has grown so many times, as its budget has."""
+ENOUGH_SAMPLE_BYTES, ENOUGH_KEY_BYTES = 1e9, 128e6
+"""A large table's row samples and key samples take under twice this, whatever their budgets. The
+rows that an estimate needs do not grow with its table, and shards serve the jobs that need more."""
 EARLY_SHARE = 1 / 16
 """A build that adds less to what has been read is published only when it is done."""
 LAG_SECONDS = 1.0
@@ -86,7 +90,19 @@ def build(
 ) -> Synopsis:
     """`previous` must have been carried over to this version of the table."""
     old = trusted(previous or Synopsis(table.summaries), table)
+    if wanted.rollups and (tuning := wanted.tuning).total_budget:
+        size = _size(table, table.everything)
+        sizes = replace(sizes, budget=_thinned(sizes.budget, size, ENOUGH_SAMPLE_BYTES))
+        key_budget = _thinned(tuning.key_budget, size, ENOUGH_KEY_BYTES)
+        wanted = replace(wanted, tuning=replace(tuning, key_budget=key_budget))
     return _Build(executor, table, wanted, sizes, old).run(shards)
+
+
+def _thinned(share: float, size: int, enough: float) -> float:
+    """It falls by halves, so a growing table is sampled afresh only each time that it doubles."""
+    while share * size >= 2 * enough:
+        share /= 2
+    return share
 
 
 def trusted(synopsis: Synopsis, table: Table) -> Synopsis:
@@ -121,6 +137,8 @@ class _Build:
         self._keep(_fitted(old.summaries, table))
         self._views, self._ranged, self._chosen_at = old.views, old.ranged, old.chosen_at
         self._old_views = old.views
+        self._outgoing: Synopsis | None = old
+        """Its rollups are published beside the new ones, until those have been merged."""
         self._packs: list[Pack] = []
         """Of those views."""
         self._is_growing = False
@@ -139,27 +157,37 @@ class _Build:
         if is_review:
             is_wanted = self._wanted.rollups
             self._ranged = ranged_columns(table.layout, self._now.summaries) if is_wanted else None
+        choose = self._chooser(size)
         if is_review and not defers_views:
-            self._choose_views(size)
-        if unread and is_first and self._known is not None:
-            guess = samples.guess(self._executor, table, self._known, seed, self._sizes)
-        self._read_all(self._readings(unread, guess), shows_samples=is_first)
+            self._adopt(choose(), size)
+        with ThreadPoolExecutor(1) as thread:
+            deferred = thread.submit(choose) if defers_views else None
+            if unread and is_first and self._known is not None:
+                guess = samples.guess(self._executor, table, self._known, seed, self._sizes)
+            self._read_all(self._readings(unread, guess), shows_samples=is_first)
         if self._known is not None:
             had = self._now.recipe, [pack for pack in self._now.packs if pack.part in SAMPLES]
             self._take(samples.build(*self._sampling(self._known), had))
         else:
             self._take((None, []))
         self._publish()
+        if deferred:
+            self._adopt(deferred.result(), size)
+            self._executor.derive_while_dealing(self._read, self._views)
 
         def finish_views() -> None:
-            if defers_views:
-                self._choose_views(size)
+            if deferred:
                 self._read_all(self._readings(ChunkSet(), None), shows_samples=False)
             packs = [pack for pack in self._now.packs if not pack.spans] + self._merged_rollups()
-            self._now = replace(self._now, packs=packs)
+            self._now, self._outgoing = replace(self._now, packs=packs), None
 
-        shard = partial(self._shard, shards, self._now, self._choice(size), is_review)
-        self._side_by_side(finish_views, shard)
+        def shard(now: Synopsis, choice: Choice) -> None:
+            try:
+                self._shard(shards, now, choice, is_review)
+            finally:
+                self._executor.derive_while_dealing((), {})
+
+        self._side_by_side(finish_views, partial(shard, self._now, self._choice(size)))
         taken = sum(pack.size for pack in self._now.packs)
         taken += COPIES * sum(s.size for each in self._sharded.generations for s in each.spans)
         if self._sharded.shards and taken > self._wanted.tuning.total_budget * size:
@@ -253,15 +281,21 @@ class _Build:
             wanted.tuning,
         )
 
-    def _choose_views(self, size: int) -> None:
-        table, now = self._table, self._now
-        self._ranged = ranged_columns(table.layout, now.summaries) if self._wanted.rollups else None
-        choice = self._choice(size)
-        readable = [table.by_id[chunk] for chunk in self._read]
-        views = self._executor.choose(readable, choice) if choice.rows and readable else []
-        names = {view: name for name, view in now.views.items()}  # one may have shed a layer
-        self._views = {names.get(view) or _name(view): view for view in views}
-        self._chosen_at = size if readable else 0
+    def _chooser(self, size: int) -> Callable[[], list[View] | None]:
+        """Gives a call that chooses by what is known now. Its result is None if nothing is read."""
+        choice, read = self._choice(size), self._read
+
+        def choose() -> list[View] | None:
+            if not (chunks := [self._table.by_id[chunk] for chunk in read]):
+                return None
+            return self._executor.choose(chunks, choice) if choice.rows else []
+
+        return choose
+
+    def _adopt(self, views: list[View] | None, size: int) -> None:
+        names = {view: name for name, view in self._now.views.items()}  # one may have shed a layer
+        self._views = {names.get(view) or _name(view): view for view in views or ()}
+        self._chosen_at = 0 if views is None else size
 
     def _readings(self, unread: ChunkSet, guess: Recipe | None) -> dict[int, Reading]:
         """For each chunk that lacks a summary or a view."""
@@ -302,20 +336,18 @@ class _Build:
     def _read_wave(self, readings: dict[int, Reading]) -> None:
         counts = self._read_chunks(dict(sorted(readings.items()))).counts
         self._publish()
-        lacking, order = self._lacking(), partial(layers.order_of, self._table)
-        for view_type in KINDS:
-            orders = []
-            for (name, layer), ids in lacking.items():
-                made = [c for c in ids if name in counts.get(c, ())]
-                if made and type(self._views[name]) is view_type:
-                    rows = np.array([counts[c][name][layer] for c in made], np.float64)
-                    runs = layers.cut(rows, self._sizes.view_rows)
-                    orders += [order(name, layer, ChunkSet(made[run])) for run in runs]
-            if orders:
-                self._packs += self._executor.pack(orders, self._views)
-                if self._now.views.keys() <= self._views.keys():
-                    self._show_views()
-                    self._publish()
+        orders, order = [], partial(layers.order_of, self._table)
+        for (name, layer), ids in self._lacking().items():
+            if made := [c for c in ids if name in counts.get(c, ())]:
+                rows = np.array([counts[c][name][layer] for c in made], np.float64)
+                runs = layers.cut(rows, self._sizes.view_rows)
+                orders += [order(name, layer, ChunkSet(made[run])) for run in runs]
+        if orders:
+            orders.sort(key=lambda pack: -len(pack.chunks))  # those take the longest to gather
+            self._packs += self._executor.pack(orders, self._views)
+            if self._now.views.keys() <= self._views.keys():
+                self._show_views()
+                self._publish()
 
     def _compact_views(self) -> None:
         order, most = partial(layers.order_of, self._table), self._sizes.view_rows
@@ -363,8 +395,16 @@ class _Build:
         with self._publishing:
             parts = self._now, self._sharded.shards, self._sharded.next_shards, self._sharded.thin
             is_due = (at_once or self._is_growing) and not all(map(is_, parts, self._published))
-            if is_due and self._executor.publish(self._whole(), at_once):
+            if is_due and self._executor.publish(self._with_outgoing(self._whole()), at_once):
                 self._published = parts
+
+    def _with_outgoing(self, now: Synopsis) -> Synopsis:
+        if (old := self._outgoing) is None or set(old.ranged or ()) != set(now.ranged or ()):
+            return now
+        views = {n: v for n, v in old.views.items() if isinstance(v, Rollup) and n not in now.views}
+        parts = {*views, *map(merged_part, views)}
+        packs = [pack for pack in old.packs if pack.part in parts]
+        return replace(now, views=now.views | views, packs=now.packs + packs)
 
 
 def _fitted(summaries: pa.Table, table: Table) -> pa.Table:

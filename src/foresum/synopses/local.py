@@ -1,6 +1,6 @@
 """Building a synopsis in this process, with all its packs in one store."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -67,6 +67,9 @@ class _Alone:
     def publish(self, synopsis: Synopsis, at_once: bool = False) -> bool:
         """No job runs meanwhile."""
         return False
+
+    def derive_while_dealing(self, chunks: Iterable[int], views: dict[str, View]) -> None:
+        """Views are derived along with the samples here."""
 
     def handy(self, chunks: list[Chunk]) -> list[Chunk]:
         return chunks

@@ -5,8 +5,11 @@ it has said to keep.
 """
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
+from math import inf
+from time import monotonic
+from typing import TypeVar
 
 from foresum.model.errors import DiskFull, Unavailable
 from foresum.synopses.reading import Kept
@@ -15,6 +18,11 @@ from foresum.synopses.samples.staging import Staging
 from foresum.wire import Link
 from foresum.worker.host import WorkerHost
 from foresum.worker.packs import Holder
+
+T = TypeVar("T")
+
+NEXT_CALL_SECONDS, MOST_YIELDED_SECONDS = 0.03, 5.0
+"""A step's next call is expected within the first. A chore gives way for the second at most."""
 
 
 @contextmanager
@@ -37,6 +45,27 @@ class Builds:
         self._written: dict[str, set[str]] = {}
         """For each build under way, the packs that it has put on this disk and not said to keep."""
         self._begun_on: dict[Link, set[str]] = {}
+        self._pressing, self._pressed_at = 0, -inf
+
+    def pressing(self, handle: Callable[..., Awaitable[T]]) -> Callable[..., Awaitable[T]]:
+        """Gives a handler whose calls go ahead of the writing of shards, as more steps follow."""
+
+        async def serve(*args: object) -> T:
+            self._pressing += 1
+            try:
+                return await handle(*args)
+            finally:
+                self._pressing, self._pressed_at = self._pressing - 1, monotonic()
+
+        return serve
+
+    async def give_way(self) -> None:
+        """Waits for a lull in the pressing calls."""
+        end = monotonic() + MOST_YIELDED_SECONDS
+        while monotonic() < (
+            end if self._pressing else min(end, self._pressed_at + NEXT_CALL_SECONDS)
+        ):
+            await asyncio.sleep(NEXT_CALL_SECONDS)
 
     def join(self, link: Link, build: str, has_staging: bool = True) -> set[str]:
         """Begins the build here if need be. Gives the set that stands for this run of it."""

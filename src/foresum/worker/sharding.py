@@ -13,6 +13,7 @@ from pathlib import Path
 from uuid import uuid4
 
 import numpy as np
+from msgspec import structs
 
 from foresum.engine import Engine
 from foresum.model.errors import ChunkError, Crashed, NotFound, Unavailable
@@ -29,8 +30,10 @@ from foresum.pieces import LeasedPieces, LocalPiece
 from foresum.pieces.fetching import Caller, Wanted
 from foresum.pieces.sinks import Spool
 from foresum.scan.source import ChunkSource
+from foresum.synopses.kinds import Layers, columns_of
 from foresum.synopses.samples.layers import cut
 from foresum.synopses.samples.staging import Staging
+from foresum.synopses.shards import peaks
 from foresum.synopses.shards.building import calls, choosing, dealer, records, writer
 from foresum.synopses.shards.segments import Damaged
 from foresum.wire import Handlers, Link
@@ -38,8 +41,8 @@ from foresum.worker.builds import Builds, storing
 from foresum.worker.host import WorkerHost
 from foresum.worker.packs import download, keep
 
-CHORE_BYTES = 64 << 20
-"""One chore writes the segments of about so many bytes of parcels."""
+CHORE_BYTES = 32 << 20
+"""One chore relays or writes about so many bytes of parcels."""
 FETCH_TRIES, SILENT_SECONDS, FETCH_PATIENCE = 8, 15.0, 40.0
 """A worker that gives no parcels must deal its chunks again, so it is waited for."""
 _form_of = lru_cache(maxsize=8192)(records.Form)
@@ -66,9 +69,13 @@ def _choose(
 
 
 def _deal(
-    engine: Engine, source: ChunkSource, parcels: _Parcels, call: calls.Deal
+    engine: Engine, source: ChunkSource, parcels: _Parcels, staging: Staging, call: calls.Deal
 ) -> calls.Parcels:
-    return dealer.deal(engine, source, call, parcels.put)
+    def stage(chunk: int, name: str, layers: Layers) -> None:
+        with storing(staging, call.build, "rollups"):
+            staging.put_view(call.build, chunk, name, layers)
+
+    return dealer.deal(engine, source, call, parcels.put, stage)
 
 
 def _relay(_: Engine, parcels: _Parcels, fetched: list[LocalPiece]) -> tuple[str, int]:
@@ -101,6 +108,13 @@ def _merge(
         return writer.write(path, call.sharding, call.span, rows)
 
 
+def _written(facts: dict[int, Facts]) -> calls.Written:
+    """Each segment's own peaks would come to gigabytes at a large pool's coordinator."""
+    own = [each.peaks for each in facts.values() if each.peaks is not None]
+    bare = {shard: structs.replace(each, peaks=None) for shard, each in facts.items()}
+    return calls.Written(bare, peaks=peaks.widest(own) if len(own) == len(facts) > 0 else None)
+
+
 def _interleaved(fetched: list[LocalPiece], first: int) -> LocalPiece:
     """Gives parcels that lie in one file as one piece: each one's first part, and so on."""
     extents = np.concatenate([each.extents for each in fetched])
@@ -112,9 +126,11 @@ def _interleaved(fetched: list[LocalPiece], first: int) -> LocalPiece:
 class ShardBuilder:
     def __init__(self, host: WorkerHost, builds: Builds) -> None:
         self._host, self._builds, self._store = host, builds, host.packs
+        self._turn = asyncio.Lock()
+        """Calls compute one after another, so that the older one ends first."""
         self.handlers: Handlers = {
             calls.Choose: self._choose,
-            calls.Deal: self._deal,
+            calls.Deal: builds.pressing(self._deal),
             calls.Relay: self._relay,
             calls.Write: self._write,
             calls.Merge: self._merge,
@@ -134,12 +150,13 @@ class ShardBuilder:
 
     async def _deal(self, link: Link, call: calls.Deal) -> calls.Parcels:
         self._builds.join(link, call.build)
-        host, names = self._host, [column.name for column in call.columns]
+        host, names = self._host, {column.name for column in call.columns}
+        names |= columns_of(call.layout, call.views.values())
         size = sum(host.source.stored_bytes(call.layout, chunk, names) for chunk in call.chunks)
         writer.require_spare(host.folder, size)
-        parcels, first = self._parcels(call.build), call.chunks[0]
+        parcels, staging, first = self._parcels(call.build), self._builds.staging, call.chunks[0]
         try:
-            return await host.background(_deal, host.source, parcels, call, reads=size)
+            return await host.background(_deal, host.source, parcels, staging, call, reads=size)
         except Crashed as error:
             raise ChunkError(f"cannot read {first.path}: {error}", first.id) from error
 
@@ -147,7 +164,7 @@ class ShardBuilder:
         written, parcels = self._builds.join(link, call.build), self._parcels(call.build)
         async with self._fetched(call.build, written, call.sources) as (fetched, _):
             fetched = [each for each in fetched if each.size]
-            runs = cut(np.array([each.size for each in fetched], np.float64), CHORE_BYTES / 2)
+            runs = cut(np.array([each.size for each in fetched], np.float64), CHORE_BYTES)
             made = [await self._host.background(_relay, parcels, fetched[run]) for run in runs]
         return calls.Parcels(dict(made), is_refused=not made)
 
@@ -165,11 +182,12 @@ class ShardBuilder:
                     self._store.path(id): parts.select(Parts(slot * count, (slot + 1) * count))
                     for slot, id in enumerate(ids[start : start + step], start)
                 }
+                await self._builds.give_way()
                 with self._builds.adding(call.build, written, *(path.stem for path in some)):
                     facts += await self._host.background(_write, staging, call, labels, some)
                     for path in some:
                         self._store.register(path.stem)
-        return calls.Written(dict(zip(call.shards, facts, strict=True)))
+        return await asyncio.to_thread(_written, dict(zip(call.shards, facts, strict=True)))
 
     @asynccontextmanager
     async def _fetched(
@@ -194,7 +212,8 @@ class ShardBuilder:
             yield [], sorted({homes[id] for id in missing.ids})
         else:
             found = await spool.finish()
-            yield [found[id] for id in homes], []
+            async with self._turn:
+                yield [found[id] for id in homes], []
         finally:
             spool.path.unlink(missing_ok=True)
 
@@ -206,7 +225,7 @@ class ShardBuilder:
                 with suppress(NotFound):
                     facts[shard] = await self._merge_one(call, written, shard, holders)
                     break
-        return calls.Written(facts)
+        return await asyncio.to_thread(_written, facts)
 
     async def _merge_one(
         self, call: calls.Merge, written: set[str], shard: int, holders: dict[str, str]
@@ -220,7 +239,11 @@ class ShardBuilder:
         with self._builds.adding(call.build, written, id):
             staging = self._builds.staging
             try:
-                facts = await self._host.background(_merge, staging, call, parts, path, reads=size)
+                async with self._turn:
+                    await self._builds.give_way()
+                    facts = await self._host.background(
+                        _merge, staging, call, parts, path, reads=size
+                    )
             except Damaged as error:
                 self._store.remove(error.path.stem)
                 raise NotFound(str(error)) from error

@@ -3,6 +3,9 @@
 A worker is given one call at a time, as it comes free, so it holds no backlog and nothing need be
 taken back from it. The calls of late or silent workers are duplicated, as any attempts are.
 
+Batches that share a `Lane` are steps of one pipeline. A worker goes on to a later step as soon as
+the earlier ones have nothing for it, so the pool does not wait for its slowest machine.
+
 Nothing times out. A call may wait its turn on a busy worker for as long as that worker lives.
 """
 
@@ -16,6 +19,7 @@ from dataclasses import dataclass
 from itertools import islice
 from math import inf
 from time import monotonic
+from typing import NamedTuple
 
 from pyroaring import AbstractBitMap, BitMap
 
@@ -42,6 +46,8 @@ STUCK_SECONDS = 2.0
 DELAY_SECONDS = 20.0
 """With no errand done, after which the cause is given."""
 MOST_COPIES, MOST_REFUSALS, MOST_FAILURES, CANDIDATES = 3, 2, 8, 16
+LANE_CALLS = 2
+"""A worker has so many of a lane's calls at once, so that one computes while another fetches."""
 log = logging.getLogger(__name__)
 
 
@@ -63,10 +69,21 @@ class Errand:
     """Its failures that may not have been the worker's fault."""
 
 
+class Lane(NamedTuple):
+    batches: "dict[_Batch, tuple[int, ...]]"
+    """These are under way, each with its rank."""
+    rank: tuple[int, ...] = ()
+    """A worker that comes free is offered to the batches of least rank first."""
+
+    def at(self, *rank: int) -> "Lane":
+        return Lane(self.batches, rank)
+
+
 async def assign(
     errands: list[Errand],
     pool: Callable[[], Mapping[str, Worker]],
     on_delay: Callable[[str | None], object] = lambda _: None,
+    lane: Lane | None = None,
 ) -> float:
     """Return once every errand is done or given up. `pool` gives the workers that may be used.
 
@@ -75,7 +92,8 @@ async def assign(
     """
     if not errands:
         return 0.0
-    await (batch := await asyncio.to_thread(_Batch, errands, pool, on_delay)).run()
+    batch = await asyncio.to_thread(_Batch, errands, pool, on_delay, lane or Lane({}))
+    await batch.run()
     return batch.busy
 
 
@@ -108,7 +126,9 @@ class _Batch(TaskSet):
         errands: list[Errand],
         pool: Callable[[], Mapping[str, Worker]],
         on_delay: Callable[[str | None], object],
+        lane: Lane,
     ) -> None:
+        self._lane = lane
         self._pool = Pool((tuning := Tuning()).planner)
         super().__init__(Dispatcher("", None, self._pool, self, tuning), Policy())
         self.dispatcher.is_urgent = False
@@ -133,12 +153,14 @@ class _Batch(TaskSet):
         self.add(range(len(errands)))
 
     async def run(self) -> None:
+        self._lane.batches[self] = self._lane.rank
         try:
             while not self.is_done:
                 self._tick(monotonic())
                 with suppress(TimeoutError):
                     await wait_for(self._ended.wait(), TICK * self._pool.stretch)
         finally:
+            del self._lane.batches[self]
             self._on_delay(None)
             for line in self._lines.values():
                 if line.task:
@@ -165,7 +187,7 @@ class _Batch(TaskSet):
 
     def schedule(self, now: float) -> None:
         """The fastest choose first. Equals take turns, or one would get every lone errand."""
-        free = self.machines(now).values()
+        free = self.machines(now).values() if self.waiting else ()
         for machine in sorted(free, key=lambda machine: (-machine.speed, random.random())):
             self._offer(machine, now)
 
@@ -204,7 +226,10 @@ class _Batch(TaskSet):
 
     def _is_free(self, name: str, now: float) -> bool:
         line = self._lines[name]
-        return line.running is None and line.worker.is_answering and line.rest_until <= now
+        if line.running is not None or not line.worker.is_answering or line.rest_until > now:
+            return False
+        lines = (batch._lines.get(name) for batch in self._lane.batches)
+        return sum(each.running is not None for each in lines if each) < LANE_CALLS
 
     def _send(self, splits: list[int], machine: Machine, now: float) -> int:
         line, number = self._lines[machine.name], self.dispatcher.enlist(machine)
@@ -237,8 +262,9 @@ class _Batch(TaskSet):
         self.dispatcher.hear(machine, outcome, now)
         if self.is_done:
             self._ended.set()
-        elif self._is_free(machine.name, now):
-            self._offer(machine, now)
+        for batch in sorted(ranks := self._lane.batches, key=ranks.__getitem__):
+            if (own := batch._pool.machines.get(machine.name)) and batch._is_free(own.name, now):
+                batch._offer(own, now)
 
     def _fail(self, worker: str, splits: BitMap, outcome: Failed, now: float) -> None:
         """No errand fails the batch. One that keeps failing is given up, with its error."""

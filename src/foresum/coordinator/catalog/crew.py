@@ -18,10 +18,12 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.assigning import (
     Errand,
+    Lane,
     assign,
     speed,
 )
 from foresum.coordinator.catalog.holding import ask_all
+from foresum.coordinator.catalog.piggyback import Piggyback
 from foresum.coordinator.workers import Worker, Workers
 from foresum.model.errors import DiskFull, Error, Unavailable
 from foresum.model.synopsis import Choice
@@ -58,6 +60,7 @@ class Crew:
         self.build = lineage + uuid4().hex
         self.best: dict[int, str] = {}
         """By chunk, a worker that need not read its file again."""
+        self.piggyback, self.shard_lane = Piggyback(), Lane({})
         self._joined: set[str] = set()
         """The workers that may have something of the build's."""
         self._has_ended = False
@@ -98,7 +101,9 @@ class Crew:
             log.warning("%s is cut off from its peers: its part of a build goes to others", name)
             self._bars.add(name, now, now - self._began)
 
-    async def assign(self, errands: list[Errand], among: Collection[str] = ()) -> None:
+    async def assign(
+        self, errands: list[Errand], among: Collection[str] = (), lane: Lane | None = None
+    ) -> None:
         def pool() -> Mapping[str, Worker]:
             live = self.workers.live
             return {name: live[name] for name in among if name in live} if among else live
@@ -109,7 +114,7 @@ class Crew:
             for errand in errands:
                 errand.only = sound.intersection(errand.only or among or sound) or errand.only
                 errand.best = None if errand.best in barred else errand.best
-        busy = await assign(errands, pool, partial(setattr, self._troubles, "delay"))
+        busy = await assign(errands, pool, partial(setattr, self._troubles, "delay"), lane)
         if errands and (seconds := monotonic() - began) > LOGGED_SECONDS:
             log.info(
                 "a build took %.1f s, from %.1f s on, with %.1f cores at %d errands such as %s",
@@ -128,6 +133,7 @@ class Crew:
         ask: Callable[[list[Chunk]], object],
         reply: type[T],
         collect: Callable[[list[Chunk], Worker, T], None],
+        lane: Lane | None = None,
     ) -> set[int]:
         """For the small ones of the chunks, in bundles of one `kind`. Gives those that are done."""
         done, given, live = set[int](), Counter[str](), self.workers.live
@@ -148,7 +154,7 @@ class Crew:
 
         chunks = [c for c in chunks if not c.holders or not live.keys().isdisjoint(c.holders)]
         bundles = bundler.cut(chunks, max(1, len(live)), lambda c: (reader(c), kind(c)))
-        await self.assign([self._reading(partial(run, some), some) for some in bundles])
+        await self.assign([self._reading(partial(run, some), some) for some in bundles], (), lane)
         return done
 
     async def for_each(
@@ -171,6 +177,7 @@ class Crew:
         reply: type[T],
         collect: Callable[[Chunk, Worker, T], None],
         length: int = 1,
+        lane: Lane | None = None,
     ) -> list[tuple[Chunk, Error]]:
         """As `for_each`, but it gives the chunks that cannot be read, each with the reason."""
         done: set[int] = set()
@@ -187,7 +194,7 @@ class Crew:
             await self.assign([self._reading(partial(run, some), some) for some in runs])
             chunks = [chunk for chunk in chunks if chunk.id not in done]
         errands = [self._reading(partial(run, [c]), [c]) for c in chunks]
-        await self.assign(errands)
+        await self.assign(errands, lane=lane)
         failed = [(c, each.error) for c, each in zip(chunks, errands, strict=True) if each.error]
         for chunk, error in failed:
             if isinstance(error, Unavailable) and not chunk.holders:

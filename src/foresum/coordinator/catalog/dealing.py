@@ -20,11 +20,11 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.assigning import Errand, speed
+from foresum.coordinator.catalog.assigning import Errand, Lane, speed
 from foresum.coordinator.catalog.crew import BUILD_BYTES_S, CHUNK_SECONDS, Crew
 from foresum.coordinator.workers import Worker
 from foresum.model.codec import ChunkSet
-from foresum.model.errors import DiskFull
+from foresum.model.errors import DiskFull, Error
 from foresum.model.pieces import Lease, Parts, Release
 from foresum.model.shards import Sharding, Span
 from foresum.model.table import Chunk, Table
@@ -39,6 +39,11 @@ log = logging.getLogger(__name__)
 
 class Incomplete(Exception):
     """A span cannot be made of just the chunks that it must have."""
+
+
+def lane_for(crew: Crew, span: Span, *, is_dealing: bool = False) -> Lane:
+    """All dealing goes first, as the views wait for it. Then the newest span does."""
+    return crew.shard_lane.at(not is_dealing, -max(span.chunks, default=0))
 
 
 class _Dealt(NamedTuple):
@@ -102,7 +107,7 @@ class Exchange:
         self.span, self._is_whole = replace(self.span, chunks=chunks), True
         self.rows, self._size = sum(each.parcels.rows for each in dealt), _size(dealt)
         if len(self._teams) == 1 and len(self._stored) > MOST_DIRECT:
-            await self._crew.assign(self._relaying(dealt))
+            await self._crew.assign(self._relaying(dealt), lane=lane_for(self._crew, self.span))
 
     def _chunks(self) -> ChunkSet:
         return ChunkSet(id for team in self._teams for each in team.dealt for id in each.chunks)
@@ -111,34 +116,50 @@ class Exchange:
         def ask(some: list[Chunk]) -> calls.Deal:
             is_bundle = len(some) > 1 and some[0] in bundler
             build, columns = self._crew.build, self.span.columns
-            return calls.Deal(build, table.layout, some, is_bundle, self._sharding, columns, shards)
+            views = {} if is_bundle else crew.piggyback.views_for(some)
+            return calls.Deal(
+                build, table.layout, some, is_bundle, self._sharding, columns, shards, views
+            )
 
         def collect(some: list[Chunk], worker: Worker, parcels: calls.Parcels) -> None:
             if not parcels.is_refused:
                 dealt.append(_Dealt(worker, [chunk.id for chunk in some], parcels))
                 self._stored[worker.hello.name] += parcels.sizes
+                crew.piggyback.note(worker, parcels.counts)
             elif len(some) == 1:
                 self.refused |= ChunkSet([some[0].id])
+
+        async def singly() -> list[tuple[Chunk, Error]]:
+            done = self._chunks() | self.refused
+            return await crew.try_each(
+                [chunk for chunk in chunks if chunk.id not in done],
+                lambda chunk, _: ask([chunk]),
+                calls.Parcels,
+                lambda chunk, worker, parcels: collect([chunk], worker, parcels),
+                lane=lane,
+            )
 
         crew, table, bundler = self._crew, self._table, Bundler(self._table)
         dealt = self._teams[-1].dealt
         shards = np.concatenate(self._batches).astype(np.uint16).tobytes()
         runs = bundler.with_runs(table, PARCEL_ROWS)
-        await crew.for_bundles(runs, chunks, bundler.__contains__, ask, calls.Parcels, collect)
-        done = self._chunks() | self.refused
-        errors = await crew.try_each(
-            [chunk for chunk in chunks if chunk.id not in done],
-            lambda chunk, _: ask([chunk]),
-            calls.Parcels,
-            lambda chunk, worker, parcels: collect([chunk], worker, parcels),
-        )
+        lane = lane_for(crew, self.span, is_dealing=True)
+        kind = bundler.__contains__
+        await crew.for_bundles(runs, chunks, kind, ask, calls.Parcels, collect, lane)
+        errors = await singly()
+        had_views = any(crew.piggyback.views_for([chunk]) for chunk, _ in errors)
+        crew.piggyback.finish(chunks)
+        errors = await singly() if had_views else errors
         for chunk, error in errors:
             log.warning("%s is left without shards: %s", chunk.path, error)
         if not self._chunks() and (full := [e for _, e in errors if isinstance(e, DiskFull)]):
             raise full[0]
 
     def _relaying(self, dealt: list[_Dealt]) -> list[Errand]:
-        """Forms teams that are alike in speed. A member relays a stretch that suits its own."""
+        """Forms teams that are alike in speed. A member relays a stretch that suits its own.
+
+        Every span has the same teams, so that a worker has few peers to dial.
+        """
 
         async def run(team: _Team, parts: Parts, size: int, worker: Worker) -> None:
             call = calls.Relay(
@@ -148,15 +169,15 @@ class Exchange:
                 team.relays.append(_Relay(worker, parts, ids))
                 self._stored[worker.hello.name] += ids
 
-        workers = sorted(
-            {each.worker.hello.name: each.worker for each in dealt}.values(), key=speed
-        )
+        known = {name: each for name, each in self._crew.workers.live.items() if each.is_answering}
+        known |= {each.worker.hello.name: each.worker for each in dealt}
+        workers = sorted((known[name] for name in sorted(known)), key=speed)
         errands, count, self._teams = [], isqrt(len(workers)), []
         for members in (workers[first::count] for first in range(count)):
             names = dict.fromkeys(worker.hello.name for worker in members)
-            self._teams.append(
-                team := _Team([e for e in dealt if e.worker.hello.name in names], [])
-            )
+            if not (own := [each for each in dealt if each.worker.hello.name in names]):
+                continue
+            self._teams.append(team := _Team(own, []))
             shares, size = np.cumsum([0, *map(speed, members)]), _size(team.dealt)
             cuts = np.rint(shares / shares[-1] * len(self._batches)).astype(int).tolist()
             for name, (first, end) in zip(names, pairwise(cuts), strict=True):

@@ -8,7 +8,7 @@ fault is to do the work again elsewhere.
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Coroutine, Hashable, Mapping
+from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from math import inf
@@ -166,6 +166,9 @@ class _Pool:
         self._wait(self._publication.hand_over(synopsis, self._commit, is_final=False))
         return True
 
+    def derive_while_dealing(self, chunks: Iterable[int], views: dict[str, View]) -> None:
+        self._loop.call_soon_threadsafe(self._crew.piggyback.offer, chunks, views)
+
     def read(self, readings: Mapping[int, calls.Reading]) -> Harvest:
         def stage(chunks: list[Chunk]) -> Coroutine[Any, Any, object]:
             return self._read({c.id: calls.Reading(views=readings[c.id].views) for c in chunks})
@@ -195,7 +198,9 @@ class _Pool:
             reading = readings[chunk.id]
             return reading.summarise, reading.guess is None, *reading.views
 
-        chunks = [self._table.by_id[chunk] for chunk in readings]
+        for id, result in (dealt := await self._crew.piggyback.take(readings)).items():
+            collect(self._table.by_id[id], *result)
+        chunks = [self._table.by_id[chunk] for chunk in readings if chunk not in dealt]
         done = await self._crew.for_bundles(
             self._bundler,
             chunks,

@@ -7,21 +7,23 @@ can be repeated, so the cure for any fault is another round of whatever is missi
 
 import asyncio
 import logging
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Any, NamedTuple, Protocol, TypeVar
 
+from msgspec.structs import replace
+
 from foresum.coordinator.catalog.assigning import Errand, speed
 from foresum.coordinator.catalog.crew import CHUNK_SECONDS, Crew
-from foresum.coordinator.catalog.dealing import Exchange, Incomplete
+from foresum.coordinator.catalog.dealing import Exchange, Incomplete, lane_for
 from foresum.coordinator.catalog.holding import Holdings, addresses, ask_all, peers_of
 from foresum.coordinator.workers import Worker
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Crashed, DiskFull, Error, OutOfMemory, Unavailable
 from foresum.model.placement import Site, host_of, place_shards
-from foresum.model.shards import Facts, Shards, Span
+from foresum.model.shards import Facts, Sharding, Shards, Span
 from foresum.model.synopsis import Choice
 from foresum.model.table import Chunk, Table
 from foresum.synopses.samples.calls import Keep
@@ -35,8 +37,8 @@ BATCH_ROWS = 8_000_000
 """One call writes the segments of about so many rows at most."""
 ROW_SECONDS = 4e-7
 """A full core is first expected to need so long to write a row."""
-FETCH_COST = 0.6
-"""On any machine, fetching a row is taken to need this share of a full core's time to write it."""
+MOST_SPEED = 0.7
+"""No worker writes with more than this share of a core, as moving the bytes takes the rest."""
 COPY_SECONDS = 5.0
 """A copy is no longer waited for once its worker has been silent for so long."""
 log = logging.getLogger(__name__)
@@ -50,12 +52,17 @@ class Wait(Protocol):
 class PoolShards:
     """The workers as a `ShardExecutor`."""
 
-    spans_at_once = 3
+    spans_at_once = 4
 
     def __init__(self, crew: Crew, table: Table, wait: Wait) -> None:
         self._crew, self._table, self._wait = crew, table, wait
         self._full: set[str] = set()
         """These workers have had no room."""
+        self._homes: dict[Sharding, _Homes] = {}
+
+    def _making(self, shards: Shards, span: Span) -> "_Making":
+        homes = self._homes.setdefault(shards.sharding, _Homes(shards))
+        return _Making(self._crew, shards, span, self._full, homes)
 
     def choose(
         self, chunks: list[Chunk], choice: Choice, lesson: calls.Lesson
@@ -77,14 +84,14 @@ class PoolShards:
         return self._wait(self._deal(shards, span, only))
 
     async def _deal(self, shards: Shards, span: Span, only: list[int] | None) -> Stored:
-        making = _Making(self._crew, shards, span, self._full)
+        making = self._making(shards, span)
         batches = [batch.shards for batch in await making.plan(only)]
         exchange = Exchange(self._crew, self._table, shards.sharding, span, batches)
         try:
             await exchange.deal(may_shrink=only is None)
             facts = await making.run(exchange.write, partial(exchange.deal, may_shrink=False))
         except Incomplete:
-            return Stored(ChunkSet(), exchange.refused, {}, shards.holders)
+            return Stored(ChunkSet(), exchange.refused, {}, ())
         finally:
             await exchange.release()
         if (rows := sum(each.rows for each in facts.values())) != exchange.rows:
@@ -109,7 +116,7 @@ class PoolShards:
                 raise Incomplete
 
         crew, lacking = self._crew, set[int]()
-        batches = await (making := _Making(crew, shards, span, self._full)).plan(None)
+        batches = await (making := self._making(shards, span)).plan(None)
         try:
             return await making.run(write, go_on)
         except Incomplete:
@@ -129,14 +136,26 @@ class _Batch(NamedTuple):
     shards: list[int]
 
 
+class _Homes:
+    """The spans of one generation share this, as several are made at once."""
+
+    def __init__(self, shards: Shards) -> None:
+        self.holders = list(shards.holders or [()] * shards.sharding.count)
+        self.placing, self.has_spans = asyncio.Lock(), bool(shards.spans)
+        self.given = defaultdict[str, float](float)
+        """Each worker has been given so many rows to write."""
+
+
 class _Making:
     """Gets one span's segments written, and onto their holders' disks."""
 
-    def __init__(self, crew: Crew, shards: Shards, span: Span, full: set[str]) -> None:
+    def __init__(
+        self, crew: Crew, shards: Shards, span: Span, full: set[str], homes: _Homes
+    ) -> None:
         self._crew, self._live, self._full = crew, crew.workers.live, full
         self._shards, self._id = shards, partial(shards.sharding.segment_id, span.name)
-        self._rows = span.rows / shards.sharding.count
-        self.holders = list(shards.holders or [()] * shards.sharding.count)
+        self._rows = span.rows / shards.sharding.count + 1
+        self._homes, self.holders, self._lane = homes, homes.holders, lane_for(crew, span)
         self._batches: list[_Batch] = []
         self._copies = defaultdict[int, list[Worker]](list)
         self._facts: dict[int, Facts] = {}
@@ -145,28 +164,34 @@ class _Making:
         """Shares out the writing of these shards, or of all, among their holders by speed."""
         wanted, live = only or list(range(len(self.holders))), self._live
         await self._place(wanted)
-        cost = {name: 1 / speed(worker) + FETCH_COST for name, worker in live.items()}
-        load, own = Counter[str](), defaultdict[str, list[int]](list)
-        for shard in wanted:
+        pace = {name: min(speed(worker), MOST_SPEED) for name, worker in live.items()}
+        given, rows, writers = self._homes.given, self._rows, dict[int, str]()
+        for shard in wanted * 3:  # the later passes even out the first
+            given[writers.get(shard, "")] -= rows
             able = filter(live.__contains__, self.holders[shard])
-            name = min(able, key=lambda name: (load[name] + 1) * cost[name], default="")
-            load[name] += 1
+            writers[shard] = min(able, key=lambda n: (given[n] + rows) / pace[n], default="")
+            given[writers[shard]] += rows
+        own, step = defaultdict[str, list[int]](list), max(1, int(BATCH_ROWS / rows))
+        for shard, name in writers.items():
             own[name].append(shard)
-        step = max(1, int(BATCH_ROWS / (self._rows + 1)))
         self._batches = [
             _Batch(name, shards[start : start + step])
-            for name, shards in own.items()
+            for name, shards in sorted(own.items())
             for start in range(0, len(shards), step)
         ]
         return self._batches
 
     async def _place(self, wanted: list[int]) -> None:
+        async with self._homes.placing:
+            await self._rehome(wanted)
+
+    async def _rehome(self, wanted: list[int]) -> None:
         """Gives new holders to those of the shards that have none left.
 
         A holder with a full disk still counts if it has other spans of the shard.
         """
         live = self._live.keys()
-        usable = live if self._shards.spans else live - self._full
+        usable = live if self._homes.has_spans else live - self._full
         if homeless := {shard for shard in wanted if usable.isdisjoint(self.holders[shard])}:
             pool = {
                 name: Site(host_of(each.hello.address), False, speed(each) * is_able)
@@ -189,11 +214,11 @@ class _Making:
         """`write` has a worker write a batch, and `mend` prepares for another round."""
 
         async def run(number: int, worker: Worker) -> None:
-            for shard, facts in (
-                await self._noting_room(worker, write(number, worker))
-            ).facts.items():
-                self._facts.setdefault(shard, facts)
+            reply = await self._noting_room(worker, write(number, worker))
+            for shard, facts in reply.facts.items():
+                self._facts.setdefault(shard, replace(facts, peaks=reply.peaks))
                 self._copies[shard].append(worker)
+            copying.create_task(self._copy(list(reply.facts)))
 
         wanted, error = [shard for batch in self._batches for shard in batch.shards], None
         for _ in range(ROUNDS):
@@ -203,11 +228,13 @@ class _Making:
                 for seconds in [CHUNK_SECONDS + len(shards) * (0.01 + ROW_SECONDS * self._rows)]
                 if not all(map(self._having, shards))
             ]
-            await self._crew.assign(errands)
+            async with asyncio.TaskGroup() as copying:
+                await self._crew.assign(errands, lane=self._lane)
             error = next((errand.error for errand in errands if errand.error), error)
             await self._place(wanted)
             await self._copy(wanted)
             if not any(self._having(n).keys().isdisjoint(self.holders[n]) for n in wanted):
+                self._homes.has_spans = True
                 await self._keep(wanted)
                 return self._facts
             if refusal := next((e.error for e in errands if e.refusals and e.error), None):

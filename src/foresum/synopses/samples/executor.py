@@ -1,6 +1,6 @@
 """Whoever does the work of a build: this process, or a pool of workers."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Protocol
 
 import pyarrow as pa
@@ -74,6 +74,12 @@ class BuildExecutor(Protocol):
 
     def read(self, readings: Mapping[int, Reading]) -> Harvest:
         """Read each chunk once. Its candidates and its views' rows stay where it was read."""
+
+    def derive_while_dealing(self, chunks: Iterable[int], views: dict[str, View]) -> None:
+        """These chunks lack all these views, and are about to be dealt to shards.
+
+        A `read` for them may wait for that and use its rows, until a later call names no chunks.
+        """
 
     def handy(self, chunks: list[Chunk]) -> list[Chunk]:
         """Gives those that fast workers can read, for a step that all others must wait for."""

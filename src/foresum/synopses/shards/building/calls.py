@@ -1,10 +1,11 @@
 """What a build asks of a worker about shards. Each class names its reply."""
 
+import pyarrow as pa
 from msgspec import Struct
 
 from foresum.model.pieces import Parts
 from foresum.model.shards import Design, Facts, Footprint, Sharding, Span
-from foresum.model.synopsis import Choice, Pack
+from foresum.model.synopsis import Choice, Pack, View
 from foresum.model.table import Chunk, Column, Layout
 
 
@@ -55,6 +56,8 @@ class Deal(Struct, frozen=True):
     columns: tuple[Column, ...]
     shards: bytes
     """The shard of each part, as uint16. The rows of any other shard are left out."""
+    views: dict[str, View] = {}
+    """These are derived from the same reading and staged, as by `ReadChunk`."""
 
 
 class Parcels(Struct, frozen=True):
@@ -63,6 +66,8 @@ class Parcels(Struct, frozen=True):
     rows: int = 0
     is_refused: bool = False
     """Whether a value cannot be stored. If so, nothing was dealt."""
+    counts: dict[int, dict[str, list[int]]] = {}
+    """If views were asked for, it has the rows of each layer, by chunk and view."""
 
 
 class Sources(Struct, frozen=True):
@@ -111,6 +116,8 @@ class Written(Struct, frozen=True):
     facts: dict[int, Facts] = {}
     failed: list[str] = []
     """These addresses did not give their parcels, and so nothing was written."""
+    peaks: pa.Table | None = None
+    """These bound all the new segments together, whose facts come without their own."""
 
 
 class Copy(Struct, frozen=True):

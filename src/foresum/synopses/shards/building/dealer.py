@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.table import Chunk
@@ -12,6 +13,7 @@ from foresum.scan.decode import Texts, Unsupported, Vector, from_arrow
 from foresum.scan.decode.vector import constant, own_codes
 from foresum.scan.pieces import Bundle, Piece, read_bundle, read_pieces
 from foresum.scan.source import ChunkSource
+from foresum.synopses.kinds import Layers, Views
 from foresum.synopses.shards.building import records
 from foresum.synopses.shards.building.calls import Deal, Parcels
 from foresum.synopses.shards.dealing import deal_piece
@@ -21,19 +23,32 @@ PARCEL_ROWS, PARCEL_CELLS, PARCEL_TEXT_BYTES = 1_200_000, 20_000_000, 32 << 20
 
 Put = Callable[[bytes, Iterable[records.Part]], tuple[str, int]]
 """Stores a parcel's label and parts, and gives its id and size."""
+Stage = Callable[[int, str, Layers], None]
+"""Keeps a chunk's rows of the view that has this name."""
 
 
-def deal(engine: Engine, source: ChunkSource, call: Deal, put: Put) -> Parcels:
+def deal(
+    engine: Engine, source: ChunkSource, call: Deal, put: Put, stage: Stage = lambda *_: None
+) -> Parcels:
     """Carries out that call. It raises as `read_pieces` does."""
-    dealer = _Dealer(call, put)
+
+    def begin(own: ChunkSource, chunk: Chunk) -> tuple[_Dealer, Views]:
+        return dealer.continued(chunk), Views(engine, own, call.layout, chunk, call.views)
+
+    dealer, counts = _Dealer(call, put), {}
     try:
         if call.is_bundle:
             dealer.add(read_bundle(engine, source, call.layout, call.chunks, dealer.columns))
         for place, chunk in enumerate(() if call.is_bundle else call.chunks):
             with source.reading([chunk], call.chunks[place + 1 :]) as own:
-                begin = partial(dealer.continued, chunk)
-                (dealer,) = read_pieces(engine, own, call.layout, chunk, begin)
-        return dealer.flush()
+                readers = partial(begin, own, chunk)
+                dealer, views = read_pieces(engine, own, call.layout, chunk, readers)
+                derived = views.finish()
+            for name, layers in derived.items():
+                stage(chunk.id, name, layers)
+            if call.views:
+                counts[chunk.id] = {name: list(map(len, each)) for name, each in derived.items()}
+        return replace(dealer.flush(), counts=counts)
     except Unsupported:
         return Parcels(is_refused=True)
 
@@ -54,12 +69,12 @@ class _Dealer:
         self._texts = [Texts() for _ in self.columns]
         self._pieces: tuple[tuple[Codes, list[Vector]], ...] = ()
 
-    def continued(self, chunk: Chunk) -> "list[_Dealer]":
+    def continued(self, chunk: Chunk) -> "_Dealer":
         """Gives a reader for the next chunk. This one stays as it is, as a read may begin again."""
         dealer = _Dealer(self._call, self._put)
         dealer._chunk, dealer._done, dealer._pieces = chunk, self._done, self._pieces
         dealer._texts = self._texts if self._pieces else dealer._texts
-        return [dealer]
+        return dealer
 
     def add(self, piece: Piece) -> None:
         if not piece.count:

@@ -13,13 +13,12 @@ few spans' parcels at most, and a build that is cut off loses only the spans tha
 
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
-from itertools import chain
 from math import inf
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, TypeVar
 
 from msgspec.structs import replace
 
@@ -34,6 +33,8 @@ from foresum.synopses.shards import peaks
 from foresum.synopses.shards.building import spans
 from foresum.synopses.shards.building.calls import Chosen, Lesson
 
+T = TypeVar("T")
+
 SAMPLE_ROWS = 250_000
 """Shards are chosen from as many layers of the ranking sample as it takes to have about so many."""
 MERGED_SHARE, VIEWS_SHARE = 0.5, 0.04
@@ -41,6 +42,8 @@ MERGED_SHARE, VIEWS_SHARE = 0.5, 0.04
 built are guessed to take the second share of the table's."""
 STRETCH = 1.15
 """A design may need this much of the room. The oldest chunks then shed a column to fit."""
+UNDERESTIMATE = 1.25
+"""If a design would overrun by proving so many times its size, one span is made first to see."""
 log = logging.getLogger(__name__)
 
 
@@ -52,7 +55,7 @@ class Stored(NamedTuple):
     refused: ChunkSet
     facts: dict[int, Facts]
     holders: tuple[tuple[str, ...], ...]
-    """These are for all shards. One that had no usable holder has been given new ones."""
+    """These are for all shards, if any chunk was dealt. One with no usable holder has new ones."""
 
 
 class ShardExecutor(Protocol):
@@ -63,7 +66,7 @@ class ShardExecutor(Protocol):
     """
 
     spans_at_once: int
-    """So many threads may call `deal` together."""
+    """So many threads may call `deal` or `merge` together."""
 
     def choose(self, chunks: list[Chunk], choice: Choice, lesson: Lesson) -> Chosen | None:
         """Makes the choice on a few of these chunks."""
@@ -167,19 +170,25 @@ class Keeper:
     def _advance(self, most_row_bytes: float) -> bool:
         """Takes steps 3 to 6. If a span is too large for memory, it lowers the limit and fails."""
         try:
-            waiting, step = spans.to_deal(self._shards, self.rows), 1
-            while (
-                waiting
-            ):  # the first span goes alone, as it places the shards and shows their size
+            waiting, at_once = spans.to_deal(self._shards, self.rows), self._executor.spans_at_once
+            is_tight = UNDERESTIMATE * self._shards.design.row_bytes > most_row_bytes
+            step = 1 if is_tight else at_once
+            while waiting:
                 self._add(waiting[:step])
                 if spans.row_bytes(self._shards) > most_row_bytes:
                     return True
-                waiting, step = waiting[step:], self._executor.spans_at_once
-            for span in reversed(self._shards.spans):
-                if spans.is_to_deal_again(self._shards, span, self.rows, self._room):
-                    self._add([self._live([span])], instead_of=span)
-            for parts in spans.to_merge(self._shards, self.rows):
-                self._merge(parts, {parts[0].shed: self._live(parts)})
+                waiting, step = waiting[step:], at_once
+            lacking = [s for s in reversed(self._shards.spans) if spans.is_lacking(self._shards, s)]
+            lacking = list(filter(self._is_to_deal_again, lacking))
+            others = [span for span in self._shards.spans if span not in lacking]
+            for start in range(0, len(lacking), at_once):
+                some = lacking[start : start + at_once]
+                self._add([self._live([span]) for span in some], instead_of=some)
+            for span in filter(self._is_to_deal_again, reversed(others)):  # each takes some room
+                self._add([self._live([span])], instead_of=[span])
+            runs = list(filter(self._live, spans.to_merge(self._shards, self.rows)))
+            for start in range(0, len(runs), at_once):
+                self._merge_each(runs[start : start + at_once])
             while (due := spans.to_shed(self._shards, self.rows, self._room)) and self._shed(*due):
                 pass
         except OutOfMemory:
@@ -209,17 +218,46 @@ class Keeper:
                     continue
             self._exchange([span], None, {})
 
-    def _add(self, sets: list[ChunkSet], instead_of: Span | None = None) -> None:
+    def _is_to_deal_again(self, span: Span) -> bool:
+        return spans.is_to_deal_again(self._shards, span, self.rows, self._room)
+
+    def _add(self, sets: list[ChunkSet], instead_of: Sequence[Span] = ()) -> None:
         """Deals some spans side by side, so that each fills the others' waits."""
-        deal, begun = partial(self._executor.deal, self._shards), list(map(self._begin, sets))
+        shards, begun = self._shards, list(map(self._begin, sets))
+        for n, stored in self._at_once(begun, lambda n: self._executor.deal(shards, begun[n])):
+            refused = self._shards.refused | stored.refused
+            holders = stored.holders or self._shards.holders
+            self._take(replace(self._shards, holders=holders, refused=refused))
+            if stored.chunks:
+                new = replace(begun[n], chunks=stored.chunks)
+                self._exchange(instead_of[n : n + 1], new, stored.facts)
+
+    def _merge_each(self, runs: list[Sequence[Span]]) -> None:
+        merge = partial(self._executor.merge, self._shards)
+        begun = [self._begin(self._live(parts), parts[0].shed) for parts in runs]
+        for n, facts in self._at_once(begun, lambda n: merge(begun[n], runs[n])):
+            if facts:
+                self._exchange(runs[n], begun[n], facts)
+
+    def _at_once(self, begun: list[Span], make: Callable[[int], T]) -> Iterator[tuple[int, T]]:
+        """Gives each span's place and result in turn, and publishes between them.
+
+        A span that finds no room beside the others is made again once they are done.
+        """
+        crowded_out = []
         with ThreadPoolExecutor(len(begun)) as threads:
-            others = threads.map(deal, begun[1:])
-            for span, stored in zip(begun, chain([deal(begun[0])], others), strict=True):
-                refused = self._shards.refused | stored.refused
-                self._take(replace(self._shards, holders=stored.holders, refused=refused))
-                if stored.chunks:
-                    old = [instead_of] if instead_of else []
-                    self._exchange(old, replace(span, chunks=stored.chunks), stored.facts)
+            others = {n: threads.submit(make, n) for n in range(1, len(begun))}
+            for n, self._begun in enumerate(begun):
+                self._show()
+                try:
+                    yield n, others[n].result() if n else make(0)
+                except DiskFull:
+                    if not others:
+                        raise
+                    crowded_out.append(n)
+        for n in crowded_out:
+            self._show()
+            yield n, make(n)
 
     def _shed(self, span: Span, oldest: ChunkSet, column: str) -> bool:
         rest = self._live([span]) - oldest
@@ -240,7 +278,8 @@ class Keeper:
         if new:
             total = sum(facts.values(), Facts())
             own = [each.peaks for each in facts.values() if each.peaks is not None]
-            whole = peaks.widest(own) if len(own) == shards.sharding.count else None
+            distinct = list({id(table): table for table in own}.values())
+            whole = peaks.widest(distinct) if len(own) == shards.sharding.count else None
             kept.append(replace(new, rows=total.rows, size=total.size, peaks=whole))
             added = [own + facts[shard] for shard, own in enumerate(shards.by_shard())]
             shards = replace(shards, facts=tabulate(added))

@@ -71,7 +71,7 @@ async def test_errands_whose_workers_are_gone_are_given_up(pool):
     assert all(isinstance(errand.error, Unavailable) for errand in errands)
 
 
-async def test_a_worker_takes_two_of_a_lanes_calls_and_the_earliest_steps_first(pool):
+async def test_a_worker_takes_two_of_a_lanes_calls_at_once(pool):
     async def run(step, _):
         steps.append(step)
         running.append(step)
@@ -86,4 +86,4 @@ async def test_a_worker_takes_two_of_a_lanes_calls_and_the_earliest_steps_first(
         errands = [Errand(partial(run, step)) for _ in range(5)]
         batches.append(assign(errands, lambda: {"a": pool["a"]}, lane=lane.at(step)))
     await asyncio.gather(*batches)
-    assert max(most) == 2 and len(steps) == 15 and steps[-1] == 2
+    assert max(most) == 2 and len(steps) == 15

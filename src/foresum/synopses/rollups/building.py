@@ -205,7 +205,7 @@ def arrange(rollup: Rollup, parts: list[pa.Table]) -> tuple[dict[str, str], pa.T
     rows = rows.drop_columns(implied)
     for name in (name for name, kind in types.items() if kind == "VARCHAR"):
         rows = rows.set_column(rows.column_names.index(name), name, _coded(rows[name]))
-    return {name: types.get(name, "BIGINT") for name in rows.column_names}, rows
+    return {name: types.get(name, "BIGINT") for name in sorted(rows.column_names)}, rows
 
 
 def _coded(texts: pa.ChunkedArray) -> pa.DictionaryArray:

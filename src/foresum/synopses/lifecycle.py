@@ -78,6 +78,8 @@ class Wanted(Struct, frozen=True):
     tuning: RollupTuning = RollupTuning()
     joined: tuple[str, ...] | None = None
     """If this is given, thin shards are chosen again, for joins on these columns."""
+    others_keys: dict[str, bytes] = {}
+    """They then also keep the rows of these keys, which are large in other tables."""
 
 
 def build(
@@ -226,7 +228,7 @@ class _Build:
 
         jobs = [demand.footprint for demand in self._wanted.demands if demand.footprint]
         joined, self._joined = self._joined, None
-        thin = ThinShards(executor, self._table, now, choice, joined)
+        thin = ThinShards(executor, self._table, now, choice, joined, self._wanted.others_keys)
         now = keep_shards(executor, self._table, now, thin.rest, jobs, is_review, publish)
         self._sharded = thin.keep(now, publish)
 

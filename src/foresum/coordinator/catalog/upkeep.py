@@ -37,7 +37,7 @@ from foresum.coordinator.catalog.holding import (
     known_stocks,
     sweep_packs,
 )
-from foresum.coordinator.catalog.joining import SharedIds
+from foresum.coordinator.catalog.joining import Shared, SharedIds, is_news
 from foresum.coordinator.catalog.sampling import build_synopsis
 from foresum.coordinator.catalog.traffic import Traffic, settled_until
 from foresum.coordinator.workers import Workers
@@ -50,6 +50,7 @@ from foresum.model.table import Table
 from foresum.synopses.lifecycle import Wanted
 from foresum.synopses.rollups.forgetting import quoting
 from foresum.synopses.rollups.layout import demand_key
+from foresum.synopses.shards.building.thin import large_keys
 from foresum.system import Background
 
 CLAIMS, BEATS = "catalog/claims/", "catalog/beats/"
@@ -126,7 +127,7 @@ class _Watch:
         self.claimed_since = self.claimed_since or self.beat[1]
         return STALE_SECONDS * min(1 + (self.beat[1] - self.claimed_since) / 60, MOST_STALE)
 
-    def is_due(self, entry: Entry, traffic: Traffic, shared: Set[str] = frozenset()) -> bool:
+    def is_due(self, entry: Entry, traffic: Traffic, has_news: bool = False) -> bool:
         now = time.monotonic()
         if entry.built != self.built[0]:
             self.built = entry.built, now
@@ -135,7 +136,7 @@ class _Watch:
             return False
         if (self.failing_since or entry.table == self.retry[0]) and now < self.retry[1]:
             return False
-        is_lacking = bool(self.lack.due() or shared - set(entry.joined))
+        is_lacking = bool(self.lack.due()) or has_news
         return not entry.sampled or is_lacking or traffic.is_due(entry)
 
 
@@ -219,21 +220,19 @@ class Upkeep:
             if (
                 is_free
                 and can_try
-                and watch.is_due(entry, self._traffic, shared.get(lineage, set()))
+                and watch.is_due(entry, self._traffic, is_news(entry, shared.get(lineage, {})))
             ):
                 watch.build = asyncio.create_task(self._claim_and_build(entry, watch))
 
     async def wait(self, name: str) -> Entry:
         """The entry, once the workers hold all that is wanted for the files and jobs it has now."""
         started, (asked, _) = time.monotonic(), await self._entries.require(name)
-        newest, shared = self._traffic.insist(asked), await self._shared(asked)
+        newest = self._traffic.insist(asked)
         self._entries.changed.set()
         while (entry := (await self._entries.require(name))[0]).wants_synopses:
             is_overtaken = entry.lineage == asked.lineage and entry.built >= asked.version
             is_built = entry.sampled or (is_overtaken and entry.version > asked.version)
-            if is_built and not shared <= set(entry.joined):  # the other table may have gone since
-                shared &= await self._shared(entry)
-                is_built = shared <= set(entry.joined)
+            is_built = is_built and not is_news(entry, await self._shared(entry))
             if is_built and (entry.reviewed or 0.0) >= newest and await self._is_stored(entry):
                 break
             self._watches.setdefault(entry.lineage, _Watch()).awaited = asked.version
@@ -244,8 +243,8 @@ class Upkeep:
             await asyncio.sleep(min(0.02 + (time.monotonic() - started) / 20, BEAT_SECONDS / 2))
         return entry
 
-    async def _shared(self, entry: Entry) -> set[str]:
-        return (await self._shared_ids.of(await self._entries.all())).get(entry.lineage, set())
+    async def _shared(self, entry: Entry) -> Shared:
+        return (await self._shared_ids.of(await self._entries.all())).get(entry.lineage, {})
 
     async def _is_stored(self, entry: Entry) -> bool:
         """Whether the workers have all its packs. If not, its repair is due at once."""
@@ -334,11 +333,12 @@ class Upkeep:
         keys = {demand_key(name, table.layout), *(previous.forebears if previous else ())}
         demands = [demand for demand in demands if demand.table in keys]
         is_due, tuning = self._traffic.is_due(entry), self._traffic.tuning
-        ids = (await self._shared(entry)).union(*(demand.joined for demand in demands))
-        joined = tuple(sorted(ids)) if is_due or ids - set(entry.joined) else None
-        wanted = Wanted(entry.seed, entry.rollups, demands, is_due, tuning, joined)
+        ids = set(shared := await self._shared(entry)).union(*(each.joined for each in demands))
+        is_new = is_due or ids - set(entry.joined) or is_news(entry, shared)
+        joined = tuple(sorted(ids)) if is_new else None
+        wanted = Wanted(entry.seed, entry.rollups, demands, is_due, tuning, joined, shared)
         built = replace(entry, reviewed=newest) if wanted.review else entry
-        built = built if joined is None else replace(built, joined=joined)
+        built = built if joined is None else replace(built, joined=joined, others_keys=shared)
         base = Holdings.of([previous] if previous else [])
 
         async def commit(synopsis: Synopsis, is_final: bool = False) -> None:
@@ -346,6 +346,8 @@ class Upkeep:
             done = built
             if is_final and wanted.review and demands and entry.built:
                 done = replace(built, settled_until=settled_until(time.monotonic() - began))
+            if is_final and joined is not None:  # only then, as each change has other tables read
+                done = replace(done, large_keys=large_keys(synopsis, joined))
             await self._commit(done, table, fence, synopsis, base, is_final, troubles, cleared)
             base, watch.failing_since = Holdings.of([synopsis]), None
 
@@ -432,6 +434,7 @@ class Upkeep:
             if is_final:
                 new = replace(new, sampled=is_current, built=built.version, reviewed=built.reviewed)
                 new = replace(new, settled_until=built.settled_until, joined=built.joined)
+                new = replace(new, large_keys=built.large_keys, others_keys=built.others_keys)
             purged = self._traffic.cleared
             if purged != cleared and quoting(synopsis, self._traffic.asked(built.name)):
                 raise Fenced(f"the rollups of {built.name} were chosen for jobs that are purged")

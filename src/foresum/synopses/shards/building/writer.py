@@ -8,13 +8,14 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.errors import DiskFull
 from foresum.model.shards import SPREAD, Facts, Sharding, Span
 from foresum.model.table import Column
 from foresum.scan.decode import Texts, Vector, arrow_type, to_arrow
-from foresum.synopses.shards import segments
+from foresum.synopses.shards import census, segments
 from foresum.synopses.shards.building import records
 
 SPARE_SHARE, MOST_SPARE = 0.1, 4 << 30
@@ -33,16 +34,9 @@ def write(path: Path, sharding: Sharding, span: Span, rows: pa.Table) -> Facts:
     key = sharding.key.name if sharding.key else None
     if key and sharding.is_census:
         size = segments.write(path, rows[:0], span.chunks, span.columns, key, {}).size
-        return Facts(len(rows), _most_repeats(rows[key].filter(pc.invert(rows[SPREAD]))), {}, size)
+        counted = census.count_keys(rows[key].filter(pc.invert(rows[SPREAD])))
+        return replace(counted, rows=len(rows), size=size)
     return segments.write(path, rows, span.chunks, span.columns, key, span.order, span.ranged)
-
-
-def _most_repeats(keys: pa.ChunkedArray) -> int:
-    """The keys are integers, or a dictionary that has each text once."""
-    values = keys.combine_chunks()
-    rising = np.sort((values.indices if pa.types.is_dictionary(keys.type) else values).to_numpy())
-    ends = np.flatnonzero(rising[1:] != rising[:-1]) + 1
-    return int(np.diff(ends, prepend=0, append=len(rising)).max())
 
 
 def from_parts(

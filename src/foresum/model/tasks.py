@@ -201,6 +201,9 @@ class ShardRead(Struct, frozen=True, tag=True):
     """What `segments.translate` gave for the plan. Without it, each worker translates the plan."""
     work: float = 0.0
     """The seconds of a full core that the planner expects each shard to be worth, if it says."""
+    may_spare: bool = False
+    """Whether runs with no digest serve only this job's exact answer. They may then leave out rows
+    that add nothing to it."""
 
 
 class ShardRecount(Struct, frozen=True, tag=True):

@@ -28,7 +28,7 @@ def shops(folder, rows, hours=(100, 9, 0.4)):
             "k": random.integers(0, 3000, rows),
             "shop": with_nulls(random.zipf(1.1, rows) % 900, 0.02),
             "item": pa.array(item, mask=item == 5),
-            "chain": pa.array(item * 37 % 101 * 3, mask=item == 5),
+            "chain": pa.array(item * 37 % 101, mask=item == 5),
             "ts": with_nulls(times, 0.01 * number),
             "x": random.normal(0, 9, rows),
             "n": with_nulls(random.pareto(1, rows).astype(int), 0.1),
@@ -49,9 +49,9 @@ def events(tmp_path_factory):
         "shop = 1",
         "shop = 700 AND n > 0",
         "shop IN (2, 30, 899) AND x > 1.2345678",
-        "(shop IS NULL OR shop < 3) AND chain > 100",
+        "(shop IS NULL OR shop < 3) AND chain > 30",
         "chain = 33",
-        "chain IN (0, 300) OR chain IS NULL",
+        "chain IN (0, 100) OR chain IS NULL",
         "item = 77 AND ts < '1970-01-02 07:00'",
         "ts >= '1969-12-31 10:17:03.25' AND ts <= '1970-01-03 16:11'",
         "ts > '1970-01-01 10:17' AND ts < '1970-01-01 10:16'",
@@ -95,3 +95,10 @@ def test_a_read_of_some_blocks_checks_and_pays_for_all_that_it_rests_on(tmp_path
                 found += step
             os.pwrite(file.fileno(), sound[at : at + 1], at)
     assert 0.7 * meter.bytes_read < found < meter.bytes_read < len(sound) / 2
+
+
+def test_a_test_has_room_for_every_code_of_a_derived_column(events):
+    plan = events.plan("SELECT count(*) FROM events WHERE chain IN (0, 30, 100)")
+    (each,) = events.scan(plan)._passes.values()
+    stored = segments.Segment(events.path("s0", 0)).footer.columns["chain"]
+    assert stored.is_derived and len(each._code._passed[0]) > stored.codes + 1

@@ -222,7 +222,7 @@ class Assembly:
 
     def _most_codes(self, test: Test) -> int:
         domain = self.source.shelf.domain(test.column)
-        return len(test.table.results) if test.table else domain.most_shuffled
+        return max(len(test.table.results) if test.table else 0, domain.most_recoded)
 
     def rows_met(self) -> int:
         """Counts the rows of the leaves that the tests do not prune."""

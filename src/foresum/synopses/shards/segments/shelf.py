@@ -65,14 +65,15 @@ class Domain:
     """If it is a time in several planes, no first one has a longer unit."""
     is_ordered: bool = True
     is_vast: bool = False
-    most_shuffled: int = 0
-    """No segment has more codes than this, of those whose codes are not in order."""
+    most_recoded: int = 0
+    """No segment has more codes than this, of those in which it is shuffled or derived."""
     texts: Texts = field(default_factory=Texts)
 
     def widen(self, stored: Stored, rows: int, extent: Extent) -> None:
         self.rows, self.nulls = self.rows + rows, self.nulls + stored.nulls
         self.largest = max(self.largest, -extent.low, extent.high)
-        self.most_shuffled = max(self.most_shuffled, stored.codes * stored.is_shuffled)
+        if stored.is_shuffled or stored.is_derived:
+            self.most_recoded = max(self.most_recoded, stored.codes)
         if stored.codes and stored.kind != "VARCHAR":
             self.low, self.high = min(self.low, stored.least), max(self.high, stored.most)
             units, minute = [each.unit for each in stored.planes], forms.minute_of(stored.kind)

@@ -21,6 +21,11 @@ QUERIES = {
     "sessions": JOURNEYS["rows for each session"],
     "first touches": "SELECT count(*) FROM (FROM events "
     "QUALIFY row_number() OVER (PARTITION BY user_id ORDER BY ts) = 1)",
+    "a histogram": "SELECT n > 4, count(*) FROM (SELECT count(*) n FROM events GROUP BY user_id) "
+    "GROUP BY 1",
+    "rolling reach": "SELECT day, count(DISTINCT user_id) FROM events JOIN generate_series("
+    "DATE '2026-01-03', DATE '2026-01-06', INTERVAL 1 DAY) d(day) "
+    "ON ts BETWEEN day - INTERVAL 2 DAY AND day GROUP BY 1",
     "a table with no shards": "SELECT count(DISTINCT user_id) FROM events e "
     "JOIN sales s USING (user_id) WHERE s.ts > e.ts AND won",
 }

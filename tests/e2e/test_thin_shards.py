@@ -15,7 +15,8 @@ TUNING = Tuning(
 TABLES = {
     "shown": "SELECT * EXCLUDE value, (hash(auction_id) % 90000)::INT AS user_id "
     "FROM events WHERE NOT is_click",
-    "clicks": "SELECT auction_id, ts, value FROM events WHERE is_click",
+    "clicks": "SELECT if(value % 200 = 7, 77, auction_id) AS auction_id, ts, value "
+    "FROM events WHERE is_click",
     "sales": "SELECT auction_id AS lot, ts, price FROM shown",
 }
 JOINED = "count(value) / count(*) FROM shown s LEFT JOIN clicks USING (auction_id)"
@@ -48,7 +49,8 @@ def db(duck, folder):
     with cluster, foresum.connect(cluster.url) as db:
         for name in TABLES:
             db.add_table(name, f"{folder}-{name}.parquet", seed=1).wait()
-        db.table("shown").wait()  # it has since come to share an id
+        for name in TABLES:  # each has since come to share an id, and the others' large keys
+            db.table(name).wait()
         yield db
 
 
@@ -67,8 +69,9 @@ def test_a_join_on_a_shared_id_is_ready_early_with_nothing_declared(db, duck, na
     assert_is_early_and_right(db, duck, f"{QUERIES[name]} ORDER BY 1")
 
 
-def test_an_id_under_another_name_is_learned_from_a_job(db, duck):
-    sql = "SELECT count(value) FROM sales LEFT JOIN clicks ON lot = auction_id"
+def test_an_id_that_no_table_shares_is_learned_from_a_job(db, duck):
+    sql = "SELECT sum(price) FROM (FROM sales "
+    sql += "QUALIFY row_number() OVER (PARTITION BY lot ORDER BY ts, price) = 1)"
     assert db.submit(sql, error=0.7).wait_ready().exact
     db.table("sales").wait()
     assert_is_early_and_right(db, duck, sql)

@@ -15,7 +15,7 @@ from foresum.model.shards import Sharding
 from foresum.model.slices import KeySlice
 from foresum.model.table import Column
 from foresum.plan import Binder, cut, lookup_facts, tree_sql
-from foresum.plan.slicing import Amount, KeyFacts, NoSlice, slice_tree
+from foresum.plan.slicing import Amount, KeyFacts, NoSlice, cut_by_key, slice_tree
 from foresum.plan.slicing.series import Tracer
 from foresum.synopses.shards import dealing
 from foresum.synopses.shards.slices import rows_in
@@ -51,6 +51,22 @@ def sliced(engine, sql):
         rows, mass = engine.query(most, t=LARGE[name]).to_pylist()[0].values()
         facts[name] = KeyFacts("u", rows, {"x": Amount(-2, 3, mass), "t": Amount(0, 60)})
     return slice_tree(tree, facts, "UTC")
+
+
+def assert_fragments_agree(engine, totals, outer, key, large, small):
+    """The graph that is cut by key gives the same totals, with a task for every other key."""
+    *scans, by_key, total = cut_by_key(totals, outer, dict.fromkeys(large, key)).fragments
+    sent = [engine.query(f.sql, **{f.scan.relation: large[f.scan.table]}) for f in scans]
+    keys = pa.chunked_array([each[key] for each in large.values()]).unique()
+    tables, parts = {read.relation: small[read.table] for read in by_key.lookups}, []
+    for own in keys[::2], keys[1::2]:
+        for scan, read, rows in zip(scans, by_key.inputs, sent, strict=True):
+            tables[read.relation] = rows.filter(pc.is_in(rows[scan.output.keys[0]], own))
+        parts.append(engine.query(by_key.sql, **tables))
+    found = engine.query(total.sql, _parts=pa.concat_tables(parts))
+    wanted = engine.query(f"FROM ({tree_sql(totals)}) ORDER BY ALL", **large, **small)
+    for ours, theirs in zip(found.columns, wanted.columns, strict=True):
+        assert ours.to_pylist() == pytest.approx(theirs.to_pylist(), nan_ok=True)
 
 
 BY_USER = "(SELECT u, count(*) n, sum(x) s, max(x) m FROM {} GROUP BY u)".format
@@ -95,6 +111,8 @@ PAIRS = "(SELECT DISTINCT u, g FROM {})".format
 def test_keys_add_up_to_the_answer_and_each_is_within_its_bound(engine, sql):
     totals, outer = sliced(engine, sql)
     cut(totals)
+    wide = LARGE | {"b": LARGE["b"].cast(LARGE["a"].schema)}
+    assert_fragments_agree(engine, totals, outer, "u", wide, SMALL)
     parts, plan = [], outer.plan
     for key in KEYS:
         own = {
@@ -242,5 +260,6 @@ def test_keys_add_up_in_every_random_query_that_the_rules_accept(engine, seed):
             assert (abs(added[np.asarray(keys.is_valid())]) <= outer.amounts[f"x{i}"].mass).all(), (
                 sql
             )
+        assert_fragments_agree(engine, totals, outer, key, large, small)
         accepted += 1
     assert accepted > 3

@@ -3,15 +3,16 @@
 from collections import Counter
 
 import numpy as np
+import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
-from foresum.model.shards import Sharding
+from foresum.model.shards import Sharding, heavy_list, marks_in
 from foresum.model.slices import KeySlice
 from foresum.model.table import Column
 from foresum.synopses.local import build_here
-from foresum.synopses.shards import segments
+from foresum.synopses.shards import dealing, segments
 from foresum.synopses.shards.building import thin_choice
 from foresum.synopses.shards.slices import rows_in
 from tests.samples.lab import SMALL
@@ -28,10 +29,14 @@ def rig(tmp_path, monkeypatch):
     return Rig(tmp_path, 3, ORDERS)
 
 
-def update(rig, joined=None, **tuning):
-    old, asked = rig.refresh(), replace(wanted(**tuning), joined=joined)
+def mark_of(key):
+    return int(dealing.marks(dealing.hashes(pa.array([key])))[0])
+
+
+def update(rig, joined=None, others=None, **tuning):
+    old, asked = rig.refresh(), replace(wanted(**tuning), joined=joined, others_keys=others or {})
     rig.synopsis = build_here(rig.engine, rig.source, rig.table, 1, rig.store, SMALL, old, asked)
-    return {each.sharding.key.name: each for each in rig.synopsis.thin}
+    return {s.sharding.key.name + " spread" * s.sharding.keeps_spread: s for s in rig.synopsis.thin}
 
 
 def assert_has_its_slice(rig, shards):
@@ -49,21 +54,28 @@ def assert_has_its_slice(rig, shards):
 def test_they_follow_the_files_and_count_the_keys_that_they_lack(rig):
     assert update(rig) == {}
     thin = update(rig, JOINED)
-    assert {name: each.sharding.keeps_spread for name, each in thin.items()} == {
-        "order_id": True,
-        "user_id": False,
-    }
-    assert [span.key_rows for span in thin["order_id"].spans] == [6]
+    assert thin.keys() == {"order_id", "order_id spread", "user_id"}
+    assert [(s.key_rows, s.outsize) for s in thin["order_id"].spans] == [(1, {mark_of("again"): 6})]
+    assert marks_in(thin["order_id spread"].sharding.heavy) == {mark_of("again")}
     assert thin["order_id"].fact("key_rows").max() == 1
     for files in range(4, 8):
-        rig.fill(files, ORDERS, ROWS)
+        rig.write(files - 1, ORDERS, ROWS)
         later = update(rig)
-    assert sum(span.key_rows for span in later["order_id"].spans) >= 14
+    assert sum(max([s.key_rows, *s.outsize.values()]) for s in later["order_id"].spans) == 14
     for name, shards in later.items():
         assert shards.sharding == thin[name].sharding and len(shards.spans) < 4
         assert_has_its_slice(rig, shards)
     assert update(rig, JOINED)["order_id"].sharding == thin["order_id"].sharding
     assert update(rig, ()) == {}
+
+
+def test_another_tables_large_key_is_kept_though_most_files_lack_it(rig):
+    assert update(rig, ("n",)).keys() == {"n"}
+    update(rig, ("n",), {"n": heavy_list({mark_of(5)})})
+    rig.write(3, ORDERS, ROWS)
+    spread = update(rig)["n spread"]
+    assert spread.chunks == rig.table.everything and 0 < sum(s.rows for s in spread.spans) < 9
+    assert_has_its_slice(rig, spread)
 
 
 def test_whole_shards_leave_them_room(rig):

@@ -31,15 +31,15 @@ class KeySlice(Struct, frozen=True):
 
     def shards(self, sharding: Sharding) -> Sequence[int]:
         """Gives the shards that may have its rows. A heavy key has some in every shard."""
-        return range(sharding.count) if self._is_spread(sharding) else self.homes(sharding)
+        return range(sharding.count) if self.is_spread(sharding) else self.homes(sharding)
 
     def is_within(self, sharding: Sharding) -> bool:
         """Whether those shards are dealt by its key and have all its rows, as thin ones may not."""
-        has_spread = sharding.keeps_spread or not self._is_spread(sharding)
+        has_spread = sharding.keeps_spread or not self.is_spread(sharding)
         is_keyed = sharding.key is not None and sharding.key.name == self.column
         return is_keyed and has_spread and max(self.homes(sharding), default=0) < sharding.count
 
-    def _is_spread(self, sharding: Sharding) -> bool:
+    def is_spread(self, sharding: Sharding) -> bool:
         """Whether it has any key that the sharding spreads."""
         others = marks_in(sharding.heavy) - marks_in(self.heavy)
         return self.has_heavy or any(mark >> 32 - self.bits in self.ranges for mark in others)

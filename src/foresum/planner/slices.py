@@ -6,12 +6,14 @@ published before they are in. A slice that gives too many groups only ends the e
 """
 
 import random
+from collections import defaultdict
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
 from itertools import pairwise
 from math import ceil, inf
 
+import numpy as np
 import pyarrow.compute as pc
 from msgspec import DecodeError, Struct
 
@@ -108,6 +110,33 @@ def first_share_for(dispatcher: Dispatcher, scans: Mapping[int, TableScan]) -> f
     return min(FIRST_SECONDS / seconds, MOST_FIRST_SHARE) if 0 < seconds < inf else MOST_FIRST_SHARE
 
 
+def soonest_first(
+    machines: Mapping[str, Machine],
+    thin: Mapping[int, list[ShardedChunks]],
+    bits: int,
+    ranges: list[int],
+) -> list[int]:
+    """Orders ranges so that any first few are even work for the fastest holders of their shards.
+
+    It goes by the largest thin shards, if each range has its own. It never looks at their rows.
+    """
+    samples = [each for own in thin.values() for each in own if not each.read.sharding.keeps_spread]
+    largest = max(samples, key=lambda each: each.read.rows << _depth(each), default=None)
+    if largest is None or (finer := _depth(largest) - bits) < 0:
+        return ranges
+    steps = defaultdict(lambda: inf, {name: 1 / each.speed for name, each in machines.items()})
+    free, ends = steps.copy(), dict.fromkeys(ranges, 0.0)
+    for number in ranges:
+        for holders in largest.holders[number << finer : number + 1 << finer]:
+            name = min(holders, key=free.__getitem__)
+            ends[number], free[name] = max(ends[number], free[name]), free[name] + steps[name]
+    return sorted(ranges, key=ends.__getitem__)
+
+
+def _depth(shards: ShardedChunks) -> int:
+    return shards.read.sharding.thin + shards.read.sharding.bits
+
+
 def _seconds(dispatcher: Dispatcher, scans: Mapping[int, TableScan]) -> float:
     speed = sum(machine.speed for machine in dispatcher.machines.values()) or 1.0
     return sum(scan.rows for scan in scans.values()) * ROW_CPU / speed
@@ -125,16 +154,18 @@ class SlicedExecution:
         run_all: Callable[[], Execution] | None,
         replay: list[Slice] | None = None,
         first_share: float = 1 / 64,
+        arrange: Callable[[list[int]], list[int]] = list,
     ) -> None:
         """With `replay`, it publishes the estimate from just those slices, and has no `run_all`."""
         self._host, self._plan, self._request = host, plan, request
         self._run_slice, self._publish, self._run_all = run_slice, publish, run_all
         self._running: dict[Slice | None, Execution] = {}
         self._totals: dict[Slice, Totals | None] = {}
-        self._unread, chance, count = list[int](), random.Random(seed), 1 << plan.bits
+        self._unread, count = list[int](), 1 << plan.bits
+        chance = np.random.default_rng(random.Random(seed).getrandbits(64))
         for start, end in pairwise([0, *plan.tiers]):
-            tier = [number for number in range(start, end) if number not in plan.first]
-            self._unread += chance.sample(tier, len(tier))
+            tier = chance.permutation(np.setdiff1d(np.arange(start, end), [*plan.first])).tolist()
+            self._unread += tier if start else arrange(tier)
         del self._unread[int(MOST_LATER * count) :]
         is_slight = plan.needs_heavy and plan.heavy_share < first_share
         self._begin(

@@ -36,6 +36,8 @@ from foresum.plan.slicing import (
     Outer,
     Unbounded,
     WrongKey,
+    can_cut_by_key,
+    cut_by_key,
     goes_by,
     slice_tree,
 )
@@ -47,7 +49,7 @@ from foresum.synopses.shards.segments import can_store
 
 Tables = Mapping[str, tuple[Table, Synopsis | None]]
 
-LEAST_SHARDS, MOST_BITS = 16, 12
+LEAST_SHARDS, MOST_BITS, MOST_THIN_BITS = 16, 12, 14
 FINER_BITS = 4
 """A shard has `2**FINER_BITS` ranges. To read a shard costs far less than to join it, so a slice
 takes a little of many shards, and many workers share it."""
@@ -55,6 +57,8 @@ MOST_FIRST = 1 / 16
 """No more than this share of the ranges are counted first."""
 MOST_UNSHARDED = 0.2
 """Of the rows that the query reads. A slice must read all of those."""
+MOST_UNSPLIT = 500_000
+"""One task may have to take all the rows of the null and heavy keys, if they are no more."""
 MOST_TRIES = 64
 UNSTORED = "too few of its rows and columns are in shards by the id that it goes by"
 """A job that is refused with these words could have an early answer from thin shards."""
@@ -115,6 +119,14 @@ class _Keyed:
                 chunks, count = ChunkSet().union(*(s.chunks for s in spans)), thin.sharding.count
                 what = read.columns, thin.sharding, tuple(span.name for span in spans), chunks
                 yield ShardRows("", *what, rows // count, size // count)
+
+    def heavy_rows(self, heavy: bytes, rows: int) -> float:
+        """Gives how many of the table's rows are of null or of these keys, or a guess."""
+        wanted = KeySlice(self.key, MOST_BITS, ChunkSet(), heavy, True)
+        apart = (
+            each for each in self.own if each.sharding.thin and wanted.is_within(each.sharding)
+        )
+        return min((sum(span.rows for span in s.spans) for s in apart), default=HEAVY_SHARE * rows)
 
     def ends(self, column: str) -> Ends:
         known, kind, ends = self.known, self.known.types[column], {}
@@ -232,6 +244,7 @@ def _plan(
     dealt = [each.best.sharding for each in keyed.values() if each.best]
     thin = [each.thin.sharding for each in keyed.values() if each.thin]
     bits = MOST_BITS if thin else min(max(each.bits for each in dealt) + FINER_BITS, MOST_BITS)
+    bits = max([bits, *(min(each.thin + each.bits, MOST_THIN_BITS) for each in thin)])
     first = ChunkSet()
     if not any(each.thin for each in dealt):  # thin shards would lack most such ranges
         largest = [_by_range(k.whole.fact("key_rows"), bits) for k in keyed.values() if k.whole]
@@ -243,9 +256,18 @@ def _plan(
         outer = outer._replace(plan=replace(outer.plan, is_series=False))
     elif outer.plan.is_series and len(ends) < len(outer.plan.keys) and not outer.groups_sql:
         raise NoSlice("nothing tells which rows the series can have, and a slice may miss one")
+    has_heavy = heavy or first or any(each.known.has_nulls(each.key) for each in keyed.values())
+    needs_heavy, keys = (
+        bool(has_heavy) and not outer.counts_keys,
+        {n: k.key for n, k in keyed.items()},
+    )
+    rows = {name: tree.tables[name].rows for name in keyed}
+    heavy_rows = sum(each.heavy_rows(heavy, rows[name]) for name, each in keyed.items())
+    is_even = not needs_heavy or heavy_rows <= MOST_UNSPLIT
     try:
         with pointing_into(""):
-            graph = cut(totals, zone)
+            is_whole = is_even and can_cut_by_key(totals, keys)
+            graph = cut_by_key(totals, outer, keys) if is_whole else cut(totals, zone)
     except QueryError as error:
         raise NoSlice(str(error)) from None
     scans = {fragment.id: fragment.scan for fragment in graph.fragments if fragment.scan}
@@ -253,40 +275,31 @@ def _plan(
         raise NoSlice("it reads no rows")
     if not all(can_store(column.type) for scan in scans.values() for column in scan.columns):
         raise NoSlice("it reads a column of a type that shards do not hold")
-    has_heavy = heavy or first or any(each.known.has_nulls(each.key) for each in keyed.values())
     plan = SlicePlan(
         graph,
         outer,
-        {name: each.key for name, each in keyed.items()},
+        keys,
         bits,
         heavy,
         ChunkSet() if outer.counts_keys else first,
-        bool(has_heavy) and not outer.counts_keys,
+        needs_heavy,
         {id: list(keyed[scan.table].thin_rows(scan)) for id, scan in scans.items()},
         ends,
     )
 
     def is_cheap(ranges: ChunkSet, has_heavy: bool) -> bool:
-        rows = [tree.tables[scan.table].rows for scan in scans.values()]
+        read = [rows[scan.table] for scan in scans.values()]
         shares = [
             keyed[scan.table].share_served(scan, plan.slice_of(scan.table, ranges, has_heavy))
             for scan in scans.values()
         ]
-        return bool(np.dot(rows, shares) >= (1 - MOST_UNSHARDED) * sum(rows))
+        return bool(np.dot(read, shares) >= (1 - MOST_UNSHARDED) * sum(read))
 
     tops = sorted({1 << bits, *(1 << bits - each.thin for each in thin)})
     tiers = tuple(top for top in tops if is_cheap(ChunkSet([top - 1]), False))
     if not tiers or (plan.needs_heavy and not is_cheap(plan.first, True)):
         raise NoSlice(UNSTORED)
-    return totals, plan._replace(tiers=tiers, heavy_share=_heavy_share(plan, tree, scans))
-
-
-def _heavy_share(plan: SlicePlan, tree: Tree, scans: dict[int, TableRead]) -> float:
-    """It is known if the largest table keeps those rows apart."""
-    id, scan = max(scans.items(), key=lambda pair: tree.tables[pair[1].table].rows)
-    wanted, rows = plan.slice_of(scan.table, plan.first, True), tree.tables[scan.table].rows
-    reads = (read for read in plan.thin[id] if wanted.is_within(read.sharding))
-    return min((r.rows * r.sharding.count / max(rows, 1) for r in reads), default=HEAVY_SHARE)
+    return totals, plan._replace(tiers=tiers, heavy_share=heavy_rows / max(sum(rows.values()), 1))
 
 
 def _heavy_lists(tables: list[_Keyed]) -> Iterator[bytes]:

@@ -7,6 +7,7 @@ import asyncio
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from math import inf
 from typing import Protocol, TypeVar
 from uuid import uuid4
@@ -51,6 +52,7 @@ from foresum.planner.slices import (
     is_worth_slicing,
     may_be_sliced,
     slices_in,
+    soonest_first,
 )
 from foresum.planner.slicing import UNSTORED, SlicePlan
 from foresum.scheduler import Execution, Host
@@ -311,7 +313,8 @@ class GraphJobs:
             seed = job.id if job.request.seed is None else job.request.seed
             thin, rest = ({}, None) if replay else (_thin(job, plan, early, tables), exact)
             steps, share = (sliced, publish, rest), first_share_for(host.dispatcher, scans)
-            return SlicedExecution(host, plan, job.request, seed, *steps, replay, share)
+            arrange = partial(soonest_first, host.dispatcher.machines, thin, plan.bits)
+            return SlicedExecution(host, plan, job.request, seed, *steps, replay, share, arrange)
 
         age = max(time.time() - job.submitted, last.elapsed if last else 0.0)
         inputs = Inputs(job, order.epoch, last, own, None, {}, age, order.spent)

@@ -4,9 +4,11 @@ If every join, window and inner aggregation of a query has one key in common, th
 the outer aggregation on its own. A range of the key's hash is then a sample. `locality` finds that
 key and the most that one key can add, with the help of `amounts`. `totals` rewrites the query to
 give totals by batch of keys, and describes the outer aggregation as a `Plan` for the estimator.
+`series` finds which groups there can be, and `fragments` cuts the totals for the workers.
 """
 
 from foresum.plan.slicing.amounts import Amount
+from foresum.plan.slicing.fragments import can_cut_by_key, cut_by_key
 from foresum.plan.slicing.locality import KeyFacts, NoSlice, Unbounded, WrongKey
 from foresum.plan.slicing.totals import BATCH_BITS, Outer, goes_by, slice_tree
 
@@ -18,6 +20,8 @@ __all__ = [
     "Outer",
     "Unbounded",
     "WrongKey",
+    "can_cut_by_key",
+    "cut_by_key",
     "goes_by",
     "slice_tree",
 ]

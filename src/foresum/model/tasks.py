@@ -199,6 +199,9 @@ class ShardRead(Struct, frozen=True, tag=True):
     """These two are about how much it will read, for the worker's queue."""
     program: bytes = b""
     """What `segments.translate` gave for the plan. Without it, each worker translates the plan."""
+    scouts: int = 0
+    """If this is set the run is empty, and its digest lists the most extreme groups, up to so many
+    for each shard. See `synopses.shards.scouting`."""
     work: float = 0.0
     """The seconds of a full core that the planner expects each shard to be worth, if it says."""
     may_spare: bool = False

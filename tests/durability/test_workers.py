@@ -1,6 +1,9 @@
 """The registry of workers, over real links."""
 
 import asyncio
+from collections import Counter
+from functools import partial
+from types import SimpleNamespace
 
 from foresum.coordinator import workers
 from foresum.model.machine import UNTHROTTLED, Hello
@@ -22,3 +25,22 @@ async def test_a_silent_worker_leaves_and_a_returning_one_takes_its_name(monkeyp
     assert [worker.hello.address for worker in registry.live.values()] == ["place 3"]
     pinging.cancel()
     server.close()
+
+
+async def test_a_large_pool_shares_its_idle_pings_but_one_that_owes_a_reply_gets_all(monkeypatch):
+    monkeypatch.setattr(workers, "PING_SECONDS", 0.0)
+    registry, pings, rounds = workers.Workers(), Counter(), 10
+
+    def ping(name, *_):
+        pings[name] += 1
+        if pings["0"] > 3 * rounds:
+            pinging.cancel()
+        (reply := asyncio.Future()).set_result(None)
+        return reply
+
+    for name in map(str, range(rounds * workers.MOST_IDLE_PINGS)):
+        link = SimpleNamespace(closed=asyncio.Future(), begin_call=partial(ping, name))
+        link.awaits_reply = name == "0"
+        registry.join(link, Hello(name, "", UNTHROTTLED))
+    await asyncio.wait([pinging := asyncio.create_task(registry.run())])
+    assert {pings[name] for name in registry.live if name != "0"} <= {3, 4}

@@ -1,6 +1,8 @@
 """The workers that this coordinator can reach.
 
 A worker joins with its `Hello`, and leaves when its link closes or it stops answering pings.
+One that owes this coordinator a reply is pinged every second. The others share a fixed number of
+pings, so a large idle pool costs no more than a small one. Planners do not go by these pings.
 """
 
 import asyncio
@@ -8,7 +10,7 @@ import logging
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
-from itertools import cycle, islice
+from itertools import count, islice
 
 from cachetools import LRUCache
 
@@ -21,6 +23,8 @@ NAMES = "cluster/workers/"
 PING_SECONDS = 1.0
 TURNS = 10
 """A large pool is pinged a part at a time, so as not to hold up the event loop."""
+MOST_IDLE_PINGS = 64
+"""In each round, to workers that owe no reply."""
 MOST_MISSED = 8
 REMEMBERED = 10_000
 log = logging.getLogger(__name__)
@@ -63,10 +67,13 @@ class Workers:
             listener(worker)
 
     async def run(self) -> None:
-        for turn in cycle(range(TURNS)):
+        for step in count():
             await asyncio.sleep(PING_SECONDS / TURNS)
             self._silent_turns += 1
-            for name, worker in islice(self.live.items(), turn, None, TURNS):
+            (round, turn), stride = divmod(step, TURNS), -(-len(self.live) // MOST_IDLE_PINGS)
+            for place, (name, worker) in enumerate(islice(self.live.items(), turn, None, TURNS)):
+                if not (worker.missed or worker.link.awaits_reply) and (place + round) % stride:
+                    continue
                 worker.missed += 1
                 if worker.missed == 1:
                     self._ping(worker)

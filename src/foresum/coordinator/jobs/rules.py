@@ -9,10 +9,11 @@ timed out is to catch up and apply the rule again.
     progress/<id>             its Progress; every change to the job compares and swaps this key
     snapshot/<id>/<version>   an acknowledged snapshot: its blobs, and its manifest if that is small
     deleted/<id>              kept for a while, so that a late submit cannot bring it back
+    cluster/last-recorded     empty, and written with each new job, to show that there has been one
 """
 
 import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -27,6 +28,7 @@ from foresum.model.rollup import Demand
 from foresum.model.snapshot import Manifest
 
 JOB, PROGRESS, SNAPSHOT, DELETED = "job/", "progress/", "snapshot/", "deleted/"
+LAST_RECORDED = "cluster/last-recorded"
 
 
 class Stored(Struct, frozen=True):
@@ -80,11 +82,18 @@ def require_undeleted(view: View, job: str) -> None:
 
 
 def create(
-    view: View, job: Job, owner: str, epoch: int, fence: int, beside: Mapping[str, bytes] = {}
+    view: View,
+    job: Job,
+    owner: str,
+    epoch: int,
+    fence: int,
+    beside: Mapping[str, bytes] = {},
+    expected: Callable[[], dict[str, int]] = dict,
 ) -> Change | None:
     """None if the id is taken, whether by this submit or by another try at it.
 
-    `fence` is the revision that `FENCE` had when the job's tables were looked up.
+    `fence` is the revision that `FENCE` had when the job's tables were looked up. `expected`
+    is asked for further expectations only if there is a change to make.
     """
     require_undeleted(view, job.id)
     if PROGRESS + job.id in view:
@@ -93,8 +102,13 @@ def create(
         raise Fenced("the versions of the tables may have been swept away")
     require_fit("the query", record := encode(job))
     return Change(
-        {PROGRESS + job.id: 0, DELETED + job.id: 0, FENCE: fence},
-        {JOB + job.id: record, PROGRESS + job.id: encode(Progress(owner, epoch)), **beside},
+        {**expected(), PROGRESS + job.id: 0, DELETED + job.id: 0, FENCE: fence},
+        {
+            JOB + job.id: record,
+            PROGRESS + job.id: encode(Progress(owner, epoch)),
+            LAST_RECORDED: b"",
+            **beside,
+        },
     )
 
 

@@ -22,6 +22,18 @@ def chunk_set(ids: npt.NDArray[np.uint32]) -> ChunkSet:
     return ChunkSet(array("I", ids.tobytes()))
 
 
+def places_of(ids: npt.NDArray[np.uint32], chunks: AbstractBitMap) -> npt.NDArray[np.int64] | slice:
+    """An index for these chunks, into an array that is in the order of a table's `ids`."""
+    if not chunks:
+        return slice(0)
+    first, last = ids.searchsorted(np.array([chunks.min(), chunks.max()], ids.dtype)).tolist()
+    if last - first + 1 == len(chunks):
+        return slice(first, last + 1)
+    if last - first == chunks.max() - chunks.min():
+        return np.asarray(chunks.to_array()).astype(np.int64) - (chunks.min() - first)
+    return ids.searchsorted(chunks.to_array())
+
+
 def units_of(shards: Iterable[int]) -> ChunkSet:
     return ChunkSet([FIRST_SHARD + shard for shard in shards])
 

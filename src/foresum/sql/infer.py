@@ -52,6 +52,8 @@ class Facts(NamedTuple):
     """Those whose range is narrower than the summaries say."""
 
     def only(self, possible: Flags) -> "Facts":
+        if possible.all():
+            return self
         return self._replace(weight=np.where(possible, self.weight, np.inf))
 
 
@@ -227,8 +229,10 @@ class Inference:
                 high = np.where(np.isfinite(high), np.minimum(high, greatest), high)
             x = x._replace(low=np.maximum(x.low, low), high=np.minimum(x.high, high))
         x = x._replace(nullable=np.zeros_like(x.nullable))
-        facts = Facts(facts.weight, {**facts.columns, name: x})
-        return facts._replace(weight=self._column(name, facts).weight).only(x.low <= x.high)
+        facts = Facts(np.maximum(facts.weight, x.weight), {**facts.columns, name: x})
+        if name in self._scales:
+            facts = facts._replace(weight=self._column(name, facts).weight)
+        return facts.only(x.low <= x.high)
 
     def _have(self, x: Expr, facts: Facts) -> Facts:
         """Keep the rows where `x` is not null."""

@@ -3,6 +3,7 @@
 Where a chunk lists its distinct values, any condition can be tried on each of them. Otherwise
 a comparison of a constant to the column, or to a rising function of it, is tried on its two ends.
 DuckDB does the comparing, so its rules for casts, strings, time zones and NaN are the ones used.
+Only ids and `cutoffs`, which most drill-downs have, are compared here.
 
 BETWEEN and IN cast all their operands to one type. So each constant may be compared alone only if
 all are alike. Times of mixed types are first cast as a list of them would be, by the same rule.
@@ -18,6 +19,7 @@ from foresum.engine import Engine
 from foresum.model.errors import QueryError
 from foresum.model.macros import TRUNCATIONS
 from foresum.model.types import FLOATS, is_moment
+from foresum.sql.cutoffs import cutoff_of
 from foresum.sql.ends import are_alike, is_comparable, rises
 from foresum.sql.expression import BETWEEN, Expr, column
 from foresum.sql.span import Flags
@@ -48,6 +50,8 @@ def probe(
     for test in tests:
         if ends and test[1] and _is_id(summaries, test[0]):
             plain[test] = _seek(engine, summaries, *test[0].args)
+        elif ends and (flags := _by_cutoff(summaries, *test, time_zone)) is not None:
+            plain[test] = flags
         elif sql := (prober := _Prober(summaries, time_zone, ends)).sql(*test):
             asked[test], reads[test] = sql, prober.read
     if not asked:
@@ -77,6 +81,26 @@ def _seek(engine: Engine, summaries: Summaries, x: Expr, id: Expr) -> Flags:
     question = f"{x.sql} = {id.text} in {summaries.name('min', x.text)} of {summaries.serial}"
     (flags,) = engine.recall([question], lambda _: [may_equal(summaries, x.text, int(id.text))])
     return flags.copy()
+
+
+def _by_cutoff(summaries: Summaries, condition: Expr, outcome: bool, zone: str) -> Flags | None:
+    """Gives None unless it is a cutoff in a column of which only the ends are known."""
+    if not (condition.args and condition.args[0].is_column()):
+        return None
+    name, table = condition.args[0].text, summaries.table
+    if (cutoff := cutoff_of(condition, summaries.types[name], zone)) is None:
+        return None
+    is_late = cutoff.holds_after == outcome
+    listed, end = summaries.name("values", name), summaries.name("max" if is_late else "min", name)
+    if (listed and table[listed].null_count < len(table)) or not end:
+        return None
+    if not pa.types.is_timestamp(table[end].type) or table[end].type.unit != "us":
+        return None
+    unknown = np.iinfo(np.int64).max if is_late else np.iinfo(np.int64).min
+    micros = summaries.kept(
+        (end, name), lambda: table[end].cast(pa.int64()).fill_null(unknown).to_numpy()
+    )
+    return np.asarray(micros >= cutoff.micros if is_late else micros < cutoff.micros)
 
 
 def _is_id(summaries: Summaries, condition: Expr) -> bool:

@@ -40,24 +40,23 @@ class Summaries:
         self.serial = serial_of(table)
         self.types = {column.name: column.type for column in layout.columns}
         self._numbers = {column.name: i for i, column in enumerate(layout.columns)}
-        self._present = set(table.column_names)
+        self._present = self._once("names", lambda: set(table.column_names))
 
     @cached_property
     def rows(self) -> Floats:
-        return self._floats("rows")
+        return self._once("rows", lambda: self._floats("rows"))
 
     def kept(self, key: tuple[str, str] | tuple[str, str, int], make: Callable[[], T]) -> T:
         """Makes something once for as long as the table lives, so it must never be changed.
 
         The key says what it is, and then of which column. It must not refer to the table itself.
         """
-        kept, typed = (
-            _kept.setdefault(self.serial, {}),
-            (key, self._numbers[key[1]], self.types[key[1]]),
-        )
-        if typed not in kept:
-            kept[typed] = make()
-        return cast(T, kept[typed])
+        return self._once((key, self._numbers[key[1]], self.types[key[1]]), make)
+
+    def _once(self, key: Hashable, make: Callable[[], T]) -> T:
+        if key not in (kept := _kept.setdefault(self.serial, {})):
+            kept[key] = make()
+        return cast(T, kept[key])
 
     def name(self, statistic: str, column: str) -> str | None:
         """Where `table` has that statistic of the column, if it has."""
@@ -107,7 +106,7 @@ class Summaries:
 
     def has_nulls(self, column: str) -> bool:
         """Whether any chunk may have one."""
-        return bool(self.may_have_nulls(column).any())
+        return self.kept(("has nulls", column), lambda: bool(self.may_have_nulls(column).any()))
 
     def may_have_nulls(self, column: str) -> Flags:
         return np.asarray(self._floats(self.name("nulls", column)) != 0)

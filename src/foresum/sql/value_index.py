@@ -55,19 +55,38 @@ def may_equal(summaries: Summaries, column: str, value: int) -> Flags:
 
     Nearly every drill-down on an id names a new one, so this needs neither a query nor an index.
     """
-    flags = np.ones(len(summaries.table), np.bool_)
-    for end, reaches in ("min", pc.less_equal), ("max", pc.greater_equal):
-        if name := summaries.name(end, column):
-            flags &= reaches(summaries.table[name], pa.scalar(value)).fill_null(True).to_numpy()
-    first, name = 0, summaries.name("values", column)
-    for lists in summaries.table[name].chunks if name else ():
-        own, first = flags[first : first + len(lists)], first + len(lists)
-        lengths = lists.value_lengths().fill_null(0).to_numpy()
-        own[np.asarray(lists.is_valid())] = False
-        if len(filled := np.flatnonzero(lengths)):
-            hits = np.asarray(lists.flatten()) == value
-            own[filled] = np.logical_or.reduceat(hits, (np.cumsum(lengths) - lengths)[filled])
+    ids = summaries.kept(("ids", column), lambda: _ids(summaries, column))
+    flags: Flags = (ids.low <= value) & (ids.high >= value)
+    flags[ids.ends.searchsorted(np.flatnonzero(ids.listed == value), "right")] = True
     return flags
+
+
+class _Ids(NamedTuple):
+    low: npt.NDArray[np.int64]
+    high: npt.NDArray[np.int64]
+    """These two are by chunk. The range is empty where the chunk lists its values."""
+    listed: npt.NDArray[np.signedinteger]
+    ends: Places
+    """These two have all the lists' items in the narrowest type, and where each list ends."""
+
+
+def _ids(summaries: Summaries, column: str) -> _Ids:
+    count, widest = len(summaries.table), np.iinfo(np.int64)
+
+    def read(statistic: str, kind: pa.DataType) -> pa.ChunkedArray:
+        name = summaries.name(statistic, column)
+        return summaries.table[name] if name else pa.chunked_array([pa.nulls(count, kind)])
+
+    low, high = (
+        read(end, pa.int64()).cast(pa.int64()).fill_null(unknown).to_numpy()
+        for end, unknown in (("min", widest.min), ("max", widest.max))
+    )
+    lists = read("values", pa.list_(pa.int64()))
+    is_listed, listed = lists.is_valid().to_numpy(), pc.list_flatten(lists).fill_null(0).to_numpy()
+    reach = min(int(listed.min(initial=0)), -1 - int(listed.max(initial=0)))
+    ends = np.cumsum(pc.list_value_length(lists).fill_null(0).to_numpy(), dtype=np.intp)
+    low, high = np.where(is_listed, 1, low), np.where(is_listed, 0, high)
+    return _Ids(low, high, listed.astype(np.min_scalar_type(reach), copy=False), ends)
 
 
 def index_of(summaries: Summaries, column: str) -> ValueIndex | None:

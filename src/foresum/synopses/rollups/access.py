@@ -14,10 +14,10 @@ from foresum.model.rollup import UNITS, WHOLE, Demand, Derivation, Rollup
 from foresum.model.synopsis import Pack, Synopsis
 from foresum.model.table import Table
 from foresum.model.tasks import RollupRead
-from foresum.model.units import chunk_set
+from foresum.model.units import chunk_set, places_of
 from foresum.sql.summary import Summaries
 from foresum.synopses.bids import Bid, Inquiry, Offer
-from foresum.synopses.rollups.buckets import Integers, Numbers, stretches
+from foresum.synopses.rollups.buckets import Numbers, stretches
 from foresum.synopses.rollups.layout import demand_key
 from foresum.synopses.rollups.needs import Needs, needs_of
 from foresum.synopses.rollups.spans import cover, merged_part
@@ -32,7 +32,6 @@ def bid(inquiry: Inquiry) -> Bid:
         return Bid(limit="the table was added without rollups")
     if (needs := needs_of(engine, plan, table.layout, synopsis.ranged)) is None:
         return Bid(limit="no rollup could hold the query's columns and aggregates")
-    at = np.searchsorted(table.ids, wanted.to_array())
     known = Summaries(table.layout, synopsis.summaries)
     found = {
         name: stretches(engine, known, name, terms, plan.time_zone)
@@ -43,14 +42,14 @@ def bid(inquiry: Inquiry) -> Bid:
     for rollup, packs in smallest_first(synopsis):
         if left and (derivations := needs.derivations(plan, rollup)) is not None:
             numbers = _numbers(found, rollup.bucketed, rollup.width, len(table.ids))
-            chunks = left & chunk_set(table.ids[numbers >= 0])
+            chunks = left - chunk_set(table.ids[numbers < 0])
             chunks &= ChunkSet().union(*(pack.chunks for pack in packs))
             cost = ROLLUP_ROW_CPU * sum(pack.rows for pack in packs) / len(table.chunks)
             take = partial(_read, inquiry, rollup, packs, derivations, numbers)
             offers.append(Offer(rollup.title, chunks, cost, take))
             left -= chunks
             limit = "its times cut the rollups' buckets, or some chunks are not rolled up yet"
-    return Bid(offers, limit, _demand(table, needs, found, at))
+    return Bid(offers, limit, _demand(table, needs, found, wanted))
 
 
 def _read(
@@ -58,16 +57,20 @@ def _read(
     rollup: Rollup,
     packs: list[Pack],
     derivations: list[Derivation],
-    numbers: Integers,
+    numbers: Numbers,
     chunks: ChunkSet,
 ) -> RollupRead:
     """From merged rows, wherever a span suits the buckets as a whole and is the shorter way."""
     rows_each = sum(pack.rows for pack in packs) / sum(len(pack.chunks) for pack in packs)
 
+    is_uniform = numbers.min() == numbers.max()
+
     def may_use(pack: Pack, span: ChunkSet) -> bool:
         if pack.rows / len(pack.spans) >= rows_each * span.intersection_cardinality(chunks):
             return False
-        own = numbers[np.searchsorted(inquiry.table.ids, span.to_array())]
+        if is_uniform:  # and so all suit, as `chunks` do
+            return True
+        own = numbers[places_of(inquiry.table.ids, span)]
         return bool(0 <= own.min() == own.max())
 
     merged = inquiry.synopsis.packs_of(merged_part(packs[0].part))
@@ -82,24 +85,27 @@ def smallest_first(synopsis: Synopsis) -> list[tuple[Rollup, list[Pack]]]:
     return sorted(found, key=lambda pair: sum(pack.rows for pack in pair[1]))
 
 
-def _numbers(found: Stretches, bucketed: str, width: int, count: int) -> Integers:
+def _numbers(found: Stretches, bucketed: str, width: int, count: int) -> Numbers:
     """As `stretches`, for all the columns together."""
-    numbers = np.zeros(count, np.int64)
-    for name, by_width in found.items():
-        own = by_width[width if name == bucketed else WHOLE]
-        pairs = numbers * (own.max() + 1) + own
+    columns = [each[width if name == bucketed else WHOLE] for name, each in found.items()]
+    numbers, *others = columns or [np.zeros(count, np.int32)]
+    for own in others:
+        pairs = numbers.astype(np.int64) * (own.max() + 1) + own
         pairs = np.unique(pairs, return_inverse=True)[1] if numbers.any() else pairs
-        numbers = np.where((numbers < 0) | (own < 0), -1, pairs)
+        numbers = np.where((numbers < 0) | (own < 0), -1, pairs).astype(np.int32)
     return numbers
 
 
-def _demand(table: Table, needs: Needs, found: Stretches, at: Integers) -> Demand:
+def _demand(table: Table, needs: Needs, found: Stretches, wanted: ChunkSet) -> Demand:
+    at = places_of(table.ids, wanted)
     count, buckets = len(table.ids), [("", WHOLE), *((n, width) for n in found for width in UNITS)]
-    left = [(*b, float(np.sum(_numbers(found, *b, count)[at] < 0)) / count) for b in buckets]
+    left = [
+        (*b, float(np.count_nonzero(_numbers(found, *b, count)[at] < 0)) / count) for b in buckets
+    ]
     return Demand(
         demand_key(table.name, table.layout),
         tuple(sorted(needs.keys)),
         tuple(tuple(option.way for option in options) for options in needs.options),
-        len(at) / count,
+        len(wanted) / count,
         (left[0], *(each for each in left if each[2] < left[0][2])),
     )

@@ -19,9 +19,10 @@ from foresum.model.errors import QueryError
 from foresum.model.rollup import UNITS, WHOLE
 from foresum.model.table import Column
 from foresum.sql import Expr
+from foresum.sql.cutoffs import Cutoff, cutoff_of
 from foresum.sql.ends import DAY, ZONE_STEP, Grains, only_column, thresholds
 from foresum.sql.span import Flags
-from foresum.sql.summary import Summaries
+from foresum.sql.summary import Summaries, serial_of
 from foresum.synopses.rollups.layout import is_time
 
 Integers = npt.NDArray[np.int64]
@@ -31,6 +32,7 @@ HOUR, MOST_HOURS = 3600, 20_000
 """A table that spans more is cut into days, if its terms allow that."""
 MOST_STEPS = 100_000
 """Chunks that lie further from the middle of the table are scanned."""
+FEW_FLAWS = 4
 WIDTHS = (*UNITS, WHOLE)
 TICKS = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 
@@ -39,6 +41,8 @@ class Term(NamedTuple):
     sql: str
     grain: int
     """It is constant between multiples of so many seconds. With 0, it changes once at most."""
+    cutoff: Cutoff | None = None
+    """Where it changes, if that is known without asking DuckDB."""
 
 
 def terms_of(engine: Engine, trees: list[Expr], column: Column, zone: str) -> list[Term] | None:
@@ -48,7 +52,7 @@ def terms_of(engine: Engine, trees: list[Expr], column: Column, zone: str) -> li
         x = stack.pop()
         if only_column(x) == column.name:
             if comparisons := thresholds(x, column.type, zone):
-                found += [Term(each.sql, 0) for each in comparisons]
+                found += [Term(c.sql, 0, cutoff_of(c, column.type, zone)) for c in comparisons]
                 continue
             if is_time(column.type) and (grain := grains.of(x)):
                 found.append(Term(x.sql, grain))
@@ -76,9 +80,8 @@ class _Grid(NamedTuple):
 
     points: pa.Table
     chunks: Integers
-    first: Integers
-    last: Integers
-    """These three are the places of the chunks that it covers, and of the points at their ends."""
+    ends: Numbers
+    """These two are the places of the chunks that it covers, and of their first and last points."""
     edges: dict[int, Flags]
     """By width, whether a bucket begins just between each point and the next."""
 
@@ -90,23 +93,53 @@ def _stretches(
     grain = math.gcd(ZONE_STEP if zone != "UTC" else 0, *(term.grain for term in terms))
     if (grid := known.kept(("grid", name, grain), lambda: _grid(known, name, grain))) is None:
         return numbers
-    selected = ", ".join(f"{sql} AS x{i}" for i, sql in enumerate({term.sql for term in terms}))
-    rows = f"SELECT CAST(value AS {known.types[name]}) AS {quote(name)} FROM _points"
     try:
-        found = engine.query(f"SELECT {selected} FROM ({rows}) AS t", _points=grid.points)
-        changes = [pc.not_equal(x[1:], x[:-1]).fill_null(True).to_numpy() for x in found.columns]
+        changed = _changes(engine, grid, Column(name, known.types[name]), terms)
     except (QueryError, pa.ArrowException):  # such as a term that fails outside its CASE
         return numbers
-    changed = np.flatnonzero(np.logical_or.reduce(changes))
+    covered = grid.chunks if len(grid.chunks) < len(known.table) else slice(None)
     for row, width in zip(numbers, WIDTHS, strict=True):
         flaws = changed[~grid.edges[width][changed]] if width in grid.edges else changed
-        lengths = np.diff(flaws, prepend=-1, append=len(grid.points) - 1)
-        count = np.repeat(np.arange(len(lengths), dtype=np.int32), lengths)
-        first = count.take(grid.first)
-        row[grid.chunks] = np.where(first == count.take(grid.last), first, -1)
+        first, last = _flaws_before(flaws, grid)
+        first[first != last] = -1
+        row[covered] = first
     nullable = known.kept(("span", name), lambda: known.span(name)).nullable
     numbers[-1, nullable] = -1  # null is a bucket of its own
     return numbers
+
+
+def _changes(engine: Engine, grid: _Grid, column: Column, terms: list[Term]) -> Integers:
+    """The places of the points after which some term changes, in order."""
+    points, is_changed = grid.points[0].chunk(0), np.zeros(len(grid.points) + 1, np.bool_)
+    is_in_micros, asked = getattr(points.type, "unit", "") == "us", set()
+    for term in terms:
+        if term.cutoff and is_in_micros:
+            is_changed[points.view(pa.int64()).to_numpy().searchsorted(term.cutoff.micros)] = True
+        else:
+            asked.add(term.sql)
+    if asked:
+        selected = ", ".join(f"{sql} AS x{i}" for i, sql in enumerate(sorted(asked)))
+        rows = f"SELECT CAST(value AS {column.type}) AS {quote(column.name)} FROM _points"
+        sql = f"SELECT {selected} FROM ({rows}) AS t"
+
+        def ask(_: object) -> list[Integers]:
+            found = engine.query(sql, _points=grid.points).columns
+            changes = [pc.not_equal(x[1:], x[:-1]).fill_null(True).to_numpy() for x in found]
+            return [np.flatnonzero(np.logical_or.reduce(changes))]
+
+        is_changed[engine.recall([f"{sql} of {serial_of(grid.points)}"], ask)[0] + 1] = True
+    return np.flatnonzero(is_changed[1:-1])
+
+
+def _flaws_before(flaws: Integers, grid: _Grid) -> Numbers:
+    """How many of them come before the first point of each chunk, and before its last."""
+    if len(flaws) > FEW_FLAWS:
+        lengths = np.diff(flaws, prepend=-1, append=len(grid.points) - 1)
+        return np.repeat(np.arange(len(lengths), dtype=np.int32), lengths).take(grid.ends)
+    counts = np.zeros_like(grid.ends)
+    for flaw in flaws.tolist():
+        counts += grid.ends > flaw
+    return counts
 
 
 def _grid(known: Summaries, name: str, grain: int) -> _Grid | None:
@@ -133,5 +166,5 @@ def _grid(known: Summaries, name: str, grain: int) -> _Grid | None:
     points = points[np.append(True, points[1:] != points[:-1])]
     is_next = np.diff(points) == 1
     begins = {width: is_next & (points[1:] % (width * ticks) == 0) for width in UNITS if ticks}
-    ends = np.searchsorted(points, low[at]), np.searchsorted(points, high[at])
-    return _Grid(pa.table({"value": pa.array(points).cast(kind)}), at, *ends, begins)
+    ends = np.searchsorted(points, [low[at], high[at]]).astype(np.int32)
+    return _Grid(pa.table({"value": pa.array(points).cast(kind)}), at, ends, begins)

@@ -7,8 +7,6 @@ a window's edges, are read from their files.
 from collections.abc import Sequence
 from typing import NamedTuple
 
-import numpy as np
-
 from foresum.engine import Engine
 from foresum.fold import race_of
 from foresum.model import costs
@@ -19,6 +17,7 @@ from foresum.model.shortcuts import PRUNING
 from foresum.model.table import BYTE_SECONDS, OPENING_BYTES, Layout
 from foresum.model.tasks import ShardRead
 from foresum.model.types import FLOATS
+from foresum.model.units import places_of
 from foresum.sql import Expr, read_expressions
 from foresum.sql.ends import only_column
 from foresum.sql.expression import column, conjuncts
@@ -120,7 +119,7 @@ def _path(inquiry: Inquiry, shards: Shards, met: dict[str, float], chunks: Chunk
     read = ShardRead(
         sharding.name, tuple(met), listed, sole_key=key, size=int(size), rows=int(rows)
     )
-    sizes = table.sizes[np.searchsorted(table.ids, chunks.to_array())]
+    sizes = table.sizes[places_of(table.ids, chunks)]
     files = (float(sizes.sum()) + len(chunks) * OPENING_BYTES) * BYTE_SECONDS
     files *= costs.DISTINCT_SCANS if plan.counts_distinct else 1
     cpu = len(spans) * costs.SEGMENT_CPU + rows * costs.SHARD_ROW_CPU

@@ -9,11 +9,12 @@ import asyncio
 import time
 from collections.abc import Iterable
 
-from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.changing import Check
 from foresum.ledger import Mirror, revision_of
 from foresum.model.errors import Fenced
 
+LAST_RECORDED = "cluster/last-recorded"
+"""Every submit writes this empty key beside its record, to show that there has been one."""
 PATIENCE, SETTLED = 0.05, 5.0
 """A change during the compile would have it done again. So a submit catches up after all once it
 has taken the first of these times, or if anything that it rests on changed within the second."""
@@ -64,8 +65,8 @@ class Premises:
         if not self._are_unchanged():
             raise Fenced("the mirror was behind")
         is_first, self._is_tried = not self._is_tried, True
-        last = revision_of(self._mirror.records, rules.LAST_RECORDED)
-        return self._seen | {rules.LAST_RECORDED: last} if is_first else {}
+        last = revision_of(self._mirror.records, LAST_RECORDED)
+        return self._seen | {LAST_RECORDED: last} if is_first else {}
 
     def close(self) -> None:
         self._due.cancel()

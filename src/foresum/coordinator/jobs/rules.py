@@ -9,7 +9,6 @@ timed out is to catch up and apply the rule again.
     progress/<id>             its Progress; every change to the job compares and swaps this key
     snapshot/<id>/<version>   an acknowledged snapshot: its blobs, and its manifest if that is small
     deleted/<id>              kept for a while, so that a late submit cannot bring it back
-    cluster/last-recorded     empty, and written with each new job, to show that there has been one
 """
 
 import zlib
@@ -28,7 +27,6 @@ from foresum.model.rollup import Demand
 from foresum.model.snapshot import Manifest
 
 JOB, PROGRESS, SNAPSHOT, DELETED = "job/", "progress/", "snapshot/", "deleted/"
-LAST_RECORDED = "cluster/last-recorded"
 
 
 class Stored(Struct, frozen=True):
@@ -103,12 +101,7 @@ def create(
     require_fit("the query", record := encode(job))
     return Change(
         {**expected(), PROGRESS + job.id: 0, DELETED + job.id: 0, FENCE: fence},
-        {
-            JOB + job.id: record,
-            PROGRESS + job.id: encode(Progress(owner, epoch)),
-            LAST_RECORDED: b"",
-            **beside,
-        },
+        {JOB + job.id: record, PROGRESS + job.id: encode(Progress(owner, epoch)), **beside},
     )
 
 

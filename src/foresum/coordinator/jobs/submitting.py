@@ -34,7 +34,7 @@ from foresum.coordinator.jobs.forecasts import Forecaster
 from foresum.coordinator.jobs.overtaking import if_overtaken
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.pinning import large_of, pin
-from foresum.coordinator.jobs.premises import Premises
+from foresum.coordinator.jobs.premises import LAST_RECORDED, Premises
 from foresum.coordinator.jobs.resolving import Resolver
 from foresum.coordinator.jobs.reuse import Reuse
 from foresum.coordinator.jobs.store import JobStore, Status
@@ -419,9 +419,12 @@ class Submits:
                 raise Fenced("there is a job to share with after all")
             return unproved
 
+        def beside(job: Job) -> dict[str, bytes]:
+            return records.of_query(caller, listed(job)) | {LAST_RECORDED: b""}
+
         retry_after = 0.0 if leader else admit()
         stand_in = None if leader is None else partial(self._reuse.copy, leader=leader)
-        writes = lambda job: records.of_query(caller, listed(job)), submission.settle, expected
+        writes = beside, submission.settle, expected
         try:
             with self._resolver.discreetly(caller, entries, given.request.sql):
                 await self._ownership.begin(job, stand_in, check, retry_after, kept, *writes)

@@ -7,6 +7,8 @@ temporary one, which stores no synopses.
 This module is light, so that the cache's cluster can be started before the libraries are loaded.
 """
 
+import gc
+import sys
 from contextlib import AbstractContextManager, nullcontext, suppress
 from importlib import import_module
 from pathlib import Path
@@ -27,9 +29,19 @@ PROBE = "is this the place of a table?"
 
 
 def _load_libraries() -> None:
+    _load_client()
     for module in ("foresum.cli.display", "foresum.sql"):
         import_module(module)
     import_module("pyarrow").array([])  # which loads pandas, if it is there
+
+
+def _load_client() -> None:
+    """The collector would otherwise walk the libraries' objects many times, and again at exit."""
+    if "foresum.client" not in sys.modules:
+        gc.disable()
+        import_module("foresum.cli.display")
+        gc.freeze()
+        gc.enable()
 
 
 def _say(message: str) -> None:
@@ -52,6 +64,7 @@ class Session:
         if address.url:
             if embedded.tables or embedded.workers:
                 raise click.UsageError("--table and --workers are for use without a cluster's URL")
+            _load_client()
             self.db = address.connect()
         elif url := self._visit_cache():
             self._open(url)

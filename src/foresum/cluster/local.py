@@ -118,8 +118,9 @@ class LocalCluster:
                 "oidc": oidc,
                 "outputs": None if outputs is None else tuple(map(_place, map(str, outputs))),
             }
+            many = _gateways(len(members), workers)
             config = msgspec.structs.replace(
-                saved or Config(members, gateways=_gateways(len(members), workers)),
+                saved or Config(members, planners=max(2, many), gateways=many),
                 **{name: value for name, value in given.items() if value is not None},
             )
             if workers < 0 or config.planners > ports.BLOCK - 4:

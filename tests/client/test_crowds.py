@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import pytest
 
+import foresum
 from foresum.client import crowds, transport
 from foresum.model.api import ChunkList, Health
 from tests.client.test_failover import JOB, connect
@@ -47,3 +48,12 @@ def test_a_process_fetches_a_tables_paths_once_for_all_its_threads(scripted, man
         found = list(threads.map(db._store.paths, [manifest()] * 8))
     assert found == [{"t": {"": {0: "a", 1: "b", 2: "c"}}}] * 8
     assert len(server.calls) == 1
+
+
+@pytest.mark.parametrize("pieces, is_whole", [({"p": 1}, True), ({"p": 1}, False), ({}, True)])
+def test_users_share_paths_only_if_both_may_know_them(scripted, manifest, pieces, is_whole):
+    server = scripted(lambda _: (200, msgspec.json.encode(ChunkList([0], ["a"], pieces))))
+    for user in "ann", "bob":
+        with foresum.connect(f"http://{server.address}", user) as db:
+            db._store.paths(manifest(table=f"{pieces} {is_whole}"), is_whole=is_whole)
+    assert len(server.calls) == (1 if pieces and is_whole else 2)

@@ -117,6 +117,8 @@ class Job:
                 on_wait(told := progress.message)
             if update.manifest is not None and update.manifest.version > after:
                 after = update.manifest.version
+                if update.is_whole and update.manifest.job == self.id:
+                    self._store.paths(update.manifest, self._near, is_whole=True)
                 yield self._accept(update.manifest)
                 if update.manifest.exact:
                     return

@@ -30,7 +30,7 @@ if TYPE_CHECKING:
     import polars
 
 PAGES_IN_FLIGHT = 4
-VERSIONS_KEPT, VERSIONS_TOLD = 16, 4
+VERSIONS_KEPT, VERSIONS_TOLD, CALLERS_KEPT = 16, 4, 256
 NOTEBOOK_ROWS = 50
 
 Paths = dict[str, dict[int, str]]
@@ -42,27 +42,52 @@ _fetching: dict[tuple[int, str, str], Event] = {}
 FETCH_SECONDS = 5.0
 
 
+def _remember(who: tuple[str, int], table: str, paths: Paths) -> None:
+    """Callers who share a version's pieces count as one, up to `CALLERS_KEPT` of them."""
+    _paths[who, table] = paths
+    copies = {key: key if "" in each else key[1] for key, each in _paths.copy().items()}
+    kept = set(list(dict.fromkeys(reversed(copies.values())))[:VERSIONS_KEPT])
+    for place, (key, copy) in enumerate(reversed(copies.items())):
+        if copy not in kept or place >= CALLERS_KEPT:
+            _paths.pop(key, None)
+
+
 class Store:
     """Fetches what manifests only name, for all the jobs of one connection."""
 
     def __init__(self, transport: Transport) -> None:
         self.transport = transport
 
-    def paths(self, manifest: Manifest, near: int | None = None) -> dict[str, Paths]:
-        """By the version of each of its large tables."""
-        return {each: self._paths_of(manifest.job, each, near) for each in manifest.table_names}
+    def paths(
+        self, manifest: Manifest, near: int | None = None, is_whole: bool = False
+    ) -> dict[str, Paths]:
+        """By the version of each of its large tables.
 
-    def _paths_of(self, job: str, table: str, near: int | None) -> Paths:
+        If the reply said that it `is_whole`, another caller's copy will do.
+        """
+        versions = manifest.table_names
+        return {each: self._paths_of(manifest.job, each, near, is_whole) for each in versions}
+
+    def _paths_of(self, job: str, table: str, near: int | None, is_whole: bool) -> Paths:
         if (paths := _paths.get((self.transport.identity, table))) is not None:
             return paths
         key, mine = (os.getpid(), self.transport.url, table), Event()
         try:
             if (fetched := _fetching.setdefault(key, mine)) is not mine:
                 fetched.wait(FETCH_SECONDS)
-            return self._fetch_paths(job, table, near)
+            paths = (is_whole and self._borrowed(table)) or self._fetch_paths(job, table, near)
+            _remember(self.transport.identity, table, paths)
+            return paths
         finally:
             _fetching.pop(key, None)
             mine.set()
+
+    def _borrowed(self, table: str) -> Paths | None:
+        """A list whose paths are withheld is in one piece, which has no key."""
+        for ((url, _), version), paths in _paths.copy().items():
+            if (url, version) == (self.transport.url, table) and "" not in paths:
+                return paths
+        return None
 
     def _fetch_paths(self, job: str, table: str, near: int | None) -> Paths:
         """Only the pieces that the last few versions lacked are fetched.
@@ -81,9 +106,6 @@ class Store:
             pairs = zip(listed.ids, listed.paths, strict=True)
             lengths = listed.pieces or {"": len(listed.ids)}
             paths = {key: known.get(key) or dict(islice(pairs, n)) for key, n in lengths.items()}
-            _paths[version] = paths
-            for old in list(_paths)[:-VERSIONS_KEPT]:
-                _paths.pop(old, None)
         return paths
 
     def pages(self, job: str, pages: list[Page]) -> Iterator[pa.Table]:

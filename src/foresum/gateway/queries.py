@@ -57,9 +57,10 @@ class QuerySession:
         Versions may be skipped, but not the first ready one or the last.
         """
         while True:
-            stored, progress = await self.next(id, after, KEEPALIVE_SECONDS)
-            if stored is not None:
-                after = (manifest := decode(stored, Manifest)).version
+            ask = service.NextSnapshot(self.caller, id, after, KEEPALIVE_SECONDS)
+            stowed, progress = await self.front.ask(ask)
+            if stowed is not None:
+                after = (manifest := decode(await stowed.read(self.front.blob), Manifest)).version
                 yield manifest, progress
             elif progress.state == "running":
                 await self.front.ask(service.RequireQuorum())
@@ -106,11 +107,6 @@ class QuerySession:
     async def delete(self, id: str) -> None:
         with self.front.ticket(self._is_waiting) as ticket:
             await self.front.ask(service.DeleteJob(self.caller, id, ticket))
-
-    async def next(self, id: str, after: int, wait: float) -> tuple[bytes | None, Progress]:
-        """One step of `follow`, with the manifest still encoded."""
-        stowed, progress = await self.front.ask(service.NextSnapshot(self.caller, id, after, wait))
-        return await stowed.read(self.front.blob) if stowed else None, progress
 
     async def snapshot(self, id: str, version: int | None) -> bytes:
         """That encoded manifest, or the newest."""

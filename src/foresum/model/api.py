@@ -82,6 +82,8 @@ class Update(Struct, frozen=True):
 
     progress: Progress
     manifest: Manifest | None
+    is_whole: bool = False
+    """Whether nothing is withheld from the caller, who may then know the paths of the chunks."""
 
 
 class ChunkList(Struct, frozen=True):

@@ -20,7 +20,7 @@ import pyarrow as pa
 from aiohttp import web
 from msgspec import Meta, Struct
 
-from foresum.gateway.http.calls import CALLER, ask, binary, options_of, reply, session
+from foresum.gateway.http.calls import CALLER, FRONT, ask, binary, options_of, reply, session
 from foresum.gateway.http.jobs import JOB
 from foresum.gateway.queries import (
     STALL_SECONDS,
@@ -41,7 +41,7 @@ from foresum.model.export import (
     to_json,
 )
 from foresum.model.outlook import counted_from
-from foresum.model.service import GetJob, GetPlan, GetStory, RunRecount
+from foresum.model.service import GetJob, GetPlan, GetStory, NextSnapshot, RunRecount
 from foresum.model.snapshot import Manifest
 from foresum.model.spelling import to_python
 from foresum.model.table import Table
@@ -77,8 +77,12 @@ class Download(Struct):
 async def next_manifest(request: web.Request) -> web.Response:
     asked = options_of(request, Waiting)
     id = request.match_info["id"]
-    manifest, progress = await session(request).next(id, asked.after, asked.wait)
-    return binary(encode({"progress": progress, "manifest": manifest and msgspec.Raw(manifest)}))
+    stowed, progress = await ask(
+        request, NextSnapshot(request[CALLER], id, asked.after, asked.wait)
+    )
+    manifest = stowed and msgspec.Raw(await stowed.read(request.app[FRONT].blob))
+    is_whole = bool(stowed and not stowed.withholding)
+    return binary(encode({"progress": progress, "manifest": manifest, "is_whole": is_whole}))
 
 
 @routes.get(f"{JOB}/manifests/{VERSION}")

@@ -99,6 +99,10 @@ class Submission(NamedTuple):
     unloads: Destination | None = None
 
 
+def _beside(caller: Caller, job: Job) -> dict[str, bytes]:
+    return records.of_query(caller, listed(job)) | {LAST_RECORDED: b""}
+
+
 class Submits:
     def __init__(
         self,
@@ -412,19 +416,10 @@ class Submits:
                 await require_caller()
             return latest
 
-        def expected() -> dict[str, int]:
-            unproved = premises.unproved() if premises else {}
-            self._admit(id, user)
-            if premises and leader is None and may_reuse and self._reuse.leader(job):
-                raise Fenced("there is a job to share with after all")
-            return unproved
-
-        def beside(job: Job) -> dict[str, bytes]:
-            return records.of_query(caller, listed(job)) | {LAST_RECORDED: b""}
-
         retry_after = 0.0 if leader else admit()
         stand_in = None if leader is None else partial(self._reuse.copy, leader=leader)
-        writes = beside, submission.settle, expected
+        expected = partial(self._expected, job, premises, leader is None and may_reuse)
+        writes = partial(_beside, caller), submission.settle, expected
         try:
             with self._resolver.discreetly(caller, entries, given.request.sql):
                 await self._ownership.begin(job, stand_in, check, retry_after, kept, *writes)
@@ -435,6 +430,14 @@ class Submits:
             if with_rows or len(large_of(entries)) != 1:
                 raise QueryError(str(error)) from None
             await self._create(given, names, premises, with_rows=True)
+
+    def _expected(self, job: Job, premises: Premises | None, would_share: bool) -> dict[str, int]:
+        """The last checks before a try at the record's commit, and what that must expect."""
+        unproved = premises.unproved() if premises else {}
+        self._admit(job.id, job.user)
+        if premises and would_share and self._reuse.leader(job):
+            raise Fenced("there is a job to share with after all")
+        return unproved
 
     async def _with_rows(self, entries: dict[str, Entry], refusal: NeedsRows) -> dict[str, Entry]:
         """The one large table's are stored, if they fit. Otherwise the refusal stands."""

@@ -30,7 +30,7 @@ def places_of(ids: npt.NDArray[np.uint32], chunks: AbstractBitMap) -> npt.NDArra
     if last - first + 1 == len(chunks):
         return slice(first, last + 1)
     if last - first == chunks.max() - chunks.min():
-        return np.asarray(chunks.to_array()).astype(np.int64) - (chunks.min() - first)
+        return np.asarray(chunks.to_array(), np.int64) - int(chunks.min() - first)
     return ids.searchsorted(chunks.to_array())
 
 

@@ -12,7 +12,9 @@ from foresum.scheduler.pacing import Steps, at_once
 from foresum.scheduler.pool import Machine
 
 T = TypeVar("T")
-PLACED_AGAIN = 4
+LEAST_GAIN = 1e-9
+MOVABLE = 32
+"""So many of a taker's items are weighed for a move."""
 
 
 @dataclass
@@ -129,38 +131,73 @@ class Taker(NamedTuple):
     """Its finish time counts so many times."""
 
 
-def balance(choices: Mapping[T, tuple[str, ...]], takers: Mapping[str, Taker]) -> Placement[T]:
+def balance(choices: Mapping[int, tuple[str, ...]], takers: Mapping[str, Taker]) -> Placement[int]:
     """Give each of many items of one size to one of its `choices`, so as to level finish times.
 
-    An item is placed blind to the later ones, so the last few of each taker are placed again.
+    Each item begins at its `usual` choice, and only as many move as must. So a worker reads much
+    the same half of its copies for every job, and that half may fit in its page cache.
     """
-    steps = {name: taker.each * taker.weight for name, taker in takers.items()}
-    ends = {name: (t.start + t.each + t.toll) * t.weight for name, t in takers.items()}
-    result = Placement[T]()
-    shares = result.assignments
-
-    def place(items: Iterable[tuple[T, tuple[str, ...]]]) -> None:
-        for item, names in items:
-            if len(names) == 2:
-                name, other = names
-                name = name if ends[name] <= ends[other] else other
-            elif not (name := min(names, key=ends.__getitem__, default="")):
-                result.stranded.append(item)
-                continue
-            if name not in shares:
-                ends[name] -= takers[name].toll * takers[name].weight
-            ends[name] += steps[name]
-            shares[name].append(item)
-
-    place(choices.items())
-    for name in sorted(shares, key=lambda name: steps[name] - ends[name]):
-        shares[name], last = shares[name][:-PLACED_AGAIN], shares[name][-PLACED_AGAIN:]
-        for item in last:
-            ends[name] -= steps[name]
-            place([(item, choices[item])])
-    for name, own in list(shares.items()):
+    result = Placement[int]()
+    shares: dict[str, list[int]] = {name: [] for name in takers}
+    for item, names in choices.items():
+        (shares[usual(item, names)] if names else result.stranded).append(item)
+    _Levelling(choices, takers, shares).run()
+    for name, own in shares.items():
         if own:
+            result.assignments[name] = own
             result.finish[name] = takers[name].start + len(own) * takers[name].each
-        else:
-            del shares[name]
     return result
+
+
+def usual(item: int, names: tuple[str, ...]) -> str:
+    return names[item % len(names)]
+
+
+class _Levelling:
+    """Moves items between the shares, always from the taker that would end last."""
+
+    def __init__(
+        self,
+        choices: Mapping[int, tuple[str, ...]],
+        takers: Mapping[str, Taker],
+        shares: dict[str, list[int]],
+    ) -> None:
+        self._choices, self._shares = choices, shares
+        self._steps = {name: taker.each * taker.weight for name, taker in takers.items()}
+        self._ends = {
+            name: (t.start + t.toll + len(shares[name]) * t.each) * t.weight
+            for name, t in takers.items()
+        }
+
+    def run(self) -> None:
+        """Until some taker proves to be stuck, another may pass an item on to make room for one."""
+        ends, shares, hops = self._ends, self._shares, 2
+        latest = sorted((-end, name) for name, end in ends.items())
+        while latest:
+            end, name = heapq.heappop(latest)
+            if -end != ends[name] or not shares[name]:
+                continue
+            limit = ends[name] * (1 - LEAST_GAIN)
+            changed = self._pass(name, limit, 1) or (hops > 1 and self._pass(name, limit, hops))
+            hops = hops if changed else 1
+            for each in changed or ():
+                heapq.heappush(latest, (-ends[each], each))
+
+    def _pass(self, giver: str, limit: float, hops: int) -> tuple[str, ...]:
+        """Gives the takers whose ends have changed. The one that gains ends before the limit."""
+        ends, steps = self._ends, self._steps
+        offers = sorted(
+            (ends[other] + steps[other], item, other)
+            for item in self._shares[giver][-MOVABLE:]
+            for other in self._choices[item]
+            if other != giver
+        )
+        for end, item, other in offers if hops > 1 else offers[:1]:
+            if changed := (other,) if end < limit else hops > 1 and self._pass(other, limit, 1):
+                if ends[other] + steps[other] < limit:
+                    self._shares[giver].remove(item)
+                    self._shares[other].append(item)
+                    ends[giver] -= steps[giver]
+                    ends[other] += steps[other]
+                return giver, *changed
+        return ()

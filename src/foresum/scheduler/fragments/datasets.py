@@ -42,6 +42,8 @@ class ShardedChunks(NamedTuple):
     def wanted(self) -> Sequence[int]:
         """The shards that may have rows of the read's slice."""
         wanted = self.read.slice
+        if wanted and self.read.kind == "spread" and not wanted.is_spread(self.read.sharding):
+            return ()
         return wanted.shards(self.read.sharding) if wanted else range(len(self.holders))
 
     def groups(self, most: float) -> Iterator[tuple[int, ...]]:

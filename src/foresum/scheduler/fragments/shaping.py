@@ -279,7 +279,7 @@ class Shaper:
         into = self._datasets[fragment.id] = Dataset(self._route(fragment, tasks))
         if pipeline.scan:
             assert program.scan
-            for sharded in program.shards:
+            for sharded in (each for each in program.shards if each.wanted):
                 size = pipeline.size / len(sharded.wanted)
                 for shards in sharded.groups(target / size):
                     stage.add_split(into, (-1, *shards), size * len(shards), shards=shards)

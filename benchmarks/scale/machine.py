@@ -11,6 +11,8 @@ the cluster's `foresum.toml`, the traffic, and `run.json`:
 A worker's machine writes its chunks and its parts of the right answers, and then runs its worker.
 The client collects those parts, makes any that a lost machine owed, and drives the stages. A
 machine that is started again skips what it has done.
+
+If the first stage is `journeys`, the others are that script's, and linked.py makes the tables.
 """
 
 import json
@@ -26,14 +28,15 @@ from pathlib import Path
 from urllib.error import HTTPError
 from urllib.request import urlopen
 
+import journeys
 import layout
+import linked
 import truth
 from workers import link_chunks
 
 from foresum.cluster import settings
 
-PARTS_PORT = 7399
-LOST_SECONDS = 60
+PARTS_PORT, LOST_SECONDS = linked.PORT, linked.LOST_SECONDS
 HERE = Path(__file__).parent
 COMPILE = "import foresum.engine, foresum.worker.node, foresum.native; foresum.native.wait()"
 """A new machine compiles its loops once, and that is kept out of the timed stages."""
@@ -46,6 +49,10 @@ def script(name, *words):
 
 def say(text):
     print(f"{time.time():.1f} {text}", flush=True)
+
+
+def is_linked(run):
+    return run["stages"][0] == "journeys"
 
 
 def generate(run, folder, chunks):
@@ -69,7 +76,10 @@ def be_worker(run, folder, name):
     (served := folder / "served").mkdir(exist_ok=True)
     serve = [sys.executable, "-m", "http.server", "-b", name, "-d", served, str(PARTS_PORT)]
     subprocess.Popen(serve, stderr=subprocess.DEVNULL)
-    generate(run, folder / "data", layout.held(*pool, [worker])[worker])
+    if is_linked(run):
+        linked.prepare(run, folder, worker)
+    else:
+        generate(run, folder / "data", layout.held(*pool, [worker])[worker])
     say("chunks written")
     subprocess.run([sys.executable, "-c", COMPILE], check=True)
     if "checked" in run and not (served / "parts.tar").exists():
@@ -111,6 +121,9 @@ def be_client(run, folder, records):
         say("parts collected")
         whole = "whole", records / "truth.jsonl", folder / "parts", run["checked"]
         subprocess.Popen(script("truth.py", *whole))  # it ends while the synopses are built
+    if is_linked(run):
+        linked.collect(run, folder / "parts", records)
+        say("parts collected")
     began, joined = time.monotonic(), 0
     while joined < len(run["workers"]) and time.monotonic() < began + LOST_SECONDS:
         with suppress(foresum.Error), foresum.connect() as db:
@@ -118,7 +131,10 @@ def be_client(run, folder, records):
             began = time.monotonic() if joined > before else began
         time.sleep(2)
     say(f"{joined} workers")
-    drive.main(records, *run["stages"])
+    if is_linked(run):
+        journeys.main(records, *run["stages"][1:])
+    else:
+        drive.main(records, *run["stages"])
 
 
 def main(kit, folder, name):

@@ -20,6 +20,11 @@ from foresum.model.config import ONE_THREAD
 
 
 def link_chunks(folder, data, chunks):
+    """`data` has the chunks of one table, or a folder for each of several."""
+    if tables := [path for path in data.glob("*") if path.is_dir()]:
+        for table in tables:
+            link_chunks(folder / table.name, table, chunks)
+        return
     files = {int(re.findall(r"\d+", path.stem)[-1]): path for path in data.glob("*.parquet")}
     folder.mkdir(parents=True, exist_ok=True)
     for chunk in chunks:

@@ -1,17 +1,19 @@
 """Checksums of a block's rows, a page at a time, so that a reader checks only what it takes."""
 
-import zlib
 from collections.abc import Iterable
 
 import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
+from zlib_ng.zlib_ng import crc32
 
 from foresum.fold.texts import TEXT_TYPES
 from foresum.model.codec import table_from_bytes
 from foresum.model.sealing import damaged
 
 PAGE_BYTES = 16 << 10
+FEW_PAGES = 8
+"""To check so many costs less than to find which of them are needed."""
 
 
 def page_checksums(pieces: Iterable[memoryview]) -> list[int]:
@@ -19,9 +21,9 @@ def page_checksums(pieces: Iterable[memoryview]) -> list[int]:
     checksums, room = list[int](), 0
     for piece in pieces:
         if room:
-            checksums[-1] = zlib.crc32(piece[:room], checksums[-1])
+            checksums[-1] = crc32(piece[:room], checksums[-1])
         starts = range(room, len(piece), PAGE_BYTES)
-        checksums += [zlib.crc32(piece[start : start + PAGE_BYTES]) for start in starts]
+        checksums += [crc32(piece[start : start + PAGE_BYTES]) for start in starts]
         room = (room - len(piece)) % PAGE_BYTES
     return checksums
 
@@ -37,12 +39,16 @@ class MappedRows:
             self._data = mapped.read_buffer(length)
         self._path, self._bytes, self._checksums = path, memoryview(self._data), checksums
         self._is_checked = bytearray(len(checksums))
+        if len(checksums) <= FEW_PAGES:
+            self._check(0, length)
         try:
             self.unchecked = table_from_bytes(self._data)
             """Nothing may be read of a part of it that has not been through `checked`."""
         except (pa.ArrowException, OSError, ValueError):
             self._check(0, length)
             raise
+        if all(self._is_checked):
+            return
         chunks = [chunk for column in self.unchecked.columns for chunk in column.chunks]
         starts = (self._place(b) for chunk in chunks for b in chunk.buffers() if b and b.size)
         body = min((at for at in starts if 0 < at < length), default=length)
@@ -50,6 +56,10 @@ class MappedRows:
 
     def checked(self, rows: pa.Table) -> pa.Table:
         """Some columns of a slice of them."""
+        if rows.shape == self.unchecked.shape:
+            self._check(0, self._data.size)
+        if all(self._is_checked):
+            return rows
         for chunk in (chunk for column in rows.columns for chunk in column.chunks if len(chunk)):
             self._check_array(chunk)
         return rows
@@ -91,6 +101,6 @@ class MappedRows:
         for page in range(start // PAGE_BYTES, -(-end // PAGE_BYTES)):
             if not self._is_checked[page]:
                 data = self._bytes[page * PAGE_BYTES : (page + 1) * PAGE_BYTES]
-                if zlib.crc32(data) != self._checksums[page]:
+                if crc32(data) != self._checksums[page]:
                     raise damaged(self._path)
                 self._is_checked[page] = True

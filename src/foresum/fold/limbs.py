@@ -79,6 +79,9 @@ def add(terms: list[Limbs]) -> Limbs:
 
 def largest_size(column: pa.ChunkedArray) -> int:
     """The greatest magnitude in a column of integers."""
+    if column.num_chunks == 1 and len(column) and not column.null_count:  # NumPy is the quicker
+        values = array_of(column)
+        return max(-int(values.min()), int(values.max()))
     return max(abs(end.as_py() or 0) for end in pc.min_max(column).values())
 
 

@@ -58,7 +58,7 @@ from foresum.scan.columns import extreme_types, key_types, value_numbers, value_
 Rows = Callable[[str], Iterator[pa.Table]]
 """A task's input, by section."""
 
-_RANKED = "ranked"
+RANKED = "ranked"
 """The section of groups that wait for the `window` or `answer` stage."""
 _TWINNED = re.compile(r"\b(FLOAT|DOUBLE|INTERVAL|VARIANT)\b")
 
@@ -123,11 +123,11 @@ class Reducer:
             sql, past = ordering.past_windows(engine, plan, blank)
             before, blank = blank, engine.query(sql, _groups=blank)
             if self.task.stage == "window":
-                loads = ordering.streamed(engine, plan, sql, rows(_RANKED), before, {})
+                loads = ordering.streamed(engine, plan, sql, rows(RANKED), before, {})
                 return self._pass_on(past, loads, blank)
             plan = past
         sql = onward_sql(plan, self.following) if self.following else rows_sql(plan)
-        return self._emit(plan, ordering.streamed(engine, plan, sql, rows(_RANKED), blank, lookups))
+        return self._emit(plan, ordering.streamed(engine, plan, sql, rows(RANKED), blank, lookups))
 
     def _total(self, totaller: Totaller, rows: Rows) -> Partition:
         writer, totals = self.new_writer(), totals_section(self.merger.plan)
@@ -149,7 +149,7 @@ class Reducer:
 
     def _cut_for_windows(self, loads: Iterable[pa.Table], blank: pa.Table) -> Partition:
         engine, plan, writer = self.merger.engine, self.merger.plan, self.new_writer()
-        section = Section(_RANKED, {}, {}, [f"k{i}" for i in plan.window_keys or ()])
+        section = Section(RANKED, {}, {}, [f"k{i}" for i in plan.window_keys or ()])
         for groups in loads:
             writer.cut(section, ordering.contenders(engine, plan, groups))
         return self._hold(writer.close(), blank)
@@ -166,7 +166,7 @@ class Reducer:
         for groups in loads:
             left = ordering.contenders(engine, plan, groups)
             left, some_marks = ordering.in_order(engine, plan, left)
-            writer.write(Block(_RANKED, left))
+            writer.write(Block(RANKED, left))
             marks += some_marks
         return self._hold(writer.close(), blank)._replace(marks=tuple(marks))
 

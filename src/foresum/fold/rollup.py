@@ -56,12 +56,16 @@ def by_loops(
 ) -> pa.Table | None:
     """The totals of a state or a section, with those of these aggregates of its values.
 
-    None if the rows are few, or of types that are left to DuckDB. A quantile's rows may repeat.
+    None for a quantile of few rows, or for types that are left to DuckDB. A quantile's rows may
+    repeat.
     """
     values = {i: f"d{value_numbers(plan)[i]}" for i in valued}
     ranked = [name for i, name in values.items() if plan.aggregates[i].function in QUANTILES]
     kinds = key_types(plan) | {name: value_types(plan)[name] for name in values.values()}
-    if not (loops.are_worthwhile(len(rows)) and can_add_up(rows, kinds, extreme_types(plan))):
+    is_worthwhile = loops.are_worthwhile(len(rows)) if ranked else len(rows)
+    if not (is_worthwhile and can_add_up(rows, kinds, extreme_types(plan))):
+        return None
+    if any(plan.aggregates[i].formula for i in valued):
         return None
     if not all(can_rank(plain(rows[name][:0])) for name in ranked):
         return None

@@ -17,7 +17,7 @@ from foresum.fold.answer import Lookups, steps_of
 from foresum.fold.blocks import Block, Extent, mapped_blocks
 from foresum.fold.cutting import MORSEL_ROWS, arrange, morsels, places
 from foresum.fold.merging import Merger
-from foresum.fold.reducing import Partition, Reducer
+from foresum.fold.reducing import RANKED, Partition, Reducer
 from foresum.fold.runs import disjoint_union, empty, state_of
 from foresum.fold.sections import (
     Section,
@@ -42,6 +42,7 @@ Pieces = Callable[[Plan], Iterable[pa.Table]]
 """As `scan.stream_rows` gives them."""
 
 
+COALESCED_BYTES = 2 << 20
 _GROUPS = "groups"
 
 
@@ -221,7 +222,25 @@ def find_brackets(
 
 
 def _rows(inputs: list[Extent], section: str) -> Iterator[pa.Table]:
-    return (rows for part in inputs for block in part.read(section) for rows in morsels(block.rows))
+    parts = (
+        rows for each in inputs for block in each.read(section) for rows in morsels(block.rows)
+    )
+    return parts if section == RANKED else _coalesced(parts)
+
+
+def _coalesced(parts: Iterator[pa.Table]) -> Iterator[pa.Table]:
+    """Joins the small ones. A reducer has one from each holder, and each has a fixed cost."""
+    small, size = list[pa.Table](), 0
+    for part in parts:
+        if len(part) > MORSEL_ROWS // 8 or (own := part.nbytes) > COALESCED_BYTES // 2:
+            yield part
+            continue
+        small.append(part)
+        if (size := size + own) > COALESCED_BYTES:
+            yield stack(small).combine_chunks()
+            small, size = [], 0
+    if small:
+        yield stack(small).combine_chunks() if small[1:] else small[0]
 
 
 def _rows_in(blocks: list[Block], section: str) -> Iterator[pa.Table]:

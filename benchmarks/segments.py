@@ -108,6 +108,7 @@ class Worker:
             list(range(SHARDS)),
             sole_key=self.key,
             inline_rows=2**40,
+            may_spare=True,
             program=segments.translate(self.engine, plan, layout),
         )
         return Order("job", Brief("", 0.0, plan, layout, {}, 1), task, Inputs({}, []))

@@ -6,7 +6,9 @@ import numpy as np
 import pyarrow as pa
 
 from foresum import fold
+from foresum.fold.state import SPARED
 from foresum.model.codec import ChunkSet
+from foresum.model.job import Request
 from foresum.model.shards import SPREAD, Sharding, segment_id
 from foresum.model.snapshot import Run
 from foresum.scan.pieces import Entries
@@ -63,6 +65,17 @@ class Sharded(Events):
     def compare(self, sql, is_compiled=True, **changes):
         plan = self.plan(sql)
         assert self.from_shards(plan, **changes) == (self.from_files(plan), is_compiled), sql
+
+    def compare_answer(self, plan, **changes):
+        """Compares the exact answer of a read that may spare rows. Says whether it spared any."""
+        state = self.scan(plan, may_spare=True, **changes).state(self.shards)
+        runs = (
+            Run(self.chunks, state),
+            fold.run_of(self.engine, plan, self.chunks, self.by_duckdb(plan)),
+        )
+        ours, theirs = (fold.finish(self.engine, plan, run, Request("")) for run in runs)
+        assert ours == theirs
+        return SPARED in state.column_names
 
     def bytes_read(self, *queries):
         meter = segments.Meter()

@@ -94,18 +94,25 @@ class Race(NamedTuple):
         return groups.select(self.keys).take(chosen[best]).append_column("score", [scores[best]])
 
 
+def ranked_by(plan: Plan) -> int | None:
+    """Gives the aggregate that orders the groups, if nothing but bare columns breaks its ties."""
+    if not (plan.order and (found := _RANK.fullmatch(plan.order[0].sql))):
+        return None
+    is_plain = all(_BARE.fullmatch(term.sql) for term in plan.order[1:])
+    return int(found[1] or found[2]) if is_plain else None
+
+
 def race_of(plan: Plan) -> Race | None:
     """None unless the plan keeps a few groups, by a score."""
-    if not (plan.limit and plan.order and plan.keys and LEADERS.applies_to(plan)):
+    if not (plan.limit and plan.keys and LEADERS.applies_to(plan)):
         return None
-    first, *others = plan.order
-    if not (found := _RANK.fullmatch(first.sql)):
+    if (i := ranked_by(plan)) is None:
         return None
-    aggregate, keys = plan.aggregates[i := int(found[1] or found[2])], key_types(plan)
+    first, aggregate, keys = plan.order[0], plan.aggregates[i], key_types(plan)
     functions = ("count", "sum", "max") if first.descending else ("min",)
     is_scored = aggregate.function in functions and NUMBER_TYPE.fullmatch(aggregate.type)
-    is_plain = are_plain(keys.values()) and all(_BARE.fullmatch(term.sql) for term in others)
-    if is_scored and is_plain and (wanted := plan.limit + plan.offset) <= MOST_WANTED:
+    wanted = plan.limit + plan.offset
+    if is_scored and are_plain(keys.values()) and wanted <= MOST_WANTED:
         return Race(list(keys), i, aggregate.function, wanted, first.nulls_first)
     return None
 

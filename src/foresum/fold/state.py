@@ -7,6 +7,7 @@ say. Every other column is an integer that adds:
     sum{i}:{p}, sq{i}:{p}    limb p of a sum, or of a sum of squares. An absent one is zero.
     up{i}, down{i}           the infinities met, by sign; a NaN is one of each. Absent, zero.
     own{i}                   further distinct values, which no other run can have. Absent, zero.
+    _spared                  only marks a state whose `_rows` leave out rows that add nothing.
 
 Large state may also have doubles that are not yet added, since one row's limbs would take far more
 room: `term{i}`, for a sum, and `root{i}`, for a sum and a sum of squares. Combining adds them.
@@ -28,6 +29,8 @@ from foresum.fold.limbs import Integers, Limbs
 from foresum.fold.numbering import Positions, as_integers, has_integers, number_rows
 from foresum.model.types import FLOATS
 from foresum.scan import from_state, to_state
+
+SPARED = "_spared"
 
 _PLAIN_TYPE = re.compile(
     r"U?(TINYINT|SMALLINT|INTEGER|BIGINT)|HUGEINT|DECIMAL\(\d+,\d+\)|BOOLEAN|VARCHAR|BLOB|UUID"

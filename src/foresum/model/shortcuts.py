@@ -151,6 +151,10 @@ LEADERS = Shortcut(
 )
 """A top N drops the groups that are proved to rank lower, before they are moved."""
 
+_SPARED = _AGGREGATION - _VARIANCES - _VALUES | _TOP | {"Aggregate.function=count_distinct"}
+SPARING = Shortcut(Plan, safe=_SPARED, unsafe=PRUNING.safe - _SPARED, name="sparing")
+"""A read of shards leaves out rows that add nothing to any aggregate."""
+
 REUSE = Shortcut(
     Job,
     safe=features("Job.", "id user submitted request table synopsis lookups edition format stale")

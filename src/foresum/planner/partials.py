@@ -11,6 +11,9 @@ end passes the small ones first, and the rest of a tranche that it cuts is scann
 Any run is right whatever it holds: one that mixes tranches only serves for less long.
 
 If the very same query comes to count the very same chunks, it takes the last job's answer too.
+
+A query's first job may spare itself the rows of shards that add nothing to its answer. Estimates
+could not go on from such runs, so they are not kept, and its next job reads every row.
 """
 
 import hashlib
@@ -23,6 +26,7 @@ from msgspec.structs import replace
 
 from foresum import fold
 from foresum.engine import Engine
+from foresum.fold.state import SPARED
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.job import EDITION
 from foresum.model.plan import Plan
@@ -32,6 +36,7 @@ from foresum.model.units import has_shards, shards_in, units_of
 from foresum.planner.inputs import Source
 from foresum.sql import may_read_clock, prune
 from foresum.sql.sliding import Window, inside, window_of
+from foresum.synopses.access import Paths
 from foresum.tables.summaries import rows_at
 
 GROWTH = 4
@@ -79,6 +84,7 @@ class Partials(NamedTuple):
     """Of the chunks that are inside a window that slides."""
     answered: Answered | None
     """By the very same plan."""
+    is_repeat: bool = False
 
     @property
     def chunks(self) -> ChunkSet:
@@ -100,7 +106,8 @@ def take(engine: Engine, source: Source, plan: Plan, kept: Kept | None) -> Parti
     else:
         window, answered = window_of(engine, plan, table.layout), None
         key, text = _key(source, plan, window), window.text
-    kept = kept if kept and kept.key == key else Kept(key, text, [], ChunkSet())
+    is_repeat = bool(kept and kept.key == key)
+    kept = kept if kept and is_repeat else Kept(key, text, [], ChunkSet())
     is_same = kept.window == text
     is_sliding = bool(window.conditions) and (not is_same or may_read_clock(job.request.sql))
     tranches = _tranches(engine, source, plan, window) if is_sliding else []
@@ -108,7 +115,15 @@ def take(engine: Engine, source: Source, plan: Plan, kept: Kept | None) -> Parti
     allowed = table.everything if is_same else within
     runs = [k.run for k in kept.runs if (is_same or k.is_inside) and k.run.chunks <= allowed]
     empty = kept.empty & table.everything if is_same else ChunkSet()
-    return Partials(key, text, runs, empty, _asked(source), tranches, answered)
+    return Partials(key, text, runs, empty, _asked(source), tranches, answered, is_repeat)
+
+
+def sparing(source: Source, paths: Paths, pruned: ChunkSet, taken: Partials | None) -> Paths:
+    """Lets the reads of shards spare rows, if they count all the chunks of a new query."""
+    path, count = paths.shards, len(source.table.chunks) - len(pruned)
+    if path is None or len(path.chunks) < count or (taken and taken.is_repeat):
+        return paths
+    return paths._replace(shards=path._replace(read=replace(path.read, may_spare=True)))
 
 
 def pruned_among(engine: Engine, source: Source, plan: Plan, chunks: ChunkSet) -> ChunkSet:
@@ -145,7 +160,8 @@ def _of_whole_chunks(engine: Engine, recorder: "Recorder") -> list[Run]:
     """Shards' runs serve only all together. Counts that list no ids can take no more chunks."""
     runs, parts = list[Run](), list[Run]()
     for run in recorder.runs:
-        (parts if has_shards(run.chunks) else runs).append(run)
+        if SPARED not in run.state.column_names:
+            (parts if has_shards(run.chunks) else runs).append(run)
     shards = recorder.shards
     if shards and sum(len(shards_in(part.chunks)) for part in parts) == shards.total:
         whole = fold.merge(engine, recorder.plan, parts)

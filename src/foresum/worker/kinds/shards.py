@@ -15,7 +15,6 @@ from foresum.model.snapshot import Run
 from foresum.model.tasks import Held, Outcome, ShardRead, ShardsCounted
 from foresum.model.units import units_of
 from foresum.synopses.shards import segments
-from foresum.synopses.shards.segments import loop
 from foresum.worker.kinds.base import Context, Kind, Order, send_or_hold, shuffle_of
 from foresum.worker.work import Job, Product, ShardRuns
 
@@ -62,8 +61,9 @@ def _read(
     room = (context.memory_mb << 20) // 4
     shelf = segments.shelf_of(engine, context.folder / "packs", task.generation, room)
     what = brief.plan, brief.layout, task.spans, task.chunks, task.program
-    query = segments.Query(*what, order.inputs.lookups, owns_keys=bool(task.sole_key))
-    left = list(task.shards) if native.has_loaded(loop.__name__) else []
+    uses = bool(task.sole_key), task.may_spare and not task.digest
+    query = segments.Query(*what, order.inputs.lookups, *uses)
+    left = list(task.shards) if all(map(native.has_loaded, segments.COMPILED)) else []
     while left:
         try:
             states = len(left) if task.is_apart else 1

@@ -1,7 +1,8 @@
 """The part of the loop that finds each row's group, and adds the row to that group's totals.
 
 A group is the place of its first total. Rows that add to one place wait for each other, so a small
-table has a few *lanes* for each group, which rows take in turn.
+table has a few *lanes* for each group, which rows take in turn. Sorted rows come in runs of one
+group, so rows are also taken from the quarters of a leaf in turn.
 """
 
 from typing import Any
@@ -50,7 +51,11 @@ def count_rows(at: Any) -> None:
     if state[m.IS_ONE_GROUP]:
         totals[fixed] += count
     else:
-        for i in range(count):
+        part = count >> 2
+        for i in range(part):
+            for quarter in range(4):
+                totals[groups[i + quarter * part]] += 1
+        for i in range(4 * part, count):
             totals[groups[i]] += 1
 
 
@@ -93,17 +98,25 @@ def add_whole(at: Any, code: Any) -> None:
     if code[m.OP] == m.COUNT:
         for i in range(count if is_one else 0):
             total += valid[i] ^ flip
-        for i in range(0 if is_one else count):
-            totals[groups[i]] += valid[i] ^ flip
+        _add_each(totals, groups, valid, flip, 0 if is_one else count)
     elif values[0] or not fields[m.IS_CONSTANT]:
         values_of(code[m.A], count)
         for i in range(count if fields[m.NULLS] else 0):
             values[i] &= -np.int64(valid[i])
         for i in range(count if is_one else 0):
             total += values[i]
-        for i in range(0 if is_one else count):
-            totals[groups[i]] += values[i]
+        _add_each(totals, groups, values, 0, 0 if is_one else count)
     totals[state[m.FIXED_GROUP]] += total
+
+
+@helper
+def _add_each(totals: Any, groups: Any, values: Any, flip: Any, count: Any) -> None:
+    part = count >> 2
+    for i in range(part):
+        for quarter in range(4):
+            totals[groups[i + quarter * part]] += values[i + quarter * part] ^ flip
+    for i in range(4 * part, count):
+        totals[groups[i]] += values[i] ^ flip
 
 
 @routine

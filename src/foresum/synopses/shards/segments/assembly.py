@@ -88,7 +88,7 @@ class Assembly:
         self._slots: dict[Column, int] = {}
         self._opened: set[tuple[Column, int]] = set()
         self._constants: dict[int | str | None, int] = {}
-        self._registers, self._tests = 0, list[Test]()
+        self._registers, self._tests, self._trials = 0, list[Test](), 0
 
     def slot(self, column: Column, mode: int = m.AS_VALUE) -> int:
         if (use := (column, _OPENED_AS.get(mode, m.AS_VALUE))) not in self._opened:
@@ -192,6 +192,12 @@ class Assembly:
         nulls = 0.5 if table.loses_values else domain.nulls / max(domain.rows, 1)
         return Value(at, *table.bounds, table.is_float, nulls)
 
+    def end_trial(self, is_kept: bool) -> None:
+        """Makes the instructions so far the trial for idle leaves, or else drops them."""
+        self.code = self.code if is_kept else []
+        self._trials = len(self.code)
+        self.known.clear()
+
     def narrow(self, condition: Value) -> None:
         self.emit(m.NARROW, condition)
         self.known.clear()
@@ -233,13 +239,16 @@ class Assembly:
             met += loop.run(self._at, 1)
         return met
 
-    def run(self, selection: Selection, place: int | None = None) -> Iterator[int]:
+    def run(
+        self, selection: Selection, place: int | None = None, wants_idle: bool = False
+    ) -> Iterator[int]:
         """Runs the loop over the segments, or over the one at that place.
 
         It yields `FULL` or `OUT_OF_WINDOW`, and no other assembly may run until it is resumed.
         """
         state = self.state
         self._enter(selection, place or 0, len(selection.table) if place is None else place + 1)
+        state[m.TRIAL_COUNT], state[m.WANTS_IDLE], state[m.SPARED] = self._trials, wants_idle, 0
         while True:
             state[m.STATUS] = state[m.BYTES_READ] = 0
             loop.run(self._at, 0)

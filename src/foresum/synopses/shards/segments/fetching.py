@@ -105,9 +105,15 @@ def fetch(at: Any, column: Any, plane: Any) -> None:
 
 @routine
 def fetch_rows(at: Any, column: Any, plane: Any, listed: Any, count: Any) -> None:
-    """Does the same for any list of at least one row. A list of all the rows is not looked at."""
-    head, out = head_of(column, plane, int64s_at(at)[m.LEAF]), codes_at(at + m.CODES_AT)
-    if is_constant(head) or not _unpack(at, column, plane, codes_at(listed), count):
+    """Does the same for any list of at least one row. A list of all the rows is not looked at.
+
+    A trial for idleness ends as soon as it needs a page.
+    """
+    state, out = int64s_at(at), codes_at(at + m.CODES_AT)
+    head, is_trial = head_of(column, plane, state[m.LEAF]), state[m.IDLENESS] != 0
+    if is_trial and not is_constant(head):
+        state[m.IDLENESS] = m.BUSY
+    if is_trial or is_constant(head) or not _unpack(at, column, plane, codes_at(listed), count):
         code = head[m.MOST_CODE]
         for i in range(count):
             out[i] = code
@@ -147,6 +153,10 @@ def fetch_steps(at: Any, column: Any, plane: Any, end: Any, most: Any, target: A
     leaf = int64s_at(at)[m.LEAF]
     head = head_of(column, plane, leaf)
     done, used = pages.unpack_steps(_page_of(column, plane, leaf), head, end, most, target)
+    coming = int64s_at(at)[m.NEXT_LEAF]
+    for line in range(0, used + 2 * m.LINE, m.LINE):
+        prefetch(_page_of(column, plane, coming) + line)
+    prefetch(_page_of(column, plane, coming + 1) - 8)  # which has its blocks' checksums
     blocks = pages.blocks_between(np.int64(head[m.SHAPE]) >> m.PATCHES_SHIFT, 0, used)
     return done if _check(at, column, plane, blocks) else 0
 

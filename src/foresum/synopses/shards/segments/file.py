@@ -4,6 +4,8 @@ The footer has a checksum of every part but the pages, whose checksums are in th
 is mapped, so only what is used is read.
 """
 
+import ctypes
+import mmap
 import os
 import struct
 from pathlib import Path
@@ -26,6 +28,10 @@ TRAILER = struct.Struct("<II4sI")
 """It has the footer's length and checksum, and then the two below."""
 MAGIC, VERSION = b"FSSG", 4
 CHUNK = "_chunk"
+USUAL_FOOTER = 16 << 10
+_madvise = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)(
+    ("madvise", ctypes.CDLL(None))
+)
 
 
 class Damaged(Error):
@@ -125,6 +131,8 @@ class Segment:
             with pa.memory_map(str(path)) as file:  # the mapping then holds no descriptor
                 status = os.fstat(file.fileno())
                 self._data = np.frombuffer(file.read_buffer(), np.uint8)
+            self.size, self.address = len(self._data), address_of(self._data)
+            self.expect(Region(max(self.size - USUAL_FOOTER, 0), min(self.size, USUAL_FOOTER)))
             length, *rest = TRAILER.unpack(self._data[-TRAILER.size :].tobytes())
             data = self._data[-TRAILER.size - length : -TRAILER.size].tobytes()
             if rest != [crc32(data), MAGIC, VERSION]:
@@ -132,7 +140,6 @@ class Segment:
             self.footer = decode(data, Footer)
         except (FileNotFoundError, ValueError, struct.error, msgspec.DecodeError) as error:
             raise Damaged(path) from error
-        self.size, self.address = len(self._data), address_of(self._data)
         is_whole = self.footer.facts.size + length + TRAILER.size == self.size
         if not is_whole or self.footer.name != (name or Path(path).stem):
             raise Damaged(path)
@@ -148,7 +155,13 @@ class Segment:
         """Each column takes so many bytes."""
         return {name: stored.size for name, stored in self.footer.columns.items()}
 
+    def expect(self, region: Region) -> None:
+        """Has just this part brought from the disk. A page fault may bring megabytes around it."""
+        before = region.at % mmap.PAGESIZE
+        _madvise(self.address + region.at - before, region.size + before, mmap.MADV_WILLNEED)
+
     def read(self, region: Region) -> Bytes:
+        self.expect(region)
         data = self._data[region.at : region.at + region.size].copy()  # the file could change later
         if crc32(data.data) != region.checksum:
             raise Damaged(self.path)
@@ -157,7 +170,7 @@ class Segment:
     def heads(self, plane: Plane, checks_pages: bool = False) -> tuple[Codes, Codes]:
         """Gives the heads of a plane's pages, and new notes of them."""
         heads = self.read(plane.heads).view(np.uint32)
-        notes = np.zeros(m.NOTE_SIZE * len(self.starts), np.uint32)
+        notes = np.zeros(m.NOTE_SIZE * (len(self.starts) + 1), np.uint32)
         if pages.locate(heads, self.starts, notes, checks_pages * (self.address + plane.pages.at)):
             raise Damaged(self.path)
         return heads, notes

@@ -48,10 +48,24 @@ def run(at: int, only_counts: int) -> int:
 
 @helper
 def _run_leaf(at: Any) -> None:
-    state, place = int64s_at(at), 0
+    state, trials = int64s_at(at), int64s_at(at)[m.TRIAL_COUNT]
+    if trials:
+        state[m.CHOSEN_COUNT], state[m.IDLENESS] = 1, m.IDLE_BIT
+        _run_code(at, np.int64(0), trials)
+        idleness, state[m.IDLENESS] = state[m.IDLENESS] % m.BUSY, 0
+        if (idleness != 0) != (state[m.WANTS_IDLE] != 0):
+            state[m.SPARED] |= idleness
+            state[m.BYTES_READ] += 4 * m.HEAD_SIZE
+            return
     selecting.choose_rows(at)
     state[m.FIXED_GROUP], state[m.IS_ONE_GROUP] = 0, 1
-    while place < state[m.CODE_COUNT] and state[m.CHOSEN_COUNT] and state[m.STATUS] <= m.FULL:
+    _run_code(at, trials, state[m.CODE_COUNT])
+
+
+@routine
+def _run_code(at: Any, place: Any, end: Any) -> None:
+    state = int64s_at(at)
+    while place < end and state[m.CHOSEN_COUNT] and state[m.STATUS] <= m.FULL:
         code = int64s_at(state[m.CODE] + 8 * m.INSTRUCTION_SIZE * place)
         if code[m.OP] >= m.JUNCTION:
             computing.compute(at, code)
@@ -59,7 +73,7 @@ def _run_leaf(at: Any) -> None:
             _add(at, code)
         else:
             place += _move(at, code)
-        place += 1
+        place = end if state[m.IDLENESS] == m.BUSY else place + 1
 
 
 @helper
@@ -76,6 +90,8 @@ def _move(at: Any, code: Any) -> Any:
         adding.number(at, code)
     elif op == m.EMIT:
         _emit(at, code)
+    elif op == m.IDLE:
+        _try_idle(at, code)
     elif op == m.NARROW:
         computing.mark_true(at, code[m.A], count)
         selecting.narrow(at)
@@ -86,6 +102,16 @@ def _move(at: Any, code: Any) -> Any:
             fetching.make_constant(code[m.OUT], 0, False)
             return code[m.X]
     return 0
+
+
+@helper
+def _try_idle(at: Any, code: Any) -> None:
+    """Ends the trial unless a register is null, or is zero where X allows that."""
+    state, fields = int64s_at(at), int64s_at(code[m.A])
+    if fields[m.NULLS] != m.ALL:
+        state[m.IDLENESS] |= m.ZEROS_BIT
+        if not code[m.X] or int64s_at(code[m.A] + m.VALUES_AT)[0]:
+            state[m.IDLENESS] = m.BUSY
 
 
 @helper

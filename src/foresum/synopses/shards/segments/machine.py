@@ -55,12 +55,12 @@ NONE, SOME, ALL = range(3)
 
 # `OUT`, `A`, `B` and `C` are addresses of registers. `assembly` says what each operation takes.
 OP, OUT, A, B, C, X, Y, Z, INSTRUCTION_SIZE = range(9)
-LOAD, MAP, NARROW, UNLESS, NUMBER, EMIT = range(6)
-KEY, COUNT_ROWS, COUNT, SUM, FLOAT_SUM, BEST, BEST_OF, DISTINCT = range(6, 14)
-JUNCTION, IS_NULL, CHOOSE, ONLY_IF, INDEX = range(14, 19)
-COMPARE, RANK, PLUS, MINUS, TIMES, DIVIDE, HALF = range(19, 26)
-TO_FLOAT, FLOAT_PLUS, FLOAT_MINUS, FLOAT_TIMES, FLOAT_OVER, PRODUCT_ERROR = range(26, 32)
-NEGATIVE, ABSOLUTE, FLOOR, CEIL = range(32, 36)
+LOAD, MAP, NARROW, UNLESS, NUMBER, EMIT, IDLE = range(7)
+KEY, COUNT_ROWS, COUNT, SUM, FLOAT_SUM, BEST, BEST_OF, DISTINCT = range(7, 15)
+JUNCTION, IS_NULL, CHOOSE, ONLY_IF, INDEX = range(15, 20)
+COMPARE, RANK, PLUS, MINUS, TIMES, DIVIDE, HALF = range(20, 27)
+TO_FLOAT, FLOAT_PLUS, FLOAT_MINUS, FLOAT_TIMES, FLOAT_OVER, PRODUCT_ERROR = range(27, 33)
+NEGATIVE, ABSOLUTE, FLOOR, CEIL = range(33, 37)
 
 # `LOAD` gives one of these. `AS_PRESENCE` only tells which rows are null.
 AS_VALUE, AS_CODE, AS_NUMBER, AS_PRESENCE = range(4)
@@ -71,7 +71,11 @@ PAIRS, PAIR_COUNT, PAIR_ROOM, BITMAPS, WORDS, GROUP_SHIFT, PAIR_SET_SIZE = range
 # The state of the loop. `COLUMNS` has, by slot, the address of that column of the first segment.
 SEGMENTS, SEGMENT_COUNT, COLUMNS, TESTS, TEST_COUNT, CODE, CODE_COUNT = range(7)
 TOTALS, LANE_STRIDE, STAMP, BYTES_READ, STATUS, EMITTED, EMIT_ROOM = range(7, 14)
-SEGMENT, LEAF, NEXT_LEAF, ROWS, CHOSEN_COUNT, FIXED_GROUP, IS_ONE_GROUP, STATE_SIZE = range(14, 22)
+SEGMENT, LEAF, NEXT_LEAF, ROWS, CHOSEN_COUNT, FIXED_GROUP, IS_ONE_GROUP = range(14, 21)
+# The first `TRIAL_COUNT` instructions read no page, and only find the leaf's `IDLENESS`. The loop
+# passes over the other leaves if it `WANTS_IDLE`, or else over those, whose bits `SPARED` collects.
+TRIAL_COUNT, IDLENESS, WANTS_IDLE, SPARED, STATE_SIZE = range(21, 26)
+IDLE_BIT, ZEROS_BIT, BUSY = 1, 2, 4
 # Its scratch arrays follow it, at these bytes.
 ONES_AT, ZEROS_AT, MARKS_AT = (256 + n * ROOM for n in range(3))
 CHOSEN_AT, CODES_AT, GROUPS_AT, PLACES_AT, RIVALS_AT, RIVAL_GROUPS_AT = (

@@ -208,7 +208,6 @@ def locate(heads: Codes, starts: Codes, notes: Codes, pages: int) -> int:
             start, length = block_at(size, block)
             damaged += checksum(pages + at + start, length) != codes_at(pages + at + size)[block]
         at += _stored_size(size)
-    notes[len(notes) - m.NOTE_SIZE + m.START] = at >> 3
     return damaged
 
 

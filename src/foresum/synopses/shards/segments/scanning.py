@@ -39,6 +39,8 @@ class Query(NamedTuple):
     owns_keys: bool = False
     """Whether the state will be merged only with that of other shards, for the same chunks. A
     distinct count of the key then has its light keys as counts, in `own{i}`."""
+    may_spare: bool = False
+    """Whether the state will serve only the plan's exact answer. See `sparing`."""
 
 
 class ShardScan:
@@ -64,7 +66,8 @@ class ShardScan:
         columns = {c.name: c for c in query.layout.columns if c.name in plan.columns}
         self._source = Source(shelf, list(self._selections.values()), query.chunks, columns, meter)
         key = self._source.key
-        self._begin = partial(Pass, self._source, plan, self._program, key, query.owns_keys, states)
+        uses = query.owns_keys, query.may_spare, states
+        self._begin = partial(Pass, self._source, plan, self._program, key, *uses)
         self._passes: dict[int | None, Pass] = {}
         """This is empty once the loop has declined the plan."""
         if self._program.is_whole and shards:

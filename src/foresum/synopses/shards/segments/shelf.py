@@ -191,6 +191,8 @@ class Shard:
             for plane in stored.planes:
                 if plane not in opened.planes:
                     heads, notes = map(kept, segment.heads(plane))
+                    if plane is stored.planes[0] or plane.pages.size < facts.rows:
+                        segment.expect(plane.pages)  # wide, fine planes are seldom read
                     at = segment.address + plane.pages.at
                     opened.planes[plane] = [plane.unit, heads, at, notes]
                 fields += opened.planes[plane]

@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 
 from foresum.fold import leaders
+from foresum.fold.state import SPARED
 from foresum.model.plan import Plan
 from foresum.native import Int64s, address_of
 from foresum.scan.columns import key_types, value_numbers, value_types
@@ -14,7 +15,7 @@ from foresum.scan.decode import Unsupported, arrow_type
 from foresum.scan.decode.numbering import grown
 from foresum.scan.kernel.aggregation import integers
 from foresum.scan.kernel.formulas import Formula
-from foresum.synopses.shards.segments import lowering
+from foresum.synopses.shards.segments import lowering, sparing
 from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments.adding import LANES
 from foresum.synopses.shards.segments.assembly import Assembly, Source
@@ -27,6 +28,8 @@ from foresum.synopses.shards.segments.shelf import Selection
 
 LANE_CELLS = 1024
 """A table of so few totals has lanes."""
+TURNED_CELLS = 2**16
+"""So many totals become columns at a time, which keeps them in the processor's cache."""
 MOST_CELLS, PIECE_PART = 2**26, 4
 """A table has no more totals than these, or than would fill the shelf's room. A piece ends with the
 shard that brings it this part of that."""
@@ -56,6 +59,7 @@ class Pass:
         program: Program,
         key: str | None,
         owns_keys: bool,
+        may_spare: bool,
         tables: int,
         grouped: int | None,
     ) -> None:
@@ -65,7 +69,10 @@ class Pass:
         self._is_first = grouped == passes_of(program, key)[0]
         self._cells = min(MOST_CELLS, source.shelf.room // 8)
         self._code = code = Assembly(source)
-        for condition in code.add_tests(program.conditions):
+        conditions = code.add_tests(program.conditions)
+        if may_spare and passes_of(program, key) == [None] and sparing.applies_to(plan, program):
+            sparing.add_trial(code, plan, program)
+        for condition in conditions:
             code.narrow(lowering.lower(code, condition))
         measures = program.measures if self._is_first else ()
         keys = [*program.keys, *([] if grouped is None else [program.values[grouped]])]
@@ -97,7 +104,7 @@ class Pass:
         self._groups.clear()
         self._totals: Int64s = np.zeros(0, np.int64)
         self._counts = {j: np.zeros(0, np.int64) for j in self._pairs}
-        taken = rows = 0
+        taken = rows = self._spared = 0
         listed: list[pa.Table] = []
         for selection in selections:
             if (rows := rows + selection.rows) > MOST_ROWS:
@@ -111,7 +118,19 @@ class Pass:
                 break
         if not taken:
             raise Unsupported("a shard with more rows than a total can count")
-        return taken, [self._table(selections[0].shard.keys), *listed]
+        groups, columns = self._totalled()
+        if self._spared and not self._can_spare(columns):
+            for selection in selections[:taken]:
+                listed += self._add(selection, wants_idle=True)
+            groups, columns = self._totalled()
+        elif self._spared:
+            columns[SPARED] = pa.array(np.zeros(len(groups), np.int8))
+        return taken, [self._table(groups, columns, selections[0].shard.keys), *listed]
+
+    def _can_spare(self, columns: Columns) -> bool:
+        groups, filled = self._groups, np.count_nonzero(columns["_rows"])
+        are_all = groups.is_dense and not groups.is_by_shard and filled == len(groups)
+        return sparing.can_spare(self._plan, self._spared, _table(columns), bool(are_all))
 
     def _count_keys(self, value: Formula) -> PairSet:
         code, pairs, is_filtered = self._code, PairSet(), value.kind == "Filtered"
@@ -124,18 +143,20 @@ class Pass:
         code.emit(m.DISTINCT, numbers, x=address_of(pairs.record))
         return pairs
 
-    def _add(self, selection: Selection) -> list[pa.Table]:
+    def _add(self, selection: Selection, wants_idle: bool = False) -> list[pa.Table]:
         groups, shard = self._groups, selection.shard
         shift = (self._lanes * self._width).bit_length() - 1
         for pairs in self._pairs.values():
             pairs.begin(len(shard.keys), len(groups) if groups.is_dense else None, shift)
         self._make_room()
-        for status in self._code.run(selection):
+        for status in self._code.run(selection, wants_idle=wants_idle):
             if status == m.OUT_OF_WINDOW:
                 self._measures.widen()
                 raise Widened
             self._make_room()
-        return [table for j in self._pairs if (table := self._end_pairs(j, shard.keys))]
+        self._spared |= self._code.state[m.SPARED]
+        ended = () if wants_idle else self._pairs  # an idle leaf has no pair
+        return [table for j in ended if (table := self._end_pairs(j, shard.keys))]
 
     def _make_room(self) -> None:
         if (cells := self._groups.make_room() * self._lanes * self._width) > self._cells:
@@ -165,26 +186,27 @@ class Pass:
         arrays = self._groups.arrays(groups, [self._kinds[name] for name in self._names], keys)
         return dict(zip(self._names, arrays, strict=True))
 
-    def _table(self, keys: Keys) -> pa.Table:
+    def _totalled(self) -> tuple[Int64s, Columns]:
+        """Gives the groups that have rows, and their columns of the state."""
         groups, totals = self._filled()
-        if self._race:
-            rows, is_whole = (
-                _table(self._measures.columns(totals)),
-                self._groups.are_light(groups, keys),
-            )
-            kept = np.flatnonzero(~leaders.are_beaten(self._race, rows, is_whole))
-            groups, totals = groups[kept], totals.take(kept, axis=1)
-        columns = self._keys(groups, keys)
-        if self._is_first:
-            columns |= self._measures.columns(totals)
-        for i, j in value_numbers(self._plan).items() if self._pairs else ():
+        columns = self._measures.columns(totals)
+        for i, j in value_numbers(self._plan).items() if self._pairs and self._owns_keys else ():
             if j in self._pairs:
-                columns[f"d{j}"] = pa.nulls(len(groups), self._kinds[f"d{j}"])
-                if self._owns_keys:
-                    columns[f"own{i}"] = self._counts[j][groups]
+                self._counts[j] = grown(self._counts[j], len(self._groups))
+                columns[f"own{i}"] = self._counts[j][groups]
+        return groups, columns
+
+    def _table(self, groups: Int64s, totals: Columns, keys: Keys) -> pa.Table:
+        if self._race:
+            is_whole = self._groups.are_light(groups, keys)
+            kept = np.flatnonzero(~leaders.are_beaten(self._race, _table(totals), is_whole))
+            groups, totals = groups[kept], {name: each.take(kept) for name, each in totals.items()}
+        columns = self._keys(groups, keys) | (totals if self._is_first else {})
+        for j in self._pairs:
+            columns[f"d{j}"] = pa.nulls(len(groups), self._kinds[f"d{j}"])
         if (j := self._grouped or 0) == self._grouped and j in self._program.weighted:
             is_valid = pa.chunked_array([columns[f"d{j}"]]).is_valid().to_numpy()
-            columns[f"w{j}"] = totals[0] * is_valid
+            columns[f"w{j}"] = totals["_rows"] * is_valid
         return _table(columns)
 
     def _filled(self) -> tuple[Int64s, Int64s]:
@@ -194,7 +216,10 @@ class Pass:
         for place in self._measures.extremes if self._lanes > 1 else ():
             totals[:, place] = lanes[:, :, place].view(np.uint64).max(axis=1).view(np.int64)
         groups = np.flatnonzero(totals[:, 0] != 0) if self._names else np.zeros(1, np.int64)
-        return groups, np.ascontiguousarray(totals.take(groups, axis=0).T)
+        turned, step = np.empty((self._width, len(groups)), np.int64), TURNED_CELLS // self._width
+        for start in range(0, len(groups), step):
+            turned[:, start : start + step] = totals.take(groups[start : start + step], axis=0).T
+        return groups, turned
 
 
 def _table(columns: Columns) -> pa.Table:

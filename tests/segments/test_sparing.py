@@ -1,0 +1,84 @@
+"""Leaves that add nothing are left out, but never if the answer would show it."""
+
+from itertools import product
+from random import Random
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from foresum.synopses.shards import segments
+from tests.segments.rig import Sharded
+
+MEASURES = [
+    "sum(price)",
+    "sum(price) / 1e6",
+    "avg(price * x)",
+    "count(price)",
+    "count(*) FILTER (won)",
+    "count_if(won)",
+    "count_if(rare)",
+    "sum(CASE WHEN rare THEN price ELSE 0 END)",
+    "max(x) FILTER (rare)",
+    "min(price)",
+    "count(DISTINCT k) FILTER (won)",
+    "sum(hour(ts)) FILTER (rare)",
+    "sum(hour(ts))",
+    "count(*)",
+]
+KEYS = ["kind", "lost", "shop", "k", "shop, kind"]
+FILTERS = ["true", "shop = 3", "NOT won", "x + shop > 190"]
+ORDERS = ["DESC", "ASC", "DESC NULLS FIRST"]
+
+
+@pytest.fixture(scope="module")
+def events(tmp_path_factory):
+    folder, random, rows = tmp_path_factory.mktemp("sparse"), np.random.default_rng(1), 20_000
+    for number in range(2):
+        shop = random.integers(0, 200, rows)
+        won = (random.random(rows) < 0.3) & (shop % 10 > 0)
+        columns = {
+            "k": random.integers(0, 9000, rows),
+            "shop": shop,
+            "kind": random.choice(["a", "b", "c"], rows),
+            "lost": np.where(won, 0, shop % 3),
+            "won": won,
+            "rare": random.random(rows) < 0.004,
+            "price": pa.array(random.integers(-900, 800, rows), mask=~won),
+            "x": random.normal(0, 9, rows),
+            "ts": random.integers(0, 10**12, rows).astype("M8[us]"),
+        }
+        pq.write_table(pa.table(columns), folder / f"{number}.parquet")
+    return Sharded(folder, "k", [5], {"shop": 0.3}, span_chunks=1)
+
+
+@pytest.mark.parametrize("first", MEASURES)
+def test_the_answer_is_that_of_every_row(events, first):
+    pick = Random(first).choice
+    for keys, order in product(["", *KEYS], ORDERS):
+        sql = f"{first} AS m, {pick([first, pick(MEASURES)])} FROM events WHERE {pick(FILTERS)}"
+        limit = pick(["5", "5", "100 OFFSET 90"])
+        sql = f"{keys}, {sql} GROUP BY ALL ORDER BY m {order} LIMIT {limit}" if keys else sql
+        print(sql)
+        events.compare_answer(events.plan(f"SELECT {sql}"))
+
+
+@pytest.mark.parametrize(
+    ("select", "spares"),
+    [
+        ("sum(price), count_if(won) WHERE x > 0", True),
+        ("kind, count_if(won) GROUP BY 1 ORDER BY 2 LIMIT 10", True),
+        ("shop, sum(price), count(*) FILTER (won) GROUP BY 1 ORDER BY 2 DESC LIMIT 10", True),
+        ("k, max(price) GROUP BY 1 ORDER BY 2 DESC LIMIT 10", True),
+        ("shop, count(DISTINCT k) FILTER (won) GROUP BY 1 ORDER BY 2 DESC LIMIT 10", True),
+        ("shop, sum(price) GROUP BY 1 ORDER BY 2 DESC LIMIT 190", False),
+        ("kind, sum(price) GROUP BY 1", False),
+    ],
+)
+def test_idle_leaves_are_not_read(events, select, spares):
+    plan, meters = events.plan(f"FROM events SELECT {select}"), [segments.Meter() for _ in "ab"]
+    assert events.compare_answer(plan) == spares
+    for may_spare, meter in enumerate(meters):
+        events.scan(plan, meter, may_spare=may_spare).state(events.shards)
+    assert (meters[1].bytes_read < meters[0].bytes_read) == spares

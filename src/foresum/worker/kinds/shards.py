@@ -7,7 +7,7 @@ from itertools import chain
 
 import pyarrow as pa
 
-from foresum import native
+from foresum import fold, native
 from foresum.engine import Engine
 from foresum.estimate.shards import digest
 from foresum.model.plan import Plan
@@ -15,6 +15,7 @@ from foresum.model.snapshot import Run
 from foresum.model.tasks import Held, Outcome, ShardRead, ShardsCounted
 from foresum.model.units import units_of
 from foresum.synopses.shards import segments
+from foresum.synopses.shards.scouting import scout
 from foresum.worker.kinds.base import Context, Kind, Order, send_or_hold, shuffle_of
 from foresum.worker.work import Job, Product, ShardRuns
 
@@ -66,6 +67,10 @@ def _read(
     left = list(task.shards) if all(map(native.has_loaded, segments.COMPILED)) else []
     while left:
         try:
+            if task.scouts:
+                report = scout(engine, shelf, query, left, meter, task.scouts * len(left))
+                blank = Run(units_of(left), fold.empty(engine, brief.plan).state)
+                return ShardRuns([blank], [], [Run(blank.chunks, report)])
             states = len(left) if task.is_apart else 1
             scan = segments.ShardScan(engine, shelf, query, left, meter, states)
             while left:

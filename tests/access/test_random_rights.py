@@ -227,7 +227,7 @@ class Game:
                     assert pg.execute(sql).fetchall() == [(table.value,)] * ROWS, self.told
                 else:
                     with pytest.raises(
-                        psycopg.Error, match='"y" not found' if allowed else "private"
+                        psycopg.Error, match="no column y" if allowed else "private"
                     ):
                         pg.execute(sql)
 

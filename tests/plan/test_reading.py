@@ -96,8 +96,9 @@ def test_the_binder_can_open_no_file(tmp_path):
     (tmp_path / "rows.csv").write_text("a\n1\n")
     with pytest.raises(QueryError, match="disabled"):
         Binder({}).describe(f"FROM read_csv('{tmp_path / 'rows.csv'}')")
-    with pytest.raises(QueryError, match="locked"):
-        binder._engine().execute("SET enable_external_access = true")
+    for is_optimized in (False, True):
+        with pytest.raises(QueryError, match="locked"):
+            binder._engine(is_optimized).execute("SET enable_external_access = true")
 
 
 @pytest.mark.parametrize("field", [{"novelty": 1}, {"unpruned_offset": 5}, {"type": "LOGICAL_NEW"}])

@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 
 from foresum import fold, scan, tables
 from foresum.engine import Engine
@@ -13,6 +14,7 @@ from foresum.plan import compile_query
 from foresum.planner import scripts
 from foresum.scan.source import ChunkSource
 from foresum.sql import table_names
+from tests.plan.runner import Runner
 from tests.sql.messy import NOW
 
 
@@ -20,7 +22,7 @@ class Desk:
     """Each folder is a table that is too large to be a lookup, however few its rows."""
 
     def __init__(self, folders: dict[str, Path], lookups: dict[str, pa.Table]) -> None:
-        self.engine, self.lookups = Engine(), lookups
+        self.engine, self.folders, self.lookups = Engine(), folders, lookups
         self.tables = {n: tables.survey_here(self.engine, n, str(at)) for n, at in folders.items()}
         self.source = ChunkSource(next(iter(folders.values())))
         self.stages = 0
@@ -37,16 +39,24 @@ class Desk:
             else:
                 cells = self._run(plan, self.lookups)
                 return cells.rename_columns([output.name for output in plan.outputs])
-        return self._in_stages(
-            scripts.Question(Request(sql, params=params), NOW.timestamp(), layouts, self.lookups)
-        )
+        request = Request(sql, params=params)
+        try:
+            return self._in_stages(
+                scripts.Question(request, NOW.timestamp(), layouts, self.lookups)
+            )
+        except QueryError as error:
+            if not (error.is_unsupported and layouts):
+                raise
+        self.stages, files = 0, {name: sorted(self.folders[name].iterdir()) for name in layouts}
+        large = {name: list(map(pq.read_table, own)) for name, own in files.items()}
+        return Runner(large, self.lookups).answer(sql, params=params)
 
     def _in_stages(self, question: scripts.Question) -> pa.Table:
         engine, results = self.engine, {}
         course = scripts.course_of(engine, question, results)
         while due := [s for s in course.script.stages if s.name not in results]:
             lookups = self.lookups | results
-            cells = self._run(self._plan(due[0].sql, due[0].table, lookups), lookups)
+            cells = self._run(self._plan(due[0].sql, due[0].table, lookups, is_stage=True), lookups)
             self.stages += 1
             if course.script.rest is None and len(due) == 1:
                 return cells.rename_columns(course.names)
@@ -56,9 +66,11 @@ class Desk:
         cells = scripts.exact_answer(engine, question, course, results).cells
         return cells.rename_columns(course.names)
 
-    def _plan(self, sql, table, lookups, params=None):
+    def _plan(self, sql, table, lookups, params=None, is_stage=False):
         layout, request = self.tables[table].layout, Request(sql, params=params)
-        return compile_query(self.engine, request, table, layout, lookups, NOW.timestamp())
+        return compile_query(
+            self.engine, request, table, layout, lookups, NOW.timestamp(), is_stage
+        )
 
     def _run(self, plan, lookups) -> pa.Table:
         engine, table = self.engine, self.tables[plan.table]

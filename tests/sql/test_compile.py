@@ -9,6 +9,8 @@ from foresum.sql import table_names
 from foresum.sql.functions import AGGREGATES, CLOCKS, OPERATORS, SCALARS, WINDOWS
 from foresum.sql.mistake import suggest
 
+NARROW = "(SELECT id, n FROM events) AS events"
+
 
 def test_a_plan_is_cut_at_the_aggregation(messy):
     plan = messy.plan("""
@@ -103,8 +105,6 @@ def test_table_names_leave_out_ctes():
         ("COPY events TO 'out.csv'", "other than SELECT"),
         ("EXPLAIN SELECT count(*) FROM events", "The exceptions are"),
         ("FROM events ORDER BY random() LIMIT 3", "use hash"),
-        ("SELECT skewness(n) FROM events", "in a CTE, and aggregate that"),
-        ("SUMMARIZE events", "SUMMARIZE"),
         ("SELECT count(*) FROM events WHERE n = '\0'", "NUL"),
         ("SELECT count(*) FROM read_csv('x.csv')", "table function read_csv"),
         ("SELECT count(*) FROM events, 'x.csv'", "no table x.csv"),
@@ -117,39 +117,16 @@ def test_table_names_leave_out_ctes():
         ("SELECT getenv('HOME'), count(*) FROM events", "function getenv"),
         ("SELECT max(c), uuid() FROM (SELECT count(*) c FROM events)", "function uuid"),
         ("SELECT max(age(ts)) FROM events", "age with one argument"),
-        ("SELECT unnest(geo), count(*) FROM events GROUP BY 1", "unnest of STRUCT"),
+        ("SELECT unnest(geo), count(*) FROM events GROUP BY 1", "UNNEST of struct"),
         ("SELECT sum(_weight) FROM events", "no column _weight"),
         ("SELECT count(*) FROM events GROUP BY _chunk", "no column _chunk"),
         ("SELECT count(*) FROM events USING SAMPLE 5", "SAMPLE"),
         ("SELECT country COLLATE nocase, count(*) FROM events GROUP BY 1", "COLLATE"),
-        ("SELECT first(n) FROM events", "give it an ORDER BY"),
-        ("SELECT mad(n) FROM events", "This use of mad"),
-        ("SELECT avg(ts) FROM events", "avg of TIMESTAMP"),
-        ("SELECT quantile_cont(n, -0.5) FROM events", "from 0 to 1"),
-        ("SELECT max(COLUMNS('n')) FROM events", "COLUMNS"),
-        ("SELECT n FROM events ORDER BY COLUMNS(* EXCLUDE (n)) LIMIT 1", "COLUMNS"),
-        ("SELECT n FROM events ORDER BY COLUMNS(* REPLACE (-n AS n)) LIMIT 1", "COLUMNS"),
-        ("SELECT n FROM events ORDER BY COLUMNS(* EXCLUDE (events.n)) LIMIT 1", "COLUMNS"),
-        ("SELECT n FROM events ORDER BY COLUMNS(*), n LIMIT 1", "COLUMNS"),
-        ("SELECT sum(sum(n)) FROM events", "cannot hold an aggregate"),
-        ("SELECT count(*) FROM events WHERE sum(n) > 0", "WHERE cannot hold an aggregate"),
-        ("SELECT n, count(*) FROM events", "n must be in GROUP BY"),
-        ("SELECT 1 FROM events GROUP BY ALL", "neither a key nor an aggregate"),
-        ("SELECT count(*) FROM events GROUP BY 3", "from 1 to 1"),
-        ("SELECT count(*) FROM events LIMIT 10%", "percentage"),
-        ("SELECT DISTINCT ON (n) n FROM events", "DISTINCT ON"),
-        ("SELECT DISTINCT n FROM events QUALIFY count(*) OVER () > 9", "window over rows"),
-        ("FROM events QUALIFY rank() OVER (ORDER BY n) = 1 LIMIT 5", "window over rows"),
-        ("SELECT sum(r) FROM (SELECT rank() OVER () AS r FROM events)", "window over rows"),
-        ("SELECT count(*) FROM events WHERE n > (SELECT avg(n) FROM events)", "more than once"),
-        ("SELECT count(*) FROM events WHERE n IN (SELECT n + 1 FROM events)", "more than once"),
-        ("SELECT count(*) FROM events a JOIN events b USING (id)", "join of events to itself"),
-        ("SELECT count(*) FROM (FROM events UNION ALL FROM events)", "before any UNION"),
-        ("SELECT count(*) FROM countries LEFT JOIN events USING (country)", "This LEFT JOIN"),
-        ("SELECT count(*) FROM events FULL JOIN countries USING (country)", "FULL JOIN"),
-        ("SELECT count(*) FROM events ASOF JOIN labels ON n >= num", "ASOF JOIN"),
-        ("SELECT (SELECT max(n) FROM labels) FROM events", "outer query's aggregate"),
-        ("SELECT count(country) FROM events, countries", "ambiguous"),
+        ("SELECT sum(sum(n)) FROM events", "cannot be nested"),
+        ("SELECT count(*) FROM events WHERE sum(n) > 0", "WHERE clause cannot contain aggregates"),
+        ("SELECT n, count(*) FROM events", "must appear in the GROUP BY"),
+        ("SELECT count(*) FROM events GROUP BY 3", "between 1 and 1"),
+        ("SELECT count(country) FROM events, countries", "Ambiguous"),
         ("WITH RECURSIVE r AS (FROM events UNION FROM r) SELECT count(*) FROM r", "recursive CTE"),
         ("SELECT count(*) FROM events WHERE n = ?", "Parameter 1 has no value"),
         ("SELECT sum(country) FROM events", r"sum\(VARCHAR\)"),
@@ -158,6 +135,67 @@ def test_table_names_leave_out_ctes():
 def test_refusals_name_their_cause(messy, sql, message):
     with pytest.raises(QueryError, match=message):
         messy.plan(sql)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT DISTINCT n FROM events QUALIFY count(*) OVER () > 9",
+        "FROM events QUALIFY rank() OVER (ORDER BY n) = 1 LIMIT 5",
+        "SELECT sum(r) FROM (SELECT rank() OVER () AS r FROM events)",
+        "SELECT count(*) FROM events WHERE n > (SELECT avg(n) FROM events)",
+        "SELECT count(*) FROM events WHERE n IN (SELECT n + 1 FROM events)",
+        "SELECT count(*) FROM events a JOIN events b USING (id)",
+        "SELECT count(*) FROM (FROM events UNION ALL FROM events)",
+        "SELECT count(*) FROM countries LEFT JOIN events USING (country)",
+        "SELECT count(*) FROM events FULL JOIN countries USING (country)",
+        "SELECT count(*) FROM events ASOF JOIN labels ON n >= num",
+        "SELECT first(n) FROM events",
+        "SELECT mad(n) FROM events",
+        "SELECT skewness(n) FROM events",
+        "SUMMARIZE events",
+        "SELECT count(*) FROM events LIMIT 10%",
+        "SELECT avg(ts) FROM events",
+    ],
+)
+def test_what_one_plan_cannot_hold_is_left_to_stages_or_fragments(messy, sql):
+    with pytest.raises(QueryError) as refusal:
+        messy.plan(sql)
+    assert refusal.value.is_unsupported
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT max(COLUMNS('n')) FROM events",
+        f"SELECT n FROM {NARROW} ORDER BY COLUMNS(* EXCLUDE (n)) LIMIT 1",
+        f"SELECT n FROM {NARROW} ORDER BY COLUMNS(* REPLACE (-n AS n)) LIMIT 1",
+        f"SELECT n FROM {NARROW} ORDER BY COLUMNS(* EXCLUDE (events.n)) LIMIT 1",
+        f"SELECT n FROM {NARROW} ORDER BY COLUMNS(*), n LIMIT 1",
+        "SELECT DISTINCT ON (n) n FROM events",
+        "SELECT quantile_cont(n, -0.5) FROM events",
+    ],
+)
+def test_names_mean_what_duckdbs_binder_says(messy, sql):
+    messy.check(sql)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT n::TEXT AS d, concat(d, 'x'), d < '2' FROM events",
+        "SELECT n::TEXT AS n, max(id) FROM events GROUP BY events.n "
+        "QUALIFY count(*) OVER () > 0 AND n < '2'",
+        "SELECT (n % 2)::TINYINT * 100::INT * 100, (n % 2)::TINYINT * (50 + 50) * 100 FROM events",
+        "SELECT 100 AS a, (n % 2)::TINYINT * a FROM events",
+        "SELECT (id + 16777216) BETWEEN 16777217 AND 2e7::FLOAT FROM events",
+        "SELECT id FROM events WHERE won AND (id + 16777216) BETWEEN 16777217 AND 2e7::FLOAT",
+        "SELECT cash::DECIMAL(18, 3) + 1, count(*) FROM events GROUP BY cash::DECIMAL(18, 3)",
+        "SELECT fsum(n), favg(n), count(*) FILTER (n IS TRUE) FROM events",
+    ],
+)
+def test_only_the_casts_that_duckdb_adds_again_are_left_out(messy, sql):
+    messy.check(sql)
 
 
 @pytest.mark.parametrize(

@@ -2,11 +2,10 @@
 
 import pytest
 
-from foresum.model.errors import QueryError
 from foresum.model.job import Request
 from foresum.model.statements import read_statement
+from foresum.plan.staging.cutter import cut_up
 from foresum.planner import scripts
-from foresum.sql.staging import cut_up
 from tests.differential.nested import LARGE, write_tables
 from tests.sql.desk import Desk
 from tests.sql.messy import difference
@@ -137,7 +136,6 @@ def test_the_copies_of_nested_means_do_not_multiply(places):
     assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="such a name is taken to be read")
 def test_a_pick_that_nothing_reads_has_no_say_whatever_it_is_called(places):
     picks = "last(-id ORDER BY zip) AS {}, last(id ORDER BY zip) AS b"
     sql = f"SELECT sum(b) FROM (SELECT {picks} FROM events GROUP BY k)"
@@ -163,10 +161,7 @@ def test_picks_that_name_a_numbered_top_keep_only_its_rows(places, monkeypatch):
     "rows",
     [
         "upload WHERE id > (SELECT avg(id) FROM events)",
-        pytest.param(
-            "(SELECT k, zip, max(id) AS id FROM events GROUP BY ALL)",
-            marks=pytest.mark.xfail(raises=QueryError, strict=True, reason="it is a whole stage"),
-        ),
+        "(SELECT k, zip, max(id) AS id FROM events GROUP BY ALL)",
     ],
 )
 def test_a_pivot_of_a_top_runs_no_column_that_it_does_not_read(places, rows):
@@ -189,5 +184,4 @@ def test_ties_in_a_qualify_over_a_join_that_repeats_a_name(places):
     rows = "(SELECT id, k FROM upload ORDER BY id DESC) AS a, (SELECT 1 AS k) AS b"
     sql = f"SELECT id FROM {rows} QUALIFY row_number() OVER (ORDER BY b.k) = 1"
     assert row_of(places, sql) == [900]
-    with pytest.raises(QueryError, match="ties of this window cannot be settled"):
-        places[0].answer(sql.replace(" AS a,", ","))
+    assert row_of(places, sql.replace(" AS a,", ",")) == [900]

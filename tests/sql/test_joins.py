@@ -106,7 +106,6 @@ def test_a_query(messy, sql):
     [
         ("SELECT count(*) FROM events WHERE EXISTS (FROM labels WHERE num = m)", "no column m"),
         ("SELECT count(*) FROM events WHERE EXISTS (FROM labels WHERE upper(num))", "upper"),
-        ("SELECT unnest([tags], recursive := true) FROM events", "This unnest"),
         ("SELECT count(*) FROM events WHERE unnest(tags) = 'a'", "UNNEST not supported"),
     ],
 )

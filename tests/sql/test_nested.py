@@ -14,9 +14,9 @@ import pytest
 from foresum.model.errors import QueryError
 from foresum.model.job import Request
 from foresum.model.statements import read_statement
+from foresum.plan.staging.cutter import cut_up
 from foresum.sql import table_names
 from foresum.sql.drafting import Drafter
-from foresum.sql.staging import cut_up
 from tests.differential.nested import LARGE, fails_alike, write_tables
 from tests.differential.nesting import spelled
 from tests.sql.desk import Desk
@@ -46,39 +46,29 @@ def test_it_gives_duckdbs_answer(places, case):
 
 
 @pytest.mark.parametrize(
-    ("sql", "name"),
+    "sql",
     [
-        ("SELECT DISTINCT k, count(*) OVER (PARTITION BY k) FROM u", "A window over rows"),
-        ("SELECT DISTINCT k FROM u QUALIFY count(*) OVER (PARTITION BY k) > 9", "A window"),
-        ("SELECT DISTINCT count(*) OVER () FROM tiers LEFT JOIN events USING (k)", "A window"),
-        ("SELECT DISTINCT count(*) OVER () FROM events", "A window over rows"),
-        ("SELECT DISTINCT ON (k) k, id FROM u", "DISTINCT ON"),
-        ("SELECT stddev(id) FROM tiers LEFT JOIN u USING (k)", "stddev over a UNION ALL"),
-        ("SELECT quantile_cont(cash, 0.1 ORDER BY cash DESC) FROM events", "descending"),
-        ("SELECT last(DISTINCT k) FROM (FROM events ORDER BY id)", "last"),
-        ("SELECT list(id) FROM ((FROM events ORDER BY k) UNION ALL FROM archive)", "sorted arms"),
-        ("FROM tiers t LEFT JOIN LATERAL (FROM events WHERE k = t.k) ON true", "not supported"),
-        ("FROM (SELECT max(ts), (SELECT min(ts)) FROM events), (SELECT count(*) FROM u)", "outer"),
-        (
-            "FROM (SELECT max(COLUMNS(*)) FROM (SELECT ts, id FROM events)), (FROM u LIMIT 1)",
-            "COLUMNS",
-        ),
-        ("SELECT e FROM events e", "no column e"),
-        (EXISTS.format("(SELECT max(a.id))", ""), "This correlated subquery"),
-        (EXISTS.format("1", "ORDER BY sum(id)"), "This correlated subquery"),
-        (EXISTS.format("zip, count(*)", "GROUP BY ALL"), "This correlated subquery"),
-        (EXISTS.format("unnest((SELECT range(zip - o.k)))", ""), "This correlated subquery"),
-        (
-            "FROM tiers WHERE EXISTS (WITH c AS (FROM archive WHERE name = _m0) "
-            "FROM (SELECT 'a' AS _m0), c)",
-            "rows of the large table archive",
-        ),
+        "SELECT DISTINCT k, count(*) OVER (PARTITION BY k) FROM u",
+        "SELECT DISTINCT k FROM u QUALIFY count(*) OVER (PARTITION BY k) > 9",
+        "SELECT DISTINCT count(*) OVER () FROM tiers LEFT JOIN events USING (k)",
+        "SELECT DISTINCT count(*) OVER () FROM events",
+        "SELECT stddev(id) FROM tiers LEFT JOIN u USING (k)",
+        "SELECT quantile_cont(cash, 0.1 ORDER BY cash DESC) FROM events",
+        "FROM tiers t LEFT JOIN LATERAL (FROM events WHERE k = t.k) ON true",
+        "FROM (SELECT max(ts), (SELECT min(ts)) FROM events), (SELECT count(*) FROM u)",
+        "FROM (SELECT max(COLUMNS(*)) FROM (SELECT ts, id FROM events)), (FROM u LIMIT 1)",
+        "SELECT e::TEXT AS e FROM events e",
+        EXISTS.format("(SELECT max(a.id))", ""),
+        EXISTS.format("1", "ORDER BY sum(id)"),
+        EXISTS.format("zip, count(*)", "GROUP BY ALL"),
+        EXISTS.format("unnest((SELECT range(zip - o.k)))", ""),
+        "FROM tiers WHERE EXISTS (WITH c AS (FROM archive WHERE name = _m0) "
+        "FROM (SELECT 'a' AS _m0), c)",
     ],
 )
-def test_what_is_not_handled_is_refused_so_that_a_small_table_runs_whole(places, sql, name):
-    with pytest.raises(QueryError, match=name) as refusal:
-        places[0].answer(with_union(sql))
-    assert refusal.value.is_unsupported
+def test_what_stages_cannot_hold_gives_duckdbs_answer_too(places, sql):
+    (desk, duck), sql = places, with_union(sql)
+    assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False)
 
 
 @pytest.mark.parametrize(
@@ -336,7 +326,6 @@ def test_an_array_of_a_subquery_is_refused_by_its_own_name():
         table_names("SELECT #1 FROM tiers")
 
 
-@pytest.mark.xfail(raises=QueryError, strict=True, reason="the outer star is not spelled out")
 def test_a_lateral_subquery_has_the_star_of_a_large_table(places):
     desk, duck = places
     sql = "SELECT count(*), sum(x.k) FROM events t, LATERAL (SELECT t.*) x"

@@ -65,7 +65,6 @@ def test_lists_pair_up(desk, sql, table):
         "SELECT first(COLUMNS('name|id') ORDER BY 1 > id), first(rate ORDER BY 1 > id) FROM small",
         "SELECT string_agg(name), string_agg(code) FROM small",
         "SELECT string_agg(w, ' ') FROM (SELECT unnest(string_split('to be or not', ' ')) w)",
-        "SELECT id, list(x) FROM small, unnest([rate, id]) u(x) WHERE id = 1 GROUP BY 1",
         f"SELECT max(id) FROM ({CAST} ORDER BY id LIMIT 3)",
         f"SELECT id FROM ({CAST} ORDER BY id)",
         f"SELECT id FROM (FROM ({CAST}) ORDER BY id)",
@@ -137,6 +136,11 @@ def test_lists_of_other_rows_rise_and_read_no_row_that_is_filtered_out(desk, sou
     assert rows(desk.answer(f"SELECT {items} FROM {source}")) == [([7, 9], [-2])]
     items = "list(name) FILTER (id = 1), list(rate) FILTER (id > 1)"
     assert rows(desk.answer(f"SELECT {items} FROM {source}")) == [(["gbp"], [1, 110])]
+
+
+def test_a_list_of_unnested_rows_keeps_their_order(desk):
+    sql = "SELECT id, list(x) FROM small, unnest([rate, id]) u(x) WHERE id = 1 GROUP BY 1"
+    assert rows(desk.answer(sql)) == [(1, [130, 1])]
 
 
 RATE = "(SELECT nullif(rate, 1) FROM small WHERE id = t.id)"

@@ -93,11 +93,11 @@ PIVOT (SELECT region, device, price_micros FROM events) ON device USING sum(pric
 PIVOT events ON won, format IN ('video', banner) USING count(*) AS n, max(latency_ms) + 1 AS m GROUP
   BY region;
 
--- stages: 1
+-- stages: 0
 SELECT * FROM (SELECT device, latency_ms % 2 AS odd, bid_cpm FROM events) PIVOT (avg(bid_cpm) FOR
   odd IN (0 AS even, 1, 7));
 
--- stages: 1
+-- stages: 0
 UNPIVOT (SELECT count(*) AS n, count(price_micros) AS m FROM events) ON n, m;
 
 -- stages: 2

@@ -200,6 +200,20 @@ def test_a_doubtful_row_is_known_only_by_all_the_keys_of_its_stage(keys, is_read
     assert scripts.early_answer(ENGINE, question, course, {}, parts).ready == is_ready
 
 
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT a.j, a.m / b.m FROM g a, g b WHERE a.j = b.j + 1",
+        "SELECT j, m / (SELECT m FROM g WHERE j = 0) FROM g",
+        "SELECT j, m / (SELECT max(i) FROM range(9) r(i)) FROM g",
+    ],
+)
+def test_groups_that_are_used_again_keep_their_early_answers(sql):
+    layout = Layout("parquet", (Column("j", "INTEGER"), Column("v", "DOUBLE")))
+    request = Request(f"WITH g AS (SELECT j, sum(v) AS m FROM t GROUP BY j) {sql}")
+    assert scripts.course_of(ENGINE, scripts.Question(request, 0.0, {"t": layout}, {}), {}).early
+
+
 def test_the_misses_are_shared_among_the_estimates_in_a_value():
     def cells(sql):
         return demands_of(ENGINE, inlined(sql), DAYS, {"sa": part({}), "sb": part({})}).cells

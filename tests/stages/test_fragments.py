@@ -33,7 +33,7 @@ QUERIES = {
     "a long list": "SELECT count(*) FROM older WHERE auction_id IN (SELECT auction_id FROM events)",
     "no chunk": """SELECT count(*) AS n FROM events e JOIN older USING (user_id)
         WHERE e.ts < '2000-01-01'""",
-    "a lateral list": """SELECT n, count(*) AS items
+    "a lateral list": """SELECT n, count(*) AS items, mad(n) AS spread
         FROM (SELECT [device, region] AS list FROM events),
         unnest(list) WITH ORDINALITY v(item, n) GROUP BY n""",
     "a pivot with no list": """WITH pairs AS (SELECT e.device, o.region, hour(e.ts) // 12 AS half,

@@ -20,15 +20,18 @@ Each is split into halves of 26 bits, whose products are exact. It is taken for 
 where they overflow.
 """
 ROUNDED_SUM, SUM_TERM = "rounded_sum", "sum_term"
-"""See `sql.sums`. The second is `sum_term` below, which each engine registers."""
+"""`rounded_sum(plain, values, 0)` is the exact sum of a list of doubles, rounded once.
+
+With a higher last argument, it is what the terms before have left out, rounded again. `plain` is
+DuckDB's own sum, which is never evaluated. It tells a plan which aggregate is meant, and stands in
+where the rows are only estimates. The second name is `sum_term` below, which each engine registers.
+"""
 ROUNDED_PARTS, PARTS_TERM = "rounded_parts", "parts_term"
 """The same in bounded space. `SUM_PARTS` cut a double into whole numbers of `UNITS`, or nulls.
 
 A double of a usual size is cut into three BIGINTs, and any other is one BIGNUM. The part after
 those is the double itself, if it is not finite.
 """
-ROUNDED_OR_PLAIN, IF_FLOAT = "rounded_or_plain", "if_float"
-"""For an argument of unknown type. The second makes any but a float null, and so its exact sum."""
 UNITS = (0, -62, -124, 0, -1074)
 """As powers of two."""
 SUM_PARTS = tuple(f"sum_part_{i}" for i in range(len(UNITS) + 1))
@@ -149,8 +152,6 @@ def _product_error() -> str:
 ALWAYS = f"CREATE MACRO {WHOLE_MICROS}(x) AS {_whole_micros()};"
 ALWAYS += f"CREATE MACRO {ROUNDED_SUM}(plain, x, n) AS {_rounded_sum()};"
 ALWAYS += f"CREATE MACRO {ROUNDED_PARTS}{_rounded_parts()};"
-ALWAYS += f"CREATE MACRO {ROUNDED_OR_PLAIN}(plain, x) AS coalesce(cast_to_type(x, plain), plain);"
-ALWAYS += f"CREATE MACRO {IF_FLOAT}(x) AS if(typeof(x) IN ('FLOAT', 'DOUBLE'), x::DOUBLE, NULL);"
 ALWAYS += "".join(map("CREATE MACRO {}(x) AS {};".format, SUM_PARTS, _sum_parts()))
 ALWAYS += "".join(f'CREATE MACRO "{word}"("{_NO_CALLER}") AS NULL;' for word in CALLER_WORDS)
 ALWAYS += f"CREATE MACRO {PRODUCT_ERROR}(a, b) AS {_product_error()}"

@@ -42,7 +42,7 @@ class Aggregate(Struct, frozen=True):
     filter: str | None = None
     quantile: float | None = None
     formula: str | None = None
-    """Of a holistic one: an aggregate over its argument's distinct values. See `sql.holistic`."""
+    """Of a holistic one: an aggregate over its argument's distinct values."""
     centre: tuple[int, int, int] | None = None
     """Makes an `avg` of `x * y` their covariance. These are the aggregates that average x, y, and
     what that product loses to rounding, over the same rows."""

@@ -1,15 +1,16 @@
-"""The front end for joins and windows over large tables. See docs/plans.md.
+"""The front end. See docs/plans.md.
 
-`reading` has DuckDB bind a query, and reads its plan into a `tree`. `settling` makes that tree's
-answer independent of the order of rows, and `cutting` turns it into a graph of fragments.
+`reading` has DuckDB bind a query, and reads its plan into a `tree`. `leaf` makes a `Plan` of a tree
+that aggregates one large table, and `staging` cuts a tree of several such leaves apart. Any other
+tree is made independent of the order of rows by `settling`, and `cutting` turns it into fragments.
 """
 
 from foresum.plan.cutting.cutter import cut
+from foresum.plan.leaf.compiler import compile_query
 from foresum.plan.printer import tree_sql
 from foresum.plan.query import lookup_facts, plan_query, plan_tree
 from foresum.plan.reading.binder import Binder
 from foresum.plan.tree import TableFacts, Tree
-from foresum.sql import compile_query
 
 __all__ = [
     "Binder",

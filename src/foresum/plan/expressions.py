@@ -128,7 +128,7 @@ class Call:
         """The text up to any OVER."""
         inner = "DISTINCT " * self.is_distinct + listed(self.args)
         inner += f" ORDER BY {listed(self.order)}" if self.order else ""
-        text = f'"{self.name}"({inner}{" IGNORE NULLS" * self.ignores_nulls})'
+        text = f"{self.name}({inner}{' IGNORE NULLS' * self.ignores_nulls})"
         return f"{text} FILTER (WHERE {self.filter.sql})" if self.filter else text
 
 

@@ -11,7 +11,7 @@ _FUNCTIONS = f"""
 """
 _TOTAL = {
     *("column", "=", "<>", "<", "<=", ">", ">=", "IS DISTINCT FROM", "IS NOT DISTINCT FROM"),
-    *("IN", "NOT IN", "AND", "OR", "NOT", "IS NULL", "IS NOT NULL", "COALESCE", "CASE"),
+    *("IN", "NOT IN", "BETWEEN", "AND", "OR", "NOT", "IS NULL", "IS NOT NULL", "COALESCE", "CASE"),
     *("try_cast", "struct_extract", *_FUNCTIONS.split()),
 }
 _TOTAL_IN_ONE = {"date_trunc", "regexp_matches", "regexp_full_match"}

@@ -32,10 +32,14 @@ class Lowering:
     def calls(self) -> dict[Expr, Call]:
         return {column: call for call, column in self._calls.items()}
 
+    @property
+    def results(self) -> dict[Expr, Expr]:
+        return {column: x for x, column in self._after.items()}
+
     def apply(self, rel: Aggregate | Window, rule: Callable[[Call], Expr]) -> Rel:
         """The operator, with what the rule gives in the place of each call."""
         values = {column: rule(call) for column, call in rel.calls.items()}
         below = adding(rel.inputs[0], {column: x for x, column in self._before.items()})
         lowered = replace(rel, inputs=[below], calls=self.calls)
-        above = adding(lowered, {column: x for x, column in self._after.items()})
+        above = adding(lowered, self.results)
         return Project([above], {column: values.get(column, column) for column in rel.columns})

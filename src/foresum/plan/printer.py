@@ -1,10 +1,12 @@
 """Print a tree as SQL that plain DuckDB runs."""
 
-from collections.abc import Callable, Iterable
+import re
+from collections.abc import Callable, Iterable, Sequence
+from string import digits
 from typing import NamedTuple
 
 from foresum.engine import quote
-from foresum.plan.expressions import Call, Expr, SortKey, compared, listed
+from foresum.plan.expressions import Call, Expr, SortKey, listed
 from foresum.plan.fallible import may_fail
 from foresum.plan.tree import (
     EQUALITIES,
@@ -13,13 +15,16 @@ from foresum.plan.tree import (
     Filter,
     Join,
     Limit,
+    Outer,
     Project,
     Received,
     Rel,
     Scan,
+    Series,
     SetOperation,
     Shared,
     Sort,
+    Subquery,
     Tree,
     Unnest,
     Values,
@@ -27,12 +32,40 @@ from foresum.plan.tree import (
 )
 
 _TWO_ROWS = "More than one row returned by a subquery used as an expression"
+_NAME = re.compile(r"""'[^']*'|"[^"]*"|\b(c|p|_cte)\d+\b""")
 
 
-def tree_sql(tree: Tree) -> str:
-    """The whole query, over its tables by their own names."""
+def tree_sql(tree: Tree, names: Sequence[str] = ()) -> str:
+    """The whole query, over its tables by their own names. Its columns may be given `names`."""
     ctes = ", ".join(f"_cte{n} AS MATERIALIZED ({to_sql(rel)})" for n, rel in tree.ctes.items())
-    return f"WITH {ctes} {to_sql(tree.root)}" if ctes else to_sql(tree.root)
+    sql = to_sql(tree.root)
+    if names:
+        items = (f"{c.sql} AS {quote(n)}" for c, n in zip(tree.root.columns, names, strict=True))
+        sql = f"SELECT {', '.join(items)} FROM ({sql})"
+    return f"WITH {ctes} {sql}" if ctes else sql
+
+
+def renumbered(sql: str) -> str:
+    """Printed SQL with our names numbered as they come, so that like parts have the same text."""
+    names: dict[str, str] = {}
+
+    return with_names(sql, lambda x: names.setdefault(x, f"{x.rstrip(digits)}{len(names)}"))
+
+
+def with_names(sql: str, change: Callable[[str], str]) -> str:
+    """Printed SQL with that change to each name of ours: a column's, a parameter's or a CTE's."""
+    return _NAME.sub(lambda found: change(found[0]) if found[1] else found[0], sql)
+
+
+def subquery_sql(rel: Subquery, inner: str) -> str:
+    """The value of its column. `inner` is its second input, in parentheses."""
+    if rel.value:
+        return f"(SELECT {rel.value.sql} FROM {inner})"
+    if not rel.tests:
+        return f"(EXISTS {inner})"
+    ours, operators, theirs = zip(*rel.tests, strict=True)
+    row = f"({listed(ours)})" if ours[1:] else ours[0].sql
+    return f"({row} {operators[0]} ANY (SELECT {listed(theirs)} FROM {inner}))"
 
 
 def to_sql(rel: Rel, relation_of: Callable[[str], str] = quote) -> str:
@@ -58,23 +91,17 @@ class _Printer:
     def select(self, rel: Rel) -> _Select:
         if isinstance(rel, Project):
             return self._project(rel)
+        if not rel.inputs:
+            return self._source(rel)
         below = [f"({self.select(each).sql})" for each in rel.inputs]
         same = {c: c.sql for c in rel.columns}
         match rel:
-            case Scan():
-                items = {c: quote(name) for c, name in rel.names.items()}
-                items |= {rel.position: "row_number() OVER ()"} if rel.position else {}
-                return _Select(items, f"FROM {self._relation_of(rel.table)}")
-            case Values():
-                return _values(rel)
-            case Shared():
-                return _Select({c: x.sql for c, x in rel.names.items()}, f"FROM _cte{rel.cte}")
-            case Received():
-                return _Select(_typed(rel.outputs), f"FROM {rel.relation}")
+            case Subquery():
+                return _Select(same | {rel.column: subquery_sql(rel, below[1])}, f"FROM {below[0]}")
             case Filter():
                 return _Select(same, f"FROM {below[0]} WHERE {_guarded(rel.conditions)}")
             case Unnest():
-                return _unnest(rel, same, below[0])
+                return _Select(same | unnest_items(rel), f"FROM {below[0]}")
             case Window():
                 items = {c: _over(rel, call) for c, call in rel.calls.items()}
                 return _Select(same | items, f"FROM {below[0]}")
@@ -96,12 +123,37 @@ class _Printer:
                 return _join(rel, *below)
         raise TypeError(rel)
 
+    def _source(self, rel: Rel) -> _Select:
+        same = {c: c.sql for c in rel.columns}
+        match rel:
+            case Scan():
+                items = {c: quote(name) for c, name in rel.names.items()}
+                items |= {rel.position: "row_number() OVER ()"} if rel.position else {}
+                return _Select(items, f"FROM {self._relation_of(rel.table)}")
+            case Values():
+                return _values(rel)
+            case Series():
+                call = rel.call.sql + " WITH ORDINALITY" * (len(same) > 1)
+                return _Select(same, f"FROM {call} AS _series({listed(same)})")
+            case Outer():
+                return _Select({c: x.sql for c, x in rel.items.items()}, "")
+            case Shared():
+                return _Select({c: x.sql for c, x in rel.names.items()}, f"FROM _cte{rel.cte}")
+            case Received():
+                return _Select(_typed(rel.outputs), f"FROM {rel.relation}")
+        raise TypeError(rel)
+
     def _project(self, rel: Project) -> _Select:
         """It shares its input's SELECT where it can, since each level costs a task time."""
         (source,) = rel.inputs
         inner = self.select(source)
         if all(x.is_column for x in rel.reads) and not isinstance(source, Unnest):
             return _Select({c: inner.items[x] for c, x in rel.items.items()}, inner.tail)
+        if isinstance(source, Scan) and all(
+            x.name == "cast" and x.args[0] in source.names for x in rel.reads
+        ):
+            casts = {c: x.form.format(inner.items[x.args[0]]) for c, x in rel.items.items()}
+            return _Select(casts, inner.tail)
         is_bare = all(c.sql == sql for c, sql in inner.items.items())
         is_open = is_bare and not isinstance(source, Project | Aggregate | Limit)
         tail = inner.tail if is_open else f"FROM ({inner.sql})"
@@ -120,12 +172,12 @@ def _values(rel: Values) -> _Select:
     return _Select(_typed(rel.outputs), tail if rows else f"{tail} WHERE false")
 
 
-def _unnest(rel: Unnest, same: dict[Expr, str], below: str) -> _Select:
+def unnest_items(rel: Unnest) -> dict[Expr, str]:
     items = {c: f"unnest({x.sql})" for c, x in rel.lists.items()}
     if rel.position:
         lengths = ", ".join(f"len({x.sql})" for x in rel.lists.values())
         items[rel.position] = f"unnest(generate_series(1, greatest({lengths})))"
-    return _Select(same | items, f"FROM {below}")
+    return items
 
 
 def _aggregate(rel: Aggregate, same: dict[Expr, str], below: str) -> _Select:
@@ -167,7 +219,7 @@ def _guarded(conditions: list[Expr]) -> str:
 
 def _join(join: Join, left: str, right: str) -> _Select:
     items = {c: c.sql for c in join.columns}
-    on = _all(x.sql for x in (*(compared(*pair) for pair in join.pairs), *join.rest))
+    on = _all(x.sql for x in join.conditions)
     operators = {pair.operator for pair in join.pairs}
     if join.mark:
         if not join.rest and operators <= {NULL_SAFE}:
@@ -179,6 +231,10 @@ def _join(join: Join, left: str, right: str) -> _Select:
             cases = f"WHEN bool_or({on}) THEN true WHEN bool_or(({on}) IS NULL) THEN NULL"
             mark = f"(SELECT CASE {cases} ELSE false END FROM {right})"
         return _Select(items | {join.mark: mark}, f"FROM {left}")
+    if join.kind == "POSITIONAL":
+        return _Select(items, f"FROM {left} POSITIONAL JOIN {right}")
+    if (join.kind, on) == ("INNER", "true"):  # DuckDB would loop over all pairs.
+        return _Select(items, f"FROM {left} CROSS JOIN {right}")
     if join.kind != "SINGLE":
         kind = "ASOF " * join.is_asof + join.kind
         return _Select(items, f"FROM {left} {kind} JOIN {right} ON {on}")

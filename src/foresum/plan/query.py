@@ -1,19 +1,24 @@
-"""The one way from a query's text to its graph of fragments."""
+"""The ways from a query's text to its tree, and to its graph of fragments."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import pyarrow as pa
 
+from foresum.engine import Engine
 from foresum.model.errors import QueryError
 from foresum.model.fragments import Fragment, FragmentGraph
 from foresum.model.job import Request
-from foresum.model.table import Column
+from foresum.model.table import Column, Layout
 from foresum.plan.cutting.cutter import SMALL_BYTES, cut
 from foresum.plan.reading.binder import Binder
+from foresum.plan.settling.serial import settle_calls, with_ties_fixed
+from foresum.plan.sharing import inlined, with_totals_as_windows
 from foresum.plan.tree import TableFacts, Tree
-from foresum.sql.bind import no_rows
+from foresum.plan.trimming import trim
+from foresum.sql.drafting import no_rows
 from foresum.sql.intake import sql_types
-from foresum.sql.mistake import pointing_into, unsupported
+from foresum.sql.mistake import Mistake, pointing_into, unsupported
+from foresum.sql.pivot import Values
 
 
 def plan_query(
@@ -42,6 +47,39 @@ def plan_tree(
         for fragment in graph.fragments:
             _check_binds(binder, graph, fragment)
     return graph
+
+
+def written_tree(
+    engine: Engine,
+    request: Request,
+    layouts: Mapping[str, Layout],
+    lookups: Mapping[str, pa.Table],
+    now: float,
+    pivots: Sequence[Values] | None = None,
+    is_checked: bool = False,
+) -> Tree:
+    """The tree of which leaves and stages are made. `layouts` has the large tables.
+
+    The engine is left in the query's time zone. See `Binder.bind_as_written` for the rest.
+    """
+    engine.use_time_zone(request.time_zone)
+    binder = binder_of(request, layouts, lookups, now)
+    tree = binder.bind_as_written(request.sql, request.params, pivots, is_checked)
+    with pointing_into(request.sql):
+        if any(name.startswith("_") and name not in layouts for name in tree.tables):
+            # So do the relations that queries are run beside.
+            raise Mistake("A lookup whose name begins with an underscore is not supported.")
+        if pivots or tree.lists_values:  # The values must be those of the very rows that are used.
+            tree = with_ties_fixed(tree)
+        return settle_calls(trim(inlined(with_totals_as_windows(tree), most_uses=1)))
+
+
+def binder_of(
+    request: Request, layouts: Mapping[str, Layout], lookups: Mapping[str, pa.Table], now: float
+) -> Binder:
+    tables = {name: lookup_facts(rows) for name, rows in lookups.items()}
+    tables |= {name: TableFacts(layout.columns, is_large=True) for name, layout in layouts.items()}
+    return Binder(tables, request.time_zone, now)
 
 
 def lookup_facts(rows: pa.Table) -> TableFacts:

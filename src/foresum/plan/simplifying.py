@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from foresum.plan.expressions import Call, Expr, constant, not_null, only_if
+from foresum.plan.expressions import Call, Expr, columns_in, constant, not_null, only_if
 from foresum.plan.fallible import may_fail
 from foresum.plan.settling.sums import is_rounded_once
 from foresum.plan.tree import (
@@ -18,8 +18,8 @@ from foresum.plan.tree import (
     Window,
     adding,
 )
-from foresum.sql.filters import MOST_FILTERS
 
+MOST_FILTERS = 64
 _TOTALS = ("count", "count_star", "count_if", "sum", "avg", "min", "max")
 
 
@@ -73,6 +73,27 @@ def with_filters_merged(rel: Rel) -> Rel:
     for projection in projections:
         merged = projection.over(merged)
     return merged
+
+
+def with_conditions_in_joins(rel: Rel) -> Rel:
+    """A filter's conditions become those of the lowest inner join that has their columns."""
+    if not (isinstance(rel, Filter) and isinstance(rel.inputs[0], Join)):
+        return rel
+    joined, left = rel.inputs[0], list[Expr]()
+    for condition in rel.conditions:
+        taken = _with_condition(joined, condition)
+        joined, left = taken or joined, left if taken else [*left, condition]
+    return Filter([joined], left) if left else joined
+
+
+def _with_condition(rel: Rel, condition: Expr) -> Join | None:
+    is_inner = isinstance(rel, Join) and rel.kind == "INNER" and not (rel.is_asof or rel.is_lateral)
+    if not (isinstance(rel, Join) and is_inner and set(columns_in([condition])) <= {*rel.columns}):
+        return None
+    left, right = rel.inputs
+    if lower := _with_condition(left, condition):
+        return rel.over(lower, right)
+    return replace(rel, rest=[*rel.rest, condition])
 
 
 def with_few_filters(rel: Rel) -> Rel:

@@ -6,12 +6,14 @@ from functools import cached_property
 from typing import NamedTuple, Self
 
 from foresum.model.table import Column
+from foresum.model.types import is_numeric
 from foresum.plan.expressions import (
     Call,
     Expr,
     Frame,
     Namer,
     SortKey,
+    columns_in,
     compared,
     constant,
     values_of,
@@ -82,6 +84,28 @@ class Values(Rel):
 
     def _columns(self) -> list[Expr]:
         return self.outputs
+
+
+@dataclass(eq=False)
+class Series(Rel):
+    """The rows of a `range` or a `generate_series`, which may be too many for a list."""
+
+    call: Expr
+    outputs: list[Expr]
+    """Its value and, if it is asked for, a column that numbers the rows."""
+
+    def _columns(self) -> list[Expr]:
+        return self.outputs
+
+
+@dataclass(eq=False)
+class Outer(Rel):
+    """One row, which has what a subquery or a lateral join takes from the row that it is for."""
+
+    items: dict[Expr, Expr]
+
+    def _columns(self) -> list[Expr]:
+        return list(self.items)
 
 
 @dataclass(eq=False)
@@ -241,6 +265,8 @@ class Join(Rel):
     """The other conditions."""
     mark: Expr | None = None
     is_asof: bool = False
+    is_lateral: bool = False
+    """Whether an `Outer` in the right side reads the left row."""
 
     def _columns(self) -> list[Expr]:
         left, right = (each.columns for each in self.inputs)
@@ -250,7 +276,39 @@ class Join(Rel):
 
     @property
     def reads(self) -> list[Expr]:
-        return [*self.rest, *(x for a, _, b in self.pairs for x in (a, b))]
+        outer = outer_columns(self.inputs[1]) if self.is_lateral else []
+        return [*self.rest, *(x for a, _, b in self.pairs for x in (a, b)), *outer]
+
+    def keeps_apart(self, side: int) -> bool:
+        """Whether each of its rows comes from one row of that side, whatever others that has."""
+        if side:
+            return self.kind in ("INNER", "RIGHT") and not (self.is_asof or self.is_lateral)
+        return self.kind in ("INNER", "LEFT", "SEMI", "ANTI") and not self.is_asof
+
+    @property
+    def conditions(self) -> list[Expr]:
+        return [*(compared(*pair) for pair in self.pairs), *self.rest]
+
+
+@dataclass(eq=False)
+class Subquery(Rel):
+    """Gives each row of the first input one more column, whose value the second input decides.
+
+    It is a scalar subquery if it has a `value`, an ANY if it has `tests`, and otherwise an EXISTS.
+    Only a tree that is read as it was written has one. The optimizer makes it a `Join`.
+    """
+
+    column: Expr
+    value: Expr | None = None
+    tests: list[Pair] = field(default_factory=list)
+
+    def _columns(self) -> list[Expr]:
+        return [*self.inputs[0].columns, self.column]
+
+    @property
+    def reads(self) -> list[Expr]:
+        sides = (x for a, _, b in self.tests for x in (a, b))
+        return [*filter(None, [self.value]), *sides, *outer_columns(self.inputs[1])]
 
 
 @dataclass
@@ -269,6 +327,8 @@ class Tree:
     """Whether the analyst wrote a `first` or `last` with no ORDER BY. DuckDB adds some itself."""
     has_distinct_picks: bool = False
     """The same, but with DISTINCT, which a plan no longer shows."""
+    has_summary: bool = False
+    """Whether it has a SUMMARIZE, whose estimates are left as DuckDB makes them."""
     lists_values: bool = False
     """Whether it is not yet the query, but finds the next list of values that a PIVOT lacks."""
 
@@ -277,13 +337,87 @@ class Tree:
         ctes = {number: rel.rewritten(rule) for number, rel in self.ctes.items()}
         return replace(self, ctes=ctes, root=self.root.rewritten(rule))
 
+    def under(self, root: Rel) -> "Tree":
+        """The query of one of its relations, with only the CTEs that this needs."""
+        used, ctes = {rel.cte for rel in root.walk() if isinstance(rel, Shared)}, {}
+        for number in reversed(self.ctes):
+            if number in used:
+                ctes[number] = self.ctes[number]
+                used |= {rel.cte for rel in ctes[number].walk() if isinstance(rel, Shared)}
+        return replace(self, root=root, ctes=dict(reversed(ctes.items())))
+
+    def replacing(self, old: Rel, new: Rel) -> "Tree":
+        def within(rel: Rel) -> Rel:
+            return new if rel is old else rel.over(*map(within, rel.inputs))
+
+        ctes = {number: within(rel) for number, rel in self.ctes.items()}
+        return replace(self, ctes=ctes, root=within(self.root))
+
+    @property
+    def measures(self) -> list[int]:
+        """The places of the answer's numbers that rest on an aggregate or a window."""
+        calls = (rel.calls for rel in self.walk() if isinstance(rel, Aggregate | Window))
+        found = self.resting_on(column for each in calls for column in each)
+        return [i for i, c in enumerate(self.root.columns) if c in found and is_numeric(c.type)]
+
+    def resting_on(self, values: Iterable[Expr]) -> set[Expr]:
+        """These values, and all the columns that are computed from any of them."""
+        found = set(values)
+        for top in (*self.ctes.values(), self.root):
+            for rel in reversed(list(top.walk())):
+                found.update(c for c, x in _made_by(rel) if not found.isdisjoint(x.walk()))
+        return found
+
+    def tables_in(self, rel: Rel) -> list[str]:
+        """Those that the relation reads, itself or through a CTE."""
+        scans = (each for each in self.under(rel).walk() if isinstance(each, Scan))
+        return list(dict.fromkeys(scan.table for scan in scans))
+
+    def reads_large(self, rel: Rel) -> bool:
+        return any(self.tables[name].is_large for name in self.tables_in(rel))
+
+    def has_large_rows(self, rel: Rel) -> bool:
+        """Whether it passes on rows of a large table that are not yet aggregated or limited."""
+        match rel:
+            case Scan():
+                return self.tables[rel.table].is_large
+            case Shared():
+                return self.has_large_rows(self.ctes[rel.cte])
+            case Aggregate() | Limit() | SetOperation(operator="EXCEPT" | "INTERSECT"):
+                return False
+            case Subquery():
+                return self.has_large_rows(rel.inputs[0])
+        return any(map(self.has_large_rows, rel.inputs))
+
     def walk(self) -> Iterator[Rel]:
         for rel in (*self.ctes.values(), self.root):
             yield from rel.walk()
 
 
+def _made_by(rel: Rel) -> Iterable[tuple[Expr, Expr]]:
+    """Each column that the operator makes of one value, with that value."""
+    match rel:
+        case Project() | Outer():
+            return rel.items.items()
+        case Shared():
+            return rel.names.items()
+        case Unnest():
+            return rel.lists.items()
+        case SetOperation():
+            return (pair for arm in rel.arms for pair in zip(rel.outputs, arm, strict=True))
+    return [(rel.column, rel.value)] if isinstance(rel, Subquery) and rel.value else []
+
+
 def _read_by(calls: Iterable[Call]) -> list[Expr]:
     return [x for call in calls for x in call.reads]
+
+
+def outer_columns(rel: Rel) -> list[Expr]:
+    """The columns that the relation takes from the queries around it."""
+    if isinstance(rel, Outer):
+        return columns_in(rel.items.values())
+    found = [column for each in rel.inputs for column in outer_columns(each)]
+    return [c for c in dict.fromkeys(found) if not rel.inputs[1:] or c not in rel.inputs[0].columns]
 
 
 def keeping(rel: Rel, columns: Container[Expr]) -> Rel:

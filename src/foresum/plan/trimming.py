@@ -7,11 +7,13 @@ from typing import TypeVar
 from foresum.plan.expressions import Expr, columns_in
 from foresum.plan.tree import (
     Aggregate,
+    Outer,
     Project,
     Rel,
     Scan,
     SetOperation,
     Shared,
+    Subquery,
     Tree,
     Unnest,
     Values,
@@ -50,6 +52,10 @@ def _trimmed(rel: Rel, needed: set[Expr], used: defaultdict[int, set[Expr]]) -> 
         case Values():
             outputs, *rows = narrowed(rel.outputs, [rel.outputs, *rel.rows])
             return Values([], outputs, rows)
+        case Outer():
+            return replace(rel, items=kept(rel.items))
+        case Subquery() if rel.column not in needed:
+            return _trimmed(rel.inputs[0], needed, used)
         case Project():
             rel = replace(rel, items=kept(rel.items))
         case Window() if not kept(rel.calls):

@@ -112,8 +112,8 @@ def plan_of(engine: Engine, source: Source) -> Plan:
     job, table = source.job, source.table
     engine.use_time_zone("UTC")
     layout = job.narrow(table.name, table.layout)
-    plan = compile_query(engine, job.request, table.name, layout, source.lookups, job.submitted)
-    return replace(plan, is_part=True) if STAGE_MARK in job.id else plan
+    args, is_stage = (table.name, layout, source.lookups, job.submitted), STAGE_MARK in job.id
+    return replace(compile_query(engine, job.request, *args, is_stage), is_part=is_stage)
 
 
 def reads_of(engine: Engine, source: Source, plan: Plan) -> ColumnsByTable:

@@ -22,12 +22,12 @@ from foresum.model.table import Table
 from foresum.model.types import INTEGERS
 from foresum.model.versions import reusable
 from foresum.plan import Binder, TableFacts, Tree, lookup_facts, plan_tree
+from foresum.plan.leaf.compiler import check_targets
 from foresum.plan.slicing import NoSlice
+from foresum.plan.staging.cutter import blank
 from foresum.planner.scripts import UNKNOWN_COLUMNS, Question, headline_of, reads_of
 from foresum.planner.slicing import SlicePlan, plan_slices
-from foresum.sql.compile import check_targets
 from foresum.sql.pivot import Values
-from foresum.sql.staging import blank
 from foresum.sql.summary import Summaries
 from foresum.synopses.access import pruned_by_summaries
 from foresum.synopses.shards import segments

@@ -1,6 +1,6 @@
 """What a job of several stages, or of none, has its executors do.
 
-`sql.staging` cuts its query up. If that is refused and its only table of files is small, the whole
+`plan.staging` cuts its query up. If that is refused and its only table of files is small, the whole
 query is run over that table's stored rows. `coordinator.planners.staged` runs the stages, and
 `client.verification` repeats these same steps.
 """
@@ -21,11 +21,11 @@ from foresum.model.job import ColumnsByTable, Job, Request
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer
 from foresum.model.table import Layout, Table
-from foresum.model.types import is_numeric
 from foresum.plan import Binder, TableFacts, lookup_facts
-from foresum.sql.compile import check_targets
+from foresum.plan.leaf.compiler import check_targets
+from foresum.plan.reading.binder import stopped_clock
+from foresum.plan.staging.cutter import Script, Stage, blank, cut_up, plans_of
 from foresum.sql.reads import columns_read
-from foresum.sql.staging import Script, Stage, blank, cut_up, plans_of
 
 T = TypeVar("T")
 Results = Mapping[str, pa.Table]
@@ -146,11 +146,7 @@ def _joint(engine: Engine, course: Course, question: Question) -> Course:
                 stop_when_ready=False,
             )
             return course._replace(measures=measures, early=dict.fromkeys(parts, asked))
-    keys = {o.name.lower() for plan in course.plans for o in plan.outputs if not o.is_measure}
-    columns = enumerate(script.columns or ())
-    return course._replace(
-        measures=[i for i, c in columns if is_numeric(c.type) and c.name.lower() not in keys]
-    )
+    return course._replace(measures=list(script.measures))
 
 
 def _measures(plan: Plan) -> list[int]:
@@ -165,7 +161,8 @@ def result_of(engine: Engine, stage: Stage, cells: pa.Table) -> pa.Table:
 def exact_answer(engine: Engine, question: Question, course: Course, results: Results) -> Answer:
     request = question.request
     engine.use_time_zone(request.time_zone)
-    rows = engine.query(course.script.rest or "", **question.lookups, **results)
+    with stopped_clock(engine, sql := course.script.rest or "", question.submitted):
+        rows = engine.query(sql, **question.lookups, **results)
     cells = rows.rename_columns([f"v{i}" for i in range(rows.num_columns)])
     return Answer(cells, headline_of(request, len(rows)), ready=True)
 

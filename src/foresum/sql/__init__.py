@@ -1,14 +1,10 @@
-"""A query becomes a plan, and a plan is held against a table's summaries.
+"""What is done to SQL before it is bound, and to the expressions of a plan once it is made.
 
-Text to plan, in the order of `compile.py`: intake (parse, check, naming, inline, scalars, clock,
-nanoseconds, choices), untangle, flatten (which reads, qualifies and cuts each SELECT), enclose,
-bind, windows.
-Plan to limits, in `limit.py`: probe, then infer. `ends.py` lists what may be judged by the ends of
-a range. A query that one plan cannot hold is first cut into several by `staging.py`.
+Before binding: `parse`, `check`, `parameters`, `views`, `pivot`, `reads` and `hiding`. A plan is
+held against a table's summaries in `limit.py`: probe, then infer.
 """
 
 from foresum.sql.check import may_read_clock
-from foresum.sql.compile import compile_query
 from foresum.sql.domain import KeyValues, key_values
 from foresum.sql.expression import Expr
 from foresum.sql.intake import table_names
@@ -19,7 +15,6 @@ __all__ = [
     "Expr",
     "KeyValues",
     "Limits",
-    "compile_query",
     "key_values",
     "limits",
     "may_read_clock",

@@ -6,13 +6,13 @@ every machine.
 """
 
 import re
-from collections.abc import Set
+from collections.abc import Iterable, Set
 
-from foresum.sql.functions import AGGREGATES, CLOCKS, OF_STAGES, SCALARS, WINDOWS
+from foresum.sql.functions import AGGREGATES, CLOCKS, SCALARS, WINDOWS
 from foresum.sql.mistake import Mistake, suggest, unsupported
 from foresum.sql.parse import Node, place, walk
 
-_FUNCTIONS = SCALARS | AGGREGATES | WINDOWS | OF_STAGES | CLOCKS.keys() | {"unnest"}
+_FUNCTIONS = SCALARS | AGGREGATES | WINDOWS | CLOCKS.keys() | {"unnest"}
 _EXPRESSIONS = {
     *("BETWEEN", "CASE", "CAST", "COLUMN_REF", "COMPARISON", "CONJUNCTION", "CONSTANT", "FUNCTION"),
     *("LAMBDA", "OPERATOR", "PARAMETER", "STAR", "SUBQUERY", "TYPE", "WINDOW"),
@@ -31,8 +31,12 @@ _SPELLINGS = {
 
 def check(query: Node, also: Set[str] = frozenset()) -> None:
     """`also` has more functions and kinds of node that are allowed."""
+    check_nodes(walk(query), also)
+
+
+def check_nodes(nodes: Iterable[Node], also: Set[str] = frozenset()) -> None:
     expressions = _EXPRESSIONS | also
-    for node in walk(query):
+    for node in nodes:
         if "class" in node:
             _check_listed(node["class"], expressions, node)
             if "function_name" in node and node["function_name"].lower() not in also:

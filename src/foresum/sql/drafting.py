@@ -1,30 +1,20 @@
-"""Tools for rewriting a query's tree: new nodes from templates, and DuckDB's verdict on a part.
-
-While a `Drafter` is open, each large table is a view with its columns and no rows. So any part of
-the query can be bound alone, which gives its types, and tells whether it is correlated.
-"""
+"""Tools for rewriting a query's tree: new nodes from templates, and DuckDB's verdict on a part."""
 
 import re
 import sys
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager
-from copy import deepcopy
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 import msgspec
 import pyarrow as pa
 
 from foresum.engine import Engine, quote
 from foresum.model.errors import QueryError
-from foresum.model.table import Column, Layout
-from foresum.sql.bind import no_rows
+from foresum.model.table import Column
 from foresum.sql.functions import AGGREGATES
-from foresum.sql.mistake import Misnamed, unsupported
 from foresum.sql.parse import (
     Node,
-    aggregates,
     children,
     is_table,
-    modifier,
     parse,
     place,
     table_key,
@@ -36,35 +26,8 @@ _SLOT = re.compile(r"_(\d+)")
 
 
 class Drafter:
-    def __init__(
-        self, engine: Engine, layouts: Mapping[str, Layout], lookups: Mapping[str, pa.Table]
-    ) -> None:
-        self.engine, self.layouts, self.lookups = engine, layouts, dict(lookups)
-        self._large = {table_key(name): name for name in layouts}
-        self._is_open = False
-
-    @contextmanager
-    def open(self) -> Iterator[None]:
-        """It may be open already."""
-        with ExitStack() as views:
-            views.callback(setattr, self, "_is_open", was_open := self._is_open)
-            self._is_open = True
-            for name, layout in () if was_open else self.layouts.items():
-                self.engine.execute(f"CREATE TEMP VIEW {quote(name)} AS {no_rows(layout.columns)}")
-                views.callback(self.engine.execute, f"DROP VIEW {quote(name)}")
-            yield
-
-    @contextmanager
-    def judging(self, query: Node) -> Iterator[None]:
-        """What looks like a mistake in a query that DuckDB accepts is only beyond our reading."""
-        try:
-            yield
-        except Misnamed as mistake:
-            with self.open():
-                if self.binds(query):
-                    what = "This use of a name over a large table's rows"
-                    raise unsupported(what, mistake.at, str(mistake)) from None
-            raise
+    def __init__(self, engine: Engine, lookups: Mapping[str, pa.Table]) -> None:
+        self.engine, self.lookups = engine, dict(lookups)
 
     def sql(self, query: Node) -> str:
         return unparse(self.engine, query)
@@ -109,43 +72,6 @@ class Drafter:
         table: Node = self.query(f"FROM {template}", *parts)["from_table"]
         return table
 
-    def copy(self, value: Node) -> Node:
-        """It shares the subqueries that hold ties yet to be broken, as a CTE's uses do."""
-        kept: dict[int, Node] = {}
-        for query in (n["subquery"]["node"] for n in walk(value) if n.get("type") == "SUBQUERY"):
-            tying = (n for n in walk(query) if "cte_map" in n and may_tie(n))
-            if any(map(self.reads_large, tying)) and not self.rows_of(query):
-                with self.open():
-                    kept |= {id(query): query} if self.binds(query) else {}
-        return deepcopy(value, kept)
-
-    def large(self, node: Node) -> str | None:
-        """The large table that this node names, if it does."""
-        return self._large.get(table_key(node["table_name"])) if is_table(node) else None
-
-    def reads_large(self, node: Node) -> bool:
-        return any(map(self.large, walk(node)))
-
-    def rows_in(self, source: Node) -> list[Node]:
-        """The large tables whose rows, not yet aggregated or limited, a FROM clause gives."""
-        match source["type"]:
-            case "JOIN":
-                return self.rows_in(source["left"]) + self.rows_in(source["right"])
-            case "SUBQUERY":
-                return self.rows_of(source["subquery"]["node"])
-            case "PIVOT":
-                return self.rows_in(source["source"])
-        return [source] if self.large(source) else []
-
-    def rows_of(self, query: Node) -> list[Node]:
-        """The same, of a query."""
-        if modifier(query, "LIMIT"):
-            return []
-        if query["type"] == "SELECT_NODE":
-            return [] if makes_groups(query) else self.rows_in(query["from_table"])
-        arms = query["children"] if query["setop_all"] else []
-        return [table for arm in arms for table in self.rows_of(arm)]
-
 
 def _start(node: Node) -> int:
     return min(place(node) or 0, sys.maxsize)
@@ -168,21 +94,6 @@ def as_subquery(table: Node, query: Node) -> Node:
     return {"type": "SUBQUERY", "sample": None, "subquery": {"node": query}} | aliases
 
 
-def is_sorted(query: Node) -> bool:
-    """Whether an ORDER BY, its own or that of a subquery whose rows it passes on, orders it."""
-    if modifier(query, "ORDER"):
-        return True
-    if query["type"] != "SELECT_NODE":
-        return bool(query["setop_all"]) and any(map(is_sorted, query["children"]))
-    return not makes_groups(query) and any(map(is_sorted, subqueries_in(query["from_table"])))
-
-
-def may_tie(query: Node) -> bool:
-    """Whether it has an ORDER BY or a window of its own."""
-    windows = outermost(clauses(query), lambda node: node.get("class") == "WINDOW")
-    return bool(modifier(query, "ORDER")) or any(windows)
-
-
 def leaves(source: Node) -> list[Node]:
     """What a FROM clause joins."""
     return (
@@ -190,29 +101,8 @@ def leaves(source: Node) -> list[Node]:
     )
 
 
-def subqueries_in(source: Node) -> list[Node]:
-    return [leaf["subquery"]["node"] for leaf in leaves(source) if leaf["type"] == "SUBQUERY"]
-
-
-def makes_groups(select: Node) -> bool:
-    return aggregates(select) or modifier(select, "DISTINCT") is not None
-
-
 def is_aggregate(node: Node) -> bool:
     return node.get("class") == "FUNCTION" and node["function_name"].lower() in AGGREGATES
-
-
-def renamed(call: Node, name: str) -> Node:
-    return call | {
-        "function_name": name,
-        "schema": "",
-        "catalog": "",
-        "qualified_name": {"path": [name]},
-    }
-
-
-def is_subquery(node: Node) -> bool:
-    return node.get("class") == "SUBQUERY"
 
 
 def outermost(node: Node, is_wanted: Callable[[Node], object]) -> Iterator[Node]:
@@ -234,6 +124,11 @@ def conditions(where: Node | None) -> list[Node]:
     if where and where["type"] == "CONJUNCTION_AND":
         return [part for child in where["children"] for part in conditions(child)]
     return [where] if where else []
+
+
+def no_rows(columns: Sequence[Column]) -> str:
+    items = ", ".join(f"CAST(NULL AS {c.type}) AS {quote(c.name)}" for c in columns)
+    return f"SELECT {items or 1} LIMIT 0"
 
 
 def shape(node: Node) -> bytes:

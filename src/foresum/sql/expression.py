@@ -44,7 +44,6 @@ MOST_NODES = 200_000
 BETWEEN = "({} BETWEEN {} AND {})"
 """The text of that form."""
 
-_ALIAS = "(/* alias "
 _KEYWORDS = {"overlay", "position"}
 """Functions whose plain name starts special syntax."""
 
@@ -175,31 +174,9 @@ def verbatim(sql: str) -> str:
 
 def as_column(value: Expr) -> Expr:
     """A literal with the fixed type that it has as a column, so it cannot pass for a position."""
-    if is_alias(value):
-        return value.map(as_column)
     if value.string is not None:
         return cast(value, "VARCHAR")
     if value.kind == "literal" and value.text.lstrip("-").isdigit():
         bits = int(value.text).bit_length()
         return cast(value, "INTEGER" if bits < 32 else "BIGINT" if bits < 64 else "HUGEINT")
     return Expr("call", "coalesce", (value,)) if value.kind == "literal" else value
-
-
-def as_alias(value: Expr, place: int) -> Expr:
-    """DuckDB finds keys as they are written, so an expression of an alias is no key that it spells.
-
-    That matters in grouping sets, which null each key by itself.
-    """
-    return Expr("form", f"{_ALIAS}{place} */ {{}})", (value,), value.at)
-
-
-def is_alias(value: Expr) -> bool:
-    return value.kind == "form" and value.text.startswith(_ALIAS)
-
-
-def behind_alias(value: Expr) -> Expr:
-    return value.args[0] if is_alias(value) else value
-
-
-def unaliased(value: Expr) -> Expr:
-    return unaliased(value.args[0]) if is_alias(value) else value.map(unaliased)

@@ -2,12 +2,6 @@
 
 from foresum.model.macros import (
     CALLER_WORDS,
-    IF_FLOAT,
-    ROUNDED_OR_PLAIN,
-    ROUNDED_PARTS,
-    ROUNDED_SUM,
-    SUM_PARTS,
-    WHOLE_MICROS,
 )
 
 
@@ -72,15 +66,10 @@ _JSON = """
     json_transform_strict json_type json_valid json_value row_to_json to_json
 """
 
-OF_STAGES = _names(
-    f"cast_to_type create_sort_key {ROUNDED_SUM} {ROUNDED_PARTS} {WHOLE_MICROS} "
-    + " ".join([*SUM_PARTS, ROUNDED_OR_PLAIN, IF_FLOAT])
-)
-"""Rewrites put these into the text of stages, which is checked as any query is."""
-
 SCALARS = (
     _names(f"{_NUMBERS} {_TEXT} {_TIME} {_NESTED} {_JSON} greatest least if nullif typeof")
     | {f"{kind}_{name}" for kind in ("list", "array") for name in _names(_LISTS)}
+    | {"cast_to_type", "create_sort_key"}
     | OPERATORS
 )
 
@@ -94,7 +83,7 @@ AGGREGATES = _names("""
     skewness stddev stddev_pop stddev_samp string_agg sum sumkahan var_pop var_samp variance wavg
     weighted_avg
 """)
-"""Any of these may run over the groups. Only those in `reduce.py` run over the table's rows."""
+"""Any of these may run over the groups. Only those in `plan.leaf.reduce` have early answers."""
 
 WINDOWS = _names("""
     cume_dist dense_rank fill first_value lag last_value lead nth_value ntile percent_rank rank

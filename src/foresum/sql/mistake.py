@@ -18,10 +18,6 @@ class Mistake(QueryError):
         """A byte offset into the query. DuckDB gives a huge one where it has none."""
 
 
-class Misnamed(Mistake):
-    """A name means nothing where it stands, by our reading of DuckDB's rules."""
-
-
 def unsupported(what: str, at: int | None = None, hint: str = "") -> Mistake:
     mistake = Mistake(f"{what} is not supported. {hint}".strip(), at)
     mistake.is_unsupported = True

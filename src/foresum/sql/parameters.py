@@ -21,16 +21,17 @@ def has_marks(node: Node) -> bool:
     return any(map(_is_mark, walk(node)))
 
 
-def fill(sql: str, query: Node, params: Parameters) -> tuple[str, dict[range, str]]:
-    """`sql` with a constant for each parameter in its tree, and whose bytes each of those are."""
+def fill(sql: str, query: Node, params: Parameters) -> str:
+    """`sql` with a constant for each parameter in its tree."""
     named = params.items() if isinstance(params, Mapping) else enumerate(params, 1)
     values = {str(name).lower(): value for name, value in named}
     marks = {place(node): node for node in filter(_is_mark, walk(query))}
-    counts, compared, sought = (
+    counts, compared, sought, keys = (
         {place(node) for parent in walk(query) for node in find(parent) if node}
-        for find in (_counts, _compared, _sought)
+        for find in (_counts, _compared, _sought, _like_keys)
     )
-    text, from_end = sql.encode(), list[tuple[int, int, str]]()
+    items = (item for node in walk(query) for item in node.get("select_list", ())) if keys else ()
+    text, shown = sql.encode(), {item["identifier"].lower() for item in filter(_is_mark, items)}
     for mark in sorted(marks.values(), key=lambda n: -n["query_location"]):
         name, start = mark["identifier"].lower(), mark["query_location"]
         if name not in values:
@@ -41,14 +42,16 @@ def fill(sql: str, query: Node, params: Parameters) -> tuple[str, dict[range, st
             constant = _constant(value, is_bare)
         except ValueError as error:
             raise Mistake(f"Parameter {name} is malformed: {error}.", start) from None
-        is_container = start in sought and isinstance(value, list | str | Typed)
+        if start in keys - counts:  # DuckDB seeks no key in a subquery, nor takes one for a key.
+            marked = f"CASE WHEN {literal(name)} IS NOT NULL THEN {constant} END"
+            constant = marked if name in shown else f"(SELECT {constant})"
+        is_container = start in sought - keys and isinstance(value, list | str | Typed)
         padded = f" {constant} " if is_container else f"({constant})"
         rest = text[start + mark["query_location_length"] :]
         text = text[:start] + padded.encode() + rest
-        from_end.append((len(text) - start, len(rest), name))
     if spare := values.keys() - {mark["identifier"].lower() for mark in marks.values()}:
         raise Mistake(f"The query has no place for parameter {min(spare)}.")
-    return text.decode(), {range(len(text) - a, len(text) - b): name for a, b, name in from_end}
+    return text.decode()
 
 
 def _is_mark(node: Node) -> bool:
@@ -65,6 +68,16 @@ def _counts(node: Node) -> Iterator[Node | None]:
     if node.get("function_name", "").lower().startswith("quantile") and node["arguments"]:
         share = node["arguments"][-1]["expression"]
         yield from (share, *(item["expression"] for item in share.get("arguments", ())))
+
+
+def _like_keys(node: Node) -> Iterator[Node]:
+    """The marks whose constants could spell a key of grouping sets, and so be null where it is."""
+    keys = (
+        [*node["select_list"], *node["group_expressions"]] if node.get("group_sets", ())[1:] else []
+    )
+    items = (key for key in keys if _is_mark(key) or key not in node["group_expressions"])
+    if any(item["class"] in ("PARAMETER", "CONSTANT") for item in items):
+        yield from filter(_is_mark, walk(node | {"from_table": None, "where_clause": None}))
 
 
 def _compared(node: Node) -> Iterator[Node]:

@@ -1,7 +1,7 @@
-"""A PIVOT becomes an aggregation with a FILTER for each of its columns.
+"""A PIVOT with no list becomes an aggregation with a FILTER for each of its columns.
 
 So it is one stage like any other, with early bounds. DuckDB still chooses the columns' names.
-Where the values are not listed, a stage before it finds them.
+A stage before it finds the values.
 """
 
 from collections.abc import Callable

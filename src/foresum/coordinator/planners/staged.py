@@ -33,12 +33,12 @@ from foresum.model.errors import Error, Fenced, JobStopped, Overloaded, QueryErr
 from foresum.model.job import EDITION, STAGE_MARK, Job
 from foresum.model.snapshot import Answer, ChunkStates, Manifest, StageSnapshot
 from foresum.model.table import Table
+from foresum.plan.staging.cutter import Stage
 from foresum.planner import computations, routing, scripts
 from foresum.planner.budget import Budget
 from foresum.planner.partials import Kept
 from foresum.planner.publisher import Publisher
 from foresum.planner.scripts import Course, Question
-from foresum.sql.staging import Stage
 
 A = TypeVar("A")
 T = TypeVar("T")

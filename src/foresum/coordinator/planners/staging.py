@@ -23,11 +23,11 @@ from foresum.model.errors import Fenced, NeedsRows, NotFound, QueryError
 from foresum.model.job import STAGE_MARK, ColumnsByTable, Job
 from foresum.model.plan import Plan
 from foresum.model.table import Table
+from foresum.plan.staging.cutter import LOOKUP_LIMIT
 from foresum.planner import Planner, routing, scripts
 from foresum.planner.partials import Kept
 from foresum.planner.planner import ENDED_KEPT
 from foresum.planner.scripts import Course, Question
-from foresum.sql.staging import LOOKUP_LIMIT
 from foresum.system import Background
 
 BUNDLES = 32

@@ -27,6 +27,7 @@ class Demands(NamedTuple):
     """The most estimates that one value rests on."""
 
 
+@np.errstate(all="ignore")
 def demands_of(
     engine: Engine, sql: str, lookups: dict[str, pa.Table], parts: Mapping[str, Part]
 ) -> Demands:

@@ -26,7 +26,7 @@ class Composer:
         self, engine: Engine, lookups: dict[str, pa.Table], parts: Mapping[str, Part]
     ) -> None:
         values = {name: values_of(part.answer.cells) for name, part in parts.items()}
-        self.drafter, self._parts = Drafter(engine, {}, lookups | values), parts
+        self.drafter, self._parts = Drafter(engine, lookups | values), parts
 
     def is_estimate(self, node: Node) -> bool:
         return not self._parts.keys().isdisjoint(self.drafter.lookups_of(node))

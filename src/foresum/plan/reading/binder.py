@@ -3,24 +3,32 @@
 import json
 import re
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from dataclasses import replace
 from datetime import UTC, datetime
 from functools import cache
 from threading import Lock
 
+import msgspec
+
 from foresum.engine import Engine, literal, quote
 from foresum.model.errors import QueryError
+from foresum.model.macros import IN_UTC
 from foresum.model.parameters import Parameters
 from foresum.model.table import Column
 from foresum.plan.expressions import listed
 from foresum.plan.reading.fields import Node
-from foresum.plan.reading.pivots import LIST_THEM, with_values
+from foresum.plan.reading.pivots import LIST_THEM, is_description, with_values
 from foresum.plan.reading.reader import STAND_IN, Reader
-from foresum.plan.reading.text import prepare
+from foresum.plan.reading.text import Text, bare_picks, for_optimizer, prepare, unfolded
+from foresum.plan.reading.written import WrittenReader
+from foresum.plan.reading.written_scope import MARGIN, Places, macros
 from foresum.plan.tree import Filter, Project, TableFacts, Tree
 from foresum.plan.trimming import trim
+from foresum.sql.drafting import no_rows
 from foresum.sql.functions import CLOCKS
-from foresum.sql.mistake import pointing_into, unsupported
+from foresum.sql.mistake import Mistake, pointing_into, suggest, unsupported
+from foresum.sql.parse import table_key
 from foresum.sql.pivot import MOST_COLUMNS, Values
 
 PASSES = (
@@ -32,6 +40,8 @@ PASSES = (
     "join_order",
 )
 """The optimizer's passes that run. The others need real statistics, or plan for one machine."""
+MOST_STAND_INS = 32
+
 _NAN = re.compile(r'("(?:[^"\\]|\\.)*+")|-?NAN')
 _lock = Lock()
 
@@ -53,29 +63,107 @@ class Binder:
         `pivots` has the values found so far for PIVOTs with no list, or None to refuse those.
         """
         with self._engine() as engine:
-            text = prepare(engine, sql, params or [], self._tables)
-            tables = {name: self._tables[name] for name in text.tables}
-            engine.show(tables)
-            is_whole = True
-            if text.has_unlisted_pivots:
-                with pointing_into(text.named):
-                    if pivots is None:
-                        raise unsupported("This PIVOT of a large table", hint=LIST_THEM)
-                    sql, is_whole = with_values(engine, text.named, pivots)
-                text = prepare(engine, sql, [], self._tables)
-            with pointing_into(text.filled), _stopped_clock(engine, text.filled, self._now):
-                plan = _plan_of(engine, text.bound, text.filled)
+            text, is_whole = self._text(engine, sql, params, pivots)
+            with pointing_into(text.filled), stopped_clock(engine, text.filled, self._now):
+                picks = bare_picks(text)
+                plan = self._plan_of(engine, for_optimizer(engine, text), text)
                 columns = engine.describe(text.named)
         with pointing_into(text.filled):
-            reader = Reader({name: [c.name for c in t.columns] for name, t in tables.items()})
-            rel, scope = reader.read(plan)
-            root = Project([rel], {reader.fresh(column.type): column for _, column in scope})
-            picks = text.has_bare_picks, text.has_distinct_picks
+            tree = _read(Reader(text.tables), plan, columns, text, is_whole)
             tree = trim(
-                Tree(root, columns, reader.ctes, tables, reader.fresh, *picks, not is_whole)
+                replace(tree, has_bare_picks=False in picks, has_distinct_picks=True in picks)
             )
             self._check_constants(tree)
             return tree
+
+    def bind_as_written(
+        self,
+        sql: str,
+        params: Parameters | None = None,
+        pivots: Sequence[Values] | None = None,
+        is_checked: bool = False,
+    ) -> Tree:
+        """The same with no pass of the optimizer, and not trimmed.
+
+        Text that `is_checked` was printed from a tree, and may call what DuckDB's macros do.
+        """
+        with self._engine(is_optimized=False) as engine:
+            text, is_whole = self._text(engine, sql, params, pivots, is_checked)
+            try:
+                return self._read_written(engine, text, is_whole)
+            except QueryError as error:
+                if not str(error).startswith("A constant of type"):
+                    raise
+            other = prepare(engine, unfolded(engine, text), [], self._tables, is_checked=True)
+            return self._read_written(engine, other._replace(named=text.named), is_whole)
+
+    def _read_written(self, engine: "_BindingEngine", text: Text, is_whole: bool) -> Tree:
+        with pointing_into(text.filled), stopped_clock(engine, text.filled, self._now):
+            plan = self._plan_of(engine, MARGIN + text.filled, text)
+            reader = WrittenReader(text.tables, Places(text.nodes))
+            tree = _read(reader, plan, engine.describe(text.named), text, is_whole)
+        return replace(tree, has_summary=any("show_type" in node for node in text.nodes))
+
+    def unread(
+        self, sql: str, params: Parameters | None, pivots: Sequence[Values]
+    ) -> tuple[str, list[Column]]:
+        """The checked text and the columns of a query that no tree can hold."""
+        with self._engine(is_optimized=False) as engine:
+            text, is_whole = self._text(engine, sql, params, pivots)
+            with pointing_into(text.filled), stopped_clock(engine, text.filled, self._now):
+                if not is_whole:
+                    raise unsupported("This PIVOT", hint=LIST_THEM)
+                return text.filled, engine.describe(text.named)
+
+    def _text(
+        self,
+        engine: "_BindingEngine",
+        sql: str,
+        params: Parameters | None,
+        pivots: Sequence[Values] | None,
+        is_checked: bool = False,
+    ) -> tuple[Text, bool]:
+        """The text to bind, and whether it is the query's own or that of a PIVOT's values."""
+        text, is_whole = prepare(engine, sql, params or [], self._tables, is_checked), True
+        engine.show(text.tables)
+        has_lists = any(node.get("pivot_enum") for node in text.nodes)
+        if has_lists or any(map(is_description, text.nodes)):
+            with pointing_into(text.named), stopped_clock(engine, text.named, self._now):
+                if has_lists and pivots is None:
+                    raise unsupported("This PIVOT of a large table", hint=LIST_THEM)
+                sql, is_whole = with_values(engine, text.named, pivots or (), engine.is_optimized)
+            text = prepare(engine, sql, [], self._tables)
+        return text, is_whole
+
+    def _plan_of(self, engine: "_BindingEngine", sql: str, text: Text) -> Node:
+        found = engine.text(
+            f"json_serialize_plan({literal(sql)}, optimize := {engine.is_optimized})"
+        )
+        if not found:  # DuckDB writes nothing if a constant's bytes are not text.
+            raise unsupported("A constant of type BIT or BIGNUM with a large table")
+        try:
+            reply = msgspec.json.decode(found)
+        except msgspec.DecodeError:  # It has a NaN or an infinity.
+            reply = json.loads(_NAN.sub(lambda each: each[1] or "NaN", found))
+        if not reply["error"]:
+            return dict(reply["plans"][0])
+        if reply.get("error_subtype") == "COLUMN_NOT_FOUND" and sql.endswith(text.filled):
+            known = [column.name for table in text.tables.values() for column in table.columns]
+            hint = suggest(
+                reply["name"], {*known, *(n.get("alias", "") for n in text.nodes)} - {reply["name"]}
+            )
+            at = (
+                int(reply["position"]) - (len(sql) - len(text.filled))
+                if "position" in reply
+                else -1
+            )
+            raise Mistake(f"There is no column {reply['name']}.{hint}", at if at >= 0 else None)
+        try:
+            engine.describe(text.filled)
+        except QueryError:
+            engine.execute(text.filled)  # This fails too, and its message shows the place.
+            raise
+        raise unsupported(f"A query whose plan has this error ({reply['error_message']})")
 
     def _check_constants(self, tree: Tree) -> None:
         """Raise now for a condition such as `ts > 'soon'`. DuckDB waits until a row meets it."""
@@ -91,10 +179,10 @@ class Binder:
                     raise QueryError(str(error).partition("\n\nLINE")[0]) from None
 
     @contextmanager
-    def _engine(self) -> Iterator["_BindingEngine"]:
+    def _engine(self, is_optimized: bool = True) -> Iterator["_BindingEngine"]:
         with _lock:
-            _engine().use_time_zone(self._time_zone)
-            yield _engine()
+            _engine(is_optimized).use_time_zone(self._time_zone)
+            yield _engine(is_optimized)
 
     def describe(self, sql: str) -> list[Column]:
         """The columns of SQL of our own, which names no table."""
@@ -105,10 +193,17 @@ class Binder:
 class _BindingEngine(Engine):
     """An engine of its own, since any other's settings are locked with all passes on."""
 
+    def __init__(self, is_optimized: bool) -> None:
+        self.is_optimized = is_optimized
+        super().__init__()
+
     def _connect(self) -> None:
         super()._connect()
-        self._views: dict[str, str] = {}
+        self._shown: dict[str, tuple[str, str, object]] = {}
+        """By its key, each stand-in's kind and name, and what it was made from."""
         known = {name for (name,) in self._db.execute("FROM duckdb_optimizers()").fetchall()}
+        if not self.is_optimized:
+            self._db.execute(";".join(["SET delim_join_as_cte = false", *macros()]))
         self._db.execute(
             f"SET disabled_optimizers = '{','.join(known.difference(PASSES))}';"
             f"SET pivot_filter_threshold = {MOST_COLUMNS};"  # So a PIVOT is an aggregation.
@@ -116,15 +211,36 @@ class _BindingEngine(Engine):
             "SET allowed_configs = ['TimeZone']; SET lock_configuration = true"
         )
 
+    def use_time_zone(self, name: str) -> None:
+        """As it was written, `date_trunc` stays a call, which the engine that runs it mends."""
+        is_other = name != self._time_zone
+        super().use_time_zone(name)
+        if is_other and not self.is_optimized:
+            self.execute(IN_UTC)
+
     def show(self, tables: Mapping[str, TableFacts]) -> None:
-        """Make these the only tables. Each has a row count, and no statistics to fold."""
-        views = {name: _stand_in(name, table) for name, table in tables.items()}
-        for name, _ in self._views.items() - views.items():
-            self.execute(f"DROP VIEW IF EXISTS {quote(name)}")
-            del self._views[name]
-        for name, rows in views.items() - self._views.items():
-            self.execute(f"CREATE OR REPLACE VIEW {quote(name)} AS {rows}")
-            self._views[name] = rows
+        """Give each of these tables a stand-in. Some earlier ones are kept, to spare the work."""
+        keys = {table_key(name): name for name in tables}
+        for key, (kind, name, facts) in list(self._shown.items()):
+            is_stale = key in keys and (name, facts) != (keys[key], self._basis(tables[keys[key]]))
+            if is_stale or (key not in keys and len(self._shown) > MOST_STAND_INS):
+                self.execute(f"DROP {kind} IF EXISTS {quote(name)}")
+                del self._shown[key]
+        for key in keys.keys() - self._shown.keys():
+            name, table = keys[key], tables[keys[key]]
+            self._shown[key] = self._create(name, table), name, self._basis(table)
+
+    def _basis(self, table: TableFacts) -> object:
+        return table.columns, table.rows * self.is_optimized
+
+    def _create(self, name: str, table: TableFacts) -> str:
+        """An empty table binds fastest. The optimizer needs a row count, and no statistics."""
+        if not self.is_optimized and not any('"NULL"' in column.type for column in table.columns):
+            with suppress(QueryError):  # No table can hold some types.
+                self.execute(f"CREATE TABLE {quote(name)} AS {no_rows(table.columns)}")
+                return "TABLE"
+        self.execute(f"CREATE VIEW {quote(name)} AS {_stand_in(name, table)}")
+        return "VIEW"
 
 
 _engine = cache(_BindingEngine)
@@ -137,7 +253,7 @@ def _stand_in(name: str, table: TableFacts) -> str:
 
 
 @contextmanager
-def _stopped_clock(engine: Engine, sql: str, now: float) -> Iterator[None]:
+def stopped_clock(engine: Engine, sql: str, now: float) -> Iterator[None]:
     """Hide the functions for the present behind macros.
 
     So DuckDB itself decides where a word such as `current_date` is a column.
@@ -161,13 +277,7 @@ def _stopped_clock(engine: Engine, sql: str, now: float) -> Iterator[None]:
             engine.execute(f"DROP MACRO IF EXISTS temp.{quote(name)}")
 
 
-def _plan_of(engine: Engine, sql: str, as_written: str) -> Node:
-    text = engine.text(f"json_serialize_plan({literal(sql)}, optimize := true)")
-    if not text:  # DuckDB writes nothing if a constant's bytes are not text.
-        raise unsupported("A constant of type BIT or BIGNUM with a large table")
-    reply = json.loads(_NAN.sub(lambda found: found[1] or "NaN", text) if "NAN" in text else text)
-    if reply["error"]:
-        engine.describe(as_written)  # If this fails too, its message is the one that users know.
-        raise QueryError(f"{reply['error_type'].title()} Error: {reply['error_message']}")
-    plan: Node = reply["plans"][0]
-    return plan
+def _read(reader: Reader, plan: Node, columns: list[Column], text: Text, is_whole: bool) -> Tree:
+    rel, scope = reader.read(plan)
+    root = Project([rel], {reader.fresh(column.type): column for _, column in scope})
+    return Tree(root, columns, reader.ctes, text.tables, reader.fresh, lists_values=not is_whole)

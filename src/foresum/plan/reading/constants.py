@@ -1,6 +1,7 @@
 """The SQL of the types and values in DuckDB's serialized plan."""
 
 import math
+import re
 from datetime import datetime, timedelta
 from typing import Any
 from uuid import UUID
@@ -66,7 +67,24 @@ def number_sql(value: Node) -> str:
     """A number as an analyst would write it, so that a decimal is read as a decimal."""
     if value["type"]["id"] == "DECIMAL":
         return _decimal(_held(value), value["type"]["type_info"]["scale"])
-    return constant_sql(value, value["type"])
+    return "0e0" if _held(value) == 0 else constant_sql(value, value["type"])
+
+
+def literal_sql(value: Node, written: str) -> str | None:
+    """A number as the literal that has its value and type, if any does. It may be `written`."""
+    kind, x = value["type"]["id"], _held(value)
+    if value["is_null"]:
+        return None
+    if kind in ("INTEGER", "BIGINT", "HUGEINT"):
+        bits = max(x, ~x).bit_length()
+        own = "INTEGER" if bits < 32 else "BIGINT" if bits < 64 else "HUGEINT"
+        return str(x) if kind == own else None
+    if kind == "DECIMAL" and (info := value["type"]["type_info"])["scale"]:
+        text = number_sql(value)
+        return text if sum(map(str.isdigit, text)) == info["width"] else None
+    if kind == "DOUBLE" and re.fullmatch(r"-?[\d.]+[eE][+-]?\d+", written) and float(written) == x:
+        return written
+    return None
 
 
 def _held(value: Node) -> Any:

@@ -24,6 +24,8 @@ _OPERATORS = {
     "COMPARISON_JOIN": f"{_JOIN} conditions mark_types",
     "CROSS_PRODUCT": "",
     "CTE_REF": "table_index cte_index chunk_types bound_columns",
+    "DELIM_GET": "table_index chunk_types",
+    "DELIM_JOIN": f"{_JOIN} conditions mark_types duplicate_eliminated_columns",
     "DISTINCT": "distinct_type distinct_targets order_by",
     "DUMMY_SCAN": "table_index",
     "EMPTY_RESULT": "return_types bindings",
@@ -33,11 +35,12 @@ _OPERATORS = {
     "GET": """table_index returned_types names arguments qname has_serialize positional_arguments
         named_arguments parameters named_parameters input_table_types input_table_names
         projected_input column_indexes extra_info ordinality_idx source_ordinality
-        table_filters_by_projection""",
+        table_filters_by_projection function_data""",
     "INTERSECT": _SET,
     "LIMIT": "limit_val offset_val",
     "MATERIALIZED_CTE": "table_index column_count ctename materialize",
     "ORDER_BY": "orders projections",
+    "POSITIONAL_JOIN": "",
     "PROJECTION": "table_index expressions",
     "UNION": _SET,
     "UNNEST": "unnest_index expressions",

@@ -1,6 +1,6 @@
 """Read the operators of DuckDB's serialized plan into a tree."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 from foresum.plan.expressions import (
     Call,
@@ -28,6 +28,7 @@ from foresum.plan.tree import (
     SetOperation,
     Shared,
     Sort,
+    TableFacts,
     Unnest,
     Values,
     Window,
@@ -46,11 +47,10 @@ Read = tuple[Rel, Bindings]
 class Reader:
     """Reads one plan. Each kind of operator has a method, which is given its inputs as read."""
 
-    def __init__(self, column_names: dict[str, list[str]]) -> None:
-        """`column_names` has each table's."""
+    def __init__(self, tables: Mapping[str, TableFacts]) -> None:
         self.fresh = Namer()
         self.ctes: dict[int, Rel] = {}
-        self._column_names = column_names
+        self._tables = tables
         self._definitions: dict[int, Node | tuple[int, list[Expr]]] = {}
         """By DuckDB's number for a CTE: its plan, or our number for it and its columns."""
         self._correlations: set[int] = set()
@@ -61,6 +61,8 @@ class Reader:
         kind = check_fields(node).lower()
         if kind == "materialized_cte":
             return self._with(node)
+        if not hasattr(self, f"_{kind}"):
+            raise unsupported(f"{kind.upper().replace('_', ' ')} with a large table")
         found: Read = getattr(self, f"_{kind}")(node, *map(self.read, node["children"]))
         return found
 
@@ -75,7 +77,8 @@ class Reader:
         columns = [self.fresh(type_sql(type)) for type in node["returned_types"]]
         if name == STAND_IN:
             table = given[-1]["value"]
-            names = dict(zip(columns[:-1], self._column_names[table], strict=True))
+            stored = zip(columns[:-1], self._tables[table].columns, strict=True)
+            names = {column: each.name for column, each in stored}
             read = (columns[i if i < len(names) else 0] for i in places)
             return Scan([], table, names), bindings(node["table_index"], read)
         if name not in ("range", "generate_series", "unnest"):
@@ -211,10 +214,7 @@ class Reader:
             raise unsupported(f"A {kind} join")
         for each in node.get("conditions", [{"left": node.get("condition")}]):
             if each.get("right"):
-                a = self._scope(left[1]).value(each["left"])
-                b = self._scope(right[1]).value(each["right"])
-                a, b = _as_text(a), _as_text(b)
-                pairs.append(Pair(a, COMPARISONS[each["comparison"]], cast(b, a.type)))
+                pairs.append(self._pair(each, left[1], right[1]))
             else:
                 rest += _parts(self._scope(left[1] + right[1]).value(each["left"]))
         scope = _picked(left[1], node["left_projection_map"])
@@ -229,15 +229,23 @@ class Reader:
 
     _any_join = _asof_join = _comparison_join
 
-    def _with(self, node: Node) -> Read:
+    def _pair(self, node: Node, left: Bindings, right: Bindings) -> Pair:
+        a = _as_text(self._scope(left).value(node["left"]))
+        b = _as_text(self._scope(right).value(node["right"]))
+        return Pair(a, COMPARISONS[node["comparison"]], cast(b, a.type))
+
+    def _is_read_again(self, cte: Rel) -> bool:
         """A CTE that only filters and projects tables is read again for each use."""
+        return all(map(_is_cheap, cte.walk()))
+
+    def _with(self, node: Node) -> Read:
         definition, body = node["children"]
         if node["table_index"] in self._definitions:  # It is within one that is read again.
             return self.read(body)
         if node["ctename"].startswith("__duckdb_delim"):
             self._correlations.add(node["table_index"])
         rel, scope = self.read(definition)
-        if all(map(_is_cheap, rel.walk())):
+        if self._is_read_again(rel):
             self._definitions[node["table_index"]] = definition
         else:
             self._definitions[node["table_index"]] = len(self.ctes), [c for _, c in scope]

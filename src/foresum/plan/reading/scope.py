@@ -1,7 +1,9 @@
 """Read the expressions of DuckDB's serialized plan."""
 
 from collections.abc import Iterable
+from copy import copy
 from dataclasses import replace
+from typing import Self
 
 from foresum.engine import quote
 from foresum.model.macros import WHOLE_MICROS
@@ -25,7 +27,6 @@ from foresum.plan.reading.constants import constant_sql, number_sql, type_sql
 from foresum.plan.reading.fields import Node, check_fields
 from foresum.plan.tree import NULL_SAFE
 from foresum.sql.mistake import unsupported
-from foresum.sql.nanoseconds import CALENDAR_FUNCTIONS
 
 COMPARISONS = {
     "COMPARE_EQUAL": "=",
@@ -37,6 +38,12 @@ COMPARISONS = {
     "COMPARE_DISTINCT_FROM": "IS DISTINCT FROM",
     "COMPARE_NOT_DISTINCT_FROM": NULL_SAFE,
 }
+_CALENDAR = """
+    age century date date_diff date_part date_sub date_trunc datediff datepart datesub datetrunc day
+    dayname dayofmonth dayofweek dayofyear days_in_month decade era isodow isoyear julian last_day
+    millennium month monthname quarter time_bucket week weekday weekofyear year yearweek
+"""
+CALENDAR_FUNCTIONS = frozenset(_CALENDAR.split())
 _INFIX = {"+", "-", "*", "/", "//", "%", "||"}
 _SYNONYMS = {
     synonym: name
@@ -70,6 +77,11 @@ class Scope:
 
     def __init__(self, columns: Bindings, fresh: Namer) -> None:
         self._columns, self._fresh = columns, fresh
+
+    def over(self, columns: Bindings) -> Self:
+        other = copy(self)
+        other._columns = columns
+        return other
 
     def values(self, nodes: Iterable[Node]) -> tuple[Expr, ...]:
         return tuple(map(self.value, nodes))
@@ -113,7 +125,7 @@ class Scope:
                 return self.value(child)
             names = [self._fresh.parameter() for _ in range(child["parameter_count"])]
             seen = bindings(-1, [*reversed(names), *self.values(children[own:])])
-            body = Scope(seen, self._fresh).value(child["lambda_expr"])
+            body = self.over(seen).value(child["lambda_expr"])
             return Expr(f"lambda {listed(names)}: {{}}", "LAMBDA", (body,))
 
         return tuple(map(read, children[:own]))

@@ -28,7 +28,7 @@ from foresum.sql.mistake import unsupported
 
 ENDS = ("first", "last")
 LISTS = ("list", "string_agg")
-_EXTREMES = ("arg_min", "arg_max", "arg_min_null", "arg_max_null")
+EXTREMES = ("arg_min", "arg_max", "arg_min_null", "arg_max_null")
 _ORDERLESS = {
     *("count", "count_star", "count_if", "min", "max", "bool_and", "bool_or", "bit_and", "bit_or"),
     *("bit_xor", "bitstring_agg", "median", "quantile_cont", "quantile_disc", "mad", "histogram"),
@@ -41,6 +41,23 @@ lambda _e: struct_pack(rank := -_e.value::BIGINT, x := _e.key))), 1, {}), lambda
 def unsigned(x: Expr) -> Expr:
     """A zero without its sign, which would be that of whichever zero came first."""
     return Expr(f"({{}} + 0::{x.type})", x.type, (x,)) if x.type in FLOATS else x
+
+
+def exactly(call: Call, lowering: Lowering) -> Expr | None:
+    """The exact value of an `approx_*` call. None for any other."""
+    call = replace(call, order=())
+    match call.name, call.args:
+        case "approx_count_distinct", _:
+            return lowering.use(replace(call, name="count", is_distinct=True))
+        case "approx_quantile", (x, shares):
+            brackets = "[]" * shares.type.endswith("]")
+            args = x, cast(cast(shares, "VARCHAR"), f"DECIMAL(9,8){brackets}")
+            exact = replace(call, name="quantile_disc", args=args, type=x.type + brackets)
+            return cast(lowering.use(exact), call.type)
+        case "approx_top_k", (x, k):
+            counts = replace(call, name="histogram", args=(x,), type=f"MAP({x.type}, UBIGINT)")
+            return Expr(_TOP_K, call.type, (lowering.use(counts), k))
+    return None
 
 
 class Choices(Lowering):
@@ -60,29 +77,15 @@ class Choices(Lowering):
             raise unsupported(f"{call.name} with a second argument that varies")
         if call.name == "bitstring_agg" and not call.args[1:]:
             raise unsupported("bitstring_agg with no bounds", hint="Write bitstring_agg(x, 1, 99).")
+        if exact := exactly(call, self):
+            return exact
         match call.name, call.args:
-            case "approx_count_distinct", _:
-                return self.use(replace(call, name="count", is_distinct=True, order=()))
-            case "approx_quantile", (x, shares):
-                type = x.type + "[]" * shares.type.endswith("]")
-                exact = (
-                    x,
-                    cast(cast(shares, "VARCHAR"), shares.type.replace("FLOAT", "DECIMAL(9,8)")),
-                )
-                found = self.use(
-                    replace(call, name="quantile_disc", args=exact, type=type, order=())
-                )
-                return cast(found, call.type)
-            case "approx_top_k", (x, k):
-                type = f"MAP({x.type}, UBIGINT)"
-                counts = self.use(replace(call, name="histogram", args=(x,), type=type, order=()))
-                return Expr(_TOP_K, call.type, (counts, k))
             case "any_value", _ if not call.order:
                 return unsigned(self.use(replace(call, name="min", is_distinct=False)))
             case "first" | "last" | "any_value", (x,):
                 needed = [x] * (call.name == "any_value")
                 return self._pick(call, total(call.order, shown), needed)
-            case name, (x, by) if name in _EXTREMES and not call.order:
+            case name, (x, by) if name in EXTREMES and not call.order:
                 needed = [by] if name.endswith("_null") else [x, by]
                 # DuckDB writes a sorted `last` as the greatest of some sort keys.
                 is_last = any(part.name == "create_sort_key" for part in by.walk())
@@ -117,7 +120,7 @@ def _is_from_top(call: Call) -> bool:
 
 def _family(call: Call) -> object:
     """Calls for which this is equal must take tied rows in one order."""
-    if call.name in _EXTREMES:
+    if call.name in EXTREMES:
         return _is_from_top(call), (SortKey(call.args[1]),), bool(call.filter)
     if call.name in ENDS or (call.name == "any_value" and call.order):
         return _is_from_top(call), call.order, bool(call.filter)

@@ -51,14 +51,14 @@ def is_rounded_once(call: Call) -> bool:
 def make_exact(tree: Tree) -> Tree:
     def rule(rel: Rel) -> Rel:
         if isinstance(rel, Aggregate | Window) and any(map(is_made_exact, rel.calls.values())):
-            sums = _Sums(tree.fresh)
+            sums = ExactSums(tree.fresh)
             return sums.apply(rel, sums.value)
         return rel
 
     return tree.rewritten(rule)
 
 
-class _Sums(Lowering):
+class ExactSums(Lowering):
     def value(self, call: Call) -> Expr:
         if not is_made_exact(call):
             return self.use(call)

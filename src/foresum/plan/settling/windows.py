@@ -8,9 +8,9 @@ from foresum.plan.settling.order import Keys, Order, total
 from foresum.plan.tree import Rel, Window
 from foresum.sql.mistake import unsupported
 
-_RANKS = ("rank", "dense_rank", "percent_rank", "cume_dist")
+RANKS = ("rank", "dense_rank", "percent_rank", "cume_dist")
 """These give one value to rows that tie."""
-_NUMBERING = ("row_number", "ntile", "lag", "lead")
+NUMBERING = ("row_number", "ntile", "lag", "lead")
 _VALUES = ("first_value", "last_value", "nth_value")
 
 
@@ -57,7 +57,7 @@ def _by_rows(call: Call) -> Call:
 
 def _sees_all(call: Call) -> bool:
     assert call.frame
-    return call.frame.is_unbounded and not call.frame.exclusion and call.name not in _RANKS
+    return call.frame.is_unbounded and not call.frame.exclusion and call.name not in RANKS
 
 
 def _counts_rows(call: Call) -> bool:
@@ -65,10 +65,10 @@ def _counts_rows(call: Call) -> bool:
     assert call.frame
     if call.name == "fill":
         raise unsupported("The window function fill with a large table")
-    if call.name in (*_RANKS, *_NUMBERING):
+    if call.name in (*RANKS, *NUMBERING):
         if call.order:
             raise unsupported(f"ORDER BY inside {call.name}", hint="Put it in the OVER clause.")
-        return call.name in _NUMBERING
+        return call.name in NUMBERING
     if call.frame.is_unbounded:
         return call.name in _VALUES and not call.frame.exclusion
     if call.frame.unit == "ROWS" and call.frame.exclusion in ("GROUP", "TIES"):
@@ -90,7 +90,7 @@ def _with_choices(window: Window, fresh: Namer) -> Rel:
     choices = Choices(fresh, window.calls.values())
 
     def value(call: Call) -> Expr:
-        is_aggregate = call.name not in (*_RANKS, *_NUMBERING, *_VALUES)
+        is_aggregate = call.name not in (*RANKS, *NUMBERING, *_VALUES)
         return choices.value(call) if is_aggregate else choices.use(call)
 
     return choices.apply(window, value)

@@ -21,8 +21,7 @@ from foresum.engine import Engine, literal, quote
 from foresum.model.errors import QueryError
 from foresum.model.parameters import Parameter
 from foresum.model.table import Column
-from foresum.sql.bind import no_rows
-from foresum.sql.drafting import is_aggregate, shape
+from foresum.sql.drafting import is_aggregate, no_rows, shape
 from foresum.sql.functions import CLOCKS
 from foresum.sql.parameters import fill
 from foresum.sql.parse import Node, is_table, parse, stored_name, unparse, walk
@@ -51,7 +50,7 @@ def operand_types(
     parts = (unparse(engine, part) for part in (_marked(query, numbers, template), *beside))
     sql = "FROM " + ", ".join(f"({part})" for part in parts)
     if params:
-        sql = fill(sql, parse(engine, sql), list(params))[0]
+        sql = fill(sql, parse(engine, sql), list(params))
     tables = [
         f"{quote(name)} AS ({no_rows([Column(*each) for each in types.items()])})"
         for name, types in columns.items()

@@ -9,8 +9,8 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 from foresum.model.types import INTEGERS
+from foresum.plan.leaf.joins import Join
 from foresum.sql.expression import BETWEEN, Expr, conjuncts, operator
-from foresum.sql.join import Join
 from foresum.sql.probe import MIRRORS
 
 Types = Callable[[list[str]], list[str]]

@@ -11,14 +11,14 @@ from collections.abc import Callable
 from dataclasses import replace
 
 from foresum.model.types import FLOATS
-from foresum.sql.block import Block
+from foresum.plan.leaf.block import Block
 from foresum.sql.expression import Expr
 
-BY_PEERS = {"rank", "dense_rank", "rank_dense", "percent_rank", "cume_dist"}
+BY_PEERS = {"rank", "dense_rank", "percent_rank", "cume_dist"}
 _BY_PLACE = {"row_number", "ntile", "lag", "lead", "first_value"}
 _IN_FRAME = {"last_value", "nth_value"}
 _OF_SETS = {"count", "count_star", "count_if", "min", "max", "bool_and", "bool_or"}
-_OF_NUMBERS = {"sum", "avg", "mean"}
+_OF_NUMBERS = {"sum", "avg"}
 _WHOLE_FRAME = " ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"
 _WINDOW = re.compile(
     r"(?P<call>(?P<name>\w+)\(.*) OVER \((?P<partitions>PARTITION BY [{}, ]*\})?"
@@ -44,9 +44,7 @@ def settle(block: Block, type_of: Callable[[Expr], str]) -> tuple[Block, tuple[i
         return x
 
     try:
-        columns = [binding._replace(value=settled(binding.value)) for binding in block.columns]
-        order = [sort._replace(value=settled(sort.value)) for sort in block.order]
-        block = replace(block, columns=columns, order=order, qualify=[*map(settled, block.qualify)])
+        block = block.map(settled)
     except _Unsettled:
         return None
     return block, tuple(shared)

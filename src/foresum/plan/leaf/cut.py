@@ -1,10 +1,11 @@
 """Cut expressions at the aggregation: keys become `k0`, `k1`, ... and aggregates `a0`, `a1`, ..."""
 
+from copy import copy
+
 from foresum.model.macros import ROUNDED_SUM
 from foresum.model.plan import Listing
-from foresum.sql.expression import NULL, Expr, behind_alias, cast, is_alias, operator
-from foresum.sql.mistake import Misnamed, Mistake
-from foresum.sql.reduce import Primitive, reduce
+from foresum.plan.leaf.reduce import Primitive, reduce
+from foresum.sql.expression import NULL, Expr, cast, operator
 
 
 class Cut:
@@ -17,8 +18,6 @@ class Cut:
         self.keys = {key: i for i, key in enumerate(dict.fromkeys(groups))}
         self.sets = tuple(tuple(sorted({self.keys[groups[i]] for i in each})) for each in sets)
         self.primitives: dict[Primitive, int] = {}
-        for key in self.keys:
-            check_row_level(key, "GROUP BY")
 
     @property
     def is_plain(self) -> bool:
@@ -30,25 +29,22 @@ class Cut:
         """Of the columns that tell its groups apart."""
         return [f"k{i}" for i in range(len(self.keys))] + ["_set"] * (not self.is_plain)
 
+    def copy(self) -> "Cut":
+        other = copy(self)
+        other.keys, other.primitives = dict(self.keys), dict(self.primitives)
+        return other
+
+    def key(self, value: Expr) -> Expr:
+        return Expr("name", f"k{self.keys[value]}")
+
     def above(self, value: Expr) -> Expr:
-        """`value`, over the groups."""
-        if value in self.keys:
-            return Expr("name", f"k{self.keys[value]}")
-        if is_alias(value):
-            return self.above(behind_alias(value))
+        """`value`, with each aggregate in terms of the plan's."""
         if value.kind == "aggregate":
-            for arg in value.args:
-                check_row_level(arg, "An aggregate")
             return reduce(value, self._use)
         if (value.kind, value.text) == ("call", ROUNDED_SUM) and len(value.args) == 3:
             plain, term = value.args[0], int(value.args[2].number or 0)
             if (plain.kind, plain.text) == ("aggregate", "sum"):
                 return reduce(plain, lambda each: self._use(each._replace(term=term)))
-        if (value.kind, value.text) == ("call", "grouping"):
-            return self._grouping(value)
-        if value.kind == "field" and value.args[0].kind == "name":
-            message = f"The column {value.text} must be in GROUP BY or inside an aggregate."
-            raise Misnamed(message, value.at)
         return value.map(self.above)
 
     def below(self, value: Expr) -> Expr:
@@ -66,11 +62,9 @@ class Cut:
     def _use(self, primitive: Primitive) -> Expr:
         return Expr("name", f"a{self.primitives.setdefault(primitive, len(self.primitives))}")
 
-    def _grouping(self, call: Expr) -> Expr:
-        call = call.map(lambda arg: arg if arg in self.keys else behind_alias(arg))
-        if any(arg not in self.keys for arg in call.args):
-            raise Misnamed("Each argument of GROUPING must be in GROUP BY.", call.at)
-        masks, keys = [], [self.keys[arg] for arg in call.args] or sorted(set().union(*self.sets))
+    def grouping(self, values: list[Expr]) -> Expr:
+        """`GROUPING()` of some keys."""
+        masks, keys = [], [self.keys[value] for value in values]
         for present in self.sets:
             bits = "".join("0" if key in present else "1" for key in keys)
             masks.append(Expr("literal", str(int(bits or "0", 2))))
@@ -85,9 +79,3 @@ class Cut:
 def aggregate_number(value: Expr) -> int | None:
     is_aggregate = value.kind == "name" and value.text[0] == "a"
     return int(value.text[1:]) if is_aggregate else None
-
-
-def check_row_level(value: Expr, where: str) -> Expr:
-    if found := value.find("aggregate", "window"):
-        raise Mistake(f"{where} cannot hold an aggregate or a window.", found.at)
-    return value

@@ -7,9 +7,9 @@ them apart.
 
 from foresum.model.plan import Plan
 from foresum.model.types import FLOATS, has_twins
-from foresum.sql.block import Block
+from foresum.plan.leaf.block import Block
+from foresum.plan.leaf.reduce import Primitive
 from foresum.sql.expression import Expr, cast, operator
-from foresum.sql.reduce import Primitive
 
 
 def told_apart(primitive: Primitive, kind: str) -> Primitive:

@@ -8,8 +8,8 @@ from typing import NamedTuple
 from foresum.engine import Engine
 from foresum.model.macros import PRODUCT_ERROR
 from foresum.model.plan import Function
+from foresum.plan.leaf.holistic import Holistic, holistic
 from foresum.sql.expression import NULL, ONE, TRUE, Expr, cast, conjoin, not_null, operator
-from foresum.sql.holistic import JOINED, LISTS, TURNED, Holistic, holistic
 from foresum.sql.mistake import unsupported
 from foresum.sql.read import read_expressions, sort_expression
 
@@ -46,7 +46,6 @@ _PLAIN: dict[str, Function] = {
     "approx_count_distinct": "count_distinct",
     "sum": "sum",
     "avg": "avg",
-    "mean": "avg",
     "min": "min",
     "min distinct": "min",
     "any_value": "min",
@@ -56,33 +55,21 @@ _PLAIN: dict[str, Function] = {
     "bool_or": "max",
     "var_pop": "var_pop",
     "var_samp": "var_samp",
-    "variance": "var_samp",
-}
-_CASTING: dict[str, tuple[Function, str]] = {
-    "count_if": ("sum", "INTEGER"),
-    "countif": ("sum", "INTEGER"),
-    "fsum": ("sum", "DOUBLE"),
-    "kahan_sum": ("sum", "DOUBLE"),
-    "sumkahan": ("sum", "DOUBLE"),
-    "favg": ("avg", "DOUBLE"),
 }
 _DEVIATIONS: dict[str, Function] = {
-    "stddev": "var_samp",
     "stddev_samp": "var_samp",
     "stddev_pop": "var_pop",
 }
 _QUANTILES: dict[str, Function] = {
-    "quantile": "quantile_disc",
     "quantile_disc": "quantile_disc",
     "quantile_cont": "quantile_cont",
     "approx_quantile": "quantile_disc",
 }
-EXTREMES: dict[str, Function] = {
-    **dict.fromkeys(("arg_min", "argmin", "min_by", "arg_min_null"), "min"),
-    **dict.fromkeys(("arg_max", "argmax", "max_by", "arg_max_null"), "max"),
-}
-ENDS: dict[str, Function] = {"first": "min", "arbitrary": "min", "any_value": "min", "last": "max"}
-_ORDERLY = (*LISTS, *JOINED, "first", "arbitrary", "last")
+EXTREMES: dict[str, Function] = {"arg_min": "min", "arg_max": "max"}
+EXTREMES |= {"arg_min_null": "min", "arg_max_null": "max"}
+ENDS: dict[str, Function] = {"first": "min", "any_value": "min", "last": "max"}
+_ORDERLY = ("list", "string_agg", "first", "last")
+
 _PAIRED = {
     "covar_pop": "c",
     "covar_samp": "CASE WHEN n > 1 THEN c * (n / (n - 1)) END",
@@ -99,13 +86,6 @@ _PAIRED = {
     "ELSE pow(c / (sqrt(vx) * sqrt(vy)), 2) END",
 }
 """Over the count, the two means and variances, and the covariance."""
-UNMERGED = {"median", "var_pop", "var_samp", "variance", "sem", *_DEVIATIONS, *_QUANTILES}
-UNMERGED |= _PAIRED.keys() - {"regr_count", "regr_avgx", "regr_avgy"}
-"""These rest on a quantile or a variance, whose values over two tables do not give that of both."""
-_HINTS = {
-    "first": "Rows have no order: give it an ORDER BY, or use any_value.",
-    "last": "Rows have no order: give it an ORDER BY, or use any_value.",
-}
 
 
 def reduce(call: Expr, use: Use) -> Expr:
@@ -115,15 +95,13 @@ def reduce(call: Expr, use: Use) -> Expr:
     if sorts and name in EXTREMES:
         raise unsupported(f"ORDER BY inside {name}", call.at, "Use first(x ORDER BY ...).")
     found = _by_order(name, condition, args, sorts, use)
-    found = found or _quantiles(name, condition, args, sorts, use)
+    found = found or _quantiles(name, condition, args, use)
     found = found or _plain(name, condition, args, use)
     if found := found or _paired(name, condition, args, use):
         return found
     if args and (listed := holistic(name, args, sorts)):
         return _from_values(name, condition, args, listed, use)
-    what = name.replace(" distinct", "(DISTINCT ...)")
-    hint = _HINTS.get(name, "Group or LIMIT the rows in a CTE, and aggregate that.")
-    raise unsupported(f"This use of {what} over the table's rows", call.at, hint)
+    raise unsupported(f"In one stage, this use of {name}")
 
 
 def ties_of(values: list[Expr]) -> dict[Expr, list[Expr]]:
@@ -155,7 +133,7 @@ def in_order(value: Expr, sorts: list[Expr], ties: dict[Expr, list[Expr]]) -> Ex
         return value
     if not distinct:
         sorts = sorts + ties.get(value.args[0], [])
-    if distinct and name in ("first", "arbitrary"):
+    if distinct and name == "first":
         return replace(value, text=name, args=(*value.args, *sorts))
     if not distinct or sorts[0].args == value.args[1:2]:
         return replace(value, args=(*value.args, *(sorts[:1] if distinct else sorts)))
@@ -178,24 +156,22 @@ def _sort_key(sorts: list[Expr]) -> Expr:
     return Expr("form", f"create_sort_key({', '.join(ways)})", tuple(s.args[0] for s in sorts))
 
 
-def _quantiles(
-    name: str, condition: Expr, args: list[Expr], sorts: list[Expr], use: Use
-) -> Expr | None:
-    """DuckDB counts from the top if there is one sort key and it descends, whatever it is."""
+def _quantiles(name: str, condition: Expr, args: list[Expr], use: Use) -> Expr | None:
+    """A share that is negative counts from the top."""
     if name not in _QUANTILES or len(args) != 2:
         return None
     (x, shares), function = args, _QUANTILES[name]
-    is_descending = name in TURNED and len(sorts) == 1 and "DESC" in sorts[0].text
 
     def quantile(written: Expr) -> Expr:
-        share = _share(written)
-        if not is_descending:
+        if written.number is None or not -1 <= written.number <= 1:
+            raise unsupported("A quantile that is not a plain number from 0 to 1")
+        if (share := abs(written.number)) == written.number:
             exact = Primitive(function, x, condition, share)
             rough = exact._replace(is_approximate=True, is_listed=written is not shares)
             return use(rough if name == "approx_quantile" else exact)
         if function == "quantile_cont":
             return use(Primitive(function, x, condition, 1 - share, is_mirrored=True))
-        pair = _pair(_sort_key([replace(sorts[0], args=(x,))]), x)
+        pair = _pair(_sort_key([sort_expression(x, True, False)]), x)
         found = use(Primitive(function, pair, conjoin([condition, not_null(x)]), share))
         return Expr("field", "x", (found,))
 
@@ -218,9 +194,8 @@ def _plain(name: str, condition: Expr, args: list[Expr], use: Use) -> Expr | Non
             return use(Primitive("count", ONE, condition))
         case [x] if name in _PLAIN:
             return use(Primitive(_PLAIN[name], x, condition))
-        case [x] if name in _CASTING:
-            function, type = _CASTING[name]
-            return use(Primitive(function, cast(x, type), condition))
+        case [x] if name == "count_if":
+            return use(Primitive("sum", cast(x, "INTEGER"), condition))
         case [x] if name in _DEVIATIONS:
             return _call("sqrt", use(Primitive(_DEVIATIONS[name], x, condition)))
         case [x] if name == "median":
@@ -229,15 +204,9 @@ def _plain(name: str, condition: Expr, args: list[Expr], use: Use) -> Expr | Non
             needed = [by] if name.endswith("_null") else [x, by]
             present = conjoin([condition, *map(not_null, needed)])
             return _at_extreme(EXTREMES[name], x, by, present, use)
-        case [x] if name in ("geomean", "geometric_mean"):
-            return _call("exp", use(Primitive("avg", _call("ln", x), condition)))
         case [x] if name == "sem":
             spread, count = (use(Primitive(each, x, condition)) for each in ("var_pop", "count"))
             return _call("sqrt", operator("/", spread, count))
-        case [x, weight] if name in ("weighted_avg", "wavg"):
-            total = use(Primitive("sum", operator("*", x, weight), condition))
-            present = conjoin([condition, not_null(x)])
-            return operator("/", total, use(Primitive("sum", weight, present)))
     return None
 
 
@@ -278,9 +247,9 @@ def _formulas() -> dict[str, Expr]:
 
 def _from_values(name: str, condition: Expr, args: list[Expr], listed: Holistic, use: Use) -> Expr:
     present = conjoin([condition, not_null(args[0])]) if listed.skips_nulls else condition
-    shown = args[0] if name in LISTS or name.removesuffix(" distinct") in JOINED else None
+    shown = args[0] if name == "list" or name.startswith("string_agg") else None
     found = use(Primitive("holistic", listed.value, present, formula=listed.formula, shown=shown))
-    if name in LISTS:
+    if name == "list":
         return _call("flatten", found)
     if name == "histogram":
         return _call("map_from_entries", found)
@@ -297,9 +266,3 @@ def _from_values(name: str, condition: Expr, args: list[Expr], listed: Holistic,
 
 def _call(name: str, *args: Expr) -> Expr:
     return Expr("call", name, args)
-
-
-def _share(share: Expr) -> float:
-    if share.number is None or not 0 <= share.number <= 1:
-        raise unsupported("A quantile that is not a plain number from 0 to 1", share.at)
-    return share.number

@@ -5,12 +5,10 @@ from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from foresum.model.plan import PLACE_BITS, Listing, Order
-from foresum.model.table import Column
-from foresum.sql.cut import Cut, aggregate_number
+from foresum.plan import expressions as bound
+from foresum.plan.leaf.cut import Cut
+from foresum.plan.leaf.joins import Join
 from foresum.sql.expression import Expr, as_column
-from foresum.sql.join import Join
-from foresum.sql.mistake import unsupported
-from foresum.sql.qualify import Binding
 
 PLACE = Expr("form", f"((t._chunk::BIGINT << {PLACE_BITS}) + row_number() OVER ())")
 """Of a matching row."""
@@ -30,7 +28,8 @@ class Sort(NamedTuple):
 
 @dataclass
 class Block:
-    columns: list[Binding]
+    columns: dict[bound.Expr, Expr]
+    """The value of each of the tree's columns."""
     filter: list[Expr] = field(default_factory=list)
     joins: list[Join] = field(default_factory=list)
     cut: Cut | None = None
@@ -40,13 +39,12 @@ class Block:
     order: list[Sort] = field(default_factory=list)
     limit: int | None = None
     offset: int = 0
-    is_distinct: bool = False
     beneath: "Block | None" = None
     """If its rows are not the table's, but another aggregation's: that one."""
 
     def above(self) -> list[Expr]:
         sorts = (sort.value for sort in self.order)
-        return [*(b.value for b in self.columns), *self.having, *self.qualify, *sorts]
+        return [*self.columns.values(), *self.having, *self.qualify, *sorts]
 
     @property
     def has_windows(self) -> bool:
@@ -56,26 +54,18 @@ class Block:
     def is_limited(self) -> bool:
         return self.limit is not None or self.offset > 0
 
-    def require_named(self, columns: list[Column]) -> None:
-        """These are DuckDB's for the same query. Values must never come under another's name."""
-        pairs = zip(self.columns, columns, strict=False)
-        if len(columns) != len(self.columns) or any(
-            b.name and not b.is_named(c.name) for b, c in pairs
-        ):
-            raise unsupported("This select list", hint="List its columns, each under its own name.")
-
     def listed(self) -> "Block":
         """The rows of a block that has no cut, as the groups of one."""
         sorts = [sort._replace(value=as_column(sort.value)) for sort in self.order]
-        values = [*([sort.value for sort in sorts] or [PLACE]), *(b.value for b in self.columns)]
+        values = [*([sort.value for sort in sorts] or [PLACE]), *self.columns.values()]
         cut = Cut(values, [list(range(len(values)))])
-        order = [sort._replace(value=cut.above(sort.value)) for sort in sorts]
+        order = [sort._replace(value=cut.key(sort.value)) for sort in sorts]
         terms = tuple(Order(s.value.sql, s.descending, s.nulls_first) for s in order)
         most = None if self.limit is None else min(self.limit + self.offset, MOST_ROWS)
         cut.listing = Listing(terms, most, is_by_place=self.is_limited and not order)
         if cut.listing.is_by_place:
-            order = [Sort(cut.above(PLACE), descending=False, nulls_first=False)]
-        columns = [binding._replace(value=cut.above(binding.value)) for binding in self.columns]
+            order = [Sort(cut.key(PLACE), descending=False, nulls_first=False)]
+        columns = {column: cut.key(value) for column, value in self.columns.items()}
         return replace(self, cut=cut, columns=columns, order=order)
 
     def sink(self, join: Join) -> Join:
@@ -85,29 +75,26 @@ class Block:
         """
         cut = self.cut
         assert cut
-        if (
-            not cut.keys
-            or cut.listing
-            or not cut.is_plain
-            or self.has_windows
-            or self.is_limited
-            or self.is_distinct
-        ):
+        if not cut.keys or cut.listing or not cut.is_plain or self.has_windows or self.is_limited:
             raise Tangled
-        if any(aggregate_number(part) is not None for part in join.condition.walk()):
+        if join.condition.find("aggregate"):
             raise Tangled
         return join._replace(condition=cut.below(join.condition))
 
-    def with_lookup_keys(self) -> "Block":
-        """Each column that is used of a lookup whose join was sunk becomes one more key."""
+    def closed(self) -> "Block":
+        """The block, whose cut now has the aggregates that it reads.
+
+        Each column that is read of a lookup whose join was sunk becomes one more key.
+        """
         assert self.cut
-        return self.map(self.cut.adopt)
+        cut = self.cut.copy()
+        return replace(self, cut=cut).map(lambda value: cut.adopt(cut.above(value)))
 
     def map(self, change: Callable[[Expr], Expr]) -> "Block":
         """With that change to all that is `above`."""
         return replace(
             self,
-            columns=[binding._replace(value=change(binding.value)) for binding in self.columns],
+            columns={column: change(value) for column, value in self.columns.items()},
             having=list(map(change, self.having)),
             qualify=list(map(change, self.qualify)),
             order=[sort._replace(value=change(sort.value)) for sort in self.order],

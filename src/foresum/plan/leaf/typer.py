@@ -1,9 +1,7 @@
-"""Ask DuckDB for names and types, by binding SQL to a table with no rows."""
+"""Ask DuckDB for the types of a plan's expressions, and for what its lookups hold."""
 
 import math
-import re
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 import pyarrow as pa
@@ -11,18 +9,19 @@ import pyarrow as pa
 from foresum.engine import Engine, quote
 from foresum.model.errors import QueryError
 from foresum.model.plan import Aggregate, Key
-from foresum.model.table import Column, Layout
+from foresum.model.table import Column
 from foresum.model.types import FLOATS, is_moment, is_numeric
-from foresum.sql.cut import Cut
+from foresum.plan.leaf.cut import Cut
+from foresum.plan.leaf.fanout import most_matches_sql
+from foresum.plan.leaf.holistic import rounded_once
+from foresum.plan.leaf.joins import Join
+from foresum.plan.leaf.reduce import Primitive
+from foresum.plan.leaf.twins import told_apart
+from foresum.sql.drafting import no_rows
 from foresum.sql.expression import BETWEEN, TRUE, Expr, cast, conjuncts, operator
 from foresum.sql.fallible import partition
-from foresum.sql.fanout import most_matches_sql
-from foresum.sql.holistic import rounded_once
-from foresum.sql.join import Join
 from foresum.sql.mistake import Mistake, unsupported
-from foresum.sql.reduce import Primitive
 from foresum.sql.summary import serial_of
-from foresum.sql.twins import told_apart
 
 T = TypeVar("T")
 
@@ -34,7 +33,7 @@ _ARITHMETIC = ("sum", "avg", "var_pop", "var_samp")
 _PREDICATES = {"=", "<>", "<", "<=", ">", ">=", "IN", BETWEEN, "IS NULL", "AND", "OR", "NOT", "~~"}
 
 
-class Binder:
+class Typer:
     def __init__(
         self,
         engine: Engine,
@@ -58,15 +57,6 @@ class Binder:
         filters = self.booleans([p.filter for p in calls])
         primitives = (p._replace(filter=f) for p, f in zip(calls, filters, strict=True))
         return typed_keys, tuple(map(_aggregate, primitives, argument_types, types))
-
-    def columns_of(self, relation: Expr) -> list[Column]:
-        """It may be lateral."""
-        try:
-            sql = f"SELECT _last.* {self._from}, {relation.sql} AS _last"
-            return self._engine.describe(sql, **self._lookups)
-        except QueryError as error:  # the place that it shows is in our text
-            at = next((arg.at for arg in relation.args), None)
-            raise Mistake(str(error).partition("\n\nLINE")[0], at) from None
 
     def booleans(self, conditions: list[Expr]) -> list[Expr]:
         """With the cast that WHERE and FILTER imply, so that they can stand anywhere."""
@@ -173,42 +163,6 @@ class Binder:
             [question], lambda _: [self._engine.query(sql, **self._lookups)]
         )
         return [column[0].as_py() for column in row.columns]
-
-
-def output_columns(
-    engine: Engine, sql: str, table: str, layout: Layout, lookups: dict[str, pa.Table]
-) -> list[Column]:
-    """DuckDB's own verdict on the text as it was written, which must have been checked."""
-    named = f"{quote(table)} AS ({no_rows(layout.columns)})"
-    if "with" not in sql.lower():  # DuckDB would put ours in the place of the query's own
-        with suppress(QueryError):  # one statement for three, unless there is a mistake to show
-            return engine.describe(f"WITH {named} ({sql.rstrip().rstrip(';')}\n)", **lookups)
-    engine.execute(f"CREATE TEMP VIEW {named}")
-    try:
-        return engine.describe(sql, **lookups)
-    except QueryError:
-        with _explaining_text(sql, layout):
-            engine.execute(sql, **lookups)  # This fails too, and its message shows the place.
-        raise
-    finally:
-        engine.execute(f"DROP VIEW {quote(table)}")
-
-
-@contextmanager
-def _explaining_text(sql: str, layout: Layout) -> Iterator[None]:
-    """Say why a column that the query names is text, if that may be what is wrong."""
-    try:
-        yield
-    except QueryError as error:
-        named = [n for c, n in layout.notes if re.search(rf"(?i)(?<!\w){re.escape(c)}(?!\w)", sql)]
-        if not named or "VARCHAR" not in str(error):
-            raise
-        raise QueryError("\n\n".join([str(error), *named])) from error
-
-
-def no_rows(columns: Sequence[Column]) -> str:
-    items = ", ".join(f"CAST(NULL AS {c.type}) AS {quote(c.name)}" for c in columns)
-    return f"SELECT {items or 1} LIMIT 0"
 
 
 def _call(primitive: Primitive) -> str:

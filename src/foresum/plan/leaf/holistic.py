@@ -11,6 +11,7 @@ from typing import NamedTuple
 from foresum.model.macros import ROUNDED_PARTS, SUM_PARTS
 from foresum.model.types import FLOATS
 from foresum.sql.expression import Expr, verbatim
+from foresum.sql.read import sort_expression
 
 _SAME_WITH_REPEATS = ("bit_and", "bit_or")
 _COUNTING = {
@@ -19,12 +20,6 @@ _COUNTING = {
     "histogram": "list(struct_pack(key := {x}, value := {{1}}::UBIGINT) ORDER BY {x})",
     "entropy": "sum({{1}} * log2({{1}}) ORDER BY {{1}})",
 }
-SUMS = ("sum", "fsum", "kahan_sum", "sumkahan")
-MEANS = ("avg", "mean", "favg")
-LISTS = ("list", "array_agg")
-JOINED = ("string_agg", "group_concat", "listagg")
-TURNED = ("quantile_cont", "quantile_disc")
-"""These count from the top, given one sort key that descends."""
 
 
 class Holistic(NamedTuple):
@@ -37,6 +32,8 @@ class Holistic(NamedTuple):
 def holistic(name: str, args: list[Expr], sorts: list[Expr]) -> Holistic | None:
     """`name` ends in ` distinct` if the call does. Each of `sorts` is as `{} DESC`."""
     name, _, distinct = name.partition(" ")
+    if name == "mode" and sorts == [sort_expression(args[0], False, False)]:
+        sorts = []
     varying = [arg for i, arg in enumerate(args) if not i or arg.find("name", "subquery")]
     parts = list(dict.fromkeys([*varying, *(sort.args[0] for sort in sorts)]))
     fields = {part: f"({{0}}).f{i}" for i, part in enumerate(parts)}
@@ -44,13 +41,13 @@ def holistic(name: str, args: list[Expr], sorts: list[Expr]) -> Holistic | None:
     value = Expr("form", f"struct_pack({text})", tuple(parts))
     x, *rest = [fields[arg] if arg in varying else verbatim(arg.sql) for arg in args]
     order = ", ".join([*(sort.text.format(fields[sort.args[0]]) for sort in sorts), "{0}"])
-    if name in TURNED and len(sorts) == 1:
-        order = sorts[0].text.format(x)
+    if name.startswith("quantile"):  # Its share's sign has its order.
+        return Holistic(value, f"{name}({', '.join([x, *rest])})")
     if distinct or name in _SAME_WITH_REPEATS:
         return Holistic(value, f"{name}({', '.join([x, *rest])} ORDER BY {order})")
-    if name in LISTS and not rest:
+    if name == "list" and not rest:
         return Holistic(value, f"list(repeat([{x}], {{1}}) ORDER BY {order})")
-    if name in JOINED and len(varying) == 1:
+    if name == "string_agg" and len(varying) == 1:
         gap = rest[0] if rest else "','"
         x = f"CAST({x} AS VARCHAR)"
         text = f"concat(repeat(concat({x}, {gap}), {{1}} - 1), {x})"
@@ -63,9 +60,9 @@ def holistic(name: str, args: list[Expr], sorts: list[Expr]) -> Holistic | None:
 def rounded_once(formula: str, value_type: str) -> tuple[str, str | None]:
     """A sum or mean of distinct floats gives way to their list, and what makes it of that."""
     name = formula.partition("(")[0]
-    is_summed = name in (*SUMS, *MEANS) and formula == f"{name}(({{0}}).f0 ORDER BY {{0}})"
+    is_summed = name in ("sum", "avg") and formula == f"{name}(({{0}}).f0 ORDER BY {{0}})"
     if not (is_summed and value_type in (f"STRUCT(f0 {kind})" for kind in FLOATS)):
         return formula, None
     sums = (f"list_sum(list_transform({{0}}, lambda _x: {part}(_x)))" for part in SUM_PARTS)
     total = f"{ROUNDED_PARTS}(NULL, {', '.join(sums)}, 0)"
-    return "list(({0}).f0)", total + " / list_count({0})" * (name in MEANS)
+    return "list(({0}).f0)", total + " / list_count({0})" * (name == "avg")

@@ -1,0 +1,1 @@
+"""A tree that one leaf cannot hold is cut into stages, each a leaf. See docs/stages.md."""

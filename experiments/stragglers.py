@@ -12,7 +12,7 @@ import numpy as np
 from foresum.model.job import Request
 from foresum.model.synopsis import Synopsis
 from foresum.planner.scans import Scans
-from foresum.planner.stragglers import Stragglers
+from foresum.planner.stealing import Stealing
 from foresum.synopses.samples.holders import spread
 from simulation.cluster import Cluster, layer_of, table_of
 from simulation.counting import Counting, Query
@@ -26,7 +26,7 @@ SEEDS, START, TROUBLE = 40, 1.0, 8.0
 
 @contextmanager
 def patient():
-    with patched(Stragglers, check=lambda *_: None), patched(Scans, check=lambda *_: None):
+    with patched(Stealing, check=lambda *_: None), patched(Scans, check=lambda *_: None):
         yield
 
 

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from foresum.planner.allotment import Allotment
 from foresum.planner.scans import Scans
-from foresum.planner.stragglers import Stragglers
+from foresum.planner.stealing import Stealing
 from foresum.scheduler.pool import Machine
 from foresum.worker import node
 
@@ -29,4 +29,4 @@ node.Hello = alike
 Machine.observe = lambda self, speed_ratio: None
 Allotment.sweepers = lambda self, now: self._scans.machines(now)
 if os.environ.get("FORESUM_BLIND") == "static":
-    Scans.check = Stragglers.check = lambda *_: None
+    Scans.check = Stealing.check = lambda *_: None

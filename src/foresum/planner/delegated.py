@@ -38,7 +38,7 @@ from foresum.planner.merging import MergeTree, Partial, Then
 from foresum.planner.reads import PackTask, Reads, items_of, part_of
 from foresum.planner.scans import Reporting, Scans
 from foresum.planner.shards import HEDGE_SLACK
-from foresum.planner.stragglers import Stragglers
+from foresum.planner.stealing import Stealing
 from foresum.scheduler import Attempt, Policy, TaskSet
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.pool import Machine
@@ -84,7 +84,7 @@ class DelegatedScan(Scans):
         """The first are neither reported nor handed back."""
         is_local = any(chunk.holders for chunk in chunks.values())
         super().__init__(dispatcher, chunks, self._left, self, is_local=is_local)
-        self.pace, self._stragglers = delegation.pace, Stragglers(self, self._help_beyond)
+        self.pace, self._stealing = delegation.pace, Stealing(self)
         rows = dispatcher.tuning.groups.member_rows if task.inline_rows else 0
         self._reporting = Reporting(order.lane, task.report_every, rows, task.kept_rows)
         self._pending: list[Partial] = []
@@ -117,7 +117,7 @@ class DelegatedScan(Scans):
     def check(self, now: float) -> None:
         super().check(now)
         is_sweep = self._reporting.lane == "sweep" and not self._is_recalled
-        self._stragglers.check(self.machines(now) if is_sweep else {}, now)
+        self._stealing.check(self.machines(now) if is_sweep else {}, now)
 
     def step(self, now: float) -> float:
         if self._is_recalled:
@@ -147,7 +147,7 @@ class DelegatedScan(Scans):
         self.grant(placement.assignments, self._reporting, now)
         self._hand_back(BitMap(placement.stranded))
 
-    def _help_beyond(self, chunks: AbstractBitMap, idle: dict[str, Machine]) -> float:
+    def help_beyond(self, chunks: AbstractBitMap, idle: dict[str, Machine]) -> float:
         """The speed of these chunks' idle holders in other cells, if those are like this one."""
         members = self._site.dispatcher.machines
         others = {name for c in chunks for name in self._chunks[c].holders if name not in members}

@@ -11,7 +11,7 @@ is granted to single workers from then on.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, replace
 from itertools import chain
 from math import ceil, inf
@@ -26,7 +26,7 @@ from foresum.planner.scan_placer import ScanPlacer
 from foresum.scheduler import Attempt
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.pacing import Steps, at_once
-from foresum.scheduler.pool import Cell
+from foresum.scheduler.pool import Cell, Machine
 
 GRANT_EFFORT = 8
 """To send a grant takes as long as to place so many chunks."""
@@ -91,6 +91,8 @@ class Scans(ScanPlacer):
         """The chunks that each class has scanned."""
         self.tranches: Sequence[AbstractBitMap] = ()
         """Sets of chunks that the sweep grants apart, so that no run mixes them."""
+        self.sweepers: Callable[[float], dict[str, Machine]] = self.machines
+        """Gives the machines that the job's limits let it sweep on."""
         self.failing_since = inf
         """When a scan first failed for a passing reason, if none has succeeded since."""
         self.obstacle = ""
@@ -208,7 +210,6 @@ class Scans(ScanPlacer):
             self.scanners[kind] |= own
 
     def check(self, now: float) -> None:
-        """Duplicate the grants of silent workers. Late ones are left to `Stragglers`."""
         silent: dict[Reporting, BitMap] = defaultdict(BitMap)
         for attempt in self._heed_silence(now):
             silent[self.grants[attempt.number].reporting] |= attempt.left
@@ -216,6 +217,7 @@ class Scans(ScanPlacer):
             waiting = list(chunks & self.waiting)
             placement = self.assign(waiting, self.machines(now), reporting.lane, now)
             self.grant(placement.assignments, replace(reporting, report_every=0.0), now)
+        self._heed_lateness(now)
 
     def adopt(self, run: Held) -> bool:
         """Count a run that no grant has reported, unless some of its chunks are not needed."""
@@ -226,9 +228,9 @@ class Scans(ScanPlacer):
         self._drop_needless(granted)
         return True
 
-    def duplicate(self, grant: Grant, assignments: dict[str, list[int]], now: float) -> None:
-        self.distrust(grant, now)
-        self.grant(assignments, replace(grant.reporting, report_every=0.0), now)
+    def help_beyond(self, chunks: AbstractBitMap, idle: dict[str, Machine]) -> float:
+        """In a cell, the speed that other cells may lend to some chunks, given who is idle here."""
+        return 0.0
 
     def reopen(self, splits: Iterable[int]) -> None:
         """Those of the chunks that the accumulator no longer counts wait again."""
@@ -276,10 +278,49 @@ class Scans(ScanPlacer):
         return [each for each in super()._silent(now) if not isinstance(each.machine, Cell)]
 
     def _due(self, attempt: Attempt) -> float:
-        """A grant that may not have begun is stolen from, and is never late. Nor is a cell."""
+        """A ready job's grant is stolen from until it has begun, and only then can be late. On a
+        busy pool no machine runs dry to steal, so an urgent grant is also late if it stays quiet.
+        A cell looks after its own members."""
         grant = self.grants[attempt.number]
-        can_be_late = grant.is_begun or grant.reporting.lane == "early"
-        return grant.due if can_be_late and not isinstance(grant.machine, Cell) else inf
+        if isinstance(grant.machine, Cell):
+            return inf
+        if grant.reporting.lane == "early":
+            return grant.due
+        due = grant.due if grant.is_begun else inf
+        if grant.asked or not self.dispatcher.is_urgent:
+            return due
+        work = len(grant.left) * self.cost(grant.left.min())
+        return min(due, grant.heard + self._speculation.allowance(work / grant.machine.speed))
+
+    def _volunteers(self, late: list[Attempt], now: float) -> dict[str, Machine]:
+        if self.grants[late[0].number].reporting.lane == "early":
+            return self.machines(now)
+        busy = {grant.machine for grant in self.grants.values()}
+        return {n: m for n, m in self.sweepers(now).items() if busy.isdisjoint((m, m.cell))}
+
+    def _duplicate(
+        self, attempt: Attempt, helpers: dict[str, Machine], horizon: float, now: float
+    ) -> Collection[str]:
+        """A chunk may take long. If the grant is known to be stuck, its helpers need only begin."""
+        grant, chunks = self.grants[attempt.number], attempt.left - self.done
+        lane = grant.reporting.lane
+        able = self.holders_among(chunks, helpers) if self.is_local else helpers
+        is_stuck = grant.is_begun or lane == "early"
+        if not (chunks and (is_stuck or self.work(chunks) < horizon * len(helpers))):
+            return ()
+        placement = self.assign(list(chunks), able, lane, now, horizon, is_rescue=True)
+        ends, stranded = list(placement.finish.values()), placement.stranded
+        if stranded and (speed := self.help_beyond(chunks, helpers)):
+            ends.append(sum(map(self.cost, stranded)) / speed)
+        elif placement.count < len(chunks):
+            return ()
+        if not is_stuck and max(ends) > horizon:
+            return ()
+        # The last few wait on both machines, as one that moved to and fro might never be begun.
+        grant.is_begun |= not is_stuck and len(self.to_scan) <= FEW_CHUNKS
+        self.distrust(grant, now)
+        self.grant(placement.assignments, replace(grant.reporting, report_every=0.0), now)
+        return placement.assignments if lane == "sweep" else ()
 
     def _fail(self, worker: str, splits: BitMap, outcome: Failed, now: float) -> None:
         """A whole grant fails for no fault of its chunks, so its worker rests from them all."""

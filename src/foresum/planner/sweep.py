@@ -59,6 +59,7 @@ class Sweep:
     ) -> None:
         self._context, self._scans, self._allotment = context, scans, allotment
         self._rounds, self._publisher = rounds, publisher
+        scans.sweepers = allotment.sweepers
         self._inline_rows = ALL_ROWS
         """It never grows, or the many small grants at the end could each send as much as all."""
         self.ranking: Ranking | None = None

@@ -266,8 +266,7 @@ class TaskSet(ABC):
     def check(self, now: float) -> None:
         """Look for attempts that are silent or late."""
         self._heed_silence(now)
-        if late := [attempt for attempt in self.late(now) if now >= attempt.weighed_again]:
-            self._speculate(late, now)
+        self._heed_lateness(now)
         self._retry(now)
 
     def stop(self) -> None:
@@ -416,33 +415,51 @@ class TaskSet(ABC):
         if attempt.predicted:
             insort(self._slowness, (now - attempt.began) / attempt.predicted)
 
+    def _heed_lateness(self, now: float) -> None:
+        if late := [attempt for attempt in self.late(now) if now >= attempt.weighed_again]:
+            self._speculate(late, now)
+
     def _speculate(self, late: list[Attempt], now: float) -> None:
-        """Only a worker that has done its own long tasks takes the duplicate of one."""
-        speculation, budget = self.speculation, self.dispatcher.pool.duplicates
-        is_long, machines = self.policy.lane == "sweep", self.machines(now)
-        late = nsmallest(DUPLICATED_AT_ONCE if is_long else SHORTLIST, late, key=self._due)
-        if not any(self.holders(split) for attempt in late for split in attempt.left):
-            machines = self._sample(machines, SHORTLIST)
-        helpers = speculation.helpers(machines, now)
-        for name in [n for n, m in helpers.items() if m in self._loads] if is_long else ():
-            del helpers[name]
+        budget, is_long = self.dispatcher.pool.duplicates, self.policy.lane == "sweep"
+        is_dear = is_long and not self.policy.is_batched
+        late = nsmallest(DUPLICATED_AT_ONCE if is_dear else SHORTLIST, late, key=self._due)
+        helpers = self._helpers(late, now)
         for attempt in late:
             if not (helpers and budget.has_room(now)):
                 return
-            due, splits = self._due(attempt), list(self.runnable(attempt.left))
-            known = (self._histories[split] for split in splits if split in self._histories)
-            if len(splits) < len(attempt.left) or any(now < each.retry_at for each in known):
-                continue
+            due = self._due(attempt)
             pause = min((now - due) / 2, self.dispatcher.tuning.planner.longest_pause)
-            attempt.weighed_again, self._distrusted[attempt.number] = now + pause, attempt
-            placement = self._place(splits, helpers, now)  # as if it were distrusted
-            del self._distrusted[attempt.number]
-            horizon = speculation.horizon(due, now)
-            if not placement.stranded and max(placement.finish.values()) < horizon:
-                self.distrust(attempt, now)
-                self._launch(placement, now)
-                for name in placement.assignments if is_long else ():
-                    del helpers[name]
+            attempt.weighed_again = now + pause
+            taken = self._duplicate(attempt, helpers, self.speculation.horizon(due, now), now)
+            helpers = without(helpers, taken) if is_long else helpers
+
+    def _helpers(self, late: list[Attempt], now: float) -> dict[str, Machine]:
+        machines = self._volunteers(late, now)
+        if not any(self.holders(attempt.left.min()) for attempt in late):
+            machines = self._sample(machines, SHORTLIST)
+        return self.speculation.helpers(machines, now)
+
+    def _volunteers(self, late: list[Attempt], now: float) -> dict[str, Machine]:
+        """Only a worker that has done its own long tasks takes the duplicate of one."""
+        busy = self._loads if self.policy.lane == "sweep" else ()
+        return without(self.machines(now), (machine.name for machine in busy))
+
+    def _duplicate(
+        self, attempt: Attempt, helpers: dict[str, Machine], horizon: float, now: float
+    ) -> Collection[str]:
+        """Gives the helpers that have taken its splits, if they should end within the horizon."""
+        splits = list(self.runnable(attempt.left))
+        known = (self._histories[split] for split in splits if split in self._histories)
+        if len(splits) < len(attempt.left) or any(now < each.retry_at for each in known):
+            return ()
+        self._distrusted[attempt.number] = attempt
+        placement = self._place(splits, helpers, now)  # as if it were distrusted
+        del self._distrusted[attempt.number]
+        if placement.stranded or max(placement.finish.values()) >= horizon:
+            return ()
+        self.distrust(attempt, now)
+        self._launch(placement, now)
+        return placement.assignments
 
     # Ends
 

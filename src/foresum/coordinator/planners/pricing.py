@@ -1,6 +1,8 @@
 """A query's work is predicted from the catalog alone, and is then priced on the present pool."""
 
 from collections.abc import Collection, Iterator, Sequence
+from heapq import nlargest
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -15,10 +17,12 @@ from foresum.model.table import Table
 from foresum.planner.graphs import PinnedTable, PreparedGraph
 from foresum.scheduler.pool import Machine
 from foresum.synopses.access import access_paths, pruned_by_summaries
+from foresum.synopses.shards.effort import keeps_values
 
 EXCHANGE_SCANS = 3
 """Moving rows by key and using them, against scanning them."""
-MOVED_VALUES = ("count_distinct", "quantile_cont", "quantile_disc", "holistic")
+ROLLUP_CALL_CPU = 0.004
+"""DuckDB plans a read of a rollup on each worker that is called."""
 
 
 class Work(NamedTuple):
@@ -39,20 +43,18 @@ def work_of_plan(engine: Engine, plan: Plan, pinned: PinnedTable, is_frank: bool
     work = [Work(f"{table.name}: {len(pruned):,} of {len(table.chunks):,} chunks are pruned")]
     work += map(Work, paths.reasons if is_frank else ())
     for read in paths.reads:
-        cpu = costs.QUERY_CPU + sum(pack.rows for pack in read.packs) * costs.ROLLUP_ROW_CPU
+        cpu = ROLLUP_CALL_CPU + sum(pack.rows for pack in read.packs) * costs.ROLLUP_ROW_CPU
         size = sum(pack.size for pack in read.packs) * costs.SHARE_READ
         work.append(Work("", "rollups", cpu, size, len(read.packs)))
     left -= paths.rolled
-    keeps_values = any(aggregate.function in MOVED_VALUES for aggregate in plan.aggregates)
     if (path := paths.shards) and synopsis and synopsis.shards:
         count, left = synopsis.shards.sharding.count, left - path.chunks
-        cpu = count * path.cpu * len(plan.columns) * (1 + EXCHANGE_SCANS * keeps_values)
-        work.append(Work("", "shards", cpu, count * path.read.size, count))
+        work.append(Work("", "shards", count * path.cpu, count * path.read.size, count))
     if plan.listing and plan.listing.is_by_place and plan.listing.most and not plan.filter:
         left = left[:1]
     words = f"{len(left):,} chunks are scanned" * bool(left and len(work) == 1)
     work.append(scan := _scan(words, table, left, plan.columns))
-    if keeps_values:
+    if keeps_values(plan):
         work.append(_exchange(scan))
     return work
 
@@ -79,17 +81,21 @@ def _exchange(scan: Work) -> Work:
 
 
 def priced(work: Sequence[Work], machines: Collection[Machine], now: float) -> Forecast:
-    """Each machine is taken to do a share of the work that follows its speed."""
+    """Each machine is taken to do a share of the work that follows its speed.
+
+    Rollups lie on the fastest machines.
+    """
     if not machines:
         raise Unavailable("no worker is up, so there is no pool to predict for")
     queued = float(np.median([machine.wait("urgent", now) for machine in machines]))
     seconds, cost, route = FIXED_SECONDS + queued, 0.0, set()
     for _, kind, cpu, size, splits in filter(lambda each: each.splits, work):
         used = min(splits, len(machines))
+        able = nlargest(used, machines, key=attrgetter("speed")) if kind == "rollups" else machines
         cpu += used * costs.QUERY_CPU + splits * costs.ITEM_CPU * (kind != "shards")
-        pace = sum(1 / costs.machine_seconds(m.hello.machine, cpu, size) for m in machines)
-        seconds += len(machines) / used / pace
-        cost += sum(m.hello.machine.price for m in machines) / pace / 3600
+        pace = sum(1 / costs.machine_seconds(m.hello.machine, cpu, size) for m in able)
+        seconds += len(able) / used / pace
+        cost += sum(m.hello.machine.price for m in able) / pace / 3600
         route.add(kind)
     words, size = "\n".join(filter(None, (w.words for w in work))), sum(w.size for w in work)
     return Forecast(int(size), seconds, seconds, cost, words, queued, tuple(sorted(route)))

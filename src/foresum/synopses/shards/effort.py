@@ -1,0 +1,120 @@
+"""What a read of one shard should take, judged from the catalog alone.
+
+The figures order jobs on the workers until a shard has been measured, and `EXPLAIN` prices them.
+journal/predicting-cost.md says how the constants were fitted.
+"""
+
+from collections.abc import Collection, Sequence
+from math import prod
+from typing import NamedTuple
+
+import pyarrow.compute as pc
+
+from foresum.model import costs
+from foresum.model.codec import ChunkSet
+from foresum.model.plan import Plan
+from foresum.model.shards import Design, Shards, Span
+from foresum.model.types import INTEGERS, is_moment
+from foresum.sql.expression import column
+from foresum.sql.summary import Summaries
+from foresum.synopses.shards.segments.machine import LEAF_ROWS
+
+LEAF_SKEW, ROW_SKEW = 0.55, 0.25
+"""Filters favour common values. One that should meet 1/n of the leaves, or of the rows in a leaf,
+is taken to meet that share to these powers."""
+TIME_SHARE, FILTERED_SHARE = 0.05, 0.1
+"""So much is read of a time, of which most jobs want the day or hour, and of a column that only
+aggregates with a FILTER use."""
+ROW_BYTES = 0.4
+"""These are read of each row that is met, to test it."""
+COLUMN_CPU, KEPT_CPU, GROUP_CPU = 1e-9, 1e-8, 5e-8
+"""For each value that is used, each that is kept to be counted or sorted, and each group."""
+USUAL_VALUES, USUAL_PERIODS = 1000, 100
+"""A column that the summaries do not tell of has so many values, and any other key so many."""
+KEPT_VALUES = ("count_distinct", "quantile_cont", "quantile_disc", "holistic")
+
+
+class Effort(NamedTuple):
+    rows: float
+    """Those of the leaves that the filter meets."""
+    size: float
+    cpu: float
+
+
+def effort_of(
+    plan: Plan,
+    summaries: Summaries,
+    shards: Shards,
+    spans: Sequence[Span],
+    chunks: ChunkSet,
+    named: Collection[str],
+) -> Effort:
+    """The filter asks for particular values of the `named` columns."""
+    count, key = shards.sharding.count, shards.sharding.key
+    names = {column("t", name).sql: name for name in plan.columns}
+    rows = sum(s.rows * _share_of(s, chunks, named) * share_met(s, count, named) for s in spans)
+    rows /= count
+
+    def values(name: str | None) -> float:
+        if name is None:
+            return USUAL_PERIODS
+        return max(rows, 1.0) if key and name == key.name else _values(summaries, name)
+
+    kept = rows * prod(map(values, named)) ** -ROW_SKEW
+    keys = [names.get(each.sql) for each in plan.keys]
+    groups = min(kept, prod(values(name) for name in keys if name not in named))
+    size = rows * ROW_BYTES * bool(names)
+    cpu = len(spans) * costs.SEGMENT_CPU + rows * costs.SHARD_ROW_CPU + groups * GROUP_CPU
+    cpu += kept * KEPT_CPU * keeps_values(plan)
+    widths = _widths(shards.design)
+    for sql, name in names.items():
+        used = kept * _share_used(plan, sql)
+        size, cpu = size + used * widths.get(name, 1.0), cpu + used * COLUMN_CPU
+    return Effort(rows, size, cpu)
+
+
+def keeps_values(plan: Plan) -> bool:
+    return any(aggregate.function in KEPT_VALUES for aggregate in plan.aggregates)
+
+
+def share_met(span: Span, shards: int, named: Collection[str]) -> float:
+    """Guesses the share of a span's leaves that hold the values which the filter names."""
+    leaves = max(1.0, span.rows / shards / LEAF_ROWS)
+    depth = sum(span.order.get(name, 0.0) for name in named) / (sum(span.order.values()) or 1.0)
+    return float(leaves ** (-LEAF_SKEW * depth))
+
+
+def _share_of(span: Span, chunks: ChunkSet, named: Collection[str]) -> float:
+    """Chunks that a named value rules out still share leaves with those on both sides of them."""
+    own = span.chunks & chunks
+    between = span.chunks.rank(own.max()) - span.chunks.rank(own.min()) + 1
+    return (between if named else len(own)) / len(span.chunks)
+
+
+def _share_used(plan: Plan, sql: str) -> float:
+    if any(sql in key.sql for key in plan.keys):
+        return 1.0
+    users = (each for each in plan.aggregates if sql in each.argument)
+    return max((FILTERED_SHARE if each.filter else 1.0 for each in users), default=0.0)
+
+
+def _widths(design: Design) -> dict[str, float]:
+    known = dict(design.spare)
+    rest = max(0.0, design.row_bytes - sum(known.values()))
+    usual = rest / max(1, len(design.columns) - len(known))
+    return {
+        each.name: known.get(each.name, usual) * (TIME_SHARE if is_moment(each.type) else 1.0)
+        for each in design.columns
+    }
+
+
+def _values(summaries: Summaries, name: str) -> float:
+    def count() -> float:
+        if summaries.is_complete("values", name):
+            return len(pc.list_flatten(summaries.table[summaries.name("values", name)]).unique())
+        if summaries.types[name] in INTEGERS and len(summaries.table):
+            span = summaries.span(name)
+            return min(float(span.high.max() - span.low.min()), 10.0 * USUAL_VALUES)
+        return USUAL_VALUES
+
+    return max(1.0, summaries.kept(("usual values", name), count))

@@ -1,6 +1,7 @@
 """Reads of shards that wait together share a slice, and small jobs pass large ones."""
 
 import pytest
+from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
@@ -9,7 +10,7 @@ from foresum.model.pieces import FetchHeavy
 from foresum.model.tasks import Failed, Forget, Recall, Reduce, ShardRead, ShardsCounted
 from foresum.worker.work import Prepare
 from foresum.worker.yielding import kind_of_fetch
-from tests.worker.rig import Rig, scan
+from tests.worker.rig import PLAN, Rig, scan
 
 READ = ShardRead("generation", ("span",), ChunkSet([0]), [0], size=5_000_000, rows=100_000)
 JOBS = [f"job-{number}" for number in range(60)]
@@ -85,3 +86,36 @@ def test_a_windows_edge_neither_waits_for_a_crowds_scan_nor_carries_it(report_ev
     rig.assign("edge", "sweep", scan([11], report_every), user="bob", urgent=True, need=0.01)
     rig.run()
     assert rig.ended("edge") - 3.0 < 0.5
+
+
+def planned(rig, job, shards, need, columns=("x",)):
+    """Each shard is worth 30 ms of a core, and has bytes that take longer than that to read."""
+    task = replace(READ, shards=list(range(shards)), size=shards * 6_000_000, work=0.03)
+    plan = replace(PLAN, columns=columns)
+    rig.assign(job, "sweep", task, user=job, plan=plan, urgent=True, need=need)
+
+
+def test_jobs_go_in_the_order_of_their_needs_whatever_this_workers_shares():
+    rig = Rig(CLASSES["cheap"])
+    planned(rig, "larger", 1, need=0.3)
+    planned(rig, "smaller", 3, need=0.2, columns=("y",))
+    rig.run()
+    assert rig.ended("smaller") < rig.ended("larger")
+
+
+def test_a_read_that_runs_a_little_long_is_not_put_back():
+    rig = Rig(CLASSES["cheap"])
+    for number, job in enumerate(JOBS[:10]):
+        rig.slow[job] = 0.12
+        planned(rig, job, 2, need=0.4 + number / 100, columns=(job,))
+    rig.run()
+    assert [rig.ended(job) for job in JOBS[:10]] == pytest.approx([0.8 * n for n in range(1, 11)])
+
+
+@pytest.mark.parametrize("is_alike", [True, False])
+def test_only_reads_of_the_same_columns_share_a_slice(is_alike):
+    rig = Rig(CLASSES["cheap"])
+    for job in JOBS[:10]:
+        planned(rig, job, 1, need=0.2, columns=("x" if is_alike else job,))
+    rig.run()
+    assert (len(rig.steps) < 10) == is_alike

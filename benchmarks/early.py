@@ -69,9 +69,20 @@ def summarise(name, jobs):
         )
 
 
+def build(folder, args):
+    with foresum.LocalCluster(folder, workers=args.workers) as cluster:
+        db = foresum.connect(cluster.url)
+        table = db.add_table("events", str(args.data.absolute()), seed=1).wait()
+        with ThreadPoolExecutor(4) as threads:
+            warming = (sql for _, sql in questions(args.schema, 1, args.warm))
+            list(threads.map(lambda sql: db.submit(sql, reuse=False).wait_ready(), warming))
+        table.wait()
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("data", type=Path)
+    parser.add_argument("--folder", type=Path, help="keep the built table here, for other seeds")
     parser.add_argument("--schema", default="ads")
     parser.add_argument("--workers", type=int, default=20)
     parser.add_argument("--warm", type=int, default=200)
@@ -79,14 +90,9 @@ def main():
     parser.add_argument("--seed", type=int, default=3)
     parser.add_argument("--error", type=float, default=0.02)
     args, jobs = parser.parse_args(), []
-    with tempfile.TemporaryDirectory() as folder:
-        with foresum.LocalCluster(folder, workers=args.workers) as cluster:
-            db = foresum.connect(cluster.url)
-            table = db.add_table("events", str(args.data.absolute()), seed=1).wait()
-            with ThreadPoolExecutor(4) as threads:
-                warming = (sql for _, sql in questions(args.schema, 1, args.warm))
-                list(threads.map(lambda sql: db.submit(sql, reuse=False).wait_ready(), warming))
-            table.wait()
+    with tempfile.TemporaryDirectory() as scratch:
+        if not (folder := args.folder or Path(scratch, "cluster")).exists():
+            build(folder, args)
         with foresum.LocalCluster(folder, workers=args.workers, throttle=True) as cluster:
             db = foresum.connect(cluster.url)
             db.table("events").wait()
@@ -101,7 +107,7 @@ def main():
     for by in "kind", "route":
         for value in sorted({job[by] for job in misses}):
             summarise(value, [job for job in misses if job[by] == value])
-    paired = [job for job in misses if job["is_early"] and job["route"] == "waves"]
+    paired = [job for job in misses if job["is_early"] and "waves" in job["route"]]
     summarise("by significance", paired)
     summarise("in random order", [job["random"] for job in paired])
     cells = [each for job in jobs for each in job["held"]]

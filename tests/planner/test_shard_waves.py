@@ -12,6 +12,7 @@ from foresum.model.shards import Facts, tabulate
 from foresum.model.snapshot import Answer, Run
 from foresum.model.tasks import ShardsCounted
 from foresum.planner import computations, shard_waves
+from foresum.synopses.shards import scouting
 from tests.planner.rig import KEY
 from tests.planner.test_shards import ShardRig
 
@@ -46,7 +47,11 @@ class WaveRig(ShardRig):
             self._answered.add(order.number)
             task, shards = order.task, [s for s in order.task.shards if s not in without]
             runs = [self.load.count_shards(self.stage.plan, task, [shard]) for shard in shards]
-            digests = [Run(run.chunks, None) for run in runs if task.digest and has_digests]
+            digests = [
+                Run(run.chunks, None)
+                for run in runs
+                if (task.digest or task.scouts) and has_digests
+            ]
             seconds = len(shards) * self.stage.shards.seconds(self.planner.pool.machines[name])
             outcome = ShardsCounted(
                 runs, [], digests, job=KEY, number=order.number, seconds=seconds
@@ -142,3 +147,37 @@ def test_a_new_owner_has_waves_only_if_the_job_is_not_ready(monkeypatch, needs, 
     for name in ("cheap", "fast") * (1 if needs == 1 else 3):
         rig.answer(name)
     rig.require_exact()
+
+
+def test_a_job_that_meets_its_deadline_during_the_shards_ends_with_a_wave(monkeypatch):
+    rig = WaveRig(monkeypatch, needs=inf, share=inf).start(deadline=2)
+    rig.answer("cheap")
+    rig.answer("fast")
+    assert len(rig.asked("fast") + rig.asked("cheap")) == 128
+    rig.wait(6)
+    assert rig.told[-1].state == "stopped" and "deadline" in rig.told[-1].message
+    assert not rig.last.exact and len(rig.last.shards.counted) == 8
+
+
+@pytest.mark.parametrize("backlog", [0, 30])
+def test_a_late_job_turns_to_samples_only_if_the_queues_are_short(monkeypatch, backlog):
+    rig = WaveRig(monkeypatch, inf, 10**8, inf).start()
+    rig.backlogs = dict.fromkeys(rig.backlogs, backlog)
+    rig.wait(15)
+    assert any(event.state == "sampling" for event in rig.planner.story("j").events) == (
+        not backlog
+    )
+
+
+@pytest.mark.parametrize("found", [(b"winners", 3), None])
+def test_the_shards_are_read_once_the_scouts_are_in(monkeypatch, found):
+    rig = WaveRig(monkeypatch, inf)
+    monkeypatch.setattr(shard_waves, "can_estimate", lambda *_: False)
+    monkeypatch.setattr(shard_waves.ShardWaves, "_is_worth_scouting", lambda *_: True)
+    monkeypatch.setattr(scouting, "narrowed", lambda *_: found)
+    rig.start().answer("fast", without=rig.asked("fast")[:1])
+    assert all(order.task.scouts for order in rig.reads("fast") + rig.reads("cheap"))
+    for name in "cheap", "fast", "cheap":
+        rig.answer(name)
+    rig.require_exact()
+    assert (rig.reads("fast")[-1].task.program == b"winners") == bool(found)

@@ -25,12 +25,14 @@ class Cells:
         """Each of `parts` has the depth at which it was read. There is at least one."""
         self.table = pa.concat_tables(moments for _, moments in parts).combine_chunks()
         self.depth = np.repeat([depth for depth, _ in parts], [len(rows) for _, rows in parts])
-        has_chunks = "_chunk" in self.table.column_names
-        ids = self.table["_chunk"].to_numpy() if has_chunks else np.full(len(self.table), COLLAPSED)
-        self.is_collapsed = ids == COLLAPSED
-        self.chunk = np.searchsorted(table.ids, ids).clip(max=len(table.ids) - 1)
+        ids = np.full(1, COLLAPSED)
+        if "_chunk" in self.table.column_names:
+            ids = self.table["_chunk"].to_numpy()
+        places = np.searchsorted(table.ids, ids).clip(max=len(table.ids) - 1)
+        self.is_collapsed = np.broadcast_to(ids == COLLAPSED, len(self.table))
+        self.chunk = np.broadcast_to(places, len(self.table))
         """Its place in the table."""
-        self.is_listed = table.ids[self.chunk] == ids
+        self.is_listed = np.broadcast_to(table.ids[places] == ids, len(self.table))
         names = set(moment_names(terms)) & set(self.table.column_names)
         self.moments = {name: self.table[name].fill_null(0).to_numpy() for name in names}
         self.group, first = number_rows(engine, self.table.select(keys))

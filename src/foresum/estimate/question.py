@@ -51,7 +51,6 @@ class Question:
         )
         self.pruned = ChunkSet(table.ids[self.limits.pruned].tolist())
         self.wanted = table.everything - self.pruned
-        self.reach = Reach(plan, self.terms, self.limits, self.summaries, self._light_limits)
         self._formulas = Formulas(engine, plan, lookups)
 
         targets = [plan.outputs[i].sql for i in targets_of(plan, request)]
@@ -91,6 +90,10 @@ class Question:
         arithmetic = Arithmetic(tally.at(z), z)
         may_have_unseen = tau > 0 and not is_shortlisted and tally.domain.most_missing > 0
         return Evaluator(self._formulas, self.limits, design, may_have_unseen, arithmetic)
+
+    @cached_property
+    def reach(self) -> Reach:
+        return Reach(self.plan, self.terms, self.limits, self.summaries, self._light_limits)
 
     @cached_property
     def axes(self) -> list[Axis]:

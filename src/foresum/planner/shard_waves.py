@@ -27,6 +27,7 @@ from foresum.estimate.shards import (
     can_estimate,
     significant,
 )
+from foresum.estimate.shards.digests import most_rows
 from foresum.estimate.shards.estimator import FIRST_SHARE, NEW_BATCHES
 from foresum.estimate.shards.prospects import FEW_GROUPS, MANY_GROUPS, Spread, can_sample
 from foresum.estimate.shards.tally import FIRST_WAVE
@@ -44,13 +45,15 @@ from foresum.planner.graphs import most_values
 from foresum.planner.inputs import Source
 from foresum.planner.publisher import Publisher
 from foresum.planner.rounds import EstimationRounds, Listener
+from foresum.planner.scouting import Scouting
 from foresum.planner.shards import ShardReads
 from foresum.planner.sweep import usual_urgent_wait
 from foresum.scheduler.placement import sample, without
 from foresum.scheduler.pool import Machine
 from foresum.sql.summary import Summaries
+from foresum.synopses.shards.scouting import contest_of
 
-Phase = Literal["new", "waves", "samples", "over"]
+Phase = Literal["new", "scouts", "waves", "samples", "over"]
 
 LEAST_GAIN = 3
 """A job has waves only if its exact answer costs so many times as much as the first would."""
@@ -68,12 +71,14 @@ MOST_PROSPECT, FIRST_MARGIN = 0.75, 1.5
 many times the guess, since a second costs more time than a few shards too many."""
 PREVIEW_DELAY = 25
 """A job that no wave should make ready has one for show, if it takes so many of `quick_scan`."""
-SOME_WORKERS, MOST_WORKERS = 32, 160
-"""A larger pool than the first is large. A wave calls no more than the second at a time, which
-bounds the cost of its estimate."""
+SOME_WORKERS, MOST_WORKERS, MOST_CELLS = 32, 160, 100_000
+"""A pool of more than the first is large. A wave may call that many at a time, and up to the second
+if their digests should have no more rows than the third. That bounds the cost of its estimate."""
 WEIGHED = 384
 """In a pool of over twice as many, a wave chooses among a sample of the machines."""
 MOST_WAVES = 4
+VAST_GROUPS = 100_000
+"""Extremes alone read few bytes, so scouts pay for them only by sparing the state of so many."""
 SOME_CHUNKS = 64
 """A column's values are guessed from the summaries of so many chunks."""
 
@@ -85,12 +90,13 @@ class ShardWaves:
         shards: ShardReads,
         runs: Accumulator,
         rounds: EstimationRounds,
+        scouting: Scouting,
         publisher: Publisher,
         listener: Listener,
     ) -> None:
         """`runs` has the job's other chunks, which are the exact part of each estimate."""
         self._context, self._shards, self._runs, self._rounds = context, shards, runs, rounds
-        self._publisher, self._listener = publisher, listener
+        self._scouting, self._publisher, self._listener = scouting, publisher, listener
         job = context.source.job
         self._request = job.request
         self._chance = random.Random(job.id if job.request.seed is None else job.request.seed)
@@ -102,8 +108,8 @@ class ShardWaves:
         """Whether a wave has been shown, and the samples could not make the job ready either."""
         self._until = inf
         """The samples have until then to make the job ready."""
-        self._share = 0.0
-        """The job is guessed to need this share of the shards."""
+        self._share, self._width = 0.0, SOME_WORKERS
+        """The job is guessed to need this share of the shards. A wave calls so many workers."""
         self._progress = 0
         """So many shards had been counted when the samples were last put off."""
         self._known: tuple[object, dict[str, Machine]] = None, {}
@@ -113,12 +119,13 @@ class ShardWaves:
     @property
     def is_holding(self) -> bool:
         """Whether shards are being held back for an early answer."""
-        return self._phase in ("waves", "samples")
+        return self._phase in ("scouts", "waves", "samples")
 
     def step(self, now: float, has_files: bool) -> None:
         """`has_files` says that much must be scanned from files, which only samples estimate."""
         if has_files or not self._shards.chunks:
             self._phase, self._rounds.resting = "over", -inf
+            self._scouting.stop()
             self._shards.release()
         elif self._phase == "over":
             self._watch(now)
@@ -129,6 +136,8 @@ class ShardWaves:
         elif self._phase == "new":  # only a released shard can be found to be lost
             if self._context.dispatcher.usable(now):
                 self._end(now, "")
+        elif self._phase == "scouts":
+            self._scout(now)
         elif self._phase == "samples":
             rounds = self._rounds
             has_failed = now > self._until or rounds.is_hopeless or rounds.has_ended
@@ -149,12 +158,31 @@ class ShardWaves:
             self._end(now, "the exact answer costs little more than an estimate")
         elif self._can_estimate:
             self._choose_waves(self._prospect(), now)
+        elif self._is_worth_scouting(now):
+            self._scout(now)
         else:
             self._choose_samples(now)
+
+    def _is_worth_scouting(self, now: float) -> bool:
+        plan = self._context.plan
+        if self._may_stop or not contest_of(plan) or self._is_quick(now, SAMPLES_DELAY):
+            return False
+        has_totals = any(each.function not in ("min", "max") for each in plan.aggregates)
+        return self._prospect().groups > (MANY_GROUPS if has_totals else VAST_GROUPS)
+
+    def _scout(self, now: float) -> None:
+        self._phase, self._rounds.resting = "scouts", inf
+        self._scouting.step(now)
+        if self._scouting.is_over:
+            self._end(
+                now, "" if self._scouting.has_narrowed else "scouts could not tell the winners"
+            )
 
     def _choose_waves(self, prospect: Prospect, now: float) -> None:
         plan, synopsis = self._context.plan, self._context.source.synopsis
         self._share, is_quick = prospect.shards, self._is_quick(now, WAVE_DELAY / 2)
+        rows = min(prospect.groups, most_rows(plan))
+        self._width = int(min(max(MOST_CELLS / rows, SOME_WORKERS), MOST_WORKERS))
         preview = PREVIEW_DELAY * self._context.shared.tuning.planner.quick_scan
         if not is_quick and synopsis and prospect.suits_samples(plan, synopsis):
             self._sample(now, "they should make it ready for less than shards")
@@ -254,6 +282,7 @@ class ShardWaves:
 
     def _end(self, now: float, why: str) -> None:
         self._phase, self._digests = "over", []
+        self._scouting.stop()
         self._put_off_samples(now)
         self._release(now)
         if why:
@@ -345,7 +374,7 @@ class ShardWaves:
         others.reverse()
         turns, draws = list[tuple[float, float, str]](), dict[str, Iterator[int]]()
         while count and (turns or others):
-            while others and len(turns) < MOST_WORKERS:
+            while others and len(turns) < self._width:
                 heapq.heappush(turns, turn := others.pop())
                 draws[turn[2]] = drawn(turn[2])
             _, lot, name = heapq.heappop(turns)

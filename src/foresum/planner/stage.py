@@ -37,6 +37,7 @@ from foresum.planner.publisher import Publisher
 from foresum.planner.rollups import RollupReads
 from foresum.planner.rounds import EstimationRounds
 from foresum.planner.scans import Scans
+from foresum.planner.scouting import Scouting
 from foresum.planner.shard_cells import CellShardReads
 from foresum.planner.shard_waves import ShardWaves
 from foresum.planner.status import Status
@@ -138,7 +139,10 @@ class RunningStage:
         self.rollups = RollupReads(context, runs, scans, prepared.paths.reads, last)
         self._allotment = allotment = Allotment(owner.budget, scans, self._tuning)
         self._rounds = EstimationRounds(context, runs, allotment, self, prepared.progress)
-        self._shard_waves = ShardWaves(context, shards, runs, self._rounds, owner.publisher, self)
+        self._scouting = Scouting(context, shards, runs, owner.budget, self.chunks_wanted)
+        self._shard_waves = ShardWaves(
+            context, shards, runs, self._rounds, self._scouting, owner.publisher, self
+        )
         self._priority_scan = PriorityScan(context, scans, allotment)
         self._sweep = Sweep(context, scans, allotment, self._rounds, owner.publisher)
         lineup, floor = prepared.lineup, owner.publisher.floor
@@ -227,6 +231,8 @@ class RunningStage:
         self.life.move("ranked" if stays else "queued", needs)
 
     def _on_answer(self, answer: Answer) -> None:
+        if self._recorder and self._scouting.has_narrowed:
+            self._recorder.shards = None
         if self._recorder:
             self._recorder.add_answer(self.wanted, answer)
         self._owner.on_answer(answer)
@@ -340,12 +346,13 @@ class RunningStage:
         is_dear, rounds = shards.is_awaited and shards.is_dear(now), self._rounds
         self._shard_waves.step(now, is_dear or (has_files and not self._is_quick(now)))
         may_sample = not (self._has_no_estimate or rounds.has_ended or rounds.is_caught_up)
+        may_fold = self.scans.waiting or now >= rounds.put_off
         if is_dear and may_sample and self._publisher.is_blank:  # the money may buy only samples
             rounds.put_off = self._put_off_at = -inf
         elif shards.waiting:
             dispatcher.need = dispatcher.need or shards.need(now)
             shards.schedule(now)
-        elif self.scans.waiting or now >= self._rounds.put_off:  # the rest may be estimated
+        elif may_fold and not self._scouting.has_narrowed:  # the rest may be estimated
             shards.fold()
         dispatcher.is_behind |= bool(shards.loss)
 

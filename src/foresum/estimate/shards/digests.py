@@ -85,6 +85,12 @@ def _is_kept(plan: Plan, sizes: Floats, size: Floats) -> Flags:
     return is_kept
 
 
+def most_rows(plan: Plan) -> int:
+    """Gives about how many groups a digest has at most, if their sizes follow Zipf's law."""
+    ranked = max(OUTCLASSED * (plan.limit or 0), FEW_GROUPS)
+    return min(ranked, MOST_GROUPS) if ranks_by_total(plan) else MOST_GROUPS
+
+
 def ranks_by_total(plan: Plan) -> bool:
     """Whether its LIMIT keeps just the groups that have the most of one sum or count."""
     if not (plan.limit and plan.order) or plan.having or plan.has_windows:

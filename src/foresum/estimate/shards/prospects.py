@@ -15,7 +15,7 @@ import pyarrow as pa
 
 from foresum.estimate.gamma import Floats
 from foresum.estimate.readiness import targets_of
-from foresum.estimate.shards.digests import as_totals
+from foresum.estimate.shards.digests import as_totals, ranks_by_total
 from foresum.estimate.shards.reach import by_bucket
 from foresum.estimate.terms import aggregates_in, terms_of
 from foresum.fold.answer import MOST_HEADLINES, MOST_POINTS
@@ -34,13 +34,15 @@ SCORE = 2
 CAUTION, KEY_ALLOWANCE, UNSEEN_ALLOWANCE = 3, 3.5, 14
 """The widest of a wave's bounds has about so many times its true variance, and allows for about so
 many of the largest keys. That of an unseen group allows for more."""
-SAMPLES_MARGIN, SMALL_WAVE = 3, 0.1
+SAMPLES_MARGIN, SMALL_WAVE, RANKED_GROUPS = 3, 0.1, 30_000
 """The samples must have so many times the rows that they are guessed to need. If a job needs over
-that share of the shards, they are worth a look with so many times fewer."""
+that share of the shards, they need no margin, and may also serve a top N of so many groups."""
 FEW_GROUPS, MANY_GROUPS = 64, 2_000
 """Samples cost the least for so few groups. Of so many, some are taken to stay unseen."""
 USUAL_VALUES, USUAL_SHARE, HEADLINE_SHARE = 8, 0.15, 0.9
 """A key that nothing tells of has so many values, and a comparison keeps this share of the rows."""
+SKEWED = 100
+"""A column whose greatest value is so many times its mean weighs on the samples."""
 TELLING = 30
 """Peaks tell how common a value is if the largest key is so many times a small one."""
 _NAME = r't\."([^"]*)"'
@@ -102,8 +104,12 @@ class Prospect(NamedTuple):
         rates += [
             keyed.get(a.argument, 0) for a in plan.aggregates if a.function == "count_distinct"
         ]
-        margin = SAMPLES_MARGIN if self.shards <= SMALL_WAVE else 1 / SAMPLES_MARGIN
-        return self.groups <= FEW_GROUPS and self.rate * margin <= min(rates)
+        if self.shards <= SMALL_WAVE:
+            return self.groups <= FEW_GROUPS and self.rate * SAMPLES_MARGIN <= min(rates)
+        is_ranked = ranks_by_total(plan) and not plan.counts_distinct
+        return self.groups <= (RANKED_GROUPS if is_ranked else FEW_GROUPS) and self.rate <= min(
+            rates
+        )
 
 
 class Spread(NamedTuple):
@@ -164,6 +170,9 @@ class Prospector:
         share = odds / (1 + odds) + key * KEY_ALLOWANCE / error * (peak[:last] / rows).max()
         if groups > FEW_GROUPS and not plan.is_series:
             share = max(share, UNSEEN_ALLOWANCE * peak.max() / rows[-1])
+        tails = re.findall(rf"\({_NAME} >=? \d", plan.filter or "")
+        if any(self._most(name) > SKEWED * self._mean(name) for name in tails):
+            weighted *= USUAL_SHARE  # samples favour the very rows that the filter keeps
         return Prospect(groups, float(share), float(weighted * rate))
 
     def _peaks(self, dimension: str, measure: str) -> Floats:

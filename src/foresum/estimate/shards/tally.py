@@ -11,7 +11,6 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from scipy.special import chdtri, ndtr, stdtrit
 
 from foresum.estimate import gamma
@@ -60,9 +59,10 @@ class ShardTally(Tally):
         self._weights = np.where(sample.sizes > 0, self._scale, 1)
         self._share, self._freedom = 1 / self._scale, int(np.count_nonzero(sample.sizes)) - 1
         """These two are the sample's own, unless the tally is `foreseen`."""
-        parts, cuts = zip(*map(_without_cut, sample.digests), strict=True)
-        self.is_cut = any(cuts)
-        cells = Cells(engine, terms, question.table, key_names(plan), list(enumerate(parts)))
+        rows, batches, cuts = _stacked(sample.digests)
+        self.is_cut = bool(cuts)
+        cells = Cells(engine, terms, question.table, key_names(plan), [(0, rows)])
+        cells.depth = batches
         self._overall, everything = reach.overall(sample.frame), np.ones(len(cells.table), np.bool_)
         axes = question.axes if plan.keys else []
         super().__init__(engine, plan, scanned, cells, everything, self._room(live), axes)
@@ -143,12 +143,12 @@ class ShardTally(Tally):
     def _by_group(self, amounts: Floats) -> Floats:
         return np.bincount(self._group, amounts, self.size).astype(np.float64, copy=False)
 
-    def _cut(self, cuts: tuple[dict[str, float], ...], name: str) -> Floats:
+    def _cut(self, cuts: dict[str, Floats], name: str) -> Floats:
         """Gives by group the most that the digests which left it out would have added, and the
         root of the sum of their squares."""
         if not self.is_cut:
             return np.zeros((2, self.size))
-        amounts = self._weights * [cut.get(name, 0.0) for cut in cuts]
+        amounts = self._weights * cuts[name]
         is_whole = self._by_group(amounts[self._batch] > 0) == np.count_nonzero(amounts)
         missing = [x.sum() - self._by_group(x[self._batch]) for x in (amounts, amounts**2)]
         total, squares = np.where(is_whole, 0, np.maximum(np.fmin(missing, np.inf), 0))
@@ -228,9 +228,19 @@ class ShardTally(Tally):
         return np.asarray(squares / self._freedom / alone)
 
 
-def _without_cut(digest: pa.Table) -> tuple[pa.Table, dict[str, float]]:
-    if "is_cut" not in digest.column_names:
-        return digest, {}
-    is_cut, digest = digest["is_cut"].is_valid(), digest.drop_columns("is_cut")
-    totals = total_names(digest)
-    return digest.filter(pc.invert(is_cut)), digest.select(totals).filter(is_cut).to_pylist()[0]
+def _stacked(digests: list[pa.Table]) -> tuple[pa.Table, Places, dict[str, Floats]]:
+    """Gives all their rows, the batch of each, and by total the most that each batch left out."""
+    rows = pa.concat_tables(digests, promote_options="default")
+    batches = np.repeat(np.arange(len(digests)), list(map(len, digests)))
+    if "is_cut" not in rows.column_names:
+        return rows, batches, {}
+    is_cut, rows = (
+        rows["is_cut"].is_valid().to_numpy(),
+        rows.drop_columns("is_cut").combine_chunks(),
+    )
+    marks = rows.filter(is_cut)
+    cuts = {
+        name: np.asarray(np.bincount(batches[is_cut], marks[name], len(digests)), np.float64)
+        for name in total_names(rows)
+    }
+    return rows.filter(~is_cut), batches[~is_cut], cuts

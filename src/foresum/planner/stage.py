@@ -41,7 +41,7 @@ from foresum.planner.scouting import Scouting
 from foresum.planner.shard_cells import CellShardReads
 from foresum.planner.shard_waves import ShardWaves
 from foresum.planner.status import Status
-from foresum.planner.stragglers import Stragglers
+from foresum.planner.stealing import Stealing
 from foresum.planner.sweep import Sweep, quick_bulk, usual_urgent_wait
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.pacing import Pace, Steps, step_on
@@ -135,7 +135,7 @@ class RunningStage:
             self.dispatcher, table.by_id, at_once, runs, is_local=table.is_local
         )
         scans.tranches = recorder.taken.tranches if recorder else []
-        self._stragglers = Stragglers(scans)
+        self._stealing = Stealing(scans)
         self.rollups = RollupReads(context, runs, scans, prepared.paths.reads, last)
         self._allotment = allotment = Allotment(owner.budget, scans, self._tuning)
         self._rounds = EstimationRounds(context, runs, allotment, self, prepared.progress)
@@ -485,6 +485,6 @@ class RunningStage:
         is_reading = self._rounds.is_reading
         self.dispatcher.check(now)
         helpers = self._allotment.sweepers(now) if self._is_sweeping else {}
-        self._stragglers.check(helpers, now)
+        self._stealing.check(helpers, now)
         if is_reading and not self.life.is_in("finishing"):  # the last read may have been given up
             self._estimate(now)

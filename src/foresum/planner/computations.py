@@ -142,13 +142,17 @@ def prepare(
     if plan.listing:
         return _prepare_listing(engine, source, plan)._replace(reads=reads)
     if kept is None or (taken := partials.take(engine, source, plan, earlier)) is None:
-        return _prepare(engine, source, plan, scanned, quick)._replace(reads=reads)
+        prepared = _prepare(engine, source, plan, scanned, quick)
+        paths = partials.sparing(source, prepared.paths, prepared.pruned, None)
+        return prepared._replace(paths=paths, reads=reads)
     rest = table.everything - (counted := taken.chunks) - taken.empty
     if (counted or taken.empty) and is_quick(plan, table, rest, quick):
         pruned = taken.empty | partials.pruned_among(engine, source, plan, rest)
         prepared = Prepared(plan, pruned, Progress(None, [], False, False))
     else:
         prepared = _prepare(engine, source, plan, counted, quick)
+        paths = partials.sparing(source, prepared.paths, prepared.pruned, taken)
+        prepared = prepared._replace(paths=paths)
     return prepared._replace(
         pruned=prepared.pruned - counted, recorder=Recorder(plan, taken), reads=reads
     )

@@ -22,9 +22,10 @@ from foresum.sql import Expr, read_expressions
 from foresum.sql.ends import only_column
 from foresum.sql.expression import column, conjuncts
 from foresum.sql.fallible import partition
+from foresum.sql.summary import Summaries
 from foresum.synopses.bids import Inquiry
+from foresum.synopses.shards.effort import effort_of, share_met
 from foresum.synopses.shards.segments import serves
-from foresum.synopses.shards.segments.machine import LEAF_ROWS
 
 SHARDS = PRUNING._replace(name="shards")
 """Rows come in another order, on which no aggregate depends."""
@@ -75,21 +76,15 @@ def choose(
         limit = f"the shards lack {', '.join(sorted(lacking))}" if lacking else limit
     if not chunks:
         return None, limit
-    shares = [_share_met(span, shards.sharding.count, conditions) for span in spans]
+    named = {name for name, sql in conditions if " = " in sql or " IN (" in sql}
+    shares = (share_met(span, shards.sharding.count, named) for span in spans)
     if plan.listing and _needs_few_files(inquiry, min(shares)):
         return None, "the query lists rows that a few files should have"
-    path = _path(inquiry, shards, dict(zip((s.name for s in spans), shares, strict=True)), chunks)
+    path = _path(inquiry, shards, spans, chunks, named)
     calls = max(0, min(len(shards.held), shards.sharding.count) - len(chunks))
     if calls * costs.SHARD_CALL_CPU > path.files_cpu:
         return None, f"{len(chunks):,} files cost less than a call to every holder of shards"
     return path, limit
-
-
-def _share_met(span: Span, shards: int, conditions: Conditions) -> float:
-    """Guesses the share of a span's leaves that hold the values which the filter names."""
-    named = {name for name, sql in conditions if " = " in sql or " IN (" in sql}
-    leaves = max(1.0, span.rows / shards / LEAF_ROWS)
-    return float(leaves ** -sum(span.order.get(name, 0.0) for name in named))
 
 
 def _needs_few_files(inquiry: Inquiry, share: float) -> bool:
@@ -101,28 +96,28 @@ def _needs_few_files(inquiry: Inquiry, share: float) -> bool:
     return not plan.listing.most or (is_ranged and share == 1)
 
 
-def _path(inquiry: Inquiry, shards: Shards, met: dict[str, float], chunks: ChunkSet) -> ShardPath:
-    """`met` has the spans to read, each with the share of its leaves that the filter meets."""
+def _path(
+    inquiry: Inquiry, shards: Shards, spans: list[Span], chunks: ChunkSet, named: set[str]
+) -> ShardPath:
     plan, table, sharding = inquiry.plan, inquiry.table, shards.sharding
-    rows = size = 0.0
-    for span in (spans := [span for span in shards.spans if span.name in met]):
-        share = span.chunks.intersection_cardinality(chunks) / len(span.chunks)
-        share *= met[span.name] / sharding.count
-        stored = table.layout.share([column.name for column in span.columns])
-        rows += share * span.rows
-        size += share * span.size * table.layout.share(plan.columns) / (stored or 1.0)
+    summaries = Summaries(table.layout, inquiry.synopsis.summaries)
+    rows, size, cpu = effort_of(plan, summaries, shards, spans, chunks, named)
     is_alone = len(chunks) + len(inquiry.pruned) == len(table.chunks)
     key = sharding.key.name if sharding.key and is_alone else ""
     is_grouped = any(each.sql == column("t", key).sql for each in plan.keys)
     key = key if plan.counts_distinct or (is_grouped and race_of(plan)) else ""
     listed = chunks.union(*(span.chunks & inquiry.pruned for span in spans))
     read = ShardRead(
-        sharding.name, tuple(met), listed, sole_key=key, size=int(size), rows=int(rows)
+        sharding.name,
+        tuple(span.name for span in spans),
+        listed,
+        sole_key=key,
+        size=int(size),
+        rows=int(rows),
     )
     sizes = table.sizes[places_of(table.ids, chunks)]
     files = (float(sizes.sum()) + len(chunks) * OPENING_BYTES) * BYTE_SECONDS
     files *= costs.DISTINCT_SCANS if plan.counts_distinct else 1
-    cpu = len(spans) * costs.SEGMENT_CPU + rows * costs.SHARD_ROW_CPU
     return ShardPath(chunks, read, cpu, files)
 
 

@@ -50,7 +50,7 @@ def sliced(engine, sql):
         )
         rows, mass = engine.query(most, t=LARGE[name]).to_pylist()[0].values()
         facts[name] = KeyFacts("u", rows, {"x": Amount(-2, 3, mass), "t": Amount(0, 60)})
-    return slice_tree(tree, facts, "UTC")
+    return slice_tree(tree, facts, "UTC", lambda sql: engine.query(sql, **SMALL)[0][0].as_py())
 
 
 def assert_fragments_agree(engine, totals, outer, key, large, small):
@@ -103,6 +103,11 @@ PAIRS = "(SELECT DISTINCT u, g FROM {})".format
         "sum(x) OVER o w FROM a WINDOW o AS (PARTITION BY u ORDER BY t))",
         "SELECT g, sum(x), count(DISTINCT u) FROM (FROM a UNION ALL FROM b) GROUP BY 1",
         "SELECT g, count(*) FROM (SELECT u, g FROM a INTERSECT SELECT u, g FROM b) GROUP BY 1",
+        "SELECT name < 'z', count(u), sum(x) FROM a JOIN names USING (g) WHERE g = 1 GROUP BY 1",
+        "SELECT 'a' AS name, count(DISTINCT u), sum(x) FROM a "
+        "UNION ALL SELECT 'b', count(u), avg(x) FROM b UNION ALL SELECT 'c', count(u), 2 FROM b",
+        "SELECT n > 7 AS f, count(*) / sum(count(*)) OVER (), sum(count(*)) OVER (ORDER BY f) "
+        f"FROM {BY_USER('a')} GROUP BY f",
         "SELECT name, count(DISTINCT u) FROM a LEFT JOIN names USING (g) GROUP BY 1",
         f"WITH p AS {BY_USER('a')} SELECT (SELECT count(*) FROM p), "
         "(SELECT count(DISTINCT CASE WHEN x > 0 THEN u END) FROM b JOIN p USING (u))",
@@ -151,6 +156,9 @@ def test_keys_add_up_to_the_answer_and_each_is_within_its_bound(engine, sql):
         "SELECT count(DISTINCT a.g) FROM a JOIN b USING (u)",
         f"SELECT median(n) FROM {BY_USER('a')}",
         f"SELECT sum(exp(n)) FROM {BY_USER('a')}",
+        "SELECT sum(count(DISTINCT u)) OVER () FROM a GROUP BY g",
+        "SELECT g, count(u) FROM a GROUP BY g UNION ALL SELECT 1, count(u) FROM b",
+        "SELECT count(u) FROM a HAVING count(*) > 9 UNION ALL SELECT count(u) FROM b",
         "SELECT u, a.g FROM a JOIN b USING (u)",
         "SELECT u, count(*) FROM a JOIN b USING (u) GROUP BY u",
     ],

@@ -12,7 +12,7 @@ from foresum.model.shards import Sharding, heavy_list, marks_in
 from foresum.model.slices import KeySlice
 from foresum.model.table import Column
 from foresum.synopses.local import build_here
-from foresum.synopses.shards import dealing, segments
+from foresum.synopses.shards import census, dealing, segments
 from foresum.synopses.shards.building import thin_choice
 from foresum.synopses.shards.slices import rows_in
 from tests.samples.lab import SMALL
@@ -55,13 +55,21 @@ def test_they_follow_the_files_and_count_the_keys_that_they_lack(rig):
     assert update(rig) == {}
     thin = update(rig, JOINED)
     assert thin.keys() == {"order_id", "order_id spread", "user_id"}
-    assert [(s.key_rows, s.outsize) for s in thin["order_id"].spans] == [(1, {mark_of("again"): 6})]
+    (found,) = (span.census for span in thin["order_id"].spans)
+    again, prices = (
+        found.outsize[mark_of("again")],
+        f"sum(abs(price))::DOUBLE FROM '{rig.data}/*.parquet'",
+    )
+    spent = rig.engine.query(f"SELECT {prices} WHERE order_id = 'again'")[0][0].as_py()
+    assert (found.key_rows, len(found.outsize), again.key_rows) == (1, 1, 6)
+    assert 799 < found.columns["price"].peak < 800 and found.columns["score"].peak == np.inf
+    assert again.columns["price"].peak == pytest.approx(spent)
     assert marks_in(thin["order_id spread"].sharding.heavy) == {mark_of("again")}
     assert thin["order_id"].fact("key_rows").max() == 1
     for files in range(4, 8):
         rig.write(files - 1, ORDERS, ROWS)
         later = update(rig)
-    assert sum(max([s.key_rows, *s.outsize.values()]) for s in later["order_id"].spans) == 14
+    assert sum(census.largest_key([s.census], ()).key_rows for s in later["order_id"].spans) == 14
     for name, shards in later.items():
         assert shards.sharding == thin[name].sharding and len(shards.spans) < 4
         assert_has_its_slice(rig, shards)

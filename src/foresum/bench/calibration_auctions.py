@@ -59,6 +59,8 @@ _QUERIES = {
     "a rate with a million matches": f"SELECT count(*), {_RATE} {_LEFT}",
     "a rate that needs most thin shards": f"SELECT {_RATE} {_LEFT} {_SOUND} AND i.country = 3",
     "click rate of each day": f"SELECT i.ts::DATE, {_RATE} {_LEFT} {_SOUND} GROUP BY 1",
+    "click rate by a lookup": f"SELECT tier, count(*), {_RATE} {_LEFT} "
+    f"JOIN tiers ON team = i.country {_SOUND} GROUP BY 1",
     "clicked impressions": f"SELECT country, count(*) {_CLICKED} GROUP BY 1",
     "a count that needs most thin shards": f"SELECT count(*) {_CLICKED} AND price > 3300",
     "clicked spend": f"SELECT sum(price) {_CLICKED}",

@@ -29,6 +29,13 @@ _QUERIES = {
     "EXCEPT SELECT user_id FROM events WHERE won)",
     "histogram of frequency": f"SELECT least(n, 4), count(*) FROM {_USERS} GROUP BY 1",
     "busy users, many of them heavy": f"SELECT count(*) FROM {_USERS} WHERE n > 100",
+    "share of busy users, most of them heavy": "SELECT avg((n > 150)::INT), sum((n > 150)::INT) "
+    f"FROM {_USERS}",
+    "share of returning users": f"SELECT avg((n > 1)::INT), sum((n > 9)::INT) FROM {_USERS}",
+    "shares of a histogram": "SELECT least(n, 3) AS f, count(*) / sum(count(*)) OVER (), "
+    f"sum(count(*)) OVER (ORDER BY f) FROM {_USERS} GROUP BY f",
+    "a funnel's steps as rows": _STEPS + "SELECT 'saw', count(*) FROM saw UNION ALL "
+    "SELECT 'won', count(*) FROM won UNION ALL SELECT 'bought', count(*) FROM bought",
     "rows by frequency": f"SELECT n > 20, sum(n) FROM {_USERS} GROUP BY 1",
     "mean rows of a user": f"SELECT avg(n) FROM {_USERS}",
     "spend of returning users": f"SELECT sum(spent) FROM {_USERS} WHERE n > 1",

@@ -22,6 +22,7 @@ from foresum.plan import Binder, TableFacts, lookup_facts, tree_sql
 from foresum.planner.slices import Slice, SlicedExecution
 from foresum.planner.slicing import plan_slices
 from foresum.scheduler import Execution, Host
+from foresum.synopses.shards.census import largest_key
 from foresum.synopses.shards.slices import rows_in
 
 MODES = WHOLE, THIN = "slices", "thin slices"
@@ -45,7 +46,9 @@ class SlicedRehearsal:
         tree = Binder(facts).bind(request.sql)
         self._is_thin = mode == THIN
         synopsis = _thinned(dealt.synopsis, dealt.catalog) if self._is_thin else dealt.synopsis
-        self._tree, self.slices = plan_slices(tree, {"events": (table, synopsis)}, request)
+        self._tree, self.slices = plan_slices(
+            tree, {"events": (table, synopsis)}, request, engine, lookups
+        )
         self.plan = self.slices.outer.plan
         self._heavy: pa.Table | None = None
 
@@ -84,8 +87,8 @@ def _thinned(synopsis: Synopsis, whole: Shards) -> Synopsis:
     sharding = replace(
         whole.sharding, bits=whole.sharding.bits - THIN_BITS, thin=THIN_BITS, keeps_spread=False
     )
-    most = max(each.key_rows for each in whole.by_shard())
-    spans = tuple(replace(span, key_rows=most) for span in whole.spans)
+    most = largest_key(whole.by_shard(), ())
+    spans = tuple(replace(span, census=most) for span in whole.spans)
     thin = Shards(sharding, spans, ((),) * sharding.count, whole.facts[: sharding.count])
     spread = replace(thin, sharding=replace(sharding, keeps_spread=True))
     return replace(synopsis, shards=None, thin=(thin, spread))

@@ -88,11 +88,9 @@ class Span(Struct, frozen=True):
     """Jobs were taken to filter these columns by order, and not for equality."""
     shed: tuple[str, ...] = ()
     """It goes without these columns of the design, to keep the table within its budget."""
-    key_rows: int = 0
-    """Thin shards keep here the most rows that one light key has in the span's chunks, whether they
-    hold that key or not. Zero means that it is not known."""
-    outsize: dict[int, int] = {}
-    """That leaves out these few keys. Each is given by its mark, with its rows."""
+    census: "Facts | None" = None
+    """Thin shards keep here what one light key has at most in the span's chunks, whether they hold
+    that key or not."""
 
 
 class Design(Struct, frozen=True):
@@ -144,8 +142,8 @@ class Facts(Struct, frozen=True, array_like=True):
     """The bytes of one copy."""
     peaks: pa.Table | None = None
     """A segment that has just been written gives its part of `Span.peaks`."""
-    outsize: dict[int, int] = {}
-    """A shard of a census gives its part of `Span.outsize`."""
+    outsize: "dict[int, Facts]" = {}
+    """A census leaves these few keys out of its bounds. It gives each one's own, by its mark."""
 
     def __add__(self, other: "Facts") -> "Facts":
         """Gives the facts of two segments of one shard together."""
@@ -195,7 +193,9 @@ class Shards(Struct, frozen=True, dict=True):
     @cached_property
     def large_keys(self) -> set[int]:
         """The marks of its heavy keys, and of those that a census has found to be outsize."""
-        return marks_in(self.sharding.heavy).union(*(span.outsize for span in self.spans))
+        return marks_in(self.sharding.heavy).union(
+            *(s.census.outsize for s in self.spans if s.census)
+        )
 
     def serving(self, columns: Iterable[str]) -> list[Span]:
         """Gives the spans that store all these columns."""

@@ -39,6 +39,14 @@ class KeySlice(Struct, frozen=True):
         is_keyed = sharding.key is not None and sharding.key.name == self.column
         return is_keyed and has_spread and max(self.homes(sharding), default=0) < sharding.count
 
+    def has_all_of(self, sharding: Sharding, shard: int) -> bool:
+        """Whether it is sure to have each row of that shard, which must be dealt by its key."""
+        if (finer := sharding.bits + sharding.thin - self.bits) < 0 or sharding.keeps_spread:
+            return False
+        others = marks_in(self.heavy) - marks_in(sharding.heavy)
+        has_heavy = any(mark >> 32 - self.bits - finer == shard for mark in others)
+        return shard >> finer in self.ranges and not has_heavy
+
     def is_spread(self, sharding: Sharding) -> bool:
         """Whether it has any key that the sharding spreads."""
         others = marks_in(sharding.heavy) - marks_in(self.heavy)

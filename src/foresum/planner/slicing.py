@@ -5,7 +5,9 @@ thin. Most of the query's rows must be in such shards. Any other table is read i
 by the same hash.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import suppress
+from functools import cache
 from itertools import islice, product
 from math import inf
 from typing import NamedTuple
@@ -15,6 +17,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
+from foresum.engine import Engine
 from foresum.estimate.gamma import Floats
 from foresum.estimate.shards.significance import swollen
 from foresum.estimate.shards.slices import Ends
@@ -23,7 +26,7 @@ from foresum.model.errors import QueryError
 from foresum.model.exchange import ShardRows
 from foresum.model.fragments import FragmentGraph, TableRead
 from foresum.model.job import Request
-from foresum.model.shards import heavy_list, marks_in
+from foresum.model.shards import Facts, heavy_list, marks_in
 from foresum.model.slices import HEAVY_SHARE, KeySlice
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Column, Table
@@ -44,6 +47,7 @@ from foresum.plan.slicing import (
 from foresum.plan.tree import Scan
 from foresum.sql.mistake import pointing_into
 from foresum.sql.summary import Summaries
+from foresum.synopses.shards.census import largest_key
 from foresum.synopses.shards.dealing import KEY_TYPES
 from foresum.synopses.shards.segments import can_store
 
@@ -59,6 +63,8 @@ MOST_UNSHARDED = 0.2
 """Of the rows that the query reads. A slice must read all of those."""
 MOST_UNSPLIT = 500_000
 """One task may have to take all the rows of the null and heavy keys, if they are no more."""
+MOST_ASKED = 2_000_000
+"""The planner counts the matches in lookups that have no more rows."""
 MOST_TRIES = 64
 UNSTORED = "too few of its rows and columns are in shards by the id that it goes by"
 """A job that is refused with these words could have an early answer from thin shards."""
@@ -163,33 +169,50 @@ class _Keyed:
             by_range = _by_range(shards.fact(name, column) if shards else None, bits)
             return float(np.delete(by_range, [*first]).max())
 
+        counted, largest = none, Facts()
+        for own in thin.spans if thin else ():
+            if own.census:
+                counted, largest = counted | own.chunks, largest + largest_key([own.census], marks)
         amounts = {}
         for name in filter(known.is_number, known.types):
             span, spans = known.span(name), shards.serving([name]) if shards else []
             ends = Amount(float(span.low.min(initial=inf)), float(span.high.max(initial=-inf)))
-            outside = rows_outside(none.union(none, *(each.chunks for each in spans)))
-            amounts[name] = ends._replace(mass=most("peak", name) + ends.in_rows(outside).mass)
+            ways = [(most("peak", name), spans)]
+            if thin and name in largest.columns:
+                spans = [s for s in thin.serving([name]) if s.census and name in s.census.columns]
+                ways.append((largest.columns[name].peak, spans))
+            outside = (
+                (x, rows_outside(none.union(none, *(s.chunks for s in own)))) for x, own in ways
+            )
+            amounts[name] = ends._replace(mass=min(x + ends.in_rows(n).mass for x, n in outside))
         rows = most("key_rows") + rows_outside(shards.chunks if shards else none)
-        if counted := [span for span in (thin.spans if thin else ()) if span.key_rows]:
-            left = (
-                [n for mark, n in s.outsize.items() if mark not in marks] or [s.key_rows]
-                for s in counted
-            )
-            rows = min(
-                rows, sum(map(max, left)) + rows_outside(none.union(*(s.chunks for s in counted)))
-            )
-        return KeyFacts(self.key, max(rows, 1.0), amounts)
+        rows = min(rows, largest.key_rows + rows_outside(counted)) if counted else rows
+        return KeyFacts(self.key, max(rows, 1.0), amounts, known.has_nulls(self.key))
 
 
-def plan_slices(tree: Tree, tables: Tables, request: Request) -> tuple[Tree, SlicePlan]:
+def plan_slices(
+    tree: Tree,
+    tables: Tables,
+    request: Request,
+    engine: Engine | None = None,
+    lookups: Mapping[str, pa.Table] = {},
+) -> tuple[Tree, SlicePlan]:
     """`tables` has the large ones. Raises `NoSlice` if the query can have no early answer."""
+
+    @cache
+    def ask(sql: str) -> float:
+        with suppress(QueryError):
+            if engine and sum(map(len, lookups.values())) <= MOST_ASKED:
+                return float(engine.query(sql, **lookups)[0][0].as_py() or 0)
+        return inf
+
     refusals = []
     for keys in _keys_of(tree, tables):
         keyed = {name: _Keyed(*tables[name], key) for name, key in keys.items()}
         dealt = [each for each in keyed.values() if each.best]
         for heavy in dict.fromkeys(_heavy_lists(dealt) if dealt else ()):
             try:
-                return _plan(tree, keyed, heavy, request)
+                return _plan(tree, keyed, heavy, request, ask)
             except Unbounded as refusal:
                 refusals.append(refusal if len(dealt) == len(keyed) else NoSlice(UNSTORED))
             except NoSlice as refusal:
@@ -239,7 +262,11 @@ def _keys_of(tree: Tree, tables: Tables) -> Iterator[dict[str, str]]:
 
 
 def _plan(
-    tree: Tree, keyed: dict[str, _Keyed], heavy: bytes, request: Request
+    tree: Tree,
+    keyed: dict[str, _Keyed],
+    heavy: bytes,
+    request: Request,
+    ask: Callable[[str], float],
 ) -> tuple[Tree, SlicePlan]:
     dealt = [each.best.sharding for each in keyed.values() if each.best]
     thin = [each.thin.sharding for each in keyed.values() if each.thin]
@@ -250,7 +277,7 @@ def _plan(
         largest = [_by_range(k.whole.fact("key_rows"), bits) for k in keyed.values() if k.whole]
         first = swollen(largest, int(MOST_FIRST * (1 << bits)))
     facts = {name: each.facts(bits, heavy, first) for name, each in keyed.items()}
-    totals, outer = slice_tree(tree, facts, zone := request.time_zone)
+    totals, outer = slice_tree(tree, facts, zone := request.time_zone, ask)
     ends = {name: keyed[each.table].ends(each.column) for name, each in outer.origins.items()}
     if isinstance(request.headline, int):
         outer = outer._replace(plan=replace(outer.plan, is_series=False))

@@ -1,12 +1,13 @@
 """Whether an operator's rows for a key follow from that key's rows alone, and how many they are."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from math import inf, prod
 from typing import NamedTuple
 
 from foresum.model.types import INTEGERS
 from foresum.plan.expressions import Expr, cast, function
+from foresum.plan.printer import tree_sql
 from foresum.plan.slicing.amounts import (
     Amount,
     amount_of,
@@ -52,6 +53,12 @@ class KeyFacts(NamedTuple):
     rows: float = inf
     """The most that one key has."""
     amounts: Mapping[str, Amount] = {}
+    has_nulls: bool = True
+    """Whether any row's key may be null."""
+
+
+Ask = Callable[[str], float]
+"""Gives the one value of a query over the small tables, or infinity if that is not to be had."""
 
 
 @dataclass(frozen=True)
@@ -91,9 +98,9 @@ class Local:
 
 
 class Localizer:
-    def __init__(self, tree: Tree, facts: Mapping[str, KeyFacts]) -> None:
+    def __init__(self, tree: Tree, facts: Mapping[str, KeyFacts], ask: Ask | None = None) -> None:
         """`facts` has each large table, with the column that is tried as its key."""
-        self._tree, self._facts = tree, facts
+        self._tree, self._facts, self._ask = tree, facts, ask
         self.ctes: dict[int, Local] = {}
 
     def is_large(self, rel: Rel) -> bool:
@@ -164,7 +171,9 @@ class Localizer:
         left, right = map(self.of, join.inputs)
         equal = [pair for pair in join.pairs if pair.operator in EQUALITIES]
         # The mark of an IN is null wherever the other side has a null, of whichever key.
-        ways = (NULL_SAFE,) if join.mark else EQUALITIES
+        has_nulls = any(each.has_nulls for each in self._facts.values())
+        is_plain = all(left.is_key(a) and right.is_key(b) for a, _, b in join.pairs)
+        ways = (NULL_SAFE,) if join.mark and (has_nulls or not is_plain) else EQUALITIES
         tests = {"=": Local.is_key_or_null, NULL_SAFE: Local.is_key}
         on = [
             a for a, way, b in equal if way in ways and tests[way](left, a) and tests[way](right, b)
@@ -204,10 +213,20 @@ class Localizer:
             raise NoSlice("a join keeps the rows of a small table")
         large, inputs = self.of(join.inputs[side]), list(join.inputs)
         inputs[side] = large.rel
-        if _matches_once(join):
+        if _matches_once(join) or (matches := self._most_matches(join, 1 - side)) <= 1:
             return replace(large, rel=join.over(*inputs))
-        amounts = {column: x.repeated(inf) for column, x in large.amounts.items()}
-        return Local(join.over(*inputs), large.key, large.aliases, inf, amounts)
+        amounts = {column: x.repeated(matches) for column, x in large.amounts.items()}
+        return Local(join.over(*inputs), large.key, large.aliases, large.rows * matches, amounts)
+
+    def _most_matches(self, join: Join, side: int) -> float:
+        """Gives the most rows of a join's small side that agree in all its equalities."""
+        tree, pairs = self._tree, (pair for pair in join.pairs if pair.operator in EQUALITIES)
+        if not self._ask:
+            return inf
+        items = {tree.fresh(x.type): x for x in (b if side else a for a, _, b in pairs)}
+        ctes = {number: rel for number, rel in tree.ctes.items() if not self.is_large(rel)}
+        rows = tree_sql(replace(tree, root=Project([join.inputs[side]], items), ctes=ctes))
+        return self._ask(f"SELECT max(n) FROM (SELECT *, count(*) AS n FROM ({rows}) GROUP BY ALL)")
 
     def _set_operation(self, rel: SetOperation, inputs: list[Local]) -> Local:
         places = dict(zip(rel.outputs, zip(*rel.arms, strict=True), strict=True))

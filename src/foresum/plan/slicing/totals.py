@@ -14,12 +14,15 @@ from foresum.plan.expressions import (
     SortKey,
     both,
     cast,
+    columns_in,
     constant,
+    escaped,
     not_null,
     only_if,
+    values_of,
 )
 from foresum.plan.slicing.amounts import Amount
-from foresum.plan.slicing.locality import KeyFacts, Local, Localizer, NoSlice, Unbounded
+from foresum.plan.slicing.locality import Ask, KeyFacts, Local, Localizer, NoSlice, Unbounded
 from foresum.plan.slicing.series import Origin, Tracer, is_series
 from foresum.plan.tree import (
     Aggregate,
@@ -31,6 +34,7 @@ from foresum.plan.tree import (
     SetOperation,
     Sort,
     Tree,
+    Window,
 )
 
 BATCH_BITS = 4
@@ -55,7 +59,7 @@ class Outer(NamedTuple):
     key_rows: float
     """The most that one key adds to one group's `_rows`."""
     counts_keys: bool
-    """Whether every aggregate is a count to which a key adds at most 1, however many its rows."""
+    """Whether a key adds from 0 to 1 to every aggregate, however many its rows."""
     origins: dict[str, Origin]
     """A series has a further column for each key whose values the summaries can list."""
     groups_sql: str
@@ -85,20 +89,26 @@ def goes_by(tree: Tree, keys: Mapping[str, str]) -> bool:
 
     It says whether the query only counts them, as `Outer.counts_keys` does.
     """
-    blind = _Reader(Localizer(tree, {table: KeyFacts(key) for table, key in keys.items()}))
+    blind = _Reader(
+        Localizer(tree, {table: KeyFacts(key, has_nulls=False) for table, key in keys.items()})
+    )
     blind.values(tree.root)
     if not (measures := [x for arm in blind.arms for x in arm.measures.values()]):
         raise NoSlice("the query lists values, and aggregates nothing")
-    return all((x.function, x.rows) == ("count", 1) for x in measures)
+    return all(x.rows == 1 and 0 <= x.amount.low <= x.amount.high <= 1 for x in measures)
 
 
-def slice_tree(tree: Tree, facts: Mapping[str, KeyFacts], time_zone: str) -> tuple[Tree, Outer]:
+def slice_tree(
+    tree: Tree, facts: Mapping[str, KeyFacts], time_zone: str, ask: Ask | None = None
+) -> tuple[Tree, Outer]:
     """The new tree gives `_batch` and the columns that `fold.groups` would, for any slice of keys.
 
     Raises `NoSlice` unless the query goes by these keys, and what one can add is bounded.
     """
     counts_keys = goes_by(tree, {name: x.column for name, x in facts.items()})
-    reader = _Reader(localizer := Localizer(tree, facts))
+    if counts_keys:  # its bounds must then hold for the heavy keys too
+        facts = {name: KeyFacts(x.column, has_nulls=x.has_nulls) for name, x in facts.items()}
+    reader = _Reader(localizer := Localizer(tree, facts, None if counts_keys else ask))
     values, arms = reader.values(tree.root), reader.arms
     measures = [measure for arm in arms for measure in arm.measures.values()]
     is_distinct = counts_keys and any(measure.is_distinct for measure in measures)
@@ -119,6 +129,8 @@ def slice_tree(tree: Tree, facts: Mapping[str, KeyFacts], time_zone: str) -> tup
     )
     tracer = Tracer(tree, facts)
     groups_sql = tracer.count_of(arms[0].keys) if has_series else ""
+    if reader.is_list:
+        has_series, groups_sql = True, f"SELECT {len(arms)}"
     origins = {n: own for n, x in keys.items() if has_series and (own := tracer.origin_of(x, n))}
     plan = model.Plan(
         "",
@@ -137,6 +149,7 @@ def slice_tree(tree: Tree, facts: Mapping[str, KeyFacts], time_zone: str) -> tup
         *((reader.cut.count, reader.cut.offset) if reader.cut else (None, 0)),
         time_zone=time_zone,
         is_series=has_series,
+        has_windows=reader.has_windows,
     )
     ctes = tree.ctes | {number: local.rel for number, local in localizer.ctes.items()}
     totals, most = _totals(replace(tree, ctes=ctes), arms, is_distinct)
@@ -153,6 +166,8 @@ class _Reader:
         self.having: list[Expr] = []
         self.order: tuple[SortKey, ...] = ()
         self.cut: Limit | None = None
+        self.has_windows = self.is_list = False
+        """A *list* has a row for each arm, as a funnel's steps do under UNION ALL."""
 
     def is_measure(self, x: Expr) -> bool:
         return any(part.name == "aggregate" for part in x.walk())
@@ -160,14 +175,20 @@ class _Reader:
     def values(self, rel: Rel) -> dict[Expr, Expr]:
         if isinstance(rel, Aggregate) and not rel.sets and not rel.groupings:
             return self._aggregate(rel)
-        if not isinstance(rel, Project | Filter | Sort | Limit) and not _is_product(rel):
+        if isinstance(rel, SetOperation) and rel.operator == "UNION ALL" and not self.arms:
+            return self._list(rel)
+        if not isinstance(rel, Project | Filter | Sort | Limit | Window) and not _is_product(rel):
             raise NoSlice("the query does not end in one aggregation")
         below = {column: x for each in rel.inputs for column, x in self.values(each).items()}
         if isinstance(rel, Project):
             return {column: x.given(below) for column, x in rel.items.items()}
         if self.cut or (isinstance(rel, Join) and any(arm.keys for arm in self.arms)):
             raise NoSlice("the query does not end in one aggregation")
+        if isinstance(rel, Window):
+            return below | self._window(rel, below)
         if isinstance(rel, Filter):
+            if self.has_windows:
+                raise NoSlice("it filters its groups by a window")
             self.having += [x.given(below) for x in rel.conditions]
         if isinstance(rel, Sort | Limit) and rel.order:
             self.order = tuple(SortKey(x.given(below), way) for x, way in rel.order)
@@ -176,6 +197,46 @@ class _Reader:
                 raise NoSlice("a LIMIT has no ORDER BY")
             self.cut = rel
         return below
+
+    def _list(self, rel: SetOperation) -> dict[Expr, Expr]:
+        """Each arm's number becomes its group's key."""
+        rows = [
+            [x.given(values) for x in arm]
+            for values, arm in zip(map(self.values, rel.inputs), rel.arms, strict=True)
+        ]
+        is_plain = not (
+            self.having or self.cut or self.has_windows or any(a.keys for a in self.arms)
+        )
+        if not is_plain or len(self.arms) != len(rows):
+            raise NoSlice("the query does not end in one aggregation")
+        numbers = [constant(str(number), "INTEGER") for number in range(len(rows))]
+        self.arms[:] = (arm._replace(keys=[n]) for arm, n in zip(self.arms, numbers, strict=True))
+        self.is_list, self.order = True, ()
+        form = "".join(f"WHEN k0 = {number.sql} THEN {{}} " for number in numbers[:-1])
+        places = zip(rel.outputs, zip(*rows, strict=True), strict=True)
+        return {c: Expr(f"(CASE {form}ELSE {{}} END)", c.type, xs) for c, xs in places}
+
+    def _window(self, rel: Window, below: dict[Expr, Expr]) -> dict[Expr, Expr]:
+        """Bounds allow for what a key adds to one group, so it may be in only one."""
+        if any(call.name != "sum" for call in rel.calls.values()) or self.having:
+            raise NoSlice("it has a window that depends on which groups there are")
+        if sum(arm.rows.rows for arm in self.arms) > 1:
+            raise NoSlice("it has a window over groups that share their keys")
+        if any(self.is_measure(x.given(below)) for x in (*rel.partition, *values_of(rel.order))):
+            raise NoSlice("it has a window that goes by an estimate")
+        self.has_windows, values = True, {}
+        by = ", ".join(x.given(below).sql for x in rel.partition)
+        order = ", ".join(f"{x.given(below).sql} {way}" for x, way in rel.order)
+        by, order = by and f"PARTITION BY {by}", order and f"ORDER BY {order}"
+        for column, call in rel.calls.items():
+            assert call.frame
+            if len(columns_in(call.reads)) > 1 or call.filter or call.is_distinct or call.order:
+                raise NoSlice("it has a window that is no plain sum")
+            over = escaped(f"{by} {order} {call.frame.sql}")
+            values[column] = Expr(
+                f"sum({{}}) OVER ({over})", column.type, (call.args[0].given(below),)
+            )
+        return values
 
     def _aggregate(self, rel: Aggregate) -> dict[Expr, Expr]:
         rows, first = self._localizer.of(rel.inputs[0]), sum(len(a.measures) for a in self.arms)

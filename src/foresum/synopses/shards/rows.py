@@ -8,6 +8,7 @@ import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec.structs import replace
 
 from foresum.engine import Batches, Engine
 from foresum.model.exchange import ShardRows
@@ -51,12 +52,16 @@ class HeldShards:
         return slices.rows_in(wanted, rows)
 
     def _batches(self, shelf: segments.Shelf, read: ShardRows) -> Batches:
+        if read.kind == "light" and not read.sharding.keeps_spread:
+            read = replace(read, kind="all")
         columns = {column.name: column for column in read.columns}
         key = read.sharding.key if read.kind != "all" else None
         by_key = (read.sharding.key.name,) if read.sharding.key else None
         tests = program_of(read.program).conditions if read.program else ()
         conditions = [each for each in tests if tuple(each.columns) != by_key]  # it has many values
-        slicer = read.slice and slices.Slicer(read.slice)
+        wanted = read.slice
+        is_cut = wanted and not all(wanted.has_all_of(read.sharding, n) for n in read.shards)
+        slicer = slices.Slicer(wanted) if wanted and is_cut else None
 
         def rows() -> Iterator[pa.RecordBatch]:
             try:

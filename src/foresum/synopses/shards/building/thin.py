@@ -2,7 +2,7 @@
 
 Thin shards are dealt, merged and restored like any others. But their facts tell only of the keys
 that they hold, and bounds must allow for the largest key that they lack. So each span also has a
-*census*: its key alone is dealt in full, and the workers report the most rows that one value has.
+*census*: its key and measures are dealt in full, and workers report the most that one key has.
 
 The few keys that have far more rows are counted exactly by each job that they could mislead. A join
 needs their rows in every table, so a table also keeps those of the other tables' large keys.
@@ -30,15 +30,17 @@ from foresum.model.shards import (
 )
 from foresum.model.synopsis import Choice, Synopsis
 from foresum.model.table import Table
+from foresum.model.types import is_numeric
 from foresum.sql.summary import Summaries
+from foresum.synopses.samples.weights import names_a_thing
 from foresum.synopses.shards import census
 from foresum.synopses.shards.building import spans
 from foresum.synopses.shards.building.calls import Chosen, Lesson
 from foresum.synopses.shards.building.upkeep import Keeper, ShardExecutor, lesson_sample
 from foresum.synopses.shards.dealing import MOST_BITS
 
-CENSUS_ROWS = 3_000_000
-"""One worker counts so many keys at a time."""
+CENSUS_ROWS, MOST_MEASURES = 2_000_000, 3
+"""A worker counts so many rows at a time, and adds up the first few measures for each key."""
 FEW_ROWS, SWOLLEN = 100, 4
 """Whole shards need a census only if the usual one's largest key has no more rows than that, and
 another's has so many times more."""
@@ -159,7 +161,7 @@ class _ThinKeeper(Keeper):
         if sum(span.size for span in shards.spans) > most_bytes:
             self._take(replace(shards, spans=()))
         elif not (sharding.keeps_spread or (whole and _tells_enough(whole, sharding))):
-            counted = (s if s.key_rows else self._counted(s, rows) for s in shards.spans)
+            counted = (s if s.census else self._counted(s, rows) for s in shards.spans)
             self._take(replace(shards, spans=tuple(counted)))
         return self.now
 
@@ -167,7 +169,9 @@ class _ThinKeeper(Keeper):
         """Takes the span's census. If that fails, the next build tries again."""
         thin = self._shards.sharding
         assert thin.key
-        keys = spans.planned(Design((thin.key,)), self._live([span]), rows)
+        measures = [c for c in span.columns if is_numeric(c.type) and not names_a_thing(c.name)]
+        columns = thin.key, *[column for column in measures if column != thin.key][:MOST_MEASURES]
+        keys = spans.planned(Design(columns), self._live([span]), rows)
         bits = min(max(ceil(log2(1 + keys.rows / CENSUS_ROWS)), 3), MOST_BITS)
         sharding = Sharding(spans.new_name(), thin.key, bits, thin.heavy, is_census=True)
         try:
@@ -177,8 +181,7 @@ class _ThinKeeper(Keeper):
             return span
         if stored.chunks != keys.chunks or len(stored.facts) < sharding.count:
             return span
-        most, outsize = census.conclude(stored.facts.values())
-        return replace(span, key_rows=most, outsize=outsize)
+        return replace(span, census=census.conclude(stored.facts.values()))
 
     def _take(self, shards: Shards) -> None:
         others = [each for each in self.now.thin if each.sharding != shards.sharding]

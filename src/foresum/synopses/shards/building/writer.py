@@ -7,7 +7,6 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from foresum.engine import Engine
@@ -34,8 +33,7 @@ def write(path: Path, sharding: Sharding, span: Span, rows: pa.Table) -> Facts:
     key = sharding.key.name if sharding.key else None
     if key and sharding.is_census:
         size = segments.write(path, rows[:0], span.chunks, span.columns, key, {}).size
-        counted = census.count_keys(rows[key].filter(pc.invert(rows[SPREAD])))
-        return replace(counted, rows=len(rows), size=size)
+        return replace(census.count_keys(rows, key, (c.name for c in span.columns[1:])), size=size)
     return segments.write(path, rows, span.chunks, span.columns, key, span.order, span.ranged)
 
 

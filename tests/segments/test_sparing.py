@@ -8,6 +8,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from foresum.model.codec import ChunkSet, decode
+from foresum.model.snapshot import Run, ShardList
+from foresum.model.units import units_of
+from foresum.planner import partials
 from foresum.synopses.shards import segments
 from tests.segments.rig import Sharded
 
@@ -82,3 +86,14 @@ def test_idle_leaves_are_not_read(events, select, spares):
     for may_spare, meter in enumerate(meters):
         events.scan(plan, meter, may_spare=may_spare).state(events.shards)
     assert (meters[1].bytes_read < meters[0].bytes_read) == spares
+
+
+@pytest.mark.parametrize("may_spare", [False, True])
+def test_a_run_that_spared_rows_is_not_kept_for_the_next_job(events, may_spare):
+    plan, none = events.plan("SELECT sum(price) FROM events"), ChunkSet()
+    recorder = partials.Recorder(plan, partials.Partials(b"key", "", [], none, b"", [], None))
+    recorder.shards = ShardList("g", len(events.shards), events.chunks, ChunkSet(events.shards))
+    state = events.scan(plan, may_spare=may_spare).state(events.shards)
+    recorder.add(Run(units_of(events.shards), state), is_finishing=False)
+    kept = decode(partials.keep(events.engine, recorder, none), partials.Kept)
+    assert [each.run.chunks for each in kept.runs] == [events.chunks] * (not may_spare)

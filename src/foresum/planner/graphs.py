@@ -106,7 +106,11 @@ def prepare_graph(
     engine.use_time_zone(graph.time_zone)
     reads = reads_of(engine, Question.of(job, (each.table for each in tables), lookups))
     is_pivoted = tree.lists_values or pivots
-    slices = "it has a PIVOT with no list" if is_pivoted else _slices(job, tree, by_name)
+    slices = (
+        "it has a PIVOT with no list"
+        if is_pivoted
+        else _slices(engine, job, tree, by_name, lookups)
+    )
     outputs = () if isinstance(slices, str) else slices.outer.plan.outputs
     measures = [i for i, output in enumerate(outputs) if output.is_measure]
     outline = Outline([c.name for c in graph.columns], measures, blank(engine, graph.columns))
@@ -120,13 +124,19 @@ def prepare_graph(
     return prepared(graph)._replace(slices=(slices, prepared(slices.graph)))
 
 
-def _slices(job: Job, tree: Tree, by_name: Mapping[str, PinnedTable]) -> SlicePlan | str:
+def _slices(
+    engine: Engine,
+    job: Job,
+    tree: Tree,
+    by_name: Mapping[str, PinnedTable],
+    lookups: dict[str, pa.Table],
+) -> SlicePlan | str:
     """How the job is to be estimated, or why it is not."""
     request, tables = job.request, {name: each[1:] for name, each in by_name.items()}
     if job.unloads or job.makes:
         return "only its exact answer is wanted"
     try:
-        return plan_slices(tree, tables, request)[1]
+        return plan_slices(tree, tables, request, engine, lookups)[1]
     except NoSlice as refusal:
         return str(refusal)
 

@@ -8,7 +8,7 @@ import asyncio
 from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager, suppress
 from dataclasses import replace
-from functools import lru_cache
+from itertools import groupby, islice
 from pathlib import Path
 from uuid import uuid4
 
@@ -31,7 +31,6 @@ from foresum.pieces.fetching import Caller, Wanted
 from foresum.pieces.sinks import Spool
 from foresum.scan.source import ChunkSource
 from foresum.synopses.kinds import Layers, columns_of
-from foresum.synopses.samples.layers import cut
 from foresum.synopses.samples.staging import Staging
 from foresum.synopses.shards import peaks
 from foresum.synopses.shards.building import calls, choosing, dealer, records, writer
@@ -42,10 +41,9 @@ from foresum.worker.host import WorkerHost
 from foresum.worker.packs import download, keep
 
 CHORE_BYTES = 32 << 20
-"""One chore relays or writes about so many bytes of parcels."""
+"""One chore writes the segments of about so many bytes of parcels."""
 FETCH_TRIES, SILENT_SECONDS, FETCH_PATIENCE = 8, 15.0, 40.0
 """A worker that gives no parcels must deal its chunks again, so it is waited for."""
-_form_of = lru_cache(maxsize=8192)(records.Form)
 
 
 class _Parcels(LeasedPieces):
@@ -55,10 +53,13 @@ class _Parcels(LeasedPieces):
         self._with_room(0, (path := self.folder / uuid4().hex).touch)
         return path
 
-    def put(self, label: bytes, parts: Iterable[records.Part]) -> tuple[str, int]:
+    def put(self, parts: Iterable[records.Part], at_once: int | None = None) -> tuple[str, int]:
+        """So many parts are taken from an iterator for each write."""
         with self.draft() as draft:
-            draft.extend(parts)
-            return draft.commit(uuid4().hex[-12:], label).id, draft.size
+            parts = iter(parts)
+            while some := list(islice(parts, at_once)):
+                draft.extend(some)
+            return draft.commit(uuid4().hex[-12:]).id, draft.size
 
 
 def _choose(
@@ -79,22 +80,19 @@ def _deal(
 
 
 def _relay(_: Engine, parcels: _Parcels, fetched: list[LocalPiece]) -> tuple[str, int]:
-    forms, count = [_form_of(each.piece.label) for each in fetched], len(fetched)
-    parts = [(n // count, forms[n % count], data) for n, data in _interleaved(fetched, 0).parts()]
-    return parcels.put(*records.repack(parts))
+    by_shard = groupby(_interleaved(fetched, 0).parts(), lambda part: part[0] // len(fetched))
+    return parcels.put(((n, memoryview(b"".join(d for _, d in own))) for n, own in by_shard), 8)
 
 
 def _write(
     engine: Engine,
     staging: Staging,
     call: calls.Write,
-    labels: list[bytes],
     shards: dict[Path, LocalPiece],
 ) -> list[Facts]:
     facts = []
     for path, own in shards.items():
-        parts = [(_form_of(labels[number % len(labels)]), data) for number, data in own.parts()]
-        rows = writer.from_parts(engine, call.span.columns, parts)
+        rows = writer.from_parts(engine, call.span.columns, (data for _, data in own.parts()))
         with storing(staging, call.build, "shards"):
             facts.append(writer.write(path, call.sharding, call.span, rows))
     return facts
@@ -164,8 +162,7 @@ class ShardBuilder:
         written, parcels = self._builds.join(link, call.build), self._parcels(call.build)
         async with self._fetched(call.build, written, call.sources) as (fetched, _):
             fetched = [each for each in fetched if each.size]
-            runs = cut(np.array([each.size for each in fetched], np.float64), CHORE_BYTES)
-            made = [await self._host.background(_relay, parcels, fetched[run]) for run in runs]
+            made = [await self._host.background(_relay, parcels, fetched)] if fetched else []
         return calls.Parcels(dict(made), is_refused=not made)
 
     async def _write(self, link: Link, call: calls.Write) -> calls.Written:
@@ -175,7 +172,7 @@ class ShardBuilder:
             if failed:
                 return calls.Written(failed=failed)
             parts, count = _interleaved(fetched, call.sources.parts.first), len(fetched)
-            labels, staging = [each.piece.label for each in fetched], self._builds.staging
+            staging = self._builds.staging
             step = max(1, CHORE_BYTES * len(ids) // (parts.size + 1))
             for start in range(0, len(ids), step):
                 some = {
@@ -184,7 +181,7 @@ class ShardBuilder:
                 }
                 await self._builds.give_way()
                 with self._builds.adding(call.build, written, *(path.stem for path in some)):
-                    facts += await self._host.background(_write, staging, call, labels, some)
+                    facts += await self._host.background(_write, staging, call, some)
                     for path in some:
                         self._store.register(path.stem)
         return await asyncio.to_thread(_written, dict(zip(call.shards, facts, strict=True)))

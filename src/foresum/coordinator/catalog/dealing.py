@@ -3,7 +3,7 @@
 Each worker deals its chunks into parcels, whose parts are numbered so that each writer's shards lie
 together. A writer then asks each dealer once. In a large pool that would be a million small calls,
 so dealers form teams, and each member first gathers a stretch of the parts from its whole team,
-into a few parcels. Writers then ask one relay of each team, and n workers make about 2 n √n calls.
+into one parcel. Writers then ask one relay of each team, and n workers make about 2 n √n calls.
 
 A relay is only a short cut: without it, writers ask its dealers. The chunks of a dealer that is
 lost are dealt again.

@@ -13,15 +13,15 @@ from dataclasses import dataclass, field
 import numpy as np
 import pyarrow as pa
 
-from foresum.native import Codes, Int64s, address_of
+from foresum.native import Codes, Doubles, Int64s, address_of
 from foresum.scan.decode import Texts, Unsupported, Vector, to_arrow
 from foresum.scan.decode.vector import constant, counting, take
 from foresum.scan.kernel.aggregation import integers
 from foresum.scan.kernel.groups import Groups, comparable
 from foresum.scan.kernel.program import Function, Program
 from foresum.scan.kernel.rows import Batch, Node, Rows
-from foresum.scan.kernel.totals import BITS, MASK, MOST_ROWS, FloatSum
-from foresum.synopses.rollups.loops import LANES, TILE, absorb
+from foresum.scan.kernel.totals import MASK, MOST_ROWS
+from foresum.synopses.rollups.loops import BITS, FRACTION_BITS, LANES, LOWEST_PLACE, PADDING, TILE, absorb, cut_limbs
 
 MOST_BYTES = 192 << 20
 """If the totals would take more, the rows are left to the kernel."""
@@ -137,10 +137,7 @@ class Cube:
             else:
                 entries = {"sum0:0": values & MASK, "sum0:1": values >> BITS}
         elif function == "float_sum":
-            alone, each = FloatSum(), counting(len(vector.values))
-            alone.fit(len(each))
-            alone.add(each, vector._replace(codes=each))
-            entries = {name: own for name, own in alone.columns(0, each).items() if own.any()}
+            entries = dict(_limbs(vector.values))
         yield from ((name, vector._replace(values=own)) for name, own in entries.items())
 
     def _block_of(self, word: Word) -> _Block:
@@ -207,6 +204,21 @@ class Cube:
         return pa.DictionaryArray.from_arrays(
             places, to_arrow(entries, kind, self._texts), safe=False
         )
+
+
+def _limbs(values: Doubles) -> Iterator[tuple[str, Int64s]]:
+    if not (is_finite := np.isfinite(values)).all():
+        for name, other in ("up0", -np.inf), ("down0", np.inf):
+            yield name, (~is_finite & (values != other)).astype(np.int64)
+        values = np.where(is_finite, values, 0.0)
+    if (most := int((sizes := values.view(np.int64) & _TOP).max())) == 0:
+        return
+    least = int((sizes - 1).view(np.uint64).min()) + 1
+    low, high = ((max(end >> FRACTION_BITS, 1) + PADDING) // BITS for end in (least, most))
+    for place in range(LOWEST_PLACE + low, LOWEST_PLACE + high + 3):
+        cut_limbs(values.view(np.int64), place, limb := np.empty(len(values), np.int64))
+        if limb[:64].any() or limb.any():
+            yield f"sum0:{place}", limb
 
 
 def _numbered(known: Groups, key: Vector) -> Vector:

@@ -1,4 +1,4 @@
-"""The compiled loop of `cube`. A table has `LANES` words a row, which is one line of the cache."""
+"""The compiled loops of `cube`. A table has `LANES` words a row, which is one line of the cache."""
 
 from typing import Any
 
@@ -9,6 +9,8 @@ from foresum.native.memory import codes_at, int64s_at, prefetch
 
 LANES, TILE, FILLED, AHEAD = 8, 4096, 256, 16
 """A tile stays in the second cache while each table takes it, and is filled in the first."""
+BITS, FRACTION_BITS, EXPONENTS, LOWEST_PLACE, PADDING = 32, 52, 0x7FF, -34, 13
+"""A double with the biased exponent e counts units of 2^(32 × -34 + 13 + e)."""
 
 on_demand(__name__)
 
@@ -57,3 +59,15 @@ def _fill(sources: Int64s, start: Any, count: Any, tile: Int64s) -> None:
 def _line(x: Any) -> Any:
     """All words are loaded before any is stored, so that one instruction can take several."""
     return x[0], x[1], x[2], x[3], x[4], x[5], x[6], x[7]
+
+
+@compiled
+def cut_limbs(bits: Int64s, place: int, out: Int64s) -> None:
+    """Gives each finite double's limb in that place, as the scan kernel would add it."""
+    for i in range(len(bits)):
+        exponent, sign = bits[i] >> FRACTION_BITS & EXPONENTS, bits[i] >> 63
+        size = bits[i] & (1 << FRACTION_BITS) - 1 | min(exponent, 1) << FRACTION_BITS
+        below = BITS * (place - LOWEST_PLACE) - PADDING - max(exponent, 1)
+        limb = (size ^ sign) - sign << (max(-below, 0) & 63) >> min(max(below, 0), 63)
+        is_met = (below > -BITS) & (below <= 2 * BITS)
+        out[i] = (limb if below > BITS else limb & (1 << BITS) - 1) * is_met

@@ -81,7 +81,7 @@ class Sources(Struct, frozen=True):
 
 
 class Relay(Struct, frozen=True):
-    """Keep these parts of many parcels as a few parcels, with the same numbers for their parts.
+    """Keep these parts of many parcels as one parcel, with the same numbers for its parts.
 
     Reply: `Parcels`, which is refused if some could not be had.
     """

@@ -21,8 +21,8 @@ from foresum.synopses.shards.dealing import deal_piece
 PARCEL_ROWS, PARCEL_CELLS, PARCEL_TEXT_BYTES = 1_200_000, 20_000_000, 32 << 20
 """A parcel ends once it has so many rows, values or bytes of text."""
 
-Put = Callable[[bytes, Iterable[records.Part]], tuple[str, int]]
-"""Stores a parcel's label and parts, and gives its id and size."""
+Put = Callable[[Iterable[records.Part]], tuple[str, int]]
+"""Stores a parcel's parts, and gives its id and size."""
 Stage = Callable[[int, str, Layers], None]
 """Keeps a chunk's rows of the view that has this name."""
 
@@ -85,10 +85,10 @@ class _Dealer:
             kept = np.flatnonzero(shards < self._call.sharding.count)
             shards, taken = shards[kept], piece.take(self.columns, kept)
             vectors = [from_arrow(taken[name], texts) for name, texts in named]
-            vectors += [_by_row(piece.owners(self._chunk, kept)), _by_row(is_spread[kept])]
+            vectors += [_by_row(piece.owners(self._chunk, kept)), records.of_flags(is_spread[kept])]
         else:
             vectors = [piece.batch(texts).column(name) for name, texts in named]
-            vectors += [self._owners(piece), _by_row(is_spread)]
+            vectors += [self._owners(piece), records.of_flags(is_spread)]
         self._pieces += ((self._slots.take(shards), vectors),)
         rows = sum(len(slots) for slots, _ in self._pieces)
         text = rows * sum(texts.size / len(texts) for texts in self._texts if len(texts) > 256)
@@ -105,7 +105,7 @@ class _Dealer:
         if self._pieces:
             kinds = enumerate(column.type for column in self._call.columns)
             texts = {place: self._texts[place] for place, kind in kinds if kind == "VARCHAR"}
-            id, size = self._put(*records.pack(self._pieces, texts, self._parts))
+            id, size = self._put(records.pack(self._pieces, texts, self._parts))
             rows = sum(int(np.count_nonzero(slots < self._parts)) for slots, _ in self._pieces)
             self._done = Parcels(self._done.sizes | {id: size}, self._done.rows + rows)
             self._begin_parcel()

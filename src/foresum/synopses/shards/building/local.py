@@ -42,13 +42,12 @@ class LocalShards:
 
     def deal(self, shards: Shards, span: Span, only: list[int] | None = None) -> Stored:
         wanted = only or list(range(shards.sharding.count))
-        parts, refused = defaultdict[int, list[tuple[records.Form, memoryview]]](list), ChunkSet()
+        parts, refused = defaultdict[int, list[memoryview]](list), ChunkSet()
         for id in span.chunks:
-            if (parcels := self._deal_chunk(shards, span, wanted, id)) is None:
+            if (dealt := self._deal_chunk(shards, span, wanted, id)) is None:
                 refused |= ChunkSet([id])
-            for form, buffers in parcels or ():
-                for slot, own in buffers.items():
-                    parts[wanted[slot]].append((form, memoryview(b"".join(own))))
+            for slot, part in dealt or ():
+                parts[wanted[slot]].append(part)
         span = replace(span, chunks=ChunkSet() if only and refused else span.chunks - refused)
         facts = {}
         for shard in wanted if span.chunks else ():
@@ -58,20 +57,18 @@ class LocalShards:
 
     def _deal_chunk(
         self, shards: Shards, span: Span, wanted: list[int], id: int
-    ) -> list[tuple[records.Form, dict[int, list[memoryview]]]] | None:
-        def put(label: bytes, parts: Iterable[records.Part]) -> tuple[str, int]:
-            parcels.append((records.Form(label), buffers := dict[int, list[memoryview]]()))
-            for slot, data in parts:
-                buffers.setdefault(slot, []).append(data)
+    ) -> list[records.Part] | None:
+        def put(parts: Iterable[records.Part]) -> tuple[str, int]:
+            parcels.append(list(parts))
             return str(len(parcels) - 1), 0
 
-        parcels: list[tuple[records.Form, dict[int, list[memoryview]]]] = []
+        parcels: list[list[records.Part]] = []
         table, slots = self._table, np.array(wanted, np.uint16).tobytes()
         call = Deal(
             "", table.layout, [table.by_id[id]], False, shards.sharding, span.columns, slots
         )
         made = dealer.deal(self._engine, self._source, call, put)
-        return None if made.is_refused else [parcels[int(number)] for number in made.sizes]
+        return None if made.is_refused else [part for n in made.sizes for part in parcels[int(n)]]
 
     def merge(self, shards: Shards, span: Span, parts: Sequence[Span]) -> dict[int, Facts] | None:
         facts = {}

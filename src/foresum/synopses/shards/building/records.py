@@ -1,104 +1,128 @@
 """How dealt rows travel from the worker that read them to the one that writes their segment.
 
-A *parcel* is up to a few million rows, with a part for each shard. A part may have only some
-hundred rows, so nothing is done for each of its columns: a row is one record of whole words, with
-each value cut to the bits that the parcel needs. The parcel's label says where the fields lie.
+A *parcel* is up to a few million rows, with a part for each shard. A part is one or more *blocks*,
+each of which describes itself, so a relay joins parts without opening them. A block may have only
+some tens of rows, so each column of all blocks is packed or taken by one compiled call.
 
-A column with few texts has them in the label, and numbers in the records. Any other has its lengths
-in the records and its bytes after them, and the part then ends with the sizes of all these.
+A block has its size and its rows as uint32, then some *streams*, then a spare word. A stream has
+its size as a byte, or as 255 and a uint32. A stream of numbers has a byte with their width, one
+with the size of their base, that base, and then their bits.
+
+A column's first stream says which rows have a value, and is empty if all do. The second has just
+those values, with floats as their bits. For texts it has their places among the block's *entries*,
+or is empty if each is its own entry. Three more then have the entries' count, lengths and bytes.
 """
 
-from collections.abc import Iterator, Mapping, Sequence, Set
-from itertools import accumulate, pairwise
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
-from msgspec import Struct
 
-from foresum.model.codec import decode, encode
-from foresum.native import Bytes, Codes, Int64s
+from foresum.native import Bytes, Codes, Flags, Int64s, address_of
 from foresum.scan.decode import Texts, Vector
-from foresum.scan.decode.vector import own_codes
+from foresum.scan.decode.vector import constant
 from foresum.synopses.shards.building import loops
+from foresum.synopses.shards.building.loops import MOST_PACKED, WORD
 
-MOST_LISTED_BYTES = 64 << 10
-"""A label lists no more of one column's texts, as it goes with every reply to a fetch."""
+MOST_LISTED_BYTES = 16 << 10
 Part = tuple[int, memoryview]
 
 
-class _Field(Struct, frozen=True, array_like=True):
-    column: int
-    is_validity: bool
-    word: int
-    shift: int
-    bits: int
-    base: int
+class _Stream(NamedTuple):
+    """It has the same head in every block, and then each one's own stretch of the data."""
+
+    head: bytes = b""
+    data: Bytes = np.zeros(0, np.uint8)
+    starts: Int64s | int = 0
+    sizes: Int64s | int = 0
 
 
-class _Label(Struct, frozen=True, array_like=True):
-    stride: int
-    fields: list[_Field]
-    listed: dict[int, tuple[bytes, bytes]]
-    """By column, the lengths and the bytes of its texts, from the null one on."""
-    plain: list[int]
-    """The columns whose texts follow the records."""
+class _Packer:
+    """Puts the rows of some pieces in the order of their slots."""
+
+    def __init__(self, pieces: Iterable[Codes], slots: int) -> None:
+        self.orders = list[tuple[Codes, Int64s]]()
+        for own in pieces:
+            edges = np.append(0, np.bincount(own, minlength=slots + 1).cumsum())
+            loops.sort_by_slot(own, edges.copy(), order := np.empty(len(own), np.uint32))
+            self.orders.append((order, edges))
+        self.counts: Int64s = np.diff(np.sum([edges for _, edges in self.orders], axis=0))[:-1]
+        self._scratch = np.empty(max(len(order) for order, _ in self.orders), np.int64)
+
+    def numbers(self, vectors: Sequence[Vector]) -> _Stream:
+        values = [vector.whole_values() for vector in vectors]
+        low = min((int(each[1:].min()) for each in values if len(each) > 1), default=0)
+        high = max((int(each[1:].max()) for each in values if len(each) > 1), default=0)
+        if (width := (high - low).bit_length()) > MOST_PACKED:
+            width, low = 8 * WORD, 0
+        rooms = self.counts * width // 8 + WORD + 1
+        data, starts = np.empty(rooms.sum(), np.uint8), rooms.cumsum() - rooms
+        bits = (first := 8 * (address_of(data) + starts)).copy()
+        for vector, own, order in zip(vectors, values, self.orders, strict=True) if width else ():
+            loops.spell_out(vector.codes, own, low, self._scratch)
+            if width <= MOST_PACKED:
+                loops.put_bits(self._scratch, width, *order, bits)
+            else:
+                loops.put_words(vector.codes, self._scratch, *order, bits)
+        base = low.to_bytes(min(low.bit_length() // 8 + 1, WORD), "little", signed=True)
+        return _Stream(bytes([width, len(base)]) + base, data, starts, (bits - first + 7) // 8)
+
+    def validity(self, vectors: Sequence[Vector]) -> _Stream:
+        if not any(vector.has_nulls for vector in vectors):
+            return _Stream()
+        return self.numbers([of_flags(vector.codes != 0) for vector in vectors])
+
+    def texts(self, vectors: Sequence[Vector], known: Texts, slots: list[Codes]) -> list[_Stream]:
+        """Every block lists all the texts, if that is smaller than a text for each row."""
+        lengths, data = _buffers(known.array())
+        is_few = len(known) * np.count_nonzero(self.counts) <= self.counts.sum()
+        if is_few and known.size <= MOST_LISTED_BYTES:
+            alone = _Packer([np.zeros(len(known) - 1, np.uint32)], 1)
+            own = alone.numbers([Vector(np.arange(1, len(known), dtype="u4"), lengths, False)])
+            listed = _Stream(own.head + own.data[: np.sum(own.sizes)].tobytes())
+            count = self.numbers([constant(len(known) - 1, 0)])
+            return [self.numbers(vectors), count, listed, _Stream(data.tobytes())]
+        numbers = np.concatenate([vector.by_row()[1:] for vector in vectors])
+        places = np.concatenate(slots, dtype=np.uint16)
+        places[np.concatenate([vector.codes == 0 for vector in vectors])] = len(self.counts)
+        taken, data = _buffers(known.array().take(numbers[places.argsort(kind="stable")]))
+        edges = np.append(0, np.bincount(places, minlength=len(self.counts) + 1).cumsum())
+        ends = np.append(0, taken.cumsum())[edges[:-1]]
+        own = self.numbers([v._replace(values=lengths[v.values]) for v in vectors])
+        return [_Stream(), _Stream(), own, _Stream(b"", data, ends[:-1], np.diff(ends))]
+
+
+def of_flags(flags: Flags) -> Vector:
+    return Vector(np.add(flags, 1, dtype=np.uint32), np.array([0, 0, 1]), False)
 
 
 def pack(
     pieces: Sequence[tuple[Codes, Sequence[Vector]]], texts: Mapping[int, Texts], slots: int
-) -> tuple[bytes, Iterator[Part]]:
-    """Gives a parcel's label and parts, from pieces that each have their rows' slots and columns.
+) -> Iterator[Part]:
+    """Gives a parcel's parts, from pieces that each have their rows' slots and columns.
 
     `texts` are by column. A row whose slot is `slots` is left out.
     """
-    columns = [list(each) for each in zip(*(vectors for _, vectors in pieces), strict=True)]
-    counts = np.sum([np.bincount(own, minlength=slots + 1) for own, _ in pieces], axis=0)
-    starts = np.append(0, np.cumsum(counts))
-    listed, plain = {}, {}
-    for column, known in texts.items():
-        lengths, data = _buffers(known.array())
-        is_few = len(known) * slots <= 4 * starts[-1]
-        if is_few and known.size + 8 * len(known) <= MOST_LISTED_BYTES:
-            listed[column] = lengths.tobytes(), data.tobytes()
-        else:
-            order = np.concatenate([own for own, _ in pieces], dtype=np.uint16)
-            numbers = np.concatenate([vector.by_row()[1:] for vector in columns[column]])
-            plain[column] = _buffers(known.array().take(numbers[order.argsort(kind="stable")]))
-            columns[column] = [v._replace(values=lengths[v.values]) for v in columns[column]]
-    fields = _fields(columns, plain.keys())
-    stride = 1 + max(field.word for field in fields)
-    records, cursors = np.empty((starts[-1], stride), np.int64), starts[:-1].copy()
-    for number, (own, _) in enumerate(pieces):
-        words = np.zeros((stride, len(own)), np.int64)
-        for field in fields:
-            vector = columns[field.column][number]
-            if field.is_validity:
-                words[field.word] |= (vector.codes != 0).astype(np.int64) << field.shift
-            elif field.bits:
-                values = vector.whole_values()
-                loops.put_field(vector.codes, values, field.base, field.shift, words[field.word])
-        loops.scatter(words.reshape(-1), stride, own, cursors, records.reshape(-1))
-    label = encode(_Label(stride, fields, listed, list(plain)))
-    return label, _parts(records, list(plain.values()), starts[:-1])
-
-
-def _fields(columns: list[list[Vector]], plain: Set[int]) -> list[_Field]:
-    """Lays the widest fields first, each in the first word that has room for it."""
-    wanted = []
-    for column, vectors in enumerate(columns):
-        values = [each for vector in vectors if len(each := vector.whole_values()[1:])]
-        low = min((int(each.min()) for each in values), default=0)
-        low = 0 if column in plain else low  # a null comes back as the base, and has no bytes
-        high = max((int(each.max()) for each in values), default=0)
-        wanted.append(((high - low).bit_length(), column, False, low))
-        if any(vector.has_nulls for vector in vectors):
-            wanted.append((1, column, True, 0))
-    taken, fields = [0] * len(wanted), []
-    for bits, column, is_validity, base in sorted(wanted, reverse=True):
-        word = next(place for place, used in enumerate(taken) if used + bits <= 64)
-        fields.append(_Field(column, is_validity, word, taken[word] % 64, bits, base))
-        taken[word] += bits
-    return fields
+    packer, streams = _Packer(places := [own for own, _ in pieces], slots), list[_Stream]()
+    for n, vectors in enumerate(zip(*(vectors for _, vectors in pieces), strict=True)):
+        streams.append(packer.validity(vectors))
+        streams += (
+            packer.texts(vectors, texts[n], places) if n in texts else [packer.numbers(vectors)]
+        )
+    used, sizes = np.flatnonzero(packer.counts), np.full(slots, 2 * WORD)
+    for stream in streams:
+        sizes += (size := len(stream.head) + stream.sizes) + np.where(size < 255, 1, 5)
+    edges = np.append(0, (sizes := -(-sizes[used] // WORD) * WORD).cumsum())
+    out = np.zeros(edges[-1], np.uint8)
+    out.view(np.int64)[edges[:-1] // WORD] = packer.counts[used] << 32 | sizes
+    cursors = address_of(out) + edges[:-1] + WORD
+    for head, data, *stretches in streams:
+        starts, own = (np.broadcast_to(each, slots)[used] for each in stretches)
+        loops.put_stream(np.frombuffer(head, np.uint8), address_of(data) + starts, own, cursors)
+    view = out.data
+    return zip(used.tolist(), (view[a:b] for a, b in pairwise(edges.tolist())), strict=True)
 
 
 def _buffers(texts: pa.Array) -> tuple[Int64s, Bytes]:
@@ -108,94 +132,42 @@ def _buffers(texts: pa.Array) -> tuple[Int64s, Bytes]:
     return np.diff(offsets), np.frombuffer(data or b"", np.uint8)[: offsets[-1]]
 
 
-def _parts(records: Int64s, plain: list[tuple[Int64s, Bytes]], starts: Int64s) -> Iterator[Part]:
-    streams = [records.reshape(-1).view(np.uint8).data, *(data.data for _, data in plain)]
-    ends = [np.append(0, np.cumsum(lengths))[starts] for lengths, _ in plain]
-    cuts = np.stack([starts * records.strides[0], *ends], axis=1)
-    for slot, (first, last) in enumerate(pairwise(cuts.tolist())):
-        if first[0] < last[0]:
-            yield from ((slot, s[a:b]) for s, a, b in zip(streams, first, last, strict=True))
-            if plain:
-                yield slot, (cuts[slot + 1] - cuts[slot]).data
+class Unpacker:
+    """Takes the columns of one shard's parts, each in its turn."""
 
+    def __init__(self, parts: Iterable[memoryview]) -> None:
+        self._parts = [np.frombuffer(part, np.uint8) for part in parts]
+        spans = np.array([(address_of(part), len(part)) for part in self._parts], np.int64)
+        count = loops.find_blocks(spans, *np.empty((2, 0), np.int64))
+        self._cursors, self._counts = np.empty((2, count), np.int64)
+        loops.find_blocks(spans, self._cursors, self._counts)
 
-class Form:
-    """A parcel's label, made ready for taking many parts apart."""
+    def take(self, texts: Texts | None) -> tuple[np.ndarray, Flags | None]:
+        """Gives the values that are not null, and which rows have them unless all do.
 
-    def __init__(self, label: bytes) -> None:
-        own = decode(label, _Label)
-        self.stride, self.plain = own.stride, own.plain
-        self.width = 1 + max(field.column for field in own.fields)
-        self.nullable = {field.column for field in own.fields if field.is_validity}
-        rows = [
-            (2 * f.column + f.is_validity, f.word, f.shift, (1 << f.bits) % 2**64 - 1, f.base)
-            for f in own.fields
-        ]
-        self.fields = np.array(rows, np.int64).reshape(-1)
-        self.listed = {
-            column: (np.frombuffer(lengths, np.int64), np.frombuffer(data, np.uint8))
-            for column, (lengths, data) in own.listed.items()
-        }
+        A column of text is numbered in `texts`.
+        """
+        counts, is_valid, (starts, ends) = self._counts, None, self._stream()
+        if (starts < ends).any():
+            flags = self._numbers((starts, ends), counts)
+            counts, is_valid = np.add.reduceat(flags, counts.cumsum() - counts), flags != 0
+        values = self._numbers(self._stream(), counts, step=1)
+        if texts is None:
+            return values, is_valid
+        starts, ends = self._stream()
+        entries = np.where(
+            starts < ends, self._numbers((starts, ends), np.ones_like(counts)), counts
+        )
+        edges = np.append(0, self._numbers(self._stream(), entries).cumsum())
+        loops.take_bytes(*self._stream(), data := np.zeros(edges[-1] + WORD, np.uint8))
+        numbers, out = texts.number(data, edges[:-1], edges[1:]), np.empty(len(values), np.uint32)
+        loops.look_up(values, counts, entries, numbers, out)
+        return out, is_valid
 
-    def split(self, part: memoryview) -> list[Bytes]:
-        """Gives a part's records, and then the bytes of each plain column."""
-        data = np.frombuffer(part, np.uint8)
-        if not self.plain:
-            return [data]
-        sizes = np.frombuffer(part[-8 * (len(self.plain) + 1) :], np.int64).tolist()
-        return [data[start:end] for start, end in pairwise(accumulate(sizes, initial=0))]
+    def _stream(self) -> tuple[Int64s, Int64s]:
+        loops.pass_stream(self._cursors, starts := np.empty_like(self._cursors))
+        return starts, self._cursors
 
-
-def repack(parts: Sequence[tuple[int, Form, memoryview]]) -> tuple[bytes, Iterator[Part]]:
-    """Gives one parcel with the rows of these parts, each of which comes after its number."""
-    first, numbers = parts[0][1], np.array([number for number, _, _ in parts], np.uint32)
-    counts = [len(form.split(data)[0]) // (8 * form.stride) for _, form, data in parts]
-    texts = {column: Texts() for column in sorted([*first.listed, *first.plain])}
-    vectors = unpack([(form, data) for _, form, data in parts], first.width, texts)
-    return pack([(numbers.repeat(counts), vectors)], texts, int(numbers.max()) + 1)
-
-
-def unpack(
-    parts: Sequence[tuple[Form, memoryview]], width: int, texts: Mapping[int, Texts]
-) -> list[Vector]:
-    """Gives the `width` columns of one shard's parts. Floats are given as their bits.
-
-    Each column of text is numbered in its own of `texts`.
-    """
-    split = [(form, form.split(part)) for form, part in parts]
-    counts = [len(streams[0]) // (8 * form.stride) for form, streams in split]
-    length, start = sum(counts) + 1, 1
-    nullable = sorted(set[int]().union(*(form.nullable for form, _ in split)))
-    out, rows = np.empty((width + len(nullable), length), np.int64), np.arange(width).repeat(2)
-    out[width:], rows[1::2][nullable] = 1, np.arange(width, len(out))
-    entries = {column: list[tuple[Int64s, Bytes]]() for column in texts}
-    for (form, (data, *plain)), count in zip(split, counts, strict=True):
-        loops.take_fields(data, count, form.stride, form.fields, rows, out, length, start)
-        for column, listed in form.listed.items():
-            entries[column].append(listed)
-        for column, own in zip(form.plain, plain, strict=True):
-            lengths = out[column, start : start + count]
-            entries[column].append((lengths.copy(), own))
-            lengths[:] = np.arange(count)
-        start += count
-    vectors = []
-    for column in range(width):
-        values, codes = out[column], own_codes(length - 1)
-        values[0] = 0
-        if entries.get(column):
-            values[1:] = _numbered(values[1:], counts, entries[column], texts[column])
-        if column in nullable:
-            codes = codes * (out[rows[2 * column + 1], 1:] != 0)
-        vectors.append(Vector(codes, values, column in nullable))
-    return vectors
-
-
-def _numbered(
-    places: Int64s, counts: list[int], entries: list[tuple[Int64s, Bytes]], texts: Texts
-) -> Int64s:
-    """Gives each row's number in `texts`, from its place among its own part's entries."""
-    lengths = np.concatenate([each for each, _ in entries])
-    data = np.concatenate([*(each for _, each in entries), np.zeros(8, np.uint8)])
-    ends, sizes = np.cumsum(lengths), [len(each) for each, _ in entries]
-    numbers = texts.number(data, ends - lengths, ends)[1:]
-    return np.asarray(numbers.take(places + np.repeat(np.cumsum(sizes) - sizes, counts)))
+    def _numbers(self, stream: tuple[Int64s, Int64s], counts: Int64s, step: int = 0) -> Int64s:
+        loops.take_numbers(*stream, counts, step, out := np.empty(counts.sum(), np.int64))
+        return out

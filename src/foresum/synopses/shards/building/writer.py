@@ -1,7 +1,7 @@
 """Making segments, from the parts of parcels or from other segments."""
 
 import shutil
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -13,7 +13,10 @@ from foresum.engine import Engine
 from foresum.model.errors import DiskFull
 from foresum.model.shards import SPREAD, Facts, Sharding, Span
 from foresum.model.table import Column
-from foresum.scan.decode import Texts, Vector, arrow_type, to_arrow
+from foresum.native import Flags
+from foresum.scan.decode import Texts, arrow_type
+from foresum.scan.decode.arrow import values_to_arrow
+from foresum.scan.decode.vector import counting
 from foresum.synopses.shards import census, segments
 from foresum.synopses.shards.building import records
 
@@ -37,31 +40,30 @@ def write(path: Path, sharding: Sharding, span: Span, rows: pa.Table) -> Facts:
     return segments.write(path, rows, span.chunks, span.columns, key, span.order, span.ranged)
 
 
-def from_parts(
-    engine: Engine, columns: Sequence[Column], parts: Sequence[tuple[records.Form, memoryview]]
-) -> pa.Table:
+def from_parts(engine: Engine, columns: Sequence[Column], parts: Iterable[memoryview]) -> pa.Table:
     """Gives the rows of one shard's parts. Integers are left 64 bits wide."""
-    columns = *columns, *_OWN_COLUMNS
-    texts = {place: Texts() for place, column in enumerate(columns) if column.type == "VARCHAR"}
-    vectors = records.unpack(parts, len(columns), texts)
-    arrays = {
-        c.name: _array(vectors[n], arrow_type(engine, c.type), texts.get(n))
-        for n, c in enumerate(columns)
-    }
-    return pa.table(arrays | {SPREAD: vectors[-1].values[1:] != 0})
+    unpacker, arrays = records.Unpacker(parts), {}
+    for column in *columns, *_OWN_COLUMNS:
+        texts = Texts() if column.type == "VARCHAR" else None
+        arrays[column.name] = _array(*unpacker.take(texts), arrow_type(engine, column.type), texts)
+    return pa.table(arrays)
 
 
-def _array(vector: Vector, kind: pa.DataType, texts: Texts | None) -> pa.Array:
-    """The vector has a value for each row, so most types need no copy."""
-    kind = pa.int64() if texts is not None or pa.types.is_integer(kind) else kind
-    if kind.bit_width != 64:
-        values = vector.values.view(np.float64) if pa.types.is_floating(kind) else vector.values
-        return to_arrow(vector._replace(values=values), kind, Texts())
-    valid = vector.has_nulls and pa.py_buffer(np.packbits(vector.codes != 0, bitorder="little"))
-    buffers = [valid or None, pa.py_buffer(vector.values[1:])]
-    array = pa.Array.from_buffers(kind, len(vector.codes), buffers)
-    return (
-        array if texts is None else pa.DictionaryArray.from_arrays(array, texts.array(), safe=False)
+def _array(
+    values: np.ndarray, is_valid: Flags | None, kind: pa.DataType, texts: Texts | None
+) -> pa.Array:
+    kind = pa.int64() if pa.types.is_integer(kind) else kind
+    if texts is None:
+        array = values_to_arrow(values, None, kind, Texts())
+    else:
+        array = pa.DictionaryArray.from_arrays(values.view(np.int32), texts.array(), safe=False)
+    if is_valid is None:
+        return array
+    bitmap, places = np.packbits(is_valid, bitorder="little"), np.zeros(len(is_valid), np.uint32)
+    places[np.flatnonzero(is_valid)] = counting(len(values))
+    buffers = [pa.py_buffer(bitmap), pa.py_buffer(places)]
+    return pc.take(
+        array, pa.Array.from_buffers(pa.uint32(), len(places), buffers), boundscheck=False
     )
 
 

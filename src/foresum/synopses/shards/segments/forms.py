@@ -69,7 +69,7 @@ def encode_numbers(values: np.ndarray, minute: int, is_id: bool) -> Encoded:
     is_float = values.dtype.kind == "f"
     values = values.astype(np.float64 if is_float else np.int64, "C", copy=False)
     form, scale, numbers = _whole_floats(values) if is_float else (m.WHOLE, 1, values)
-    least, most = (int(numbers.min()), int(numbers.max())) if len(numbers) else (0, 0)
+    least, most = coding.ends(numbers)
     stored = Stored(form, is_float, least=least, most=most, scale=scale)
     origin, units = _cuts(stored, numbers[:: len(numbers) // 64 + 1], minute)
     may_list = not minute and form not in (m.BITS, m.SCALED)

@@ -41,8 +41,8 @@ from foresum.synopses.shards.building import calls as shard_calls
 from foresum.tables import survey_here
 from foresum.worker.builds import Builds
 
-NS = {"decode": 120, "sample": 150, "views": 330, "deal": 150, "relay": 220, "write": 620}
-NS_A_PACKED_ROW, NS_A_MERGED_ROW, NS_A_DRAWN_ROW = 600, 1200, 1500
+NS = {"decode": 120, "sample": 150, "views": 280, "deal": 160, "relay": 40, "write": 510}
+NS_A_PACKED_ROW, NS_A_MERGED_ROW, NS_A_DRAWN_ROW = 500, 700, 1500
 NETWORK_BYTES_S, MOST_SPEED = 75e6, 0.8
 """A machine spends the rest of its core on moving bytes."""
 
@@ -73,7 +73,7 @@ small, built, trial = template(Path(sys.argv[1]))
 WORKERS = int(sys.argv[2])
 ROWS, SIZE = built.summaries["rows"][0].as_py(), small.chunks[0].size
 summaries, spent, traffic = over_a_month(built.summaries, 20 * WORKERS), Counter(), Counter()
-view_rows = {}
+view_rows, FACTS = {}, built.shards.by_shard()[0]
 
 
 def counts_of(views):
@@ -85,7 +85,9 @@ class Machine:
         self.kind, self.closed = kind, asyncio.get_running_loop().create_future()
         self.core, self.network, self.disk, self.peers = asyncio.Lock(), asyncio.Lock(), {""}, {""}
         self.writing = asyncio.Lock()
-        self.builds = Builds(SimpleNamespace(folder=Path(gettempdir(), uuid4().hex)), None)
+        self.builds = Builds(
+            SimpleNamespace(data=None, folder=Path(gettempdir(), uuid4().hex)), None
+        )
         for name in "on_readchunk", "on_deal", "on_writepack", "on_mergepacks":
             setattr(self, name, self.builds.pressing(getattr(self, name)))
 
@@ -168,20 +170,19 @@ class Machine:
     async def on_deal(self, call):
         views = call.views
         await self.chore("deal", (NS["decode"] + NS["deal"] + NS["views"] * bool(views)) * ROWS)
-        parcels = shard_calls.Parcels({uuid4().hex[:12]: 14 * ROWS for _ in range(2)}, ROWS)
+        parcels = shard_calls.Parcels({uuid4().hex[:12]: 12 * ROWS for _ in range(2)}, ROWS)
         return replace(parcels, counts={call.chunks[0].id: counts_of(views)}) if views else parcels
 
     async def on_relay(self, call):
         await self.fetch(call.sources.parcels, size := call.sources.size)
         async with self.writing:
-            for _ in range(count := ceil(size / 32e6)):
-                await self.chore("relay", NS["relay"] * size / 28 / count)
-        return shard_calls.Parcels({uuid4().hex[:12]: size // count for _ in range(count)})
+            await self.chore("relay", NS["relay"] * size / 24)
+        return shard_calls.Parcels({uuid4().hex[:12]: size})
 
     async def on_write(self, call):
         await self.fetch(call.sources.parcels, call.sources.size)
         facts, (rows, rest) = {}, divmod(call.span.rows, call.sharding.count)
-        like = replace(built.shards.by_shard()[0], size=19 * rows)
+        like = replace(FACTS, size=19 * rows)
         async with self.writing:
             for shard in call.shards:
                 await self.chore("write", NS["write"] * rows)

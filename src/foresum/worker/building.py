@@ -7,12 +7,13 @@ and writes packs of its own. Rows and packs pass only between workers.
 import asyncio
 import random
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
-from foresum.model.errors import ChunkError, Crashed
+from foresum.model.errors import ChunkError, Crashed, Unavailable
 from foresum.model.pieces import (
     SYNOPSES,
     Fetch,
@@ -32,6 +33,7 @@ from foresum.synopses.reading import DRAWN, Kept, draw_chunk, read_chunk, stored
 from foresum.synopses.samples import calls
 from foresum.synopses.samples.draw import Trial, profile, profiles, try_out
 from foresum.synopses.samples.staging import Staging, unpack
+from foresum.system import wait_for
 from foresum.wire import Handlers, Link
 from foresum.worker.builds import Builds, storing
 from foresum.worker.host import WorkerHost
@@ -43,6 +45,8 @@ Made = tuple[int, memoryview]
 """A pack's rows and bytes."""
 
 PEERS_AT_ONCE = 12
+EARLY_DIALS, EARLY_DIAL_SECONDS = 256, 3.0
+"""So many peers are dialled ahead of their turn, as a first packet may take seconds to arrive."""
 ROWS_TIMEOUT = 15.0
 ROWS_TRIES, ROWS_PATIENCE = 8, 40.0
 """A shallow pack needs rows from every worker, and one that gives none must draw them again."""
@@ -152,6 +156,10 @@ class _Builder:
         size = stored_bytes(self._host.source, call.layout, call.chunk, call.reading)
         found = await self._run(_read, call, reads=size)
         kept.note(call.chunk, call.reading, found)
+        if call.reading.summarise:
+            self._builds.page_cache.note_sampled(call.build, call.chunk)
+        else:
+            await self._builds.page_cache.release([call.chunk])
         return found
 
     async def try_out(self, link: Link, call: calls.TryOut) -> Trial:
@@ -218,7 +226,7 @@ class _Builder:
         return self._staging.read(request, rows, kept.bundles[DRAWN if rows.rates else rows.part])
 
     async def write_pack(self, link: Link, call: calls.WritePack) -> calls.Written:
-        failed, parts, lease = [], list[memoryview](), Lease("build", call.build)
+        failed, parts, lease = list[str](), list[memoryview](), Lease("build", call.build)
         caller = Caller(
             {address: address for address in call.sources},
             FetchStaged,
@@ -235,11 +243,14 @@ class _Builder:
             rows = call.sources[address]
             wanted = Wanted(rows.part, [address], FETCHED_BYTES // PEERS_AT_ONCE)
             try:
-                await self._host.pieces.fetcher.fetch(caller, lease, [wanted], rows, take)
+                async with dials:
+                    with suppress(Unavailable, TimeoutError):
+                        await wait_for(self._host.peer(address), EARLY_DIAL_SECONDS)
+                    await self._host.pieces.fetcher.fetch(caller, lease, [wanted], rows, take)
             except PiecesMissing:
                 failed.append(address)
 
-        written = self._join(link, call.build)
+        written, dials = self._join(link, call.build), asyncio.Semaphore(EARLY_DIALS)
         # In one order, every writer would call on the same peers at the same time.
         await asyncio.gather(*map(gather, random.sample(list(call.sources), len(call.sources))))
         if failed:

@@ -18,6 +18,7 @@ from foresum.synopses.samples.staging import Staging
 from foresum.wire import Link
 from foresum.worker.host import WorkerHost
 from foresum.worker.packs import Holder
+from foresum.worker.page_cache import PageCache
 
 T = TypeVar("T")
 
@@ -41,6 +42,7 @@ class Builds:
     def __init__(self, host: WorkerHost, holder: Holder) -> None:
         self._host, self._holder = host, holder
         self.staging = Staging(host.folder / "staging")
+        self.page_cache = PageCache(host.data)
         self.kept: dict[str, Kept] = {}
         self._written: dict[str, set[str]] = {}
         """For each build under way, the packs that it has put on this disk and not said to keep."""

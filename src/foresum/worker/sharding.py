@@ -154,9 +154,11 @@ class ShardBuilder:
         writer.require_spare(host.folder, size)
         parcels, staging, first = self._parcels(call.build), self._builds.staging, call.chunks[0]
         try:
-            return await host.background(_deal, host.source, parcels, staging, call, reads=size)
+            dealt = await host.background(_deal, host.source, parcels, staging, call, reads=size)
         except Crashed as error:
             raise ChunkError(f"cannot read {first.path}: {error}", first.id) from error
+        await self._builds.page_cache.release(call.chunks)
+        return dealt
 
     async def _relay(self, link: Link, call: calls.Relay) -> calls.Parcels:
         written, parcels = self._builds.join(link, call.build), self._parcels(call.build)

@@ -21,7 +21,16 @@ from foresum.scan.kernel.groups import Groups, comparable
 from foresum.scan.kernel.program import Function, Program
 from foresum.scan.kernel.rows import Batch, Node, Rows
 from foresum.scan.kernel.totals import MASK, MOST_ROWS
-from foresum.synopses.rollups.loops import BITS, FRACTION_BITS, LANES, LOWEST_PLACE, PADDING, TILE, absorb, cut_limbs
+from foresum.synopses.rollups.loops import (
+    BITS,
+    FRACTION_BITS,
+    LANES,
+    LOWEST_PLACE,
+    PADDING,
+    TILE,
+    absorb,
+    cut_limbs,
+)
 
 MOST_BYTES = 192 << 20
 """If the totals would take more, the rows are left to the kernel."""

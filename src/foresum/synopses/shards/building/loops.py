@@ -25,7 +25,7 @@ def sort_by_slot(slots: Codes, cursors: Int64s, order: Codes) -> None:
 
 @compiled
 def spell_out(codes: Codes, values: Int64s, base: int, out: Int64s) -> None:
-    """Gives each row its value less the base, or -1 for a null. This also brings them into cache."""
+    """Gives each row its value less the base, or -1 for a null. That also warms the cache."""
     for i in range(len(codes)):
         out[i] = values[codes[i]] - base | -np.int64(codes[i] == 0)
 

@@ -74,7 +74,7 @@ def cut(numbers: Int64s, origin: int, units: Int64s, left: Int64s, planes: Codes
 @compiled
 def add_sizes(values: Doubles, owners: Codes, totals: Doubles) -> None:
     """Owner 0 stands for the spread rows, and gets only the largest of them."""
-    largest = np.float64(totals[0]).view(np.int64)
+    largest = 0
     for i in range(len(values)):
         largest = max(largest, np.float64(abs(values[i])).view(np.int64) * (owners[i] == 0))
     for i in range(len(values)):

@@ -13,11 +13,12 @@ from msgspec.structs import replace
 from foresum.model.codec import ChunkSet
 from foresum.model.shards import SPREAD, Extent, Facts
 from foresum.model.table import Column
-from foresum.model.types import decimal_scale, is_numeric
+from foresum.model.types import INTEGERS, decimal_scale, is_numeric
 from foresum.native import Codes, Doubles
 from foresum.scan.decode import Texts, from_arrow, is_held
 from foresum.scan.decode.arrow import stored_numbers
 from foresum.scan.decode.vector import take
+from foresum.synopses.samples.weights import names_a_thing
 from foresum.synopses.shards import peaks
 from foresum.synopses.shards.segments import coding, dictionaries, file, forms, loop, pages, tree
 from foresum.synopses.shards.segments import machine as m
@@ -52,7 +53,7 @@ def write(
     is_spread = rows[SPREAD].to_numpy()
     owners, keys = (~is_spread).astype(np.uint32), 1  # a key that is not stored could be just one
     encoded, extents, heavy = dict[str, Encoded](), dict[str, Extent](), dict[int, int | str]()
-    totals = dict[str, Doubles]()
+    totals, key_rows = dict[str, Doubles](), 0
     for name in sorted([*kinds, CHUNK], key=lambda name: name != key):
         if (kind := kinds.get(name, "")) == "VARCHAR":
             made = forms.encode_texts(from_arrow(rows[name], texts := Texts()), texts)
@@ -64,10 +65,16 @@ def write(
         if name == key:
             owners, keys = owners * made.planes[0], made.stored.codes
             heavy = _heavy(made.planes[0], keys, rows[name], np.flatnonzero(is_spread))
-        if kind == "BOOLEAN" or is_numeric(kind):
+        if not key_rows:
+            key_rows = int(coding.tally(owners, keys)[1:].max(initial=min(len(rows), 1)))
+            light = int(owners.max(initial=0))
+        if kind in INTEGERS and len(values) and (name == key or names_a_thing(name)):
+            low, high = float(made.stored.least), float(made.stored.most)
+            extents[name] = Extent(low, high, max(-low, high) * key_rows)  # nobody adds these up
+        elif kind == "BOOLEAN" or is_numeric(kind):
             own, totals[name] = (
                 owners if places is None else take(owners, places),
-                np.zeros(int(owners.max(initial=0)) + 1),
+                np.zeros(light + 1),
             )
             extents[name] = _extent(values, own, 10.0 ** decimal_scale(kind), totals[name])
     labels = {name: encoded[name] for name in kinds if name != key and name not in ranged}
@@ -81,7 +88,6 @@ def write(
         is_due = name not in sources and kinds[name] != "VARCHAR"
         if is_due and (lean := dictionaries.derived(encoded[name], encoded[child])):
             encoded[name], sources[name] = lean, child
-    key_rows = int(coding.tally(owners, keys)[1:].max(initial=min(len(rows), 1)))
     with drafted(path) as draft, draft.open("wb", 1 << 20) as out:
         stored = {
             name: replace(_put(out, each, order, starts), kind=kinds.get(name, ""))
@@ -103,8 +109,8 @@ def _present(column: pa.ChunkedArray) -> tuple[np.ndarray, Codes | None]:
     array = array.dictionary_decode() if pa.types.is_dictionary(array.type) else array
     if not array.null_count:
         return stored_numbers(array), None
-    places = pc.indices_nonzero(array.is_valid())
-    return stored_numbers(array.take(places)), places.to_numpy().astype(np.uint32)
+    places = np.flatnonzero(stored_numbers(array.is_valid()).view(bool)).astype(np.uint32)
+    return stored_numbers(pc.take(array, places, boundscheck=False)), places
 
 
 def _heavy(codes: Codes, most: int, keys: pa.ChunkedArray, spread: np.ndarray) -> dict[int, Any]:
@@ -118,7 +124,8 @@ def _extent(values: np.ndarray, owners: Codes, unit: float, totals: Doubles) -> 
     """It also puts each owner's total of magnitudes in `totals`."""
     if not len(values):
         return Extent()
-    coding.add_sizes(values.astype(np.float64, copy=False), owners, totals)
+    some = np.flatnonzero(values != 0) if values.itemsize == 1 else slice(None)
+    coding.add_sizes(values[some].astype(np.float64, copy=False), owners[some], totals)
     totals /= unit
     ends = float(np.fmin.reduce(values)) / unit, float(values.max()) / unit, float(totals.max())
     return Extent(*(inf if isnan(end) else end for end in ends))

@@ -41,10 +41,11 @@ from foresum.synopses.shards.building import calls as shard_calls
 from foresum.tables import survey_here
 from foresum.worker.builds import Builds
 
-NS = {"decode": 120, "sample": 150, "views": 280, "deal": 160, "relay": 40, "write": 510}
+NS = {"decode": 120, "sample": 150, "views": 280, "deal": 160, "relay": 40, "write": 590}
 NS_A_PACKED_ROW, NS_A_MERGED_ROW, NS_A_DRAWN_ROW = 500, 700, 1500
-NETWORK_BYTES_S, MOST_SPEED = 75e6, 0.8
-"""A machine spends the rest of its core on moving bytes."""
+NS_A_FETCHED_BYTE, MOST_SPEED = 18, 0.87
+"""Fetching takes a machine's one core too, of which its host takes some."""
+SLICE_SECONDS, LAG_SECONDS = 0.5, 0.01
 
 
 def template(data):
@@ -83,8 +84,8 @@ def counts_of(views):
 class Machine:
     def __init__(self, kind):
         self.kind, self.closed = kind, asyncio.get_running_loop().create_future()
-        self.core, self.network, self.disk, self.peers = asyncio.Lock(), asyncio.Lock(), {""}, {""}
-        self.writing = asyncio.Lock()
+        self.turn, self.network, self.disk, self.peers = asyncio.Lock(), asyncio.Lock(), {""}, {""}
+        self.writing, self.free_at = asyncio.Lock(), 0.0
         self.builds = Builds(
             SimpleNamespace(data=None, folder=Path(gettempdir(), uuid4().hex)), None
         )
@@ -100,17 +101,24 @@ class Machine:
         return decode(data, reply)
 
     async def chore(self, name, ns, reads=0):
-        speed, spent[name] = min(self.kind.cpu, MOST_SPEED), spent[name] + ns / 1e9
+        spent[name] += (seconds := ns / 1e9)
         if name == "write":
             await self.builds.give_way()
-        async with self.core:
-            await asyncio.sleep(max(ns / 1e9 / speed, reads / self.kind.read_mb_s / 1e6))
+        async with self.turn:
+            owed = max(seconds / self.kind.cpu, reads / self.kind.read_mb_s / 1e6)
+            await asyncio.gather(asyncio.sleep(owed), self.compute(seconds))
+
+    async def compute(self, seconds):
+        for _ in range(slices := ceil(seconds / SLICE_SECONDS)):
+            now = time.monotonic()
+            self.free_at = max(self.free_at, now - LAG_SECONDS) + seconds / slices / MOST_SPEED
+            await asyncio.sleep(self.free_at - now)
 
     async def fetch(self, peers, size):
         self.peers.update(peers)
         traffic["fetches"] += len(peers)
         async with self.network:
-            await asyncio.sleep(size / NETWORK_BYTES_S + 0.001 * len(peers))
+            await self.compute(size * NS_A_FETCHED_BYTE / 1e9 + 0.001 * len(peers))
 
     async def on_takestock(self, _):
         return calls.Stock(0, self.disk, set(), set(), set(), set())
@@ -122,7 +130,7 @@ class Machine:
         own = call.reading
         ns = NS["decode"] + NS["sample"] * own.summarise + NS["views"] * bool(own.views)
         await self.chore("read", ns * ROWS, SIZE)
-        summary = summaries.take([call.chunk.id]) if own.summarise else None
+        summary = summaries.slice(call.chunk.id, 1) if own.summarise else None
         return calls.Findings(summary, counts_of(own.views), bool(own.guess))
 
     async def on_tryout(self, _):

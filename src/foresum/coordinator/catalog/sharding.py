@@ -37,8 +37,9 @@ BATCH_ROWS = 8_000_000
 """One call writes the segments of about so many rows at most."""
 ROW_SECONDS = 4e-7
 """A full core is first expected to need so long to write a row."""
-MOST_SPEED = 0.7
-"""No worker writes with more than this share of a core, as moving the bytes takes the rest."""
+WRITER_COST, HOLDER_COST = 1.5, 0.55
+"""Moving bytes takes a worker's core too, whatever its class. If a full core writes a row in a unit
+of time, then each holder is busy for the second of these, and its writer for the first as well."""
 COPY_SECONDS = 5.0
 """A copy is no longer waited for once its worker has been silent for so long."""
 log = logging.getLogger(__name__)
@@ -142,8 +143,8 @@ class _Homes:
     def __init__(self, shards: Shards) -> None:
         self.holders = list(shards.holders or [()] * shards.sharding.count)
         self.placing, self.has_spans = asyncio.Lock(), bool(shards.spans)
-        self.given = defaultdict[str, float](float)
-        """Each worker has been given so many rows to write."""
+        self.given, self.held = defaultdict[str, float](float), defaultdict[str, float](float)
+        """Each worker is to write so many rows, and to hold so many."""
 
 
 class _Making:
@@ -161,16 +162,24 @@ class _Making:
         self._facts: dict[int, Facts] = {}
 
     async def plan(self, only: list[int] | None) -> list[_Batch]:
-        """Shares out the writing of these shards, or of all, among their holders by speed."""
+        """Shares out the writing of these shards, or of all, so that holders end together."""
         wanted, live = only or list(range(len(self.holders))), self._live
         await self._place(wanted)
-        pace = {name: min(speed(worker), MOST_SPEED) for name, worker in live.items()}
-        given, rows, writers = self._homes.given, self._rows, dict[int, str]()
+        homes, rows, writers = self._homes, self._rows, dict[int, str]()
+
+        def finish(name: str) -> float:
+            given = homes.given[name] + rows
+            return max(
+                given / speed(live[name]), WRITER_COST * given + HOLDER_COST * homes.held[name]
+            )
+
+        for name in (name for shard in wanted for name in self.holders[shard]):
+            homes.held[name] += rows
         for shard in wanted * 3:  # the later passes even out the first
-            given[writers.get(shard, "")] -= rows
+            homes.given[writers.get(shard, "")] -= rows
             able = filter(live.__contains__, self.holders[shard])
-            writers[shard] = min(able, key=lambda n: (given[n] + rows) / pace[n], default="")
-            given[writers[shard]] += rows
+            writers[shard] = min(able, key=finish, default="")
+            homes.given[writers[shard]] += rows
         own, step = defaultdict[str, list[int]](list), max(1, int(BATCH_ROWS / rows))
         for shard, name in writers.items():
             own[name].append(shard)

@@ -175,6 +175,16 @@ def test_a_small_overrun_takes_a_column_from_the_oldest_chunks_alone(tmp_path, d
     assert not any(span.shed for span in rig.update().spans)
 
 
+def test_a_span_is_not_split_if_its_parts_would_repeat_a_large_dictionary(tmp_path):
+    rig = Rig(
+        tmp_path, 6, "md5((hash(n) % 2500)::VARCHAR) AS user_id, n % 97 AS a, hash(n) % 999 AS b"
+    )
+    rig.update(least_shards=1)
+    budget = 0.99 * share_taken(rig)
+    (span,) = rig.update(total_budget=budget).spans
+    assert len(span.shed) == 1 and share_taken(rig) <= budget
+
+
 def test_a_tight_budget_keeps_the_columns_that_jobs_use(rig):
     whole = rig.update()
     size, taken = rig.table.sizes.sum(), sum(pack.size for pack in rig.synopsis.packs)

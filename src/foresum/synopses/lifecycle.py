@@ -199,7 +199,10 @@ class _Build:
     def _read_all(self, readings: dict[int, Reading], shows_samples: bool) -> None:
         for number, wave in enumerate(waves := self._waves(readings), 1):
             self._read_wave({chunk: readings[chunk] for chunk in wave})
-            if number < len(waves) and shows_samples and self._known is not None:
+            if number == len(waves):
+                break
+            self._publish()
+            if shows_samples and self._known is not None:
                 self._take(samples.build_provisional(*self._sampling(self._known)))
                 self._publish()
         self._compact_views()
@@ -337,7 +340,8 @@ class _Build:
 
     def _read_wave(self, readings: dict[int, Reading]) -> None:
         counts = self._read_chunks(dict(sorted(readings.items()))).counts
-        self._publish()
+        if self._views:
+            self._publish()
         orders, order = [], partial(layers.order_of, self._table)
         for (name, layer), ids in self._lacking().items():
             if made := [c for c in ids if name in counts.get(c, ())]:
@@ -349,7 +353,6 @@ class _Build:
             self._packs += self._executor.pack(orders, self._views)
             if self._now.views.keys() <= self._views.keys():
                 self._show_views()
-                self._publish()
 
     def _compact_views(self) -> None:
         order, most = partial(layers.order_of, self._table), self._sizes.view_rows

@@ -37,9 +37,9 @@ BATCH_ROWS = 8_000_000
 """One call writes the segments of about so many rows at most."""
 ROW_SECONDS = 4e-7
 """A full core is first expected to need so long to write a row."""
-WRITER_COST, HOLDER_COST = 1.5, 0.55
+HOLDER_COST, MERGER_COST, WRITER_COST = 0.55, 0.8, 1.5
 """Moving bytes takes a worker's core too, whatever its class. If a full core writes a row in a unit
-of time, then each holder is busy for the second of these, and its writer for the first as well."""
+of time, each holder needs the first of these. The one that makes it needs one of the others too."""
 COPY_SECONDS = 5.0
 """A copy is no longer waited for once its worker has been silent for so long."""
 log = logging.getLogger(__name__)
@@ -86,7 +86,7 @@ class PoolShards:
 
     async def _deal(self, shards: Shards, span: Span, only: list[int] | None) -> Stored:
         making = self._making(shards, span)
-        batches = [batch.shards for batch in await making.plan(only)]
+        batches = [batch.shards for batch in await making.plan(only, WRITER_COST)]
         exchange = Exchange(self._crew, self._table, shards.sharding, span, batches)
         try:
             await exchange.deal(may_shrink=only is None)
@@ -117,7 +117,7 @@ class PoolShards:
                 raise Incomplete
 
         crew, lacking = self._crew, set[int]()
-        batches = await (making := self._making(shards, span)).plan(None)
+        batches = await (making := self._making(shards, span)).plan(None, MERGER_COST)
         try:
             return await making.run(write, go_on)
         except Incomplete:
@@ -161,7 +161,7 @@ class _Making:
         self._copies = defaultdict[int, list[Worker]](list)
         self._facts: dict[int, Facts] = {}
 
-    async def plan(self, only: list[int] | None) -> list[_Batch]:
+    async def plan(self, only: list[int] | None, cost: float) -> list[_Batch]:
         """Shares out the writing of these shards, or of all, so that holders end together."""
         wanted, live = only or list(range(len(self.holders))), self._live
         await self._place(wanted)
@@ -169,9 +169,7 @@ class _Making:
 
         def finish(name: str) -> float:
             given = homes.given[name] + rows
-            return max(
-                given / speed(live[name]), WRITER_COST * given + HOLDER_COST * homes.held[name]
-            )
+            return max(given / speed(live[name]), cost * given + HOLDER_COST * homes.held[name])
 
         for name in (name for shard in wanted for name in self.holders[shard]):
             homes.held[name] += rows

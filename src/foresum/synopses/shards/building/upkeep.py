@@ -260,16 +260,22 @@ class Keeper:
             yield n, make(n)
 
     def _shed(self, span: Span, oldest: ChunkSet, column: str) -> bool:
-        rest = self._live([span]) - oldest
-        return self._merge([span], {(*span.shed, column): oldest, span.shed: rest})
+        """Splits off the oldest chunks without that column, and says whether it could.
 
-    def _merge(self, parts: Sequence[Span], into: dict[tuple[str, ...], ChunkSet]) -> bool:
-        """Replaces the parts by a span for each set of shed columns, and says whether it could."""
-        new = [self._begin(chunks, shed) for shed, chunks in into.items() if chunks]
-        made = [self._executor.merge(self._shards, span, parts) or {} for span in new]
-        for span, facts in zip(new, made, strict=True) if all(made) else ():
-            self._exchange(parts, span, facts)
-        return all(made)
+        Both parts repeat the dictionaries. If that undoes the gain, the whole span sheds it.
+        """
+        live, shed = self._live([span]), (*span.shed, column)
+        size = span.size * sum(self.rows.get(id, 0) for id in live) / max(span.rows, 1)
+        for into in {shed: oldest, span.shed: live - oldest}, {shed: live}:
+            new = [self._begin(chunks, names) for names, chunks in into.items() if chunks]
+            made = [self._executor.merge(self._shards, each, [span]) or {} for each in new]
+            if not all(made):
+                return False
+            if len(new) == 1 or sum(f.size for facts in made for f in facts.values()) < size:
+                break
+        for each, facts in zip(new, made, strict=True):
+            self._exchange([span], each, facts)
+        return True
 
     def _exchange(self, old: Sequence[Span], new: Span | None, facts: dict[int, Facts]) -> None:
         """The old spans' facts stay in the bounds until the next tally."""

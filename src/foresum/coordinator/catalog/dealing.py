@@ -34,6 +34,8 @@ from foresum.synopses.shards.building.dealer import PARCEL_ROWS
 
 MOST_DIRECT = 200
 """More dealers than this are asked by way of relays."""
+LEAST_SPARE = 0.2
+"""A worker relays in proportion to this and the part of its core that its class leaves unused."""
 log = logging.getLogger(__name__)
 
 
@@ -156,7 +158,7 @@ class Exchange:
             raise full[0]
 
     def _relaying(self, dealt: list[_Dealt]) -> list[Errand]:
-        """Forms teams that are alike in speed. A member relays a stretch that suits its own.
+        """Forms teams that are alike in speed, and gives each member a stretch to relay.
 
         Every span has the same teams, so that a worker has few peers to dial.
         """
@@ -178,7 +180,8 @@ class Exchange:
             if not (own := [each for each in dealt if each.worker.hello.name in names]):
                 continue
             self._teams.append(team := _Team(own, []))
-            shares, size = np.cumsum([0, *map(speed, members)]), _size(team.dealt)
+            spare = (LEAST_SPARE + max(1 - speed(member), 0) for member in members)
+            shares, size = np.cumsum([0, *spare]), _size(team.dealt)
             cuts = np.rint(shares / shares[-1] * len(self._batches)).astype(int).tolist()
             for name, (first, end) in zip(names, pairwise(cuts), strict=True):
                 relay = partial(run, team, Parts(self._starts[first], self._starts[end]), size)

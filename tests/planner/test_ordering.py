@@ -70,10 +70,56 @@ def test_a_slightly_longer_queue_gets_slightly_less_of_a_job():
 
 def test_a_worker_that_proves_slower_than_its_class_gets_fewer_shards():
     rig = ShardRig([("a", "b")] * 64, rows=4 * 10**8, a="fast", b="fast").start()
-    rig.count("a", seconds=0.2)
-    rig.count("b", seconds=0.4)
+    rig.planner.pool.duplicates.spend(1000)
+    for name in "ab":
+        rig.wait(0.2)
+        rig.count(name, seconds=rig.now)
     placement = rig.stage.shards._place(range(64), rig.planner.pool.machines, rig.now)
-    assert len(placement.assignments["b"]) <= 29
+    assert len(placement.assignments["b"]) <= 30
+
+
+def race():
+    """The late worker has two shards, which are duplicated on two others."""
+    holders = [("late", "a"), ("b", "late"), ("a", "b"), ("a", "b")]
+    holders += [("a",), ("b",)] * 2
+    rig = ShardRig(holders, rows=10**7, late="fast", a="fast", b="fast").start()
+    rig.count("a")
+    rig.count("b")
+    rig.wait(0.15)
+    assert [rig.shares(name)[-1] for name in ("late", "a", "b")] == [[0, 1], [0], [1]]
+    return rig
+
+
+@pytest.mark.parametrize("winner", ["late", "b"])
+def test_a_late_read_may_win_until_its_last_duplicate_ends(winner):
+    (rig := race()).count("a")
+    rig.wait(0.1)
+    assert not rig.recalls("late")
+    rig.count(winner)
+    rig.require_exact()
+
+
+@pytest.mark.parametrize("end", ["leaves", "is silent", "lacks them"])
+def test_an_output_that_was_set_aside_counts_once_the_race_is_off(end):
+    (rig := race()).count("a")
+    if end == "leaves":
+        with rig.load.installed():
+            rig.planner.leave("late")
+    elif end == "is silent":
+        rig.wait(0.8, silent=["late"])
+    else:
+        rig.count("late", without=[0, 1])
+    assert 0 in rig.stage.shards.done and 1 not in rig.stage.shards.done
+
+
+def test_an_output_that_was_set_aside_is_lost_with_its_worker():
+    (rig := race()).count("a", is_held=True)
+    with rig.load.installed():
+        rig.planner.leave("a")
+    rig.count("b")
+    assert 0 not in rig.stage.shards.done
+    rig.count("late", 0)
+    rig.require_exact()
 
 
 def test_the_log_says_where_the_time_went():

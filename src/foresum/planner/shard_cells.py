@@ -70,6 +70,7 @@ class CellShardReads(ShardReads):
         else:
             TaskSet.hear(self, outcome, now)
             attempt.due = min(attempt.due, now)  # a cell sends a part only if the rest is late
+        self._judge(now)
 
     def _send_by_plan(self) -> Steps[None]:
         """It leaves the shards whose holder by the plan is not in a cell that answers."""

@@ -29,9 +29,10 @@ from foresum.planner.accumulator import Accumulator
 from foresum.planner.budget import Budget
 from foresum.planner.context import Context
 from foresum.planner.rollups import checks_files
-from foresum.scheduler import Attempt, Policy, TaskSet
+from foresum.scheduler import Attempt, Policy
 from foresum.scheduler.placement import Placement, Taker, balance, sample, without
 from foresum.scheduler.pool import Machine, usual_users
+from foresum.scheduler.races import RacingSet
 from foresum.scheduler.speculation import Speculation
 from foresum.synopses.shards.access import ShardPath
 
@@ -44,13 +45,15 @@ CROWD = 4
 """So many jobs on the planner, or users on the usual worker, make the order of jobs matter."""
 LEAST_TRIED = 0.01
 """A job that should need fewer seconds of the pool is not worth a trial."""
-TELLING_CPU, SPEED_TRUST = 0.015, 0.35
-"""A read that is worth so many seconds of a core moves its worker's speed this far to its own."""
+TELLING_CPU = 0.02
+"""Reads that are worth fewer seconds of a core say nothing of their workers' speeds."""
+SPEED_TRUST, MOST_CHANGE = 0.25, 1.8
+"""A read moves its worker's speed this far towards its own, which counts up to this factor."""
 TASK_ROWS = 500_000_000
 """A worker's shards are cut into tasks of about so many rows, so that none holds it for long."""
 
 
-class ShardReads(TaskSet):
+class ShardReads(RacingSet):
     def __init__(
         self, context: Context, accumulator: Accumulator, budget: Budget, path: ShardPath | None
     ) -> None:
@@ -80,7 +83,7 @@ class ShardReads(TaskSet):
         self._trial: list[int] | None = None
         """The other shards wait for one of these. It is None until that has been decided."""
         self._observed: dict[Machine, float] = {}
-        """The pace of each worker in the present read."""
+        """Each worker's time over its prediction, in the present read."""
         self._merging = 0.0
         """The seconds of a full core that each shard's state should take to merge."""
         self._stranded_since = inf
@@ -255,6 +258,8 @@ class ShardReads(TaskSet):
             self._strike(attempt, lacking)
         if attempt.left:
             super().hear(outcome, now)
+        else:
+            self._judge(now)
 
     # Placing
 
@@ -407,21 +412,35 @@ class ShardReads(TaskSet):
         super()._learn(attempt, splits, outcome, now)
         seconds = max(outcome.seconds - self.policy.setup / attempt.machine.speed, 0.0)
         slowdown = max(seconds, outcome.seconds / 2) / len(splits) / self.seconds(attempt.machine)
-        pace, self._paces = self.pace, self._paces + 1
+        self._paces += 1
         self.pace *= 1 + (max(slowdown, 0.01) - 1) / min(self._paces, 8)
-        if seconds * attempt.machine.speed > TELLING_CPU and outcome.waited < seconds:
-            self._observed[attempt.machine] = slowdown * pace
+        if not splits.intersect(self._doubled):
+            self._observe(attempt, now)
         if not self.attempts:
             self._learn_speeds()
 
+    def _observe(self, attempt: Attempt, now: float) -> None:
+        if attempt.predicted:
+            self._observed[attempt.machine] = (now - attempt.began) / attempt.predicted
+
     def _learn_speeds(self) -> None:
-        """Shards are alike, so workers' times for one job show how their real speeds compare."""
+        """Shards are alike, so workers' times for one job show how much each can really give it.
+
+        Those include the waits that were not foreseen, as on a worker that small jobs keep busy.
+        """
         observed, self._observed = self._observed, {}
-        usual = median_low(observed.values()) if len(observed) > 1 else 0.0
-        for machine, pace in observed.items() if usual else ():
-            machine.observe(machine.speed_ratio * usual / pace, SPEED_TRUST)
+        if len(observed) > 1 and len(self.done) * self.cost(0) > TELLING_CPU * len(observed):
+            usual = median_low(observed.values())
+            for machine, slowness in observed.items() if usual else ():
+                change = min(max(usual / (slowness or usual), 1 / MOST_CHANGE), MOST_CHANGE)
+                machine.observe(machine.speed_ratio * change, SPEED_TRUST)
 
     # Ends
+
+    def _close(self, attempt: Attempt) -> None:
+        if not attempt.is_trusted:
+            self._observe(attempt, self._context.shared.clock())
+        super()._close(attempt)
 
     def _reported(self, attempt: Attempt, outcome: Outcome) -> BitMap:
         if not isinstance(outcome, ShardsCounted):

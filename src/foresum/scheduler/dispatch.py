@@ -194,7 +194,8 @@ class Dispatcher:
             self._tell(machine, Urgency(self._key, False, need))
 
     def close(self, number: int) -> None:
-        self.open.pop(number).tasks -= 1
+        if machine := self.open.pop(number, None):
+            machine.tasks -= 1
         self.owners.pop(number, None)
         self.timings.note_closed(number)
 

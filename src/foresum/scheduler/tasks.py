@@ -221,7 +221,7 @@ class TaskSet(ABC):
     def late(self, now: float) -> list[Attempt]:
         """The trusted attempts that are overdue. Their workers are marked as late."""
         then = now - self.speculation.slack  # none is late sooner
-        old = (a for a in self.attempts.values() if a.began < then and a.is_trusted)
+        old = (a for a in self._running() if a.began < then and a.is_trusted)
         late = [attempt for attempt in old if now > self._due(attempt)]
         for attempt in late:
             self.speculation.note_late(attempt.machine, now)
@@ -385,8 +385,11 @@ class TaskSet(ABC):
 
     # Lateness
 
+    def _running(self) -> Iterable[Attempt]:
+        return self.attempts.values()
+
     def _silent(self, now: float) -> list[Attempt]:
-        return [attempt for attempt in self.attempts.values() if now > attempt.machine.expected]
+        return [attempt for attempt in self._running() if now > attempt.machine.expected]
 
     def _heed_silence(self, now: float) -> list[Attempt]:
         """Returns the attempts that it has distrusted."""

@@ -29,7 +29,7 @@ UNFIT_SECONDS = 30.0
 PING_TIMEOUTS = (0.2, 3.0)
 PEER_DIAL = 15.0
 """Connections take seconds when a large pool makes thousands at once."""
-PEER_IDLE, KEPT_IDLE, KEPT_PEERS = 3.0, 120.0, 128
+PEER_IDLE, KEPT_IDLE, KEPT_PEERS = 3.0, 3600.0, 128
 """A handshake costs more than most fetches, so this many idle links are kept for longer. Links
 between all pairs of a large pool would be too many."""
 

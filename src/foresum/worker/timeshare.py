@@ -30,6 +30,7 @@ from foresum.worker.work import (
     Slice,
     Turn,
 )
+from foresum.worker.yielding import HEAVY_SECONDS
 
 ROUNDING = 1e-6
 MUCH_LONGER = 4
@@ -131,7 +132,7 @@ class Timeshare:
         current = self._current
         if current is None or current.result is not None or not current.leader.is_urgent:
             return "nothing urgent"
-        return "light" if self._queue.burden(current.leader) <= self._tuning.light else "heavy"
+        return "light" if self._queue.burden(current.leader) <= HEAVY_SECONDS else "heavy"
 
     def common_scan(self, *, is_urgent: bool) -> Slice | None:
         """One that serves several users, and is finished before another scan as urgent begins.

@@ -140,7 +140,7 @@ def test_the_other_holders_stand_in_for_a_member_that_does_not_read_its_shards(p
     calm, cluster = pool(shards=128).finish("scan"), pool(shards=128)
     name = min(cluster.machines.keys() - cluster.node.planner.pool.cells.keys())
     if fault == "dead":
-        cluster.world.after(0.1, None, cluster.world.nodes[name].kill)
+        cluster.world.after(calm.elapsed / 2, None, cluster.world.nodes[name].kill)
     cluster.machines[name].slow_until = 1000 * (fault == "slow")
     cluster.machines[name].lost_shards.update(range(128 * (fault == "damaged")))
     last = cluster.finish("scan")

@@ -194,8 +194,7 @@ class Dispatcher:
             self._tell(machine, Urgency(self._key, False, need))
 
     def close(self, number: int) -> None:
-        if machine := self.open.pop(number, None):
-            machine.tasks -= 1
+        self.open.pop(number).tasks -= 1
         self.owners.pop(number, None)
         self.timings.note_closed(number)
 

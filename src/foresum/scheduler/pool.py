@@ -50,6 +50,8 @@ class Machine:
     """How many have work queued on it, through any planner."""
     tasks: int = 0
     """Unfinished, from this planner."""
+    answered: int = 0
+    """So many of those have an output that is set aside, so the worker has done with them."""
     owes_report: bool = False
     """Whether it has been given a task since it last reported."""
     draining: bool = False
@@ -73,7 +75,7 @@ class Machine:
 
     def take_task(self, now: float, silence: float) -> None:
         """Only a report earns more time: giving up on one task and sending another does not."""
-        if not (self.tasks or self.owes_report) and self.expected < inf:
+        if not (self.tasks > self.answered or self.owes_report) and self.expected < inf:
             self.expected = now + silence
         self.tasks, self.owes_report = self.tasks + 1, True
 
@@ -219,7 +221,8 @@ class Pool:
 
     def hear(self, name: str, report: Report, now: float) -> None:
         machine = self.machines[name]
-        silence = self._tuning.silence if machine.tasks else self._tuning.idle_silence
+        is_busy = machine.tasks > machine.answered
+        silence = self._tuning.silence if is_busy else self._tuning.idle_silence
         if machine.expected < inf:
             machine.expected = now + silence * self.stretch
         machine.owes_report, machine.excused, machine.heard = False, 0.0, now

@@ -24,7 +24,7 @@ class RacingSet(TaskSet):
         is_rival = attempt.is_trusted and attempt.left.intersect(self._doubled)
         if is_rival and not isinstance(outcome, Failed):
             self._aside[attempt] = outcome
-            self.dispatcher.close(attempt.number)
+            attempt.machine.answered += 1
         else:
             super().hear(outcome, now)
         self._judge(now)
@@ -48,11 +48,11 @@ class RacingSet(TaskSet):
                 racing |= late.left
         for attempt in [each for each in self._aside if not each.left.intersect(racing)]:
             if attempt in self._aside:
-                super().hear(self._aside.pop(attempt), now)
+                super().hear(self._aside[attempt], now)
 
     def _running(self) -> list[Attempt]:
         return [attempt for attempt in self.attempts.values() if attempt not in self._aside]
 
     def _close(self, attempt: Attempt) -> None:
-        self._aside.pop(attempt, None)
+        attempt.machine.answered -= self._aside.pop(attempt, None) is not None
         super()._close(attempt)

@@ -122,6 +122,12 @@ def test_an_output_that_was_set_aside_is_lost_with_its_worker():
     rig.require_exact()
 
 
+def test_a_job_that_is_cancelled_in_a_race_leaves_no_count_behind():
+    (rig := race()).count("a")
+    rig.planner.stop("j", 1)
+    assert {(m.tasks, m.answered) for m in rig.planner.pool.machines.values()} == {(0, 0)}
+
+
 def test_the_log_says_where_the_time_went():
     rig = pair().start()
     rig.count("a", seconds=0.03)

@@ -80,6 +80,7 @@ class Dispatcher:
         self.open: dict[int, Machine] = {}
         """The machine of each task that is still awaited."""
         self.owners: dict[int, Owner] = {}
+        self._aside: set[int] = set()
         self.is_behind = False
         """Whether work was put off to keep a step short, so that the next is due at once."""
         self.blame = Blame(tuning, pool.machines, note)
@@ -193,7 +194,15 @@ class Dispatcher:
         for machine in self._linked(self.open.values()):
             self._tell(machine, Urgency(self._key, False, need))
 
+    def set_aside(self, number: int) -> None:
+        """The task stays open, but its worker has done with it, and need not report as if busy."""
+        self._aside.add(number)
+        self.open[number].answered += 1
+
     def close(self, number: int) -> None:
+        if number in self._aside:
+            self._aside.remove(number)
+            self.open[number].answered -= 1
         self.open.pop(number).tasks -= 1
         self.owners.pop(number, None)
         self.timings.note_closed(number)

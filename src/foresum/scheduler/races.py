@@ -24,7 +24,7 @@ class RacingSet(TaskSet):
         is_rival = attempt.is_trusted and attempt.left.intersect(self._doubled)
         if is_rival and not isinstance(outcome, Failed):
             self._aside[attempt] = outcome
-            attempt.machine.answered += 1
+            self.dispatcher.set_aside(attempt.number)
         else:
             super().hear(outcome, now)
         self._judge(now)
@@ -54,5 +54,5 @@ class RacingSet(TaskSet):
         return [attempt for attempt in self.attempts.values() if attempt not in self._aside]
 
     def _close(self, attempt: Attempt) -> None:
-        attempt.machine.answered -= self._aside.pop(attempt, None) is not None
+        self._aside.pop(attempt, None)
         super()._close(attempt)

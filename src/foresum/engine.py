@@ -154,7 +154,7 @@ class Engine:
         self.use_time_zone(time_zone or "UTC")
 
     def _connect(self) -> None:
-        self._is_locked = False
+        self._is_locked, self._predicates = False, dict[str, Any]()
         self._db = duckdb.connect(
             config={
                 "threads": 1,
@@ -261,6 +261,27 @@ class Engine:
             yield
         finally:
             self._optimize_fully()
+
+    @contextmanager
+    def with_predicate(
+        self, name: str, type: str, test: Callable[[pa.ChunkedArray], pa.Array]
+    ) -> Iterator[None]:
+        """Meanwhile SQL may call the test, on one value. DuckDB runs it where it is written."""
+        tests = self._predicates
+        if name not in tests:  # DuckDB cannot drop a function, so it stays and looks its test up.
+            self._db.create_function(
+                name,
+                lambda x: tests[name](x),
+                [type],
+                "BOOL",
+                type=duckdb.func.ARROW,
+                side_effects=True,
+            )
+        try:
+            tests[name] = test
+            yield
+        finally:
+            tests[name] = None
 
     def _optimize_fully(self) -> None:
         try:

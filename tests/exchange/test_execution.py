@@ -89,7 +89,7 @@ def test_a_small_side_is_broadcast_and_the_large_one_does_not_move(logs, check, 
 
 def test_nothing_over_the_limit_on_lookups_is_broadcast_by_choice(logs, check):
     job, truth = join(logs, "views", "rare", "INNER", filters=True)
-    job.lookup_bytes = 100
+    job.lookup_bytes = 80
     assert not any(task.reads for _, task in check((job, truth)).ran if task.scan)
 
 

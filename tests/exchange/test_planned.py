@@ -30,11 +30,11 @@ def logs(tmp_path_factory):
 
 @pytest.fixture
 def rig(logs, tmp_path):
-    def make(sql, tuning=SMALL):
+    def make(sql, tuning=SMALL, **options):
         facts = {name: TableFacts(ROW, s.rows, is_large=True) for name, s in logs.scans.items()}
         graph = plan_query(Request(sql), facts, 0.0, small_bytes=0)
         scans = {each.id: logs.scans[each.scan.table] for each in graph.fragments if each.scan}
-        return Rig(Engine(), tmp_path, Job(graph, scans), tuning, workers=2)
+        return Rig(Engine(), tmp_path, Job(graph, scans, **options), tuning, workers=2)
 
     return make
 
@@ -53,6 +53,25 @@ def test_groups_that_prove_few_are_broadcast(logs, rig):
         ANTI JOIN (SELECT id FROM bots GROUP BY id HAVING count(*) > 100) USING (id)"""
     assert rows_of((played := rig(sql)).result()) == logs.rows(sql)
     assert all(t.reads for _, t in played.ran if t.scan and "views" in t.scan.chunks[0].path)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT v.note, count(*), count(r.n) FROM nulls v LEFT JOIN rare r USING (id) GROUP BY 1",
+        "SELECT count(*), sum(r.n) FROM rare r RIGHT JOIN views USING (id)",
+        "SELECT count(*), sum(n) FROM nulls ANTI JOIN rare USING (id)",
+        "SELECT id IN (SELECT id FROM rare), count(*) FROM nulls GROUP BY 1",
+        "SELECT count(r.n) FROM views v ASOF LEFT JOIN rare r ON v.id = r.id AND v.n > r.n",
+        """SELECT count(*), sum(r.n) FROM views v LEFT JOIN rare r USING (id)
+            JOIN (SELECT n FROM rare WHERE n < 3) s ON s.n = v.n % 7 + coalesce(r.n % 2, 0)""",
+    ],
+)
+def test_rows_that_can_have_no_match_do_not_move_though_the_join_keeps_them(logs, rig, sql):
+    played = rig(sql := f"{sql} ORDER BY ALL", lookup_bytes=400)
+    assert rows_of(played.result()) == logs.rows(sql)
+    reads = {(task.id, read.relation): read for _, task in played.ran for read in task.reads}
+    assert sum(read.rows for read in reads.values() if read.columns) < 10_000
 
 
 @pytest.mark.parametrize("loses_a_worker", [False, True])

@@ -24,7 +24,7 @@ def add(words: Words, hashes: Words) -> None:
 
 def may_have(words: Words, hashes: Words) -> npt.NDArray[np.bool_]:
     found = np.empty(len(hashes), np.bool_)
-    if are_worthwhile(len(hashes)):
+    if are_worthwhile(max(len(hashes), len(words))):  # A large filter meets many batches.
         loops.find_keys(words, _MASKS, hashes, found)
     else:
         places, masks = _bits(words, hashes)

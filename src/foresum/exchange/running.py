@@ -1,6 +1,6 @@
 """One task of a fragment: its relations are put in place, its SQL runs, and its rows are routed."""
 
-from collections.abc import Generator, Iterable, Iterator, Mapping
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -13,6 +13,7 @@ import pyarrow as pa
 from foresum.engine import Batches, Engine
 from foresum.exchange import bloom, routing
 from foresum.exchange.encoding import schema_of, typed
+from foresum.exchange.loops import Words
 from foresum.exchange.reader import read_batches
 from foresum.exchange.writer import PartitionWriter
 from foresum.fold import Partition
@@ -112,9 +113,7 @@ def _partition(
         select += f", {hashed} AS {_ROUTE}"
     if test := task.test:
         select += f", {routing.hash_sql(test.keys)} AS {_TEST}"
-        (piece,) = space.parts_of(next(r for r in task.reads if r.relation == test.relation))
-        ((_, data),) = piece.parts()
-        words = np.frombuffer(data, np.uint64)
+        words = _words(next(r for r in task.reads if r.relation == test.relation), space)
     writer = PartitionWriter(task.id, route, draft, space.buffer_bytes)
     with closing(_rows(engine, task, space, select)) as batches:
         for batch in batches:
@@ -125,6 +124,16 @@ def _partition(
                 homes = space.shards.homes(route.dealt[1], rows[route.dealt[0]])
             writer.add(rows.select(range(width)), rows[_ROUTE] if hashed else None, homes)
     return writer.close()
+
+
+def _words(read: ExchangeRead, space: Workspace) -> Words:
+    (piece,) = space.parts_of(read)
+    ((_, data),) = piece.parts()
+    return np.frombuffer(data, np.uint64)
+
+
+def _may_have(words: Words) -> Callable[[pa.ChunkedArray], pa.Array]:
+    return lambda hashes: pa.array(bloom.may_have(words, hashes.to_numpy()))
 
 
 def _build_filter(
@@ -179,6 +188,9 @@ def _query(
             tables[name := f"{held.relation}_batches"] = batches
             relations[held.relation] = f"SELECT {typed(held.columns) or SPREAD} FROM {name}"
     with ExitStack() as stack:
+        for read in (r for r in task.reads if not r.columns and f"{r.relation}(" in task.sql):
+            test = _may_have(_words(read, space))
+            stack.enter_context(engine.with_predicate(read.relation, "UBIGINT", test))
         if scan := task.scan:
             chunks = space.source.open(engine, scan.layout, scan.chunks, scan.columns)
             relations[scan.relation] = f"FROM {stack.enter_context(chunks).sql}"

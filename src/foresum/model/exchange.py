@@ -173,6 +173,10 @@ class KeyTest(Struct, frozen=True):
     keys: tuple[str, ...]
     relation: str
 
+    def failing_sql(self, rows: str) -> str:
+        """The rows that it would drop. In SQL, a filter that is read is a function of a hash."""
+        return f"FROM ({rows}) WHERE NOT {self.relation}(hash({', '.join(self.keys)}))"
+
 
 class RunFragment(Struct, frozen=True, tag=True):
     """Run some SQL over the relations that it names. The outcome is `Produced`, or for the

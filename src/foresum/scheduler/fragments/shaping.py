@@ -6,6 +6,8 @@ the workers still hold.
 
 The large side of a join waits until the other side has been measured. If that is small, it is
 broadcast, and the join runs inside the large side's own tasks, whose rows then never move.
+Otherwise a Bloom filter of its keys may tell which rows can have no match. Those are dropped or,
+if the join keeps them, are joined to nothing in a second scan, and so do not move either.
 """
 
 from collections.abc import Callable, Collection, Mapping, Sequence
@@ -20,12 +22,13 @@ from foresum.model.exchange import (
     AnyRoute,
     ByHash,
     ByRange,
+    KeyTest,
     ToAnswer,
     ToFilter,
     Together,
     parts_of,
 )
-from foresum.model.fragments import Fragment, Input, KeyFilter
+from foresum.model.fragments import Fragment, Input
 from foresum.model.shards import Sharding
 from foresum.model.snapshot import Answer
 from foresum.scheduler.dispatch import Dispatcher
@@ -55,7 +58,7 @@ from foresum.scheduler.fragments.stepping import MOVE, WAIT, Planning, Stepper
 
 INLINE_BYTES = 1 << 20
 """An answer that one task makes is sent in its outcome, up to this size."""
-FILTER_BITS, LEAST_FILTER_BITS, MOST_FILTER_BYTES = 16, 6, 16 << 20
+FILTER_BITS, LEAST_FILTER_BITS, MOST_FILTER_BYTES = 16, 3, 16 << 20
 """A Bloom filter's bits for each key, the fewest with which it is of use, and its largest size."""
 FRAME_ROWS = 16
 """Frames with fewer rows than this are mostly headers."""
@@ -63,6 +66,8 @@ TAIL_GRAINS = 4
 """An input of up to so many times `grain_bytes` is not worth a further exchange."""
 FILTERED_BYTES = 64
 """A filter is built only if so many bytes would pass it for each of its keys."""
+RESCANNED = 4
+"""It needs so many times more, if the rows that fail it must be scanned a second time."""
 
 
 @dataclass(frozen=True)
@@ -79,6 +84,8 @@ class Pipeline:
     """By the name of a side, what makes the rows that it lacks, as they have stayed in shards."""
     thinners: Mapping[str, Program] = field(default_factory=dict)
     """By the name of a side, what keeps only its rows that can matter."""
+    unmatched: "Pipeline | None" = None
+    """A scan that gives the rest of its rows: those of a join's side that were left behind."""
 
     @property
     def shared(self) -> int:
@@ -186,16 +193,19 @@ class Shaper:
         for read in fragment.inputs:
             if not read.is_whole and read is not large:
                 sides.append((yield from self._relation(fragment, read)))
+        unmatched = None
         if large:
             producer = self._graph.fragments[large.fragments[0]]
             below = yield from self._pipeline(producer)
             small, has_filter = sum(side.whole_size for side in sides), bool(producer.output.filter)
             pays = self._sizing.broadcasts(small, below.shared, below.size, has_filter=has_filter)
             if pays and small <= self._work.lookup_bytes:
-                tasks = self._tasks(below, small)
-                reads = yield from self._wholes(fragment, [*wholes, *sides], tasks)
-                program = program_of(self._work, fragment, reads, {large.relation: below.program})
-                return replace(below, program=program)
+                return (yield from self._fused(fragment, large, below, [*wholes, *sides], small))
+            bloom = None if stayers else (yield from self._matches(producer, below, sides))
+            if bloom:
+                unmatched = yield from self._unmatched(fragment, below, wholes, sides[0], bloom)
+                test = producer.output.keys, bloom
+                below = replace(below, program=_tested(below.program, test))
             yield from self._launch(producer, below)
             sides.append((yield from self._relation(fragment, large)))
             if stayers:
@@ -212,7 +222,53 @@ class Shaper:
         labels = (self._graph.fragments[read.fragments[0]].output.labels for read in hashed)
         key = ", ".join(next(filter(None, labels), ["its keys"]))
         thinners = thinners_of(self._work, fragment, reads)
-        return Pipeline(program, size, scan, sides, splittable, key, staying, thinners)
+        return Pipeline(program, size, scan, sides, splittable, key, staying, thinners, unmatched)
+
+    def _fused(
+        self, fragment: Fragment, large: Input, below: Pipeline, wholes: list[Relation], size: int
+    ) -> Planning[Pipeline]:
+        """The fragment, run in the tasks of its large side. Each reads `size` more bytes."""
+        reads = yield from self._wholes(fragment, wholes, self._tasks(below, size))
+
+        def fused(part: Pipeline) -> Pipeline:
+            program = program_of(self._work, fragment, [*reads], {large.relation: part.program})
+            return replace(
+                part, program=program, unmatched=part.unmatched and fused(part.unmatched)
+            )
+
+        return fused(below)
+
+    def _matches(
+        self, producer: Fragment, below: Pipeline, sides: list[Relation]
+    ) -> Planning[Read | None]:
+        """For a scan whose rows a join keeps, a Bloom filter of the other side, if one pays."""
+        output, tasks = producer.output, self._tasks(below)
+        if not (below.scan and output.spreads_nulls and len(sides) == 1 and tasks > 2):
+            return None
+        routes = [dataset.route for dataset in sides[0].datasets]
+        keys, *others = {route.keys for route in routes if isinstance(route, ByHash)}
+        if output.filter or others or below.shared * RESCANNED > below.size / tasks:
+            return None
+        return (yield from self._filter(producer, sides[0], keys, below.size / RESCANNED, tasks))
+
+    def _unmatched(
+        self,
+        fragment: Fragment,
+        below: Pipeline,
+        wholes: list[Relation],
+        side: Relation,
+        bloom: Read,
+    ) -> Planning[Pipeline]:
+        """The fragment over the large side's rows that fail the filter, and none of the other's."""
+        large = self._forecast.large_sides[fragment.id]
+        keys = self._graph.fragments[large.fragments[0]].output.keys
+        rows = below.program.passing_sql or below.program.sql
+        sql = KeyTest(keys, bloom.relation.name).failing_sql(rows)
+        failing = replace(below.program, sql=sql, wholes=(*below.program.wholes, bloom))
+        reads = yield from self._wholes(fragment, wholes, self._tasks(below))
+        reads.append(Read(side, side.bundle(0, 0), 0))
+        program = program_of(self._work, fragment, reads, {large.relation: failing})
+        return replace(below, program=program)
 
     def _in_one_task(self, fragment: Fragment) -> Planning[Pipeline | None]:
         """Fuses the fragment with the one before, if that reads little. Otherwise begins that."""
@@ -221,7 +277,7 @@ class Shaper:
         below = yield from self._pipeline(producer := self._graph.fragments[tail.fragments[0]])
         most = min(TAIL_GRAINS * self._tuning.grain_bytes, self._cap(fragment)[0])
         size = sum(side.whole_size for side in below.sides) + below.shared
-        if below.scan or below.staying or size > most:
+        if below.scan or below.staying or below.unmatched or size > most:
             yield from self._launch(producer, below)
             return None
         sides = yield from self._wholes(producer, below.sides, 1)
@@ -263,38 +319,31 @@ class Shaper:
     def _launch(self, fragment: Fragment, pipeline: Pipeline) -> Planning[None]:
         """Ends once the fragment has all its splits."""
         program, tasks = pipeline.program, self._tasks(pipeline)
-        target = max(pipeline.size / tasks, self._tuning.grain_bytes / 2)
         if fragment.id in self._partial:
             spread = tuple(each.with_read(kind="spread") for each in program.shards)
             program = replace(program, shards=spread, passing_sql=None)
         keys = fragment.output.filter
         if keys and tasks > 2 and self._partial.isdisjoint([fragment.id, *keys.fragments]):
-            bloom = yield from self._filter(fragment, keys, pipeline.size, tasks)
-            if bloom:  # most rows are about to be dropped, so to group them first would be waste
-                sql = program.passing_sql or program.sql
-                program = replace(program, sql=sql, test=(keys.keys, bloom), passing_sql=None)
-        stage = self._new_stage(program)
-        rows = pipeline.scan.rows if pipeline.scan else sum(side.rows for side in pipeline.sides)
-        stage.rows_per_byte = rows / max(1, pipeline.size)
-        into = self._datasets[fragment.id] = Dataset(self._route(fragment, tasks))
+            rare = yield from self._relation(fragment, Input("rare_side", keys.fragments, True))
+            bloom = yield from self._filter(fragment, rare, keys.their_keys, pipeline.size, tasks)
+            program = _tested(program, (keys.keys, bloom)) if bloom else program
+        rest = pipeline.unmatched
+        every = tasks + (self._tasks(rest) if rest else 0)
+        stage = self._stage_of(pipeline, program)
+        into = self._datasets[fragment.id] = Dataset(self._route(fragment, every))
+        if rest:
+            own = _tested(rest.program, program.test) if program.test else rest.program
+            (again := self._stage_of(rest, own)).is_second_scan = True
+            yield from self._split_scan(again, rest, into)
         if pipeline.scan:
-            assert program.scan
-            for sharded in (each for each in program.shards if each.wanted):
-                size = pipeline.size / len(sharded.wanted)
-                for shards in sharded.groups(target / size):
-                    stage.add_split(into, (-1, *shards), size * len(shards), shards=shards)
-                    yield MOVE
-            splits = pipeline.scan.splits(program.scan.columns, target)
-            for number, (chunks, size) in enumerate(splits):
-                stage.add_split(into, (number,), size, chunks=chunks)
-                yield MOVE
+            yield from self._split_scan(stage, pipeline, into)
         elif pipeline.sides:
             if pipeline.staying:
                 yield from self._run_on_shards(replace(pipeline, program=program), into)
             consumer = Consumer(
                 stage,
                 into,
-                min(target, self._tuning.task_bytes),
+                min(self._target(pipeline), self._tuning.task_bytes),
                 pipeline.splittable,
                 pipeline.thinners,
                 pipeline.key,
@@ -306,8 +355,31 @@ class Shaper:
         else:
             stage.add_split(into, (), 0)
         into.is_closed = True
-        if isinstance(into.route, ToAnswer) and len(stage.wanted) == 1:
+        if isinstance(into.route, ToAnswer) and len(stage.wanted) == 1 and not rest:
             into.route = structs.replace(self._work.answer, inline_bytes=INLINE_BYTES)
+
+    def _target(self, pipeline: Pipeline) -> float:
+        """The bytes that each of its tasks should read."""
+        return max(pipeline.size / self._tasks(pipeline), self._tuning.grain_bytes / 2)
+
+    def _stage_of(self, pipeline: Pipeline, program: Program) -> Stage:
+        stage = self._new_stage(program)
+        rows = pipeline.scan.rows if pipeline.scan else sum(side.rows for side in pipeline.sides)
+        stage.rows_per_byte = rows / max(1, pipeline.size)
+        return stage
+
+    def _split_scan(self, stage: Stage, pipeline: Pipeline, into: Dataset) -> Planning[None]:
+        program, target = stage.program, self._target(pipeline)
+        assert program.scan and pipeline.scan
+        first = (-2,) * stage.is_second_scan
+        for sharded in (each for each in program.shards if each.wanted):
+            size = pipeline.size / len(sharded.wanted)
+            for shards in sharded.groups(target / size):
+                stage.add_split(into, (*first, -1, *shards), size * len(shards), shards=shards)
+                yield MOVE
+        for number, (chunks, size) in enumerate(pipeline.scan.splits(program.scan.columns, target)):
+            stage.add_split(into, (*first, number), size, chunks=chunks)
+            yield MOVE
 
     def _run_on_shards(self, pipeline: Pipeline, into: Dataset) -> Planning[None]:
         """Adds a split for each shard, which makes the staying sides and reads what was dealt."""
@@ -346,10 +418,9 @@ class Shaper:
         return Together()
 
     def _filter(
-        self, fragment: Fragment, keys: KeyFilter, size: float, tasks: int
+        self, fragment: Fragment, rare: Relation, keys: tuple[str, ...], size: float, tasks: int
     ) -> Planning[Read | None]:
         """A Bloom filter of the rare side's keys, if they are few enough to make one pay."""
-        rare = yield from self._relation(fragment, Input("rare_side", keys.fragments, True))
         room = 8 * min(self._work.lookup_bytes, MOST_FILTER_BYTES)
         if rare.rows * FILTERED_BYTES > size or rare.rows * LEAST_FILTER_BITS > room:
             return None
@@ -357,15 +428,20 @@ class Shaper:
             return None
         rare = yield from self._relays(fragment).merged(rare, self._tuning.most_sources)
         words = max(1, min(rare.rows * FILTER_BITS, room) // 64)
-        into = Dataset(ToFilter(keys.their_keys, words))
+        into = Dataset(ToFilter(keys, words))
         stage = self._new_stage(Program(fragment.id, f"FROM {rare.name}", rare.columns))
         stage.add_split(into, (), rare.size, [rare.whole()])
         into.is_closed = True
         yield from measured(into)
-        bloom = yield from Relation.of("filter", (), [into])
+        bloom = yield from Relation.of(name_of(fragment, "filter"), (), [into])
         (read,) = yield from self._wholes(fragment, [bloom], tasks)
         return read
 
     def _name_skew(self, words: str) -> None:
         self.skew.append(words)
         self._dispatcher.note(words)
+
+
+def _tested(program: Program, test: tuple[tuple[str, ...], Read]) -> Program:
+    """Most rows are about to be dropped, so to group them first would be waste."""
+    return replace(program, sql=program.passing_sql or program.sql, test=test, passing_sql=None)

@@ -127,6 +127,8 @@ class Stage(TaskSet):
         """The bytes of its outputs so far."""
         self.rows_per_byte = inf
         """Of the splits' sizes, if it is known."""
+        self.is_second_scan = False
+        """Whether another stage has read its chunks, so that they are no progress."""
         self._grouped_bytes = self._groups = 0.0
         """What the splits that ran the whole SQL have read, and the rows that they gave."""
         self._splits: list[Split] = []
@@ -383,7 +385,8 @@ class Stage(TaskSet):
         self.size += split.output.size()
         dealt = (e.read for e in self.program.shards if e.read.kind != "spread")
         share = sum(len(read.chunks) / read.sharding.count for read in dealt)
-        self._outputs.chunks_read += len(split.chunks) + share * len(split.shards)
+        if not self.is_second_scan:
+            self._outputs.chunks_read += len(split.chunks) + share * len(split.shards)
         self._outputs.cpu_left -= split.cpu
 
 

@@ -57,6 +57,8 @@ def number_integers(
             number = slots[_home(block[i], shift)]
             numbers[i] = number = np.uint32(number * (values[number] == block[i]))
             misses += number == 0
+        for i in range(len(block) if misses and len(slots) > _CACHED_SLOTS else 0):
+            _ask_for(values, slots[_home(block[i], shift) + _ONE & mask] * (numbers[i] == 0))
         for i in range(len(block) if misses else 0):
             if numbers[i]:
                 continue

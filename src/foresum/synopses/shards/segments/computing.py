@@ -53,7 +53,8 @@ def compute(at: Any, code: Any) -> None:
     count = 1 if is_constant else int64s_at(at)[m.CHOSEN_COUNT]
     out[m.NULLS], out[m.IS_CONSTANT], out[m.FILLED] = max(a[m.NULLS], b[m.NULLS]), is_constant, 1
     if op < m.COMPARE:
-        _with_nulls(at, code, count)
+        if a[m.NULLS] | b[m.NULLS] | c[m.NULLS] or not _without_nulls(code, count):
+            _with_nulls(at, code, count)
         return
     if out[m.NULLS] == m.SOME:
         valid, x, y = valid_of(at, code[m.OUT]), valid_of(at, code[m.A]), valid_of(at, code[m.B])
@@ -70,6 +71,28 @@ def compute(at: Any, code: Any) -> None:
         _arithmetic(at, code, count)
     else:
         _unary(code, count)
+
+
+@routine
+def _without_nulls(code: Any, count: Any) -> bool:
+    """Does the same as `_with_nulls` where no operand is null, and says whether it could."""
+    op, out = code[m.OP], int64s_at(code[m.OUT] + m.VALUES_AT)
+    if op == m.IS_NULL:
+        make_constant(code[m.OUT], 0, True)
+        return True
+    is_true = int64s_at(code[m.A])[m.IS_CONSTANT] and int64s_at(code[m.A] + m.VALUES_AT)[0]
+    if op == m.INDEX or (op == m.ONLY_IF and not is_true):
+        return False
+    b, c = int64s_at(values_of(code[m.B], count)), int64s_at(values_of(code[m.C], count))
+    a, is_or = int64s_at(values_of(code[m.A], count)), code[m.X]
+    for i in range(count if op == m.ONLY_IF else 0):
+        out[i] = b[i]
+    for i in range(count if op == m.JUNCTION else 0):
+        out[i] = ((a[i] == is_or) | (b[i] == is_or)) == (is_or != 0)
+    for i in range(count if op == m.CHOOSE else 0):
+        mask = -np.int64(a[i] != 0)
+        out[i] = b[i] & mask | c[i] & ~mask
+    return True
 
 
 @routine

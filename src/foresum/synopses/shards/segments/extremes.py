@@ -21,6 +21,7 @@ from foresum.synopses.shards.segments.fetching import (
     unit_of,
     value_of,
 )
+from foresum.synopses.shards.segments.pages import rest_unit
 from foresum.synopses.shards.segments.selecting import count_set
 
 
@@ -56,7 +57,7 @@ def keep_best_of(at: Any, code: Any) -> None:
     unit, count = unit_of(column, 0), state[m.CHOSEN_COUNT]
     base = 0 if column[m.FORM] == m.LISTED else column[m.ORIGIN] - unit
     hope = base + unit * head[m.MOST_CODE if flip < 0 else m.LEAST_CODE]
-    if _bound(column, hope, _rest(column, 0), flip) <= _weakest(at, code[m.X]):
+    if _bound(column, hope, _rest(at, column, 0, flip), flip) <= _weakest(at, code[m.X]):
         return
     starts = int64s_at(at + m.LOWS_AT)
     rows, chosen = codes_at(at + m.RIVALS_AT), codes_at(at + m.CHOSEN_AT)
@@ -84,7 +85,7 @@ def _mark_rivals(at: Any, code: Any, plane: Any, count: Any) -> None:
     totals, marks = int64s_at(int64s_at(at)[m.TOTALS] + 8 * code[m.X]), bytes_at(at + m.MARKS_AT)
     codes, owners = codes_at(at + m.CODES_AT), codes_at(at + m.RIVAL_GROUPS_AT)
     starts, bounds = int64s_at(at + m.LOWS_AT), int64s_at(at + m.HIGHS_AT)
-    unit, rest = unit_of(column, plane), _rest(column, plane) * (flip < 0)
+    unit, rest = unit_of(column, plane), _rest(at, column, plane, flip)
     is_plain = column[m.FORM] == m.WHOLE and column[m.MOST] <= m.TOP - rest
     for i in range(count):
         starts[i] += codes[i] * unit
@@ -115,18 +116,22 @@ def _keep_rivals(at: Any, count: Any) -> Any:
 
 
 @helper
-def _rest(column: Any, plane: Any) -> Any:
-    """Gives the most that the planes after this one add to a number."""
-    return unit_of(column, plane) - 1 if plane < column[m.PLANES] - 1 else 0
+def _rest(at: Any, column: Any, plane: Any, flip: Any) -> Any:
+    """Gives the best that the planes after this one may add to a number of the leaf."""
+    most = unit_of(column, plane) - 1 if plane < column[m.PLANES] - 1 else 0
+    if plane or not column[m.RESTS]:
+        return most * (flip < 0)
+    parts = codes_at(column[m.RESTS])[2 * int64s_at(at)[m.LEAF] + (flip < 0)]
+    return min(parts * rest_unit(unit_of(column, 0)), most)
 
 
 @helper
 def _bound(column: Any, start: Any, rest: Any, flip: Any) -> Any:
-    """Gives the best total of a number from `start` to `rest` above that, or of a listed code."""
+    """Gives the total for the number that is `rest` above `start`, or for a listed code."""
     if column[m.FORM] == m.LISTED:
         value = int64s_at(column[m.ENTRIES])[start]
     else:
-        more = min(np.uint64(rest if flip < 0 else 0), np.uint64(column[m.MOST]) - np.uint64(start))
+        more = min(np.uint64(rest), np.uint64(column[m.MOST]) - np.uint64(start))
         number = max(start + np.int64(more), column[m.LEAST])
         value = value_of(column[m.FORM], column[m.SCALE], number)
     return np.uint64((rank_of(value) if column[m.IS_FLOAT] else value) ^ flip)

@@ -90,11 +90,14 @@ class Stored(Struct, frozen=True, array_like=True, gc=False):
     """This is DuckDB's type."""
     is_derived: bool = False
     """Whether its planes are another column's. Its dictionary has an entry for each code."""
+    rests: Region = Region(0, 0)
+    """A time has two uint32 for each leaf: the least and the most that its finer planes add."""
 
     @property
     def size(self) -> int:
         own = () if self.is_derived else self.planes
-        return self.dictionary.size + sum(plane.heads.size + plane.pages.size for plane in own)
+        size = self.dictionary.size + self.rests.size
+        return size + sum(plane.heads.size + plane.pages.size for plane in own)
 
 
 class Footer(Struct, frozen=True, array_like=True):

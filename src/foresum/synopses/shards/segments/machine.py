@@ -27,11 +27,11 @@ WHOLE, SCALED, SINGLE, DOUBLE, BITS, LISTED = range(6)
 # One column of one segment is followed by its planes. `ENTRIES` and `NUMBERS` are addresses of the
 # value and the shard's own number for each code. `UNPAID` is what is left to charge for them.
 # `ORDER` has the codes in the order of their values.
-# It and `NUMBERS` are 0 where they would only give each code back.
+# It and `NUMBERS` are 0 where they would only give each code back. `RESTS` may be 0 too.
 FORM, IS_FLOAT, ORIGIN, LEAST, MOST, SCALE, CODES, HAS_NULLS, PLANES = range(9)
-ENTRIES, NUMBERS, ORDER, DICTIONARY_BYTES, PAID_AT, UNPAID, FIRST_PLANE = range(9, 16)
+ENTRIES, NUMBERS, ORDER, DICTIONARY_BYTES, PAID_AT, UNPAID, RESTS, FIRST_PLANE = range(9, 17)
 UNIT, HEADS, PAGES, NOTES, PLANE_SIZE = range(5)
-MOST_PLANES = 5
+MOST_PLANES, REST_PARTS = 5, 2**31
 COLUMN_SIZE = FIRST_PLANE + MOST_PLANES * PLANE_SIZE
 
 # A segment has a count of leaves, and the address of the row at which each starts.

@@ -19,7 +19,7 @@ from typing import Any
 
 import numpy as np
 
-from foresum.native import Codes, address_of, compiled, helper, include, routine
+from foresum.native import Codes, Int64s, address_of, compiled, helper, include, routine
 from foresum.native.memory import (
     LANES,
     add_up_lanes,
@@ -51,6 +51,34 @@ def pack(codes: Codes, order: Codes, starts: Codes, has_nulls: bool) -> tuple[Co
     held = np.empty(2 * m.ROOM, np.uint32)
     size = _pack(codes, order, starts, has_nulls, heads, address_of(held), address_of(words))
     return heads, words[: size // 4]
+
+
+def rests(planes: list[Codes], units: tuple[int, ...], order: Codes, starts: Codes) -> Codes:
+    """Bounds for each leaf what all planes but the first add to a row, in `rest_unit`s."""
+    out, addresses = np.empty(2 * len(starts), np.uint32), [address_of(each) for each in planes]
+    _rests(np.array(addresses, np.int64), np.array(units, np.int64), order, starts, out)
+    return out[:-2]
+
+
+@helper
+def rest_unit(first_unit: Any) -> Any:
+    return first_unit // m.REST_PARTS + 1
+
+
+@compiled
+def _rests(planes: Int64s, units: Int64s, order: Codes, starts: Codes, out: Codes) -> None:
+    """Only the rows at the ends of the second plane need the others."""
+    seconds = codes_at(planes[1])
+    for leaf in range(len(starts) - 1):
+        least, most = m.TOP, 0
+        for row in order[starts[leaf] : starts[leaf + 1]]:
+            rest = seconds[row] * units[1]
+            if rest < least or rest + units[1] > most:
+                for plane in range(2, len(planes)):
+                    rest += codes_at(planes[plane])[row] * units[plane]
+                least, most = min(least, rest), max(most, rest)
+        out[2 * leaf] = least // rest_unit(units[0])
+        out[2 * leaf + 1] = most // rest_unit(units[0]) + 1
 
 
 @helper

@@ -188,6 +188,7 @@ class Shard:
             fields = [stored.form, stored.is_float, stored.origin, stored.least, stored.most]
             fields += [stored.scale, stored.codes, stored.nulls > 0, len(stored.planes)]
             fields += [0, 0, 0, stored.dictionary.size, 0, 0]
+            fields += [kept(segment.read(stored.rests)) if stored.rests.size else 0]
             for plane in stored.planes:
                 if plane not in opened.planes:
                     heads, notes = map(kept, segment.heads(plane))

@@ -90,7 +90,7 @@ def write(
             encoded[name], sources[name] = lean, child
     with drafted(path) as draft, draft.open("wb", 1 << 20) as out:
         stored = {
-            name: replace(_put(out, each, order, starts), kind=kinds.get(name, ""))
+            name: _put(out, each, kinds.get(name, ""), order, starts)
             for name, each in encoded.items()
         }
         for name, child in sources.items():
@@ -131,11 +131,14 @@ def _extent(values: np.ndarray, owners: Codes, unit: float, totals: Doubles) -> 
     return Extent(*(inf if isnan(end) else end for end in ends))
 
 
-def _put(out: BinaryIO, encoded: Encoded, order: Codes, starts: Codes) -> Stored:
+def _put(out: BinaryIO, encoded: Encoded, kind: str, order: Codes, starts: Codes) -> Stored:
     planes = list[Plane]()
     for unit, codes in zip(encoded.units, encoded.planes, strict=True):
         heads, words = pages.pack(codes, order, starts, has_nulls=not planes)
         planes.append(Plane(unit, file.put(out, heads), file.put(out, words, is_checked=False)))
     data, size = dictionaries.packed(encoded)
     stored = replace(encoded.stored, dictionary=file.put(out, data), dictionary_size=size)
-    return replace(stored, planes=tuple(planes))
+    if forms.minute_of(kind) and planes[1:]:
+        rests = pages.rests(encoded.planes, encoded.units, order, starts)
+        stored = replace(stored, rests=file.put(out, rests))
+    return replace(stored, planes=tuple(planes), kind=kind)

@@ -18,6 +18,7 @@ from foresum.model.types import INTEGERS, is_moment
 from foresum.sql.expression import column
 from foresum.sql.summary import Summaries
 from foresum.synopses.shards.segments.machine import LEAF_ROWS
+from foresum.synopses.shards.segments.programs import program_of
 
 LEAF_SKEW, ROW_SKEW = 0.55, 0.25
 """Filters favour common values. One that should meet 1/n of the leaves, or of the rows in a leaf,
@@ -29,6 +30,8 @@ ROW_BYTES = 0.4
 """These are read of each row that is met, to test it."""
 COLUMN_CPU, KEPT_CPU, GROUP_CPU = 1e-9, 1e-8, 5e-8
 """For each value that is used, each that is kept to be counted or sorted, and each group."""
+DECODED_CPU, TEXT_KEY_CPU = 6e-8, 3e-8
+"""For each row that the loop leaves to DuckDB, and each whose key is a text that the plan uses."""
 USUAL_VALUES, USUAL_PERIODS = 1000, 100
 """A column that the summaries do not tell of has so many values, and any other key so many."""
 KEPT_VALUES = ("count_distinct", "quantile_cont", "quantile_disc", "holistic")
@@ -66,11 +69,17 @@ def effort_of(
     size = rows * ROW_BYTES * bool(names)
     cpu = len(spans) * costs.SEGMENT_CPU + rows * costs.SHARD_ROW_CPU + groups * GROUP_CPU
     cpu += kept * KEPT_CPU * keeps_values(plan)
+    cpu += kept * TEXT_KEY_CPU * bool(key and key.type == "VARCHAR" and key.name in plan.columns)
     widths = _widths(shards.design)
     for sql, name in names.items():
         used = kept * _share_used(plan, sql)
         size, cpu = size + used * widths.get(name, 1.0), cpu + used * COLUMN_CPU
     return Effort(rows, size, cpu)
+
+
+def decoding_cpu(program: bytes, rows: float) -> float:
+    """Gives what so many rows cost besides, if the loop cannot run the whole of their plan."""
+    return 0.0 if not program or program_of(program).is_whole else rows * DECODED_CPU
 
 
 def keeps_values(plan: Plan) -> bool:

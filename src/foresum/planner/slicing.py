@@ -14,27 +14,22 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from foresum.engine import Engine
-from foresum.estimate.gamma import Floats
 from foresum.estimate.shards.significance import swollen
 from foresum.estimate.shards.slices import Ends
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
 from foresum.model.exchange import ShardRows
-from foresum.model.fragments import FragmentGraph, TableRead
+from foresum.model.fragments import FragmentGraph
 from foresum.model.job import Request
-from foresum.model.shards import Facts, heavy_list, marks_in
 from foresum.model.slices import HEAVY_SHARE, KeySlice
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Column, Table
-from foresum.model.types import INTEGERS, is_moment
+from foresum.model.types import INTEGERS
 from foresum.plan import Tree, cut
 from foresum.plan.slicing import (
-    Amount,
-    KeyFacts,
     NoSlice,
     Outer,
     Unbounded,
@@ -45,15 +40,15 @@ from foresum.plan.slicing import (
     slice_tree,
 )
 from foresum.plan.tree import Scan
+from foresum.planner.keyed import KeyedTable, heavy_lists, most_by_range
 from foresum.sql.mistake import pointing_into
-from foresum.sql.summary import Summaries
-from foresum.synopses.shards.census import largest_key
 from foresum.synopses.shards.dealing import KEY_TYPES
 from foresum.synopses.shards.segments import can_store
 
 Tables = Mapping[str, tuple[Table, Synopsis | None]]
 
-LEAST_SHARDS, MOST_BITS, MOST_THIN_BITS = 16, 12, 14
+MOST_BITS, MOST_THIN_BITS = 12, 14
+"""The hash has up to `2**MOST_BITS` ranges, or more so that each has just one thin shard."""
 FINER_BITS = 4
 """A shard has `2**FINER_BITS` ranges. To read a shard costs far less than to join it, so a slice
 takes a little of many shards, and many workers share it."""
@@ -100,117 +95,27 @@ class SlicePlan(NamedTuple):
         )
 
 
-class _Keyed:
-    """One large table, with its shards by one column."""
-
-    def __init__(self, table: Table, synopsis: Synopsis | None, key: str) -> None:
-        self.table, self.key = table, key
-        self.known = Summaries(table.layout, (synopsis or table).summaries)
-        read = filter(None, (synopsis.shards, *synopsis.thin) if synopsis else ())
-        self.own = [each for each in read if each.sharding.key and each.sharding.key.name == key]
-        kinds = {(bool(each.sharding.thin), each.sharding.keeps_spread): each for each in self.own}
-        self.whole, self.thin = kinds.get((False, True)), kinds.get((True, False))
-        if self.whole and self.whole.sharding.count < LEAST_SHARDS:
-            self.own, self.whole = [each for each in self.own if each is not self.whole], None
-        self.best = self.whole or self.thin
-
-    def thin_rows(self, read: TableRead) -> Iterator[ShardRows]:
-        names, layout = [column.name for column in read.columns], self.table.layout
-        for thin in (each for each in self.own if each.sharding.thin and all(each.holders)):
-            if spans := [s for s in thin.spans if set(read.columns).issubset(s.columns)]:
-                stored = sum(
-                    s.size / (layout.share([c.name for c in s.columns]) or 1) for s in spans
-                )
-                rows, size = sum(span.rows for span in spans), int(stored * layout.share(names))
-                chunks, count = ChunkSet().union(*(s.chunks for s in spans)), thin.sharding.count
-                what = read.columns, thin.sharding, tuple(span.name for span in spans), chunks
-                yield ShardRows("", *what, rows // count, size // count)
-
-    def heavy_rows(self, heavy: bytes, rows: int) -> float:
-        """Gives how many of the table's rows are of null or of these keys, or a guess."""
-        wanted = KeySlice(self.key, MOST_BITS, ChunkSet(), heavy, True)
-        apart = (
-            each for each in self.own if each.sharding.thin and wanted.is_within(each.sharding)
-        )
-        return min((sum(span.rows for span in s.spans) for s in apart), default=HEAVY_SHARE * rows)
-
-    def ends(self, column: str) -> Ends:
-        known, kind, ends = self.known, self.known.types[column], {}
-        for end in ("min", "max") if kind in INTEGERS or is_moment(kind) else ():
-            if known.is_complete(end, column):
-                ends[end] = pa.repeat(
-                    pc.call_function(end, [known.table[known.name(end, column)]]), 1
-                )
-        return Ends(kind, ends.get("min"), ends.get("max"), known.has_nulls(column))
-
-    def share_served(self, read: TableRead, wanted: KeySlice) -> float:
-        """Gives the share of the chunks whose part of the slice is in shards by the key."""
-        everything, names, served = self.table.everything, [c.name for c in read.columns], 0
-        for shards in self.own:
-            if wanted.is_within(shards.sharding):
-                own = (s.chunks.intersection_cardinality(everything) for s in shards.serving(names))
-                served = max(served, sum(own))
-        return served / max(len(everything), 1)
-
-    @np.errstate(all="ignore")
-    def facts(self, bits: int, heavy: bytes, first: ChunkSet) -> KeyFacts:
-        """All the rows that no shards have counted could be one key's."""
-        known, none, marks = self.known, ChunkSet(), marks_in(heavy)
-        shards, thin = (
-            each if each and marks_in(each.sharding.heavy) <= marks else None
-            for each in (self.whole, self.thin)
-        )
-
-        def rows_outside(chunks: ChunkSet) -> float:
-            is_outside = ~np.isin(self.table.ids, chunks.to_array())
-            return float(np.fmin(known.rows[is_outside].sum(), inf))
-
-        def most(name: str, column: str | None = None) -> float:
-            by_range = _by_range(shards.fact(name, column) if shards else None, bits)
-            return float(np.delete(by_range, [*first]).max())
-
-        counted, largest = none, Facts()
-        for own in thin.spans if thin else ():
-            if own.census:
-                counted, largest = counted | own.chunks, largest + largest_key([own.census], marks)
-        amounts = {}
-        for name in filter(known.is_number, known.types):
-            span, spans = known.span(name), shards.serving([name]) if shards else []
-            ends = Amount(float(span.low.min(initial=inf)), float(span.high.max(initial=-inf)))
-            ways = [(most("peak", name), spans)]
-            if thin and name in largest.columns:
-                spans = [s for s in thin.serving([name]) if s.census and name in s.census.columns]
-                ways.append((largest.columns[name].peak, spans))
-            outside = (
-                (x, rows_outside(none.union(none, *(s.chunks for s in own)))) for x, own in ways
-            )
-            amounts[name] = ends._replace(mass=min(x + ends.in_rows(n).mass for x, n in outside))
-        rows = most("key_rows") + rows_outside(shards.chunks if shards else none)
-        rows = min(rows, largest.key_rows + rows_outside(counted)) if counted else rows
-        return KeyFacts(self.key, max(rows, 1.0), amounts, known.has_nulls(self.key))
-
-
 def plan_slices(
     tree: Tree,
     tables: Tables,
     request: Request,
-    engine: Engine | None = None,
-    lookups: Mapping[str, pa.Table] = {},
+    engine: Engine,
+    lookups: Mapping[str, pa.Table],
 ) -> tuple[Tree, SlicePlan]:
     """`tables` has the large ones. Raises `NoSlice` if the query can have no early answer."""
 
     @cache
     def ask(sql: str) -> float:
         with suppress(QueryError):
-            if engine and sum(map(len, lookups.values())) <= MOST_ASKED:
+            if sum(map(len, lookups.values())) <= MOST_ASKED:
                 return float(engine.query(sql, **lookups)[0][0].as_py() or 0)
         return inf
 
     refusals = []
     for keys in _keys_of(tree, tables):
-        keyed = {name: _Keyed(*tables[name], key) for name, key in keys.items()}
+        keyed = {name: KeyedTable(*tables[name], key) for name, key in keys.items()}
         dealt = [each for each in keyed.values() if each.best]
-        for heavy in dict.fromkeys(_heavy_lists(dealt) if dealt else ()):
+        for heavy in dict.fromkeys(heavy_lists(dealt) if dealt else ()):
             try:
                 return _plan(tree, keyed, heavy, request, ask)
             except Unbounded as refusal:
@@ -239,12 +144,8 @@ def _keys_of(tree: Tree, tables: Tables) -> Iterator[dict[str, str]]:
         own = (c.name for c in ids(name) if c.type == key.type or {c.type, key.type} <= INTEGERS)
         return [key.name] if name == largest else sorted(own, key=lambda n: n != key.name)
 
-    largest, refusals, is_found = (
-        max(read, key=lambda n: tree.tables[n].rows, default=""),
-        [],
-        False,
-    )
-    firsts = ids(largest) if largest else []
+    largest = max(read, key=lambda name: tree.tables[name].rows, default="")
+    firsts, refusals, is_found = ids(largest) if largest else [], [], False
     for key in firsts:
         for columns in islice(
             product(*(alike(n, key) for n in read)), 1 + MOST_TRIES // len(firsts)
@@ -263,7 +164,7 @@ def _keys_of(tree: Tree, tables: Tables) -> Iterator[dict[str, str]]:
 
 def _plan(
     tree: Tree,
-    keyed: dict[str, _Keyed],
+    keyed: dict[str, KeyedTable],
     heavy: bytes,
     request: Request,
     ask: Callable[[str], float],
@@ -274,7 +175,7 @@ def _plan(
     bits = max([bits, *(min(each.thin + each.bits, MOST_THIN_BITS) for each in thin)])
     first = ChunkSet()
     if not any(each.thin for each in dealt):  # thin shards would lack most such ranges
-        largest = [_by_range(k.whole.fact("key_rows"), bits) for k in keyed.values() if k.whole]
+        largest = [most_by_range(k.whole.fact("key_rows"), bits) for k in keyed.values() if k.whole]
         first = swollen(largest, int(MOST_FIRST * (1 << bits)))
     facts = {name: each.facts(bits, heavy, first) for name, each in keyed.items()}
     totals, outer = slice_tree(tree, facts, zone := request.time_zone, ask)
@@ -284,10 +185,8 @@ def _plan(
     elif outer.plan.is_series and len(ends) < len(outer.plan.keys) and not outer.groups_sql:
         raise NoSlice("nothing tells which rows the series can have, and a slice may miss one")
     has_heavy = heavy or first or any(each.known.has_nulls(each.key) for each in keyed.values())
-    needs_heavy, keys = (
-        bool(has_heavy) and not outer.counts_keys,
-        {n: k.key for n, k in keyed.items()},
-    )
+    needs_heavy = bool(has_heavy) and not outer.counts_keys
+    keys = {name: each.key for name, each in keyed.items()}
     rows = {name: tree.tables[name].rows for name in keyed}
     heavy_rows = sum(each.heavy_rows(heavy, rows[name]) for name, each in keyed.items())
     is_even = not needs_heavy or heavy_rows <= MOST_UNSPLIT
@@ -327,21 +226,3 @@ def _plan(
     if not tiers or (plan.needs_heavy and not is_cheap(plan.first, True)):
         raise NoSlice(UNSTORED)
     return totals, plan._replace(tiers=tiers, heavy_share=heavy_rows / max(sum(rows.values()), 1))
-
-
-def _heavy_lists(tables: list[_Keyed]) -> Iterator[bytes]:
-    """Gives the keys to leave out of the sample: all large ones, or those that can be counted."""
-    samples = [shards for each in tables for shards in (each.whole, each.thin) if shards]
-    heavy = set[int]().union(*(marks_in(shards.sharding.heavy) for shards in samples))
-    large = heavy.union(*(shards.large_keys for shards in samples))
-    yield heavy_list(large)
-    for each in tables:
-        if not each.whole:
-            large &= set[int]().union(*(marks_in(shards.sharding.heavy) for shards in each.own))
-    yield heavy_list(heavy | large)
-
-
-def _by_range(fact: Floats | None, bits: int) -> Floats:
-    if fact is None:
-        return np.full(1 << bits, inf)
-    return np.asarray(fact.repeat(max((1 << bits) // len(fact), 1)).reshape(1 << bits, -1).max(1))

@@ -31,7 +31,8 @@ SET_UPS = 6
 """A slice is so many times as long as it takes to hash its lookups, which each slice does anew."""
 SHARED_CALL_CPU = 0.02
 """Reads that take no more together share a call, though they may share no bytes."""
-SHARED_DELAY, SHARED_GAIN = 0.1, 3
+LEAST_OVERLAP = 0.4
+SHARED_DELAY, SHARED_GAIN = 0.15, 3
 """Others may delay a read by this share of the time that it has waited, if they each add a third of
 their own time."""
 
@@ -81,13 +82,13 @@ def shared_read(machine: MachineClass, tuning: WorkerTuning, queue: Queue, leade
 
 
 def _reads_alike(leader: Work, work: Work) -> bool:
-    """Whether the leader should read most of the other's bytes."""
+    """Whether the leader should read much of the other's bytes."""
     ours, theirs = leader.task, work.task
     assert isinstance(ours, ShardRead) and isinstance(theirs, ShardRead)
     columns = work.job.brief.plan.columns
     share = len(set(columns).intersection(leader.job.brief.plan.columns)) / max(1, len(columns))
     share *= len(set(theirs.shards).intersection(ours.shards)) / len(theirs.shards)
-    return share * min(1.0, ours.size / max(1, theirs.size)) >= 1 - 1 / SHARED_GAIN
+    return share * min(1.0, ours.size / max(1, theirs.size)) >= LEAST_OVERLAP
 
 
 def _likeness(work: Work) -> tuple[object, ...] | None:

@@ -8,6 +8,7 @@ from foresum.model.errors import OutOfMemory
 from foresum.synopses.census import census
 from foresum.synopses.shards import dealing
 from foresum.synopses.shards.building import choosing, dealer, spans, writer
+from tests.samples.lab import SMALL
 from tests.sharding.rig import ROWS, VISITS, Rig, job
 
 
@@ -183,6 +184,15 @@ def test_a_span_is_not_split_if_its_parts_would_repeat_a_large_dictionary(tmp_pa
     budget = 0.99 * share_taken(rig)
     (span,) = rig.update(total_budget=budget).spans
     assert len(span.shed) == 1 and share_taken(rig) <= budget
+
+
+@pytest.mark.parametrize("total_budget", [0, 100])
+def test_samples_stop_growing_in_a_table_that_may_have_shards(rig, monkeypatch, total_budget):
+    enough = SMALL.budget * rig.table.sizes.sum() / 3
+    monkeypatch.setattr("foresum.synopses.lifecycle.ENOUGH_SAMPLE_BYTES", enough)
+    rig.update(total_budget=total_budget)
+    size = sum(pack.size for pack in rig.synopsis.packs if pack.part in ("rank", "estimate"))
+    assert size > enough and (size < 2 * enough) == bool(total_budget)
 
 
 def test_a_tight_budget_keeps_the_columns_that_jobs_use(rig):

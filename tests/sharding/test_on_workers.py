@@ -98,6 +98,16 @@ async def test_a_long_build_derives_its_views_as_it_deals(pool, monkeypatch, fau
         assert any(call.reading.views for call in pool.served(ReadChunk)) == bool(fault)
 
 
+async def test_a_long_review_builds_views_while_it_sorts_the_shards(pool, monkeypatch):
+    before, jobs = await pool.update(), [job("price", filters=["shop_id"])] * 60
+    monkeypatch.setattr(sampling, "LONG_SECONDS", 0)
+    after = await pool.update(jobs, lambda _: asyncio.sleep(0), budget=10)
+    assert (built := pool.lab.synopsis).has_rollups and after.spans[0].order != before.spans[
+        0
+    ].order
+    assert all(chunks_of(built.packs_of(name)) == after.chunks for name in built.views)
+
+
 async def test_writers_in_a_large_pool_ask_only_relays(pool, monkeypatch):
     monkeypatch.setattr(dealing, "MOST_DIRECT", 1)
     await pool.update()

@@ -160,7 +160,8 @@ class _Build:
             is_wanted = self._wanted.rollups
             self._ranged = ranged_columns(table.layout, self._now.summaries) if is_wanted else None
         choose = self._chooser(size)
-        if is_review and not defers_views:
+        is_long_review = is_review and not unread and self._executor.is_long(table.chunks)
+        if is_review and not (defers_views or is_long_review):
             self._adopt(choose(), size)
         with ThreadPoolExecutor(1) as thread:
             deferred = thread.submit(choose) if defers_views else None
@@ -178,7 +179,9 @@ class _Build:
             self._executor.derive_while_dealing(self._read, self._views)
 
         def finish_views() -> None:
-            if deferred:
+            if is_long_review:  # the shards are sorted meanwhile, as a choice takes one worker
+                self._adopt(choose(), size)
+            if deferred or is_long_review:
                 self._read_all(self._readings(ChunkSet(), None), shows_samples=False)
             packs = [pack for pack in self._now.packs if not pack.spans] + self._merged_rollups()
             self._now, self._outgoing = replace(self._now, packs=packs), None

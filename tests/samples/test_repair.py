@@ -92,10 +92,15 @@ async def test_new_workers_get_their_share(scene):
 
 @pytest.mark.parametrize("step", [None, calls.Adopt, calls.Hold, calls.Keep, calls.EndBuild])
 async def test_a_drain_hands_over_all_though_a_target_dies_in_any_phase(scene, step):
-    scene.pool.hosts["d"].before[step] = scene.pool.hosts["d"].die
+    async def die_if_first(target):
+        if not any(each.is_frozen for each in targets):
+            await target.die()
+
+    for target in (targets := [scene.pool.hosts[name] for name in "de"]):
+        target.before[step] = lambda target=target: die_if_first(target)
     await scene.drain(fullest := max("abc", key=lambda n: len(scene.pool.hosts[n].packs.on_disk())))
     packs = await scene.settle()
-    assert scene.pool.hosts["d"].is_frozen == bool(step)
+    assert sum(target.is_frozen for target in targets) == bool(step)
     assert not any(fullest in pack.holders for pack in packs)
     assert (await scene.entry()).sampled
 

@@ -47,7 +47,7 @@ from foresum.model.purge import PURGE_CLEARED
 from foresum.model.shards import Shards
 from foresum.model.synopsis import Pack, Synopsis
 from foresum.model.table import Table
-from foresum.synopses.lifecycle import Wanted
+from foresum.synopses.lifecycle import MOST_GROWTH, Wanted
 from foresum.synopses.rollups.forgetting import quoting
 from foresum.synopses.rollups.layout import demand_key
 from foresum.synopses.shards.building.thin import large_keys
@@ -334,7 +334,8 @@ class Upkeep:
         demands = [demand for demand in demands if demand.table in keys]
         is_due, tuning = self._traffic.is_due(entry), self._traffic.tuning
         ids = set(shared := await self._shared(entry)).union(*(each.joined for each in demands))
-        is_new = is_due or ids - set(entry.joined) or is_news(entry, shared)
+        is_outgrown = previous is None or table.sizes.sum() > MOST_GROWTH * previous.chosen_at
+        is_new = is_due or is_outgrown or ids - set(entry.joined) or is_news(entry, shared)
         joined = tuple(sorted(ids)) if is_new else None
         wanted = Wanted(entry.seed, entry.rollups, demands, is_due, tuning, joined, shared)
         built = replace(entry, reviewed=newest) if wanted.review else entry

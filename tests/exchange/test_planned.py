@@ -1,5 +1,6 @@
 """Queries from their text to their answers, where the plan and the scheduler must work together."""
 
+import math
 from types import SimpleNamespace
 
 import pyarrow as pa
@@ -72,6 +73,12 @@ def test_rows_that_can_have_no_match_do_not_move_though_the_join_keeps_them(logs
     assert rows_of(played.result()) == logs.rows(sql)
     reads = {(task.id, read.relation): read for _, task in played.ran for read in task.reads}
     assert sum(read.rows for read in reads.values() if read.columns) < 10_000
+
+
+@pytest.mark.parametrize("odd", [0.1, 2.0**-100, 2.0**-125, 1e-300, 2.0**62, 1e300, math.inf])
+def test_a_sum_is_exact_though_one_task_meets_an_unusual_double(rig, odd):
+    x = f"CASE n WHEN 30000 THEN '{odd}'::DOUBLE WHEN 0 THEN 0 ELSE (n - 30000) / 7 END"
+    assert rows_of(rig(f"SELECT sum({x}) FROM views").result()) == [(odd,)]
 
 
 @pytest.mark.parametrize("loses_a_worker", [False, True])

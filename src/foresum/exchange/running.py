@@ -9,6 +9,7 @@ from typing import Protocol
 import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
+from msgspec.structs import replace
 
 from foresum.engine import Batches, Engine
 from foresum.exchange import bloom, routing
@@ -19,6 +20,7 @@ from foresum.exchange.writer import PartitionWriter
 from foresum.fold import Partition
 from foresum.fold.paging import PAGE_BYTES, write_pages
 from foresum.model.codec import decode, encode
+from foresum.model.errors import QueryError
 from foresum.model.exchange import (
     OUTPUT_PREFIX,
     ByHash,
@@ -32,6 +34,7 @@ from foresum.model.exchange import (
     ToFilter,
     over,
 )
+from foresum.model.macros import SUM_PARTS, for_usual_doubles
 from foresum.model.pieces import Parts, PiecesMissing
 from foresum.model.shards import SPREAD, Sharding
 from foresum.model.slices import KeySlice
@@ -93,6 +96,18 @@ def run_fragment(engine: Engine, task: RunFragment, space: Workspace) -> TaskOut
             return _answer(rows, route, space.pieces)
     with suppress(PiecesMissing):
         return decode(space.pieces.open(task.id).piece.label, TaskOutput)
+    if SUM_PARTS[0] in task.sql:
+        try:
+            return _produce(engine, replace(task, sql=for_usual_doubles(task.sql)), route, space)
+        except QueryError as error:
+            if not str(error).startswith("Conversion Error"):
+                raise
+    return _produce(engine, task, route, space)
+
+
+def _produce(
+    engine: Engine, task: RunFragment, route: Partitioner | ToFilter, space: Workspace
+) -> TaskOutput:
     with space.pieces.draft() as draft:
         if isinstance(route, ToFilter):
             output = _build_filter(engine, task, route, space, draft)

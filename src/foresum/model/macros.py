@@ -6,6 +6,7 @@ that cursors have them too.
 """
 
 import math
+import re
 from fractions import Fraction
 
 WHOLE_MICROS = "whole_micros"
@@ -45,6 +46,7 @@ _NO_CALLER = (
     "Asking for the caller with user or its like is not supported. "
     "Pass the name as a parameter. If you mean a column, name its table too."
 )
+_PART = re.compile(r"""'[^']*'|"[^"]*"|\b(sum_part_\d)\(""")
 _ONE = 2**1074
 """In units of the least double."""
 _MICROSECONDS = {
@@ -59,6 +61,14 @@ _MICROSECONDS = {
 def explained(error: str) -> str:
     """DuckDB's error, or what it means if it is that one of `CALLER_WORDS` was called."""
     return _NO_CALLER if _NO_CALLER in error else error
+
+
+def for_usual_doubles(sql: str) -> str:
+    """Printed SQL whose sums have the same totals, but that fails on a double that needs a BIGNUM.
+
+    It fails with a conversion error. Even where they have no value, those sums cost half the time.
+    """
+    return _PART.sub(lambda found: f"usual_{found[0]}" if found[1] else found[0], sql)
 
 
 def sum_term(values: list[float], n: int) -> float:
@@ -91,12 +101,16 @@ def _nearest(units: int) -> float:
         return math.inf if units > 0 else -math.inf
 
 
-def _sum_parts() -> list[str]:
+def _sum_parts(are_usual: bool = False) -> list[str]:
     """Each step is exact. A usual double has no bit under 2^-124."""
     x, limb, half = "x::DOUBLE", f"{2.0**62!r}", f"{2.0**537!r}"
     is_huge, is_tiny = f"abs({x}) >= {limb}", f"abs({x}) < {2.0**-72!r}"
     second = f"(({x} - trunc({x})) * {limb})"
     limbs = (f"trunc({x})", f"trunc({second})", f"(({second} - trunc({second})) * {limb})")
+    if are_usual:
+        last = f"CASE WHEN {is_tiny} AND {limbs[2]} % 1 != 0 THEN 'nan' ELSE {limbs[2]} END"
+        whole = (f"({each})::BIGINT" for each in (*limbs[:2], last))
+        return [*whole, "NULL::BIGNUM", "NULL::BIGNUM", "NULL::DOUBLE"]
     return [
         *(f"CASE WHEN {is_huge} OR {is_tiny} THEN 0 ELSE {each}::BIGINT END" for each in limbs),
         f"CASE WHEN {is_huge} AND isfinite({x}) THEN {x}::BIGNUM END",
@@ -153,6 +167,7 @@ ALWAYS = f"CREATE MACRO {WHOLE_MICROS}(x) AS {_whole_micros()};"
 ALWAYS += f"CREATE MACRO {ROUNDED_SUM}(plain, x, n) AS {_rounded_sum()};"
 ALWAYS += f"CREATE MACRO {ROUNDED_PARTS}{_rounded_parts()};"
 ALWAYS += "".join(map("CREATE MACRO {}(x) AS {};".format, SUM_PARTS, _sum_parts()))
+ALWAYS += "".join(map("CREATE MACRO usual_{}(x) AS {};".format, SUM_PARTS, _sum_parts(True)))
 ALWAYS += "".join(f'CREATE MACRO "{word}"("{_NO_CALLER}") AS NULL;' for word in CALLER_WORDS)
 ALWAYS += f"CREATE MACRO {PRODUCT_ERROR}(a, b) AS {_product_error()}"
 IN_A_ZONE = "; ".join(

@@ -13,6 +13,7 @@ from foresum.estimate.composing import Part, Unbounded, compose, demands_of
 from foresum.model.job import Request
 from foresum.model.snapshot import Answer
 from foresum.model.table import Column, Layout
+from foresum.plan import compile_query
 from foresum.planner import scripts
 from foresum.sql.inline import inline
 from foresum.sql.parse import parse, unparse
@@ -212,6 +213,23 @@ def test_groups_that_are_used_again_keep_their_early_answers(sql):
     layout = Layout("parquet", (Column("j", "INTEGER"), Column("v", "DOUBLE")))
     request = Request(f"WITH g AS (SELECT j, sum(v) AS m FROM t GROUP BY j) {sql}")
     assert scripts.course_of(ENGINE, scripts.Question(request, 0.0, {"t": layout}, {}), {}).early
+
+
+def test_a_stage_has_the_plan_that_it_would_have_as_a_job():
+    def plans(sql):
+        question = scripts.Question(Request(sql), 0.0, {"t": layout}, {})
+        return scripts.course_of(ENGINE, question, {}).plans
+
+    layout = Layout("parquet", (Column("j", "INTEGER"), Column("ts", "TIMESTAMP")))
+    where = "ts >= DATE '2026-01-01' AND j + 1 BETWEEN 2 AND 3.5"
+    alone = compile_query(
+        ENGINE, Request(f"SELECT sum(j / 2) FROM t WHERE {where}"), "t", layout, {}, 0
+    )
+    first, last = plans(
+        f"SELECT count(*) FROM t o WHERE j > (SELECT sum(j / 2) FROM t WHERE j = o.j AND {where})"
+    )
+    assert (first.filter, first.aggregates) == (alone.filter, alone.aggregates)
+    assert last.joins.startswith("LEFT JOIN") and "SELECT" not in last.filter
 
 
 def test_the_misses_are_shared_among_the_estimates_in_a_value():

@@ -37,8 +37,9 @@ _NAME = re.compile(r"""'[^']*'|"[^"]*"|\b(c|p|_cte)\d+\b""")
 
 def tree_sql(tree: Tree, names: Sequence[str] = ()) -> str:
     """The whole query, over its tables by their own names. Its columns may be given `names`."""
-    ctes = ", ".join(f"_cte{n} AS MATERIALIZED ({to_sql(rel)})" for n, rel in tree.ctes.items())
-    sql = to_sql(tree.root)
+    select = _Printer(quote, guards=not tree.is_as_written).select
+    ctes = ", ".join(f"_cte{n} AS MATERIALIZED ({select(rel).sql})" for n, rel in tree.ctes.items())
+    sql = select(tree.root).sql
     if names:
         items = (f"{c.sql} AS {quote(n)}" for c, n in zip(tree.root.columns, names, strict=True))
         sql = f"SELECT {', '.join(items)} FROM ({sql})"
@@ -85,8 +86,8 @@ class _Select(NamedTuple):
 
 
 class _Printer:
-    def __init__(self, relation_of: Callable[[str], str]) -> None:
-        self._relation_of = relation_of
+    def __init__(self, relation_of: Callable[[str], str], guards: bool = True) -> None:
+        self._relation_of, self._guards = relation_of, guards
 
     def select(self, rel: Rel) -> _Select:
         if isinstance(rel, Project):
@@ -99,7 +100,9 @@ class _Printer:
             case Subquery():
                 return _Select(same | {rel.column: subquery_sql(rel, below[1])}, f"FROM {below[0]}")
             case Filter():
-                return _Select(same, f"FROM {below[0]} WHERE {_guarded(rel.conditions)}")
+                plain = _all(x.sql for x in rel.conditions)
+                where = _guarded(rel.conditions) if self._guards else plain
+                return _Select(same, f"FROM {below[0]} WHERE {where}")
             case Unnest():
                 return _Select(same | unnest_items(rel), f"FROM {below[0]}")
             case Window():

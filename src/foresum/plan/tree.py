@@ -327,6 +327,9 @@ class Tree:
     """Whether the analyst wrote a `first` or `last` with no ORDER BY. DuckDB adds some itself."""
     has_distinct_picks: bool = False
     """The same, but with DISTINCT, which a plan no longer shows."""
+    is_as_written: bool = False
+    """Whether no optimizer has changed it. Its filters are then printed with no guards, which would
+    hide them from pruning and from DuckDB's choice of joins. A leaf's scan adds its own."""
     has_summary: bool = False
     """Whether it has a SUMMARIZE, whose estimates are left as DuckDB makes them."""
     lists_values: bool = False

@@ -102,7 +102,8 @@ class Binder:
             plan = self._plan_of(engine, MARGIN + text.filled, text)
             reader = WrittenReader(text.tables, Places(text.nodes))
             tree = _read(reader, plan, engine.describe(text.named), text, is_whole)
-        return replace(tree, has_summary=any("show_type" in node for node in text.nodes))
+        has_summary = any("show_type" in node for node in text.nodes)
+        return replace(tree, is_as_written=True, has_summary=has_summary)
 
     def unread(
         self, sql: str, params: Parameters | None, pivots: Sequence[Values]

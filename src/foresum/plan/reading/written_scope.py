@@ -13,7 +13,17 @@ from dataclasses import replace
 from foresum.engine import quote
 from foresum.model.macros import ROUNDED_SUM, WHOLE_MICROS
 from foresum.model.scales import MARK_IN_TYPE
-from foresum.plan.expressions import Call, Expr, Namer, SortKey, constant, escaped, function, slots
+from foresum.plan.expressions import (
+    Call,
+    Expr,
+    Namer,
+    SortKey,
+    compared,
+    constant,
+    escaped,
+    function,
+    slots,
+)
 from foresum.plan.reading.constants import literal_sql, type_sql
 from foresum.plan.reading.fields import UNSET, Node
 from foresum.plan.reading.scope import Bindings, Scope
@@ -251,12 +261,22 @@ class WrittenScope(Scope):
     def _call(
         self, node: Node, only: Node | None, is_distinct: bool, order: tuple[SortKey, ...]
     ) -> Call:
+        is_collated = any(each is not uncollated(each) for each in node["children"])
         while node["type"] in ("WINDOW_LAG", "WINDOW_LEAD") and _is_default(node["children"]):
             node = node | {"children": node["children"][:-1]}
         if name_of(node) not in _OF_DOUBLES:
             node = node | {"children": list(map(self._places.bare, node["children"]))}
         is_quantile = name_of(node).startswith("quantile")  # Its share's sign has its order.
         call = super()._call(node, only, is_distinct, () if is_quantile else order)
-        if call.name in ("arg_min", "arg_max") and call.args[1:] == call.args[:1]:
-            return replace(call, name=call.name.removeprefix("arg_"), args=call.args[:1])
-        return call
+        if is_collated and call.name in ("arg_min", "arg_max") and call.args[1:] == call.args[:1]:
+            call = replace(call, name=call.name.removeprefix("arg_"), args=call.args[:1])
+        return replace(call, filter=_as_equality(call.filter)) if call.filter else call
+
+
+def _as_equality(condition: Expr) -> Expr:
+    """A PIVOT's test of a value, in the form that rollups and samples know."""
+    match condition.name, condition.args:
+        case "IS NOT DISTINCT FROM", (x, value) if x.type == "VARCHAR":
+            if text := re.fullmatch(r"CAST\(('[^']*') AS VARCHAR\)", value.sql):
+                return compared(x, "=", constant(text[1], x.type))
+    return condition

@@ -18,6 +18,7 @@ from foresum.plan.expressions import (
     compared,
     constant,
     not_null,
+    only_if,
 )
 from foresum.plan.tree import (
     Aggregate,
@@ -48,10 +49,17 @@ class _Tied(NamedTuple):
     """The columns that are made of them."""
 
 
+class _OwnGroup(Join):
+    """A join of groups to an outer query's row by all their keys. It gives one row at most."""
+
+
 def decorrelated(tree: Tree, rel: Rel) -> Rel:
     """The rule for one operator. What it leaves correlated cannot be a stage."""
     if isinstance(rel, Subquery) and tree.has_large_rows(rel.inputs[1]):
         return rel.over(rel.inputs[0], _few_rows(tree, rel))
+    if isinstance(rel, Subquery) and rel.value and tree.has_large_rows(rel.inputs[0]):
+        joined, found = _as_joins(*rel.inputs) or (None, None)
+        return adding(joined, {rel.column: only_if(found, rel.value)}) if joined else rel
     if isinstance(rel, SetOperation) and "ALL" not in rel.operator:
         arms = (Aggregate([x], x.columns, {}) if tree.has_large_rows(x) else x for x in rel.inputs)
         return rel.over(*arms)
@@ -132,8 +140,35 @@ def _grouped(tree: Tree, rel: Aggregate, tied: _Tied) -> Rel | None:
     if rel.groupings or not (conditions and all(_is_of(x, rows) for x in read)):
         return None
     groups = Aggregate([adding(rows, keys)], list(keys), calls)
-    joined = Filter([Join([groups, outer], "INNER", [], [])], conditions)
+    kind = _OwnGroup if len(conditions) == len(keys) else Join
+    joined = kind([groups, outer], "INNER", [], conditions)
     return Project([joined], {c: c if c in groups.columns else items[c] for c in rel.columns})
+
+
+def _as_joins(rows: Rel, inner: Rel) -> tuple[Rel, Expr | None] | None:
+    """The rows with a subquery's columns, if it only finds their group, as `_grouped` leaves it.
+
+    A join costs a scan less than a subquery does. The condition tells where it has a row, if not
+    everywhere.
+    """
+    if isinstance(inner, Outer):
+        return adding(rows, inner.items), None
+    if not (isinstance(inner, Project | Join) and (below := _as_joins(rows, inner.inputs[0]))):
+        return None
+    rows, found = below
+    match inner, inner.inputs[-1]:
+        case Project(items=items), _:
+            return adding(rows, {c: only_if(found, x) for c, x in items.items() if c != x}), found
+        case Join(kind="LEFT"), Aggregate(keys=[], sets=None) as one:
+            return None if outer_columns(one) else (inner.over(rows, one), found)
+        case Join(kind="INNER" | "LEFT" as kind, inputs=[Outer(), _]), Project(
+            inputs=[_OwnGroup() as own]
+        ):
+            groups, outer = own.inputs
+            assert isinstance(outer, Outer)
+            joined = Join([adding(rows, outer.items), groups], "LEFT", [], own.rest)
+            return joined, not_null(groups.columns[0]) if kind == "INNER" else None
+    return None
 
 
 def _is_of(x: Expr, rel: Rel) -> bool:

@@ -107,6 +107,8 @@ class Evaluate(UsersAsk[pa.Table], frozen=True):
     time_zone: str
     setup: str
     tables: dict[str, pa.Table]
+    open_params: list[Parameter] | None = None
+    """If so, nothing is run. The reply has one row, whose columns are `Translation.compared`."""
 
 
 class Translation(Struct, frozen=True):
@@ -119,6 +121,8 @@ class Translation(Struct, frozen=True):
     """The names of columns that are `numeric` to Postgres, and may be DOUBLE to DuckDB."""
     refusal: str = ""
     """Why it must not be run. A mistake in the query may be the cause, and is to be told first."""
+    compared: dict[str, list[str]] = {}
+    """By parameter, the type of each thing that it is compared with, if that was asked."""
 
 
 class Translate(UsersAsk[Translation], frozen=True):
@@ -126,6 +130,8 @@ class Translate(UsersAsk[Translation], frozen=True):
     params: list[Parameter]
     columns: dict[str, dict[str, str]] = {}
     """The types in each table that it names. The coordinator fills these in for its planner."""
+    is_for_types: bool = False
+    """Whether only `Translation.compared` is wanted."""
 
 
 class CancelByKey(Ask[None], frozen=True):

@@ -14,10 +14,12 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.errors import QueryError
+from foresum.model.parameters import Parameter
 from foresum.sql.check import check
 from foresum.sql.mistake import pointing_into, unsupported
 from foresum.sql.parse import is_table, parse, walk
 from foresum.sql.postgres import translate
+from foresum.sql.postgres.compared import compared_types
 
 ALSO = frozenset({"generate_subscripts", "COLLATE", "POSITIONAL_REFERENCE", "RECURSIVE_CTE_NODE"})
 """What tools ask of the catalog, and a job may not."""
@@ -40,7 +42,14 @@ _catalogs: dict[str, Catalog] = {}
 """By the statements that set it up. There is at most one."""
 
 
-def evaluate(_: Engine, sql: str, zone: str, setup: str, tables: dict[str, pa.Table]) -> pa.Table:
+def evaluate(
+    _: Engine,
+    sql: str,
+    zone: str,
+    setup: str,
+    tables: dict[str, pa.Table],
+    open_params: list[Parameter] | None = None,
+) -> pa.Table:
     if setup not in _catalogs:
         engine = Engine(MEMORY_MB)
         engine.confine(Path(tempfile.mkdtemp()))
@@ -52,7 +61,12 @@ def evaluate(_: Engine, sql: str, zone: str, setup: str, tables: dict[str, pa.Ta
     engine = _catalogs[setup].engine
     with pointing_into(sql):
         reads_catalog = _check(_catalogs[setup], sql, set(tables))
-    meant = translate(engine, sql, given=tables, also=ALSO | _catalogs[setup].functions)
+    also = ALSO | _catalogs[setup].functions
+    if open_params is not None:
+        return pa.Table.from_pylist(
+            [compared_types(engine, sql, open_params, {}, tables, also).compared]
+        )
+    meant = translate(engine, sql, given=tables, also=also)
     if meant.refusal and not reads_catalog:  # a tool cannot rewrite what it asks of the catalog
         engine.describe(meant.sql, **tables)
         raise QueryError(meant.refusal)

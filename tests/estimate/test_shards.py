@@ -12,7 +12,9 @@ from foresum.bench.calibration import Bench, misses_too_often
 from foresum.bench.calibration_cases import SUITES
 from foresum.bench.calibration_job import Rehearsal
 from foresum.engine import Engine
+from foresum.estimate.question import Question
 from foresum.estimate.shards import ShardEstimator, can_estimate, digests, significant
+from foresum.estimate.shards.reach import KeyReach
 from foresum.estimate.shards.significance import swollen
 from foresum.estimate.shards.tally import ShardTally
 from foresum.model.codec import ChunkSet, decode, encode
@@ -104,6 +106,27 @@ def test_peaks_bound_every_key_in_every_value(bench, dimension):
     for place, name in enumerate(["_rows", "net", "price", "won"], 1):
         assert (truth[place].to_numpy() <= bounds[at, measures.index(name)]).all()
     assert bounds[at, 0].min() < truth[1].to_numpy().max() / 2
+
+
+@pytest.mark.parametrize("keys", ["site_id", "site_id, kind"])
+def test_an_unseen_group_allows_only_for_the_keys_of_values_that_may_be_unseen(bench, keys):
+    dealt, engine = bench.dealt("shards"), Engine()
+    request = Request(f"SELECT {keys}, count(*) FROM events GROUP BY ALL")
+    plan = compile_query(engine, request, "events", bench.table.layout, {}, 0.0)
+    question = Question(engine, plan, request, bench.table, dealt.synopsis, {})
+    live, shards = np.ones(len(bench.table.ids), bool), np.ones(dealt.catalog.sharding.count, bool)
+    reach = KeyReach(question, dealt.catalog, dealt.catalog.chunks, live, [])
+
+    def unseen(but):
+        sql = (
+            f"FROM range(-8, 5000) a(k0), unnest(['a', 'b', 'c', 'd', 'e']) b(k1) WHERE NOT ({but})"
+        )
+        groups = engine.query(f"SELECT DISTINCT {'*' if ',' in keys else 'k0'} {sql}")
+        return reach.by_group(shards, groups)[0, 0, -1]
+
+    largest = reach.overall(shards)[0, 0]  # the late bot has only site 3
+    assert unseen("k0 > 900") < largest / 10
+    assert unseen("k0 = 3 AND k1 = 'a'" if "," in keys else "k0 = 3") == largest
 
 
 @pytest.mark.parametrize(

@@ -174,6 +174,7 @@ def test_the_shards_are_read_once_the_scouts_are_in(monkeypatch, found):
     rig = WaveRig(monkeypatch, inf)
     monkeypatch.setattr(shard_waves, "can_estimate", lambda *_: False)
     monkeypatch.setattr(shard_waves.ShardWaves, "_is_worth_scouting", lambda *_: True)
+    monkeypatch.setattr(scouting, "is_safe", lambda *_: True)
     monkeypatch.setattr(scouting, "narrowed", lambda *_: found)
     rig.start().answer("fast", without=rig.asked("fast")[:1])
     assert all(order.task.scouts for order in rig.reads("fast") + rig.reads("cheap"))

@@ -1,4 +1,4 @@
-"""A top N by an extreme is the same from its winners' rows as from all, or is not narrowed."""
+"""A top N is the same from its winners' rows as from all, or is not narrowed."""
 
 import duckdb
 import pytest
@@ -19,7 +19,9 @@ SELECT
     if(i % 100_000 = 5, 'nan'::DOUBLE, x) AS wild, if(hash(i, 2) % 3000 = 7, x + 50, x) AS by_null,
     if(i % 3 = 0, x, NULL) AS sparse,
     make_timestamp(1_800_000_000_000_000 + (x * 1e12)::BIGINT) AS ts,
-    DATE '2000-01-01' + (x * 100)::INT AS day, (i % 1000)::VARCHAR AS digits
+    DATE '2000-01-01' + (x * 100)::INT AS day, (i % 1000)::VARCHAR AS digits,
+    nullif(floor(3000 ^ (hash(i, 5) % 1e6 / 1e6))::INT, 2) AS shop, abs(x * 1000)::BIGINT AS amount,
+    if(i >= 450_000, 'new', floor(500 ^ (hash(i, 6) % 1e6 / 1e6))::VARCHAR) AS item
 FROM (
     SELECT i, ln((1 + hash(i, 4) % 1e9) / 1e9) * if(i % 2, 9, -7) + (i = 450_001)::INT * 99 AS x
     FROM range({0}, {1}) t(i)
@@ -38,7 +40,8 @@ def winners_and_all(events, select, order):
     """Gives both answers, or None if the read is not narrowed. The shards lack the last file."""
     sql = f"SELECT {select} FROM events GROUP BY ALL ORDER BY {order}"
     engine, plan, layout = events.engine, events.plan(sql), events.table.layout
-    if not scouting.contest_of(plan):
+    summaries = events.table.summaries
+    if not (scouting.contest_of(plan) and scouting.is_safe(engine, plan, layout, summaries)):
         return None
 
     def run(spans, chunks, units, **changes):
@@ -76,8 +79,18 @@ def test_a_scaled_extreme_is_scouted_too(events):
 
 
 @pytest.mark.parametrize(
+    "total", ["count(*)", "count(*) FILTER (x > 3)", "sum(amount) / 1e3", "count_if(sparse > 0)"]
+)
+def test_the_largest_totals_of_pairs_are_found_from_those_of_each_key(events, total):
+    narrow, whole = winners_and_all(events, f"shop, item, {total}, avg(x)", "3 DESC, 1, 2 LIMIT 9")
+    assert narrow == whole
+
+
+@pytest.mark.parametrize(
     ("select", "order"),
     [
+        ("shop, item, sum(whole)", "3 DESC LIMIT 5"),
+        ("site, label, count(*)", "3 DESC LIMIT 5"),
         ("site, max(capped), sum(x)", "2 DESC, 3 LIMIT 5"),
         ("site, max(x), sum(x)", "2 DESC LIMIT 100"),
         ("site, max(x), sum(digits::INT)", "2 DESC LIMIT 5"),

@@ -102,6 +102,12 @@ _CASES = [
         "WHERE user_id IN (-5, -6) OR site_id > 400 GROUP BY 1",
         "ORDER BY n DESC LIMIT 2",
     ),
+    _case(
+        "a top pair that two bots make",
+        "site_id, kind, count(*) AS n",
+        "WHERE user_id IN (-5, -6) OR (site_id > 400 AND team = 1) GROUP BY ALL",
+        "ORDER BY n DESC LIMIT 3",
+    ),
     _case("each hour", "date_trunc('hour', ts) AS hour, count(*), sum(price)", "GROUP BY hour"),
     _case("near ties in a top 3", *_TEAMS, "ORDER BY n DESC LIMIT 3"),
     _case("near ties at a HAVING", *_TEAMS, "HAVING n > 76750"),

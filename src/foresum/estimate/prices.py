@@ -18,6 +18,8 @@ from foresum.model.table import BYTE_SECONDS, OPENING_BYTES
 from foresum.model.tasks import KeyProbe, Probe, Read
 from foresum.synopses.bids import Inquiry
 from foresum.synopses.shards import access as shards
+from foresum.synopses.shards.effort import decoding_cpu
+from foresum.synopses.shards.segments import translate
 
 
 class Size(NamedTuple):
@@ -47,7 +49,9 @@ class Prices:
         if path := shards.choose(inquiry, inquiry.wanted)[0]:
             assert self._synopsis.shards
             at, self.laid = places(self._table, path.chunks), path.chunks
-            each_shard = max(path.cpu, path.read.size * costs.STORED_BYTE_CPU)
+            program = translate(inquiry.engine, self._plan, self._table.layout)
+            cpu = path.cpu + decoding_cpu(program, path.read.rows)
+            each_shard = max(cpu, path.read.size * costs.STORED_BYTE_CPU)
             self._fixed[at] = 0
             self._reading[at] = each_shard * self._synopsis.shards.sharding.count / len(at)
 

@@ -27,9 +27,15 @@ from foresum.estimate.shards import (
     can_estimate,
     significant,
 )
-from foresum.estimate.shards.digests import most_rows
+from foresum.estimate.shards.digests import most_rows, ranks_by_total
 from foresum.estimate.shards.estimator import FIRST_SHARE, NEW_BATCHES
-from foresum.estimate.shards.prospects import FEW_GROUPS, MANY_GROUPS, Spread, can_sample
+from foresum.estimate.shards.prospects import (
+    FEW_GROUPS,
+    MANY_GROUPS,
+    SMALL_WAVE,
+    Spread,
+    can_sample,
+)
 from foresum.estimate.shards.tally import FIRST_WAVE
 from foresum.model import costs
 from foresum.model.codec import ChunkSet
@@ -48,7 +54,7 @@ from foresum.planner.rounds import EstimationRounds, Listener
 from foresum.planner.scouting import Scouting
 from foresum.planner.shards import ShardReads
 from foresum.planner.sweep import usual_urgent_wait
-from foresum.scheduler.placement import sample, without
+from foresum.scheduler.placement import sample, usual, without
 from foresum.scheduler.pool import Machine
 from foresum.sql.summary import Summaries
 from foresum.synopses.shards.scouting import contest_of
@@ -59,7 +65,7 @@ LEAST_GAIN = 3
 """A job has waves only if its exact answer costs so many times as much as the first would."""
 WAVE_DELAY, SAMPLES_DELAY = 1, 4
 """A wave, and reads of samples, pay only if the exact answer takes so many of `quick_scan`."""
-DISTINCT_EFFORT = 50
+DISTINCT_EFFORT = 5
 """With the merging of its ids, a distinct count may take so many times its predicted reads. If
 those are quick, it has one wave and holds nothing back."""
 SAMPLES_SECONDS = 0.1
@@ -77,8 +83,9 @@ if their digests should have no more rows than the third. That bounds the cost o
 WEIGHED = 384
 """In a pool of over twice as many, a wave chooses among a sample of the machines."""
 MOST_WAVES = 4
-VAST_GROUPS = 100_000
-"""Extremes alone read few bytes, so scouts pay for them only by sparing the state of so many."""
+SCOUTED_EXTREMES, SCOUTED_TOTALS, CLEAR_ROWS = 10**5, 10**7, 1000
+"""Scouts pay if so many groups are possible: for a job of extremes alone, and for one that ranks by
+a total. The second also needs winners with so many rows in each shard."""
 SOME_CHUNKS = 64
 """A column's values are guessed from the summaries of so many chunks."""
 
@@ -156,19 +163,23 @@ class ShardWaves:
             self._end(now, "")
         elif shards.total < LEAST_GAIN * FIRST_WAVE or self._is_quick(now, delay):
             self._end(now, "the exact answer costs little more than an estimate")
-        elif self._can_estimate:
-            self._choose_waves(self._prospect(), now)
-        elif self._is_worth_scouting(now):
+        elif self._is_worth_scouting(prospect := self._prospect(), now):
             self._scout(now)
+        elif self._can_estimate:
+            self._choose_waves(prospect, now)
         else:
-            self._choose_samples(now)
+            self._choose_samples(prospect, now)
 
-    def _is_worth_scouting(self, now: float) -> bool:
+    def _is_worth_scouting(self, prospect: Prospect, now: float) -> bool:
         plan = self._context.plan
         if self._may_stop or not contest_of(plan) or self._is_quick(now, SAMPLES_DELAY):
             return False
+        if ranks_by_total(plan):
+            is_clear = prospect.rows > CLEAR_ROWS * self._shards.total
+            is_vast = prospect.groups > SCOUTED_TOTALS and not self._shards.path.read.sole_key
+            return is_clear and is_vast and prospect.shards > SMALL_WAVE
         has_totals = any(each.function not in ("min", "max") for each in plan.aggregates)
-        return self._prospect().groups > (MANY_GROUPS if has_totals else VAST_GROUPS)
+        return prospect.groups > (MANY_GROUPS if has_totals else SCOUTED_EXTREMES)
 
     def _scout(self, now: float) -> None:
         self._phase, self._rounds.resting = "scouts", inf
@@ -196,14 +207,14 @@ class ShardWaves:
         else:
             self._end(now, "its groups are too small for a sample")
 
-    def _choose_samples(self, now: float) -> None:
+    def _choose_samples(self, prospect: Prospect, now: float) -> None:
         plan, why = self._context.plan, "shards cannot bound this query"
         is_useful = self._may_stop or can_sample(plan, self._request)
         if self._is_quick(now, SAMPLES_DELAY) or not (plan.aggregates and is_useful):
             self._end(now, why)
             return
         most = MANY_GROUPS if plan.counts_distinct else FEW_GROUPS
-        if self._may_stop or self._prospect().groups <= most:
+        if self._may_stop or prospect.groups <= most:
             self._sample(now, why)
         else:
             self._end(now, why)
@@ -265,7 +276,8 @@ class ShardWaves:
         has_wave = forecast.shards and self._waves < MOST_WAVES
         by_shards = (forecast.shards if has_wave else len(shards.waiting)) * shards.seconds(best)
         by_samples = costs.machine_seconds(best.hello.machine, *forecast.samples) + SAMPLES_SECONDS
-        if 2 * by_samples < by_shards and not self._is_quick(now, SAMPLES_DELAY):
+        may_sample = not (self._rounds.has_ended or self._is_quick(now, SAMPLES_DELAY))
+        if may_sample and 2 * by_samples < by_shards:
             self._sample(now, "the row samples should make it ready for less than shards")
         elif has_wave:
             self._share = 0.0
@@ -363,8 +375,10 @@ class ShardWaves:
             return machine.wait("early", now) + (len(shares.get(name, ())) + 1) * seconds(machine)
 
         def drawn(name: str) -> Iterator[int]:
-            own = shards.catalog.held[name]
-            yield from (shard for shard in self._chance.sample(own, len(own)) if shard not in taken)
+            """Those that it usually reads come first, as they are in its memory."""
+            own = self._chance.sample(held := shards.catalog.held[name], len(held))
+            own.sort(key=lambda shard: usual(shard, shards.holders(shard)) != name)
+            yield from (shard for shard in own if shard not in taken)
 
         for shard in self._first - self._asked:
             shares.setdefault(min(shards.holders(shard), key=finish, default=""), []).append(shard)

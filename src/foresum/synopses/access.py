@@ -29,6 +29,7 @@ from foresum.synopses.rollups.covers import Cover
 from foresum.synopses.rollups.layout import demand_key
 from foresum.synopses.shards import access as shards
 from foresum.synopses.shards.access import ShardPath
+from foresum.synopses.shards.effort import decoding_cpu
 from foresum.synopses.shards.segments import translate
 
 NONE = ChunkSet()
@@ -79,7 +80,8 @@ def access_paths(
         path, limit = shards.choose(inquiry, left, footprint.conditions if footprint else ())
         limits = [*(bid.limit for bid in bids), limit]
     if path:
-        path = path._replace(read=replace(path.read, program=translate(engine, plan, table.layout)))
+        read = replace(path.read, program=translate(engine, plan, table.layout))
+        path = path._replace(read=read, cpu=path.cpu + decoding_cpu(read.program, read.rows))
         served["the shards"], left = len(path.chunks), left - path.chunks
     reasons = [f"{count:,} chunks come from {title}" for title, count in served.items()]
     reasons += [f"{len(left):,} chunks are scanned"] if left else []

@@ -89,6 +89,8 @@ class Prospect(NamedTuple):
     """This share of the shards should make the job ready. From 1 up, none would."""
     rate: float = inf
     """So should a sample that has this share of the rows, and more of those that weigh more."""
+    rows: float = 0.0
+    """The smallest headline group has about so many."""
 
     def suits_samples(self, plan: Plan, synopsis: Synopsis) -> bool:
         """Whether to try the stored samples first, as they cost the least if they will do."""
@@ -169,11 +171,12 @@ class Prospector:
         odds = CAUTION * variance * rate
         share = odds / (1 + odds) + key * KEY_ALLOWANCE / error * (peak[:last] / rows).max()
         if groups > FEW_GROUPS and not plan.is_series:
-            share = max(share, UNSEEN_ALLOWANCE * peak.max() / rows[-1])
+            unseen = peak.max() if groups > peaks.BUCKETS else peak[: last + 1][-1]
+            share = max(share, UNSEEN_ALLOWANCE * unseen / rows[-1])
         tails = re.findall(rf"\({_NAME} >=? \d", plan.filter or "")
         if any(self._most(name) > SKEWED * self._mean(name) for name in tails):
             weighted *= USUAL_SHARE  # samples favour the very rows that the filter keeps
-        return Prospect(groups, float(share), float(weighted * rate))
+        return Prospect(groups, float(share), float(weighted * rate), float(rows[-1]))
 
     def _peaks(self, dimension: str, measure: str) -> Floats:
         return by_bucket(self._tables, dimension, measure)

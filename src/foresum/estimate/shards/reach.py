@@ -7,10 +7,12 @@ that share a value, or lie in some chunks, which is far less for a small group o
 
 from collections.abc import Iterator
 from functools import cache, cached_property
+from math import prod
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from cachetools import LRUCache, cached
 
 from foresum.estimate.gamma import Flags, Floats, Places
@@ -22,12 +24,15 @@ from foresum.model.shards import Shards
 from foresum.model.types import FLOATS, INTEGERS
 from foresum.sql import Expr, read_expressions
 from foresum.sql.expression import NULL, TRUE, conjuncts
-from foresum.sql.summary import serial_of
+from foresum.sql.summary import Summaries, serial_of
 from foresum.synopses.shards import peaks
 from foresum.synopses.shards.peaks import ROWS
 
 ROUNDING = 1 + 1e-6
 """This allows for arithmetic in single precision."""
+MOST_VALUES = 2**17
+"""Whole numbers up to this size are told apart, to learn which groups may still be unseen."""
+_LISTABLE = {*INTEGERS, "VARCHAR"} - {"UBIGINT", "HUGEINT", "UHUGEINT"}
 _BRIEF = "hour", "minute", "second"
 
 
@@ -54,6 +59,8 @@ class KeyReach:
         self._multiples = [
             list(self._multiples_of(t, *trees[2 * t : 2 * t + 2])) for t in range(len(trees) // 2)
         ]
+        keys = [] if question.plan.grouping_sets else [key.sql for key in question.plan.keys]
+        self._keys = read_expressions(question.engine, keys) if keys else []
         self._spans = [span for span in catalog.spans if span.chunks.intersect(chunks)]
         self._by_shard = np.array([self._shard_reach(each) for each in self._multiples])
         """Term × side × shard."""
@@ -65,7 +72,8 @@ class KeyReach:
     def by_group(self, shards: Flags, groups: pa.Table) -> Floats:
         """Gives term × side × group. The last place is for any unseen group."""
         reach = np.repeat(self.overall(shards)[:, :, None], len(groups) + 1, axis=2)
-        peak = cache(lambda measure: self._peak(measure, groups))
+        vacant = cache(lambda: self._vacant(groups))
+        peak = cache(lambda measure: self._peak(measure, groups, vacant()))
         has_peaks = all(span.peaks is not None for span in self._spans)
         for t, multiples in enumerate(self._multiples):
             if t in self._once:
@@ -148,9 +156,9 @@ class KeyReach:
             return None
         return "".join(columns), factor * max(multiple for _, multiple in found)
 
-    def _peak(self, measure: str, groups: pa.Table) -> Floats:
+    def _peak(self, measure: str, groups: pa.Table, vacant: dict[int, Flags]) -> Floats:
         """Gives by group the least of the bounds that the filter, the keys and the chunks give."""
-        question, plan = self._question, self._question.plan
+        question, axes = self._question, []
         largest, small = self._by_bucket(peaks.WHOLE, measure)[:2]
         peak = np.full(len(groups) + 1, largest)
         for name in {part.text for part in self._where.walk() if part.is_column()}:
@@ -158,11 +166,11 @@ class KeyReach:
                 words = [x if isinstance(x, str) else np.uint64(x % 2**64) for x in items]
                 buckets = np.unique(peaks.buckets_of(pa.chunked_array([words])))
                 peak = np.minimum(peak, self._by_bucket(name, measure)[buckets].sum())
-        keys, axes = [] if plan.grouping_sets else [key.sql for key in plan.keys], []
-        for k, tree in enumerate(read_expressions(question.engine, keys) if keys else ()):
+        for k, tree in enumerate(self._keys):
             if (name := self._dimension(tree)) and peaks.has_buckets(groups[f"k{k}"].type):
                 known = self._by_bucket(name, measure)
-                own = np.append(known[peaks.buckets_of(groups[f"k{k}"])], known.max())
+                unseen = known.max(where=vacant.get(k, True), initial=known.min())
+                own = np.append(known[peaks.buckets_of(groups[f"k{k}"])], unseen)
                 peak = np.minimum(peak, own)
             if not (tree.is_column() and self._types[tree.text] in (*INTEGERS, "VARCHAR")):
                 axes += [axis for axis in question.axes if axis.values.column_names == [f"k{k}"]]
@@ -173,6 +181,46 @@ class KeyReach:
                 own = axis.totals(blocks, amounts)[axis.numbers(groups)]
                 peak[:-1] = np.minimum(peak[:-1], small + own)
         return peak
+
+    def _vacant(self, groups: pa.Table) -> dict[int, Flags]:
+        """By key, marks the buckets that may have a group besides these, if that can be told."""
+        possible = [values for values in map(self._possible, self._keys) if values is not None]
+        if not possible or len(possible) < len(self._keys):
+            return {}
+        for k, values in enumerate(possible):
+            groups = groups.filter(pc.is_in(groups[f"k{k}"].cast(values.type), values))
+        vacant, count = {}, prod(float(len(values)) for values in possible)
+        for k, values in enumerate(possible):
+            most, seen = (
+                np.bincount(peaks.buckets_of(each), minlength=peaks.BUCKETS)
+                for each in (pa.chunked_array([values]), groups[f"k{k}"])
+            )
+            vacant[k] = seen < most * (count / len(values))
+        return vacant
+
+    def _possible(self, key: Expr) -> pa.Array | None:
+        """Gives every value that the key may have in the shards, if it is a column with few."""
+        if not key.is_column() or (kind := self._types[key.text]) not in _LISTABLE:
+            return None
+        known = Summaries(self._question.table.layout, self._question.summaries)
+        name, live = key.text, self._live
+        if kind == "VARCHAR":
+            if items := listed_items(self._where, name, kind):
+                return pa.array(items).unique()
+            field = known.name("values", name)
+            if not field or (lists := known.table[field].filter(live)).null_count:
+                return None
+            values = pc.list_flatten(lists).drop_null().unique().cast(pa.string())
+        else:
+            span = known.span(name)
+            low, high = span.low[live].min(), span.high[live].max()
+            if not -MOST_VALUES < low <= high < MOST_VALUES:
+                return None
+            values = pa.array(np.arange(int(low), int(high) + 1))
+        nulls = pa.nulls(
+            int(known.may_have_nulls(name)[live].any() or not len(values)), values.type
+        )
+        return pa.concat_arrays([values, nulls])
 
     def _dimension(self, key: Expr) -> str:
         """Names the column whose values have the same bucket as the key's, if there is one."""

@@ -1,11 +1,13 @@
-"""A top N by a MAX or a MIN, whose winners are found before their other aggregates are counted.
+"""A top N of many groups, whose winners are found before their state is made.
 
-The winners are among the table's most extreme rows, which lie in a few leaves. So a *scout* reads
-just those, and reports its best groups and a floor that none of its others passes. If N groups pass
-every floor, they are the answer's. The exact read then counts only the rows that have their keys.
+A *scout* reads some shards for the ranking aggregate alone. It reports its best groups, and a floor
+that none of its others passes. For a MAX or a MIN it reads only the few leaves that have extreme
+rows. For a total it first adds up by each key alone, as no group passes any of its keys' values,
+and then counts only the groups of the large values. If the reports leave few groups that can make
+the limit, the exact read counts only the rows that have their keys.
 
-That read may also count some rows of other groups. A part of a group is never more extreme than the
-whole, so those cannot enter the answer.
+That read may also count some rows of other groups. A part of a group never scores more than the
+whole, so those cannot enter the answer. See journal/top-n-winners-first.md.
 """
 
 from collections.abc import Sequence
@@ -26,7 +28,7 @@ from foresum.model.table import Layout
 from foresum.model.types import FLOATS, INTEGERS
 from foresum.scan.decode import Unsupported
 from foresum.scan.kernel.formulas import Formula
-from foresum.sql import read_expressions
+from foresum.sql import limits, read_expressions
 from foresum.sql.expression import column
 from foresum.sql.fallible import partition
 from foresum.synopses.shards.segments import Meter, Query, ShardScan, Shelf, translate
@@ -35,77 +37,138 @@ from foresum.synopses.shards.segments.machine import BOTTOM, LEAF_ROWS
 from foresum.synopses.shards.segments.programs import Program, program_of
 
 LEAST_SHARE, MOST_SHARE = 0.01, 0.25
-"""A scout reads two leaves for each group that it is to report, within these shares of those that
-the filter meets."""
+"""A scout of extremes reads two leaves for each group that it is to report, within these shares of
+those that the filter meets."""
 FEW_LEAVES = 64
 """It reads them all if they are no more than this."""
-MOST_TIED = 2
-"""Ties may make the winners so many times N."""
+MOST_RIVALS = 4
+"""The read is narrowed only if at most so many times N groups can make the limit."""
+HEADROOM, MOST_VALUES = 3, 600
+"""A scout of totals keeps a key's values down to this many times under its guess of the Nth group,
+and at most so many of them."""
 
 
 def contest_of(plan: Plan) -> Plan | None:
-    """Gives the plan with only the extreme that ranks it, if it is worth scouting."""
+    """Gives the plan with only the aggregate that ranks it, if its form lets it be scouted."""
     race, bare = fold.race_of(plan), {column("t", name).sql for name in plan.columns}
-    if race is None or race.function not in ("min", "max") or race.nulls_first or plan.joins:
+    if race is None or race.nulls_first or plan.joins or not _listable(plan):
         return None
     ranked = plan.aggregates[race.aggregate]
-    if ranked.filter or ranked.argument not in bare or not _listable(plan):
+    if race.combine is np.add and not 1 < len(plan.keys) == len(_listable(plan)):
         return None
-    order = (Order("a0", race.function == "max", False),)
+    if race.combine is not np.add and (ranked.filter or ranked.argument not in bare):
+        return None
+    order = (Order("a0", race.function != "min", False),)
     return replace(plan, aggregates=(ranked,), outputs=(), order=order)
+
+
+def is_safe(engine: Engine, plan: Plan, layout: Layout, summaries: pa.Table) -> bool:
+    """Whether no row that a narrowed read skips could fail the query, or lower a group's total."""
+    race = fold.race_of(plan)
+    assert race
+    skipped, texts = dict(enumerate(plan.aggregates)), [plan.filter or "true"]
+    texts += [f"({key.sql}) IS NULL" for key in plan.keys]
+    if race.combine is np.add:  # the scouts themselves evaluate all that ranks a row
+        ends, texts = limits(engine, plan, layout, summaries, None), ["true"]
+        if not (ends.low[race.aggregate].min() >= 0 and ends.high[race.aggregate].max() < np.inf):
+            return False
+        del skipped[race.aggregate]
+    for each in skipped.values():
+        texts += [f"({each.argument}) IS NULL", each.filter or "true"]
+    types = {each.name: each.type for each in layout.columns}
+    return not partition(list(read_expressions(engine, texts)), types)[1]
 
 
 def scout(
     engine: Engine, shelf: Shelf, query: Query, shards: Sequence[int], meter: Meter, count: int
 ) -> pa.Table:
-    """Gives the keys and `score` of at most so many groups. Its last row has only the floor.
+    """Gives the keys and `score` of its best groups. Its last row has only the floor.
 
-    Raises `Damaged` or `Lacking`.
+    There are at most `count` for an extreme. Raises `Damaged` or `Lacking`.
     """
+
+    def state_of(plan: Plan, program: bytes = b"") -> pa.Table:
+        own = query._replace(plan=plan, program=program, owns_keys=False)
+        return ShardScan(engine, shelf, own, shards, meter).state(shards)
+
     race = fold.race_of(plan := contest_of(query.plan) or query.plan)
     assert race and len(plan.aggregates) == 1
-    program, floor = program_of(translate(engine, plan, query.layout)), np.inf
-    columns = {each.name: each for each in query.layout.columns if each.name in plan.columns}
-    selections = [shelf.shard(number).select(query.spans) for number in shards]
-    state = fold.empty(engine, plan).state
-    with suppress(Unsupported):
+    state, floor = fold.empty(engine, plan).state, np.inf
+    if race.combine is np.add:
+        margins = [state_of(replace(plan, keys=(key,))) for key in plan.keys]
+        values, floor = _large_values(race, margins)
+        state, count = state_of(_keeping(plan, values)), MOST_RIVALS * race.wanted
+    else:
+        columns = {each.name: each for each in query.layout.columns if each.name in plan.columns}
+        selections = [shelf.shard(number).select(query.spans) for number in shards]
         source = Source(shelf, selections, query.chunks, columns, meter)
-        program, floor = _with_threshold(source, program, race, count)
-        query = query._replace(plan=plan, program=encode(program), owns_keys=False)
-        state = ShardScan(engine, shelf, query, shards, meter).state(shards)
+        with suppress(Unsupported):
+            program = program_of(translate(engine, plan, query.layout))
+            program, floor = _with_threshold(source, program, race, count)
+            state = state_of(plan, encode(program))
     scored = _scored(race, state)
-    order = np.argsort(-(scores := scored["score"].to_numpy()))
-    last = pa.table({"score": [scores[order[count:]].max(initial=floor)]})
-    return pa.concat_tables([scored.take(order[:count]), last], promote_options="default")
+    best = race.best_groups(scored, count + 1) if len(scored) else scored
+    last = pa.table({"score": [best["score"][count:].to_numpy().max(initial=floor)]})
+    return pa.concat_tables([best[:count], last], promote_options="default")
 
 
 def narrowed(
     engine: Engine, plan: Plan, layout: Layout, reports: list[Run], others: list[Run]
 ) -> tuple[bytes, int] | None:
-    """Gives the program that counts only the winners, and their number, if they are certain.
+    """Gives the program that counts the groups which can make the limit, and their number.
 
     The scouts' `reports` must cover every shard, and the runs of `others` every other chunk.
     """
     race = fold.race_of(plan)
     assert race
-    floor = max(report.state["score"][-1].as_py() for report in reports)
-    found = [report.state[:-1] for report in reports]
-    found += [_scored(race, run.state) for run in others]
-    if floor == np.inf or not any(map(len, found)) or _may_fail(engine, plan, layout):
+    floors = np.array([report.state["score"][-1].as_py() for report in reports])
+    found = [report.state[:-1] for report in reports] + [_scored(race, r.state) for r in others]
+    if not (floor := race.combine.reduce(floors)) < np.inf or not any(map(len, found)):
         return None
     scored = pa.concat_tables(filter(len, found), promote_options="permissive").combine_chunks()
-    best = race.best_groups(scored, MOST_TIED * race.wanted + 1)
-    if len(scores := best["score"].to_numpy()) < race.wanted:
+    if len(best := race.best_groups(scored, race.wanted)) < race.wanted:
         return None
-    least = scores[race.wanted - 1]
-    if plan.order[0].sql != f"a{race.aggregate}":  # scaling may round near scores into ties
+    least, is_total = best["score"][-1].as_py(), race.combine is np.add
+    if is_total or plan.order[0].sql != f"a{race.aggregate}":  # adding and scaling both round
         least = least - MARGIN * abs(least) if LEAST_SCORE < abs(least) < MOST_SCORE else -np.inf
-    if least <= floor or len(winners := best.filter(scores >= least)) > MOST_TIED * race.wanted:
+    if least <= floor:
         return None
-    tests = [_among(plan.keys[k].sql, winners[f"k{k}"].unique()) for k in _listable(plan)]
-    where = " AND ".join(f"({test})" for test in (plan.filter, *tests) if test)
-    program = translate(engine, replace(plan, filter=where), layout)
-    return (program, len(winners)) if program_of(program).is_whole else None
+    if is_total:  # a group has at most the floor of each scout that left it out
+        own = np.repeat(np.append(floors, np.zeros(len(others))), list(map(len, found)))
+        scored = scored.select(race.keys).append_column("score", [scored["score"].to_numpy() - own])
+        least -= floor
+    best = race.best_groups(scored, MOST_RIVALS * race.wanted + 1)
+    if len(best := best.filter(best["score"].to_numpy() >= least)) > MOST_RIVALS * race.wanted:
+        return None
+    values = {k: best[f"k{k}"].unique() for k in _listable(plan)}
+    program = translate(engine, _keeping(plan, values), layout)
+    return (program, len(best)) if program_of(program).is_whole else None
+
+
+def _large_values(race: Race, margins: list[pa.Table]) -> tuple[dict[int, pa.Array], float]:
+    """From the state by each key alone, gives its values to keep, and the best total of any other.
+
+    The guess of the Nth group takes the keys to be independent. The floor does not rest on it.
+    """
+    single = race._replace(keys=["k0"])
+    if not len(margins[0]):
+        return {}, 0.0
+    ranked = [single.best_groups(_scored(single, state), MOST_VALUES + 1) for state in margins]
+    totals = [each["score"].to_numpy() for each in ranked]
+    guess, whole = totals[0][: race.wanted], race.scores(margins[0]).sum() or 1.0
+    for own in totals[1:]:
+        guess = np.sort(np.outer(guess, own[: race.wanted] / whole), None)[-race.wanted :]
+    values, floor = {}, 0.0
+    for k, own in enumerate(totals):
+        kept = int(np.clip(np.count_nonzero(HEADROOM * own > guess.min()), 1, MOST_VALUES))
+        values[k], floor = ranked[k]["k0"][:kept], own[kept:].max(initial=floor)
+    return values, floor
+
+
+def _keeping(plan: Plan, values: dict[int, pa.Array]) -> Plan:
+    """Gives the plan for the rows that have these values, by the place of the key."""
+    tests = [plan.filter, *(_among(plan.keys[k].sql, own) for k, own in values.items())]
+    return replace(plan, filter=" AND ".join(f"({test})" for test in tests if test) or None)
 
 
 def _listable(plan: Plan) -> list[int]:

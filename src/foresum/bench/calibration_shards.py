@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from foresum import fold
 from foresum.bench.calibration_job import Rehearsal
 from foresum.estimate.shards import ShardEstimator, digest, significant
-from foresum.estimate.shards.estimator import NEW_BATCHES
+from foresum.estimate.shards.estimator import FIRST_SHARE, NEW_BATCHES
 from foresum.estimate.shards.tally import FIRST_WAVE
 from foresum.model.codec import ChunkSet
 from foresum.model.shards import SPREAD, Sharding, Shards, Span, tabulate
@@ -70,18 +70,20 @@ class DealtTable:
         self.synopsis = replace(synopsis, shards=self.catalog)
         self._run = cache(self._scan)
 
-    def waves(
-        self, job: Rehearsal, seed: int, first_wave: int = FIRST_WAVE
-    ) -> Iterator[tuple[Answer, float]]:
-        """Gives each wave's estimate, and the share of the shards that it rests on."""
+    def waves(self, job: Rehearsal, seed: int) -> Iterator[tuple[Answer, float]]:
+        """Gives each wave's estimate, and the share of the shards that it rests on.
+
+        The first wave is the least that a planner asks for, or for an odd seed the most.
+        """
         catalog, count = self.catalog, self.catalog.sharding.count
         asked = job.engine, job.plan, job.request, job.table, self.synopsis, job.lookups
         estimator = ShardEstimator(*asked, catalog, catalog.chunks)
         exact = job.run(job.table.everything - catalog.chunks)
         first = significant(job.plan, catalog)
         order = np.random.default_rng(seed).permutation(np.delete(np.arange(count), [*first]))
-        digests, done, more = [self._digest(job, [*first])] if first else [], 0, first_wave
+        digests, done, more = [self._digest(job, [*first])] if first else [], 0, FIRST_WAVE
         more //= 2 if count <= FEW_SHARDS else 1
+        more = int(FIRST_SHARE * count) if seed % 2 else more
         while more:
             batches = np.array_split(
                 order[done : done + more], min(more, NEW_BATCHES) if done else more

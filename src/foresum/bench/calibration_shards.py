@@ -70,10 +70,12 @@ class DealtTable:
         self.synopsis = replace(synopsis, shards=self.catalog)
         self._run = cache(self._scan)
 
-    def waves(self, job: Rehearsal, seed: int) -> Iterator[tuple[Answer, float]]:
+    def waves(
+        self, job: Rehearsal, seed: int, first_wave: int = 0
+    ) -> Iterator[tuple[Answer, float]]:
         """Gives each wave's estimate, and the share of the shards that it rests on.
 
-        The first wave is the least that a planner asks for, or for an odd seed the most.
+        By default the first wave is the least that a planner asks for, or for an odd seed the most.
         """
         catalog, count = self.catalog, self.catalog.sharding.count
         asked = job.engine, job.plan, job.request, job.table, self.synopsis, job.lookups
@@ -81,9 +83,13 @@ class DealtTable:
         exact = job.run(job.table.everything - catalog.chunks)
         first = significant(job.plan, catalog)
         order = np.random.default_rng(seed).permutation(np.delete(np.arange(count), [*first]))
-        digests, done, more = [self._digest(job, [*first])] if first else [], 0, FIRST_WAVE
+        digests, done, more = (
+            [self._digest(job, [*first])] if first else [],
+            0,
+            first_wave or FIRST_WAVE,
+        )
         more //= 2 if count <= FEW_SHARDS else 1
-        more = int(FIRST_SHARE * count) if seed % 2 else more
+        more = int(FIRST_SHARE * count) if seed % 2 and not first_wave else more
         while more:
             batches = np.array_split(
                 order[done : done + more], min(more, NEW_BATCHES) if done else more

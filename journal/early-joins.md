@@ -22,7 +22,9 @@ With 48 chunks on 3 to 6 workers of a loaded machine, at ±20%:
 Of 30 queries over joins, only the first three were ready in a third of their time. 146 of the 149 ready bounds held. The last two count
 the heavy keys first, which took 40 to 45% of the time of the exact run.
 
-## What has no early answer
+## What had no early answer
+
+[Thin shards](thin-shards.md) have since given one to all but the second of these.
 
 - **A series.** Every row of it is a headline row, and nothing tells which days a join can give. So a slice cannot show that it has them all.
 - **Inner joins of rows by the user.** One key may add the product of its rows on each side.

@@ -44,9 +44,14 @@ def duck(folder):
 
 
 @pytest.fixture(scope="module")
-def db(duck, folder):
-    cluster = foresum.LocalCluster(workers=2, tuning=TUNING, limits=Limits(lookup_mb=1))
-    with cluster, foresum.connect(cluster.url) as db:
+def cluster():
+    with foresum.LocalCluster(workers=3, tuning=TUNING, limits=Limits(lookup_mb=1)) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def db(cluster, duck, folder):
+    with foresum.connect(cluster.url) as db:
         for name in TABLES:
             db.add_table(name, f"{folder}-{name}.parquet", seed=1).wait()
         for name in TABLES:  # each has since come to share an id, and the others' large keys
@@ -75,6 +80,14 @@ def test_an_id_that_no_table_shares_is_learned_from_a_job(db, duck):
     assert db.submit(sql, error=0.7).wait_ready().exact
     db.table("sales").wait()
     assert_is_early_and_right(db, duck, sql)
+
+
+def test_thin_shards_come_back_after_a_purge_and_outlive_a_worker(cluster, db, duck):
+    db.purge("clicks")
+    for name in "clicks", "shown":
+        db.table(name).wait()
+    next(node for node in cluster.nodes if node.role == "worker").kill()
+    assert_is_early_and_right(db, duck, f"{QUERIES['a rate']} ORDER BY 1")
 
 
 def test_bounds_from_thin_shards_hold(folder):

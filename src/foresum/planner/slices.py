@@ -35,7 +35,7 @@ ROW_CPU, QUICK_SCANS = 4e-7, 10
 """A join or a window is taken to cost so many seconds a row. A job is sliced if it should take as
 long as so many of `quick_scan`."""
 SOME_CORES = 8
-FIRST_SECONDS, MOST_FIRST_SHARE = 0.2, 1 / 32
+FIRST_SECONDS, MOST_FIRST_SHARE = 0.4, 1 / 32
 """The first slice should take the pool so long, which is about what its own steps take anyway."""
 MOST_WAVES = 4
 SPARE_KEYS = 16

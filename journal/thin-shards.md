@@ -1,0 +1,60 @@
+# Thin shards: early answers for joins on any id
+
+## The problem
+
+Slices needed shards by the query's id, and a table has one key. So click rates, win rates and deduplication by `auction_id` had no early answer. With 192 chunks of
+four linked logs, the bids had no room for whole shards at all, and those of the impressions lacked the price and the campaign.
+
+## Options
+
+| Option | Why it lost |
+| --- | --- |
+| A slice cut from the files | It reads every row. See [early-joins.md](early-joins.md). |
+| The stored row sample of one side, joined to all of the other | By calculation it gives ±3.6% at best for a click rate by country, and it cannot deduplicate. It was not built. |
+| Whole shards for each id | The first key's already fill the budget. |
+| Row counts in 2²⁰ ranges of the hash, for the most that a key has | At 3 billion rows a range has 3,000, where the truth is 3. The bounds of a join multiply two of these. |
+
+*Thin shards* are the first few shards of a much finer dealing. So they are dealt, merged, repaired and purged by the code that does that for whole ones. Their own facts say nothing of the keys that
+they lack, so a *census* deals the key in full and keeps only the maxima.
+
+## What went wrong, in order
+
+Each line is one run at ±10%, on eight workers of a busy machine.
+
+| Design | What it showed | The change |
+| --- | --- | --- |
+| An eighth of the keys | Thin shards took 21% of the table's bytes from the whole ones. No query needed over a sixteenth. | A sixteenth, which takes 13%. |
+| Only large tables get them | The clicks were too few, so nothing bounded an auction's matches. | A small table gets them if its partner is large. |
+| The census gives one number | The click rate's bounds were 23 times too wide. One auction had been delivered very many times, yet too few for a sample to see. | The census names outsize keys. The rate was then ready in 0.39 s, and exact in 3.4. |
+| Null and heavy rows lie among the sample | A join needs a heavy key's rows in the other table too, where it is light and most likely not stored. | They have a generation of their own, and tables share their lists. To leave such a key unread would have cost about 5% of width, by calculation. |
+| The census counts only rows | Spend without repeats was 2.3 times too wide, as a key was allowed three rows of the highest price. | It also adds up three measures. That query was ready in 0.42 s, and exact in 3.2. |
+| A series' key was traced to its stored column | `max(t) - min(t)` became `t - t`, which has one value. Reading the rule found this. | A key is traced only while it has one column. |
+
+## A slice runs as one fragment
+
+The usual cut gave a funnel's totals ten fragments, six deep, though all go by one key. `cut_by_key` gives the scans, one fragment and a sum. Together with skipping the pass for spread
+rows, that took a funnel from 82 tasks to 46, and retention from 66 tasks and 2.6 s of CPU to 18 and 1.5. It cannot split a key, so the usual cut stays where many heavy rows must be read.
+
+## The 30 queries
+
+Seven are ready in a third of their exact time, where the aim was 12. All 30 exact answers were right, and 386 of 388 ready bounds held.
+
+| Queries | Route | Ready and exact, s; or what blocks it |
+| --- | --- | --- |
+| Funnel; overlap; rolling reach | Counts of users | 0.55, 4.8; 0.35, 3.0; 0.23, 1.1 |
+| Spend without repeats, in two forms; bid density | By the auction | 0.53, 4.6; 0.42, 3.2; 0.71, 28 |
+| Click rate by device | A join by the auction | 0.40, 3.4 |
+| Retention for listed ages; sessions, duplicates, orphans and reconciliation by day | Series | Late rows make two tiny first days, and every row of a series is a headline row. With `age <= 7`, retention is no series: 0.71, 7.7. |
+| Clicked spend; win rate with surplus | A join by the auction | The dearest auction is too large a part of the smallest headline group. The win rate without the surplus is ready in 0.41 s. |
+| Gap between the top bids | By the auction | One headline value is null, which no sample can show. |
+| Device switches; frequency histogram; cap violations | By the user, with heavy keys first | By calculation, the largest light user outweighs the smallest headline group's sample. |
+| Five of attribution and organic sales; one campaign's day | None would do | Values have a Pareto tail, groups have a few thousand rows, or an inner grouping is by a second id. |
+| Two joins of totals | Rollups | They are exact in under 0.2 s. |
+| Daily delivery; opt-outs; reach and frequency; spend without bots | One table's samples | 0.59, 1.2; 0.72, 0.72; 5.9, 5.9; 2.4, 4.1 |
+
+## What it costs
+
+- A slice that cannot make its job ready adds 0.3 to 0.6 s. Nothing tells beforehand how small the headline groups are.
+- The exact run reads the slice again, which is usually 3% of its rows. To keep that work, a slice would need exact partial states in place of totals by batch, and every exact scan a filter by hash.
+- Aggregates of aggregates run as fragments if only those can be early. Spend without repeats was exact in 2.0 s as one stage, and is in 3.2 now.
+- Jobs share the stored keys, and prefer those of the fast holders, so they share much of their error. The calibration suite draws another part for each seed.

@@ -80,6 +80,7 @@ from foresum.planner.passing import would_pass
 from foresum.planner.scripts import Question, attempt
 from foresum.sql.hiding import spell_out_granted
 from foresum.sql.postgres import translate
+from foresum.sql.postgres.compared import compared_types
 from foresum.sql.reads import tables_mentioned
 from foresum.system import Background
 from foresum.wire import Handlers, Link, dial, listen
@@ -349,12 +350,13 @@ class PlannerProcess:
         return await self.compile("", order.user, tables_mentioned, (order.sql,))
 
     async def _evaluate(self, _: Link, ask: Evaluate) -> pa.Table:
-        args = ask.sql, ask.time_zone, ask.setup, ask.tables
+        args = ask.sql, ask.time_zone, ask.setup, ask.tables, ask.open_params
         return await self.compile("", ask.caller.user, evaluate, args)
 
     async def _translate(self, _: Link, ask: Translate) -> Translation:
         args = ask.sql, ask.params, ask.columns
-        return await self.compile("", ask.caller.user, translate, args)
+        function = compared_types if ask.is_for_types else translate
+        return await self.compile("", ask.caller.user, function, args)
 
     async def _name_tables(self, _: Link, order: NameTables) -> list[str]:
         return await self.compile("", order.user, tables_named, (order.sql,))

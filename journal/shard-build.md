@@ -25,6 +25,8 @@ That first relay also had a bug: when a dealer died after relaying, its rows cam
 dealer. The build compares the rows dealt with the rows stored, so it refused the span, and the test that kills a worker
 at each step showed it.
 
+Blocks of packed columns later replaced the records, and relays no longer repack: see [build-pipeline.md](build-pipeline.md).
+
 ## Spans
 
 One segment for each shard would be rewritten for every new file. One for each chunk would put 160 million in the

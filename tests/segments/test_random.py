@@ -55,6 +55,7 @@ def test_random_queries_on_random_segments_get_duckdbs_bits(tmp_path, monkeypatc
     random, chance = np.random.default_rng(seed), KeyedQueries(seed)
     if seed % 2:
         monkeypatch.setattr(grouping, "FEW_CELLS", 64)
+        monkeypatch.setattr(grouping, "SLOTS_A_ROW", 0 if seed % 4 == 3 else 1000)
         monkeypatch.setattr(pairs, "FEW_WORDS", 0)
         monkeypatch.setattr(pairs, "FIRST_ROOM", tree.MOST_ROWS + 100)
         monkeypatch.setattr(totalling, "PIECE_PART", 2**16)

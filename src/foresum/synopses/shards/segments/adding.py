@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from foresum.native import helper, routine
-from foresum.native.memory import as_array, codes_at, int64s_at, narrow_product
+from foresum.native.memory import as_array, codes_at, int64s_at, narrow_product, prefetch
 from foresum.scan.decode.hashing import number_integers
 from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments.computing import stop, valid_of, values_of
@@ -78,12 +78,30 @@ def number(at: Any, code: Any) -> None:
     items = as_array(int64s_at(code[m.A] + m.VALUES_AT), count)
     slots, keys = as_array(codes_at(lent[0]), lent[1]), as_array(int64s_at(lent[3]), lent[4])
     used = as_array(int64s_at(lent[5]), 1)
-    number_integers(items, 0, as_array(found, count), slots, lent[2], keys, used)
+    if lent[2]:
+        number_integers(items, 0, as_array(found, count), slots, lent[2], keys, used)
+    else:
+        used[0] = _number_directly(code[m.A] + m.VALUES_AT, count, lent, found)
     for i in range(count):
         out[i] = found[i]
     fields[m.NULLS], fields[m.IS_CONSTANT], fields[m.FILLED] = m.NONE, is_constant, 1
-    if used[0] + m.LEAF_ROWS > lent[4]:
+    if used[0] + m.LEAF_ROWS >= lent[4]:
         stop(at, m.FULL)
+
+
+@routine
+def _number_directly(values: Any, count: Any, lent: Any, out: Any) -> Any:
+    """Numbers values that each have a slot of their own. Gives the next free number."""
+    items, slots, keys = int64s_at(values), codes_at(lent[0]), int64s_at(lent[3])
+    fresh = int64s_at(lent[5])[0]
+    for i in range(count):  # with nothing to wait for, many cache misses are under way at once
+        prefetch(lent[0] + 4 * items[i])
+    for i in range(count):
+        known = np.int64(slots[items[i]])
+        out[i] = slots[items[i]] = known | fresh * (known == 0)
+        keys[fresh] = items[i]
+        fresh += known == 0
+    return fresh
 
 
 @routine

@@ -1,10 +1,12 @@
 """The instructions that give each row its group, and the keys that a group's number stands for.
 
 Each key is made a small index. If all their combinations are few for the rows, a group's number is
-those indexes side by side. Otherwise that number is itself numbered, by a hash table.
+those indexes side by side. Otherwise that number is itself numbered: by a table with a slot for
+every combination if that is affordable, or else by a hash table.
 """
 
 from collections.abc import Callable
+from functools import cache
 from math import prod
 from typing import NamedTuple
 
@@ -14,6 +16,7 @@ import pyarrow as pa
 from foresum.native import Flags, Int64s, address_of
 from foresum.scan.decode import Numbering, Texts
 from foresum.scan.decode.arrow import values_to_arrow
+from foresum.scan.decode.numbering import grown
 from foresum.scan.kernel.formulas import Formula
 from foresum.synopses.shards.segments import lowering
 from foresum.synopses.shards.segments import machine as m
@@ -25,6 +28,8 @@ MOST_NUMBERS = 2**27
 FEW_CELLS, MOST_CELLS, CELLS_A_ROW = 2**15, 2**22, 2
 """A table with a place for every combination may have so many totals: always, ever, and for each
 row that is read."""
+SLOTS_A_ROW, SLOT_ROOM = 16, 5
+"""A slot for every combination is worth so many for each row, given so many bytes of room each."""
 
 Reader = Callable[[Int64s], np.ndarray]
 """It gives the values that a register's numbers stand for, as a vector would hold them."""
@@ -45,6 +50,26 @@ class _Index(NamedTuple):
         return self.value.high - self.value.low + 1
 
 
+class _Directory:
+    """It serves as a `Numbering` does, for values from 0 up to its size, and hashes nothing."""
+
+    def __init__(self, size: int) -> None:
+        self._slots, self._count = np.zeros(size, np.uint32), np.ones(1, np.int64)
+        self.values: Int64s = np.zeros(1, np.int64)
+
+    def __len__(self) -> int:
+        return int(self._count[0])
+
+    def lend(self, room: int) -> tuple[int, ...]:
+        if len(self) + room > len(self.values):
+            self.values = grown(self.values, min(4 * (len(self) + room), len(self) + 2**20))
+        slots, (values, count) = (
+            address_of(self._slots),
+            map(address_of, (self.values, self._count)),
+        )
+        return slots, len(self._slots), 0, values, len(self.values), count
+
+
 class Grouping:
     def __init__(
         self, code: Assembly, keys: list[Formula], shard_key: str | None, width: int, tables: int
@@ -53,7 +78,9 @@ class Grouping:
         self._code, self._shard_key = code, shard_key
         self.is_by_shard = False
         """Whether a group's number means another key in each shard."""
-        self._numberings: list[Numbering] = []
+        self._numberings: list[Numbering | _Directory] = []
+        self._slots = 0
+        """The last numbering is a `_Directory` of this size, unless that is 0."""
         self._lent: list[Int64s] = []
         self._indexes = [self._index(key) for key in keys]
         self._steps: list[tuple[int, int | None]] = []
@@ -62,15 +89,18 @@ class Grouping:
         """This numbering has the groups, unless there is a place for every combination."""
         self._is_renumbered, self._size = False, prod(index.size for index in self._indexes)
         tables = len(code.source.selections) if self.is_by_shard else tables
-        cells = self._size * width
+        cells, rows_met = self._size * width, cache(code.rows_met)
         if cells <= FEW_CELLS or (
-            cells <= MOST_CELLS and cells * tables <= CELLS_A_ROW * code.rows_met()
+            cells <= MOST_CELLS and cells * tables <= CELLS_A_ROW * rows_met()
         ):
             self._steps = [(place, None) for place in range(len(keys))]
             sizes = [index.size for index in self._indexes]
             self._terms = [(x.value, prod(sizes[i + 1 :])) for i, x in enumerate(self._indexes)]
         else:
             self._terms = [(self._hashed(), 1)]
+            fits = len(self._lent) == 1 and self._size * SLOT_ROOM <= code.source.shelf.room
+            if fits and self._is_renumbered and self._size * tables <= SLOTS_A_ROW * rows_met():
+                self._slots = self._size
         self._instructions = []
         for value, _ in self._terms:
             code.emit(m.KEY, value, x=value.low)
@@ -92,6 +122,8 @@ class Grouping:
 
     def clear(self) -> None:
         self._numberings = [Numbering() for _ in self._lent]
+        if self._slots:
+            self._numberings[-1] = _Directory(self._slots)
 
     def make_room(self) -> int:
         """Gives the most groups that there can be before the loop is next `FULL`."""

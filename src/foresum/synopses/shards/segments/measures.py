@@ -152,7 +152,7 @@ def _read_floats(stem: str, offset: int, buckets: range, totals: Int64s, columns
         columns[name] = columns[name] + limb if name in columns else limb
 
     own = totals[offset + buckets.start : offset + buckets.stop]
-    for bucket, total, is_used in zip(buckets, own, np.count_nonzero(own, axis=1), strict=True):
+    for bucket, total, is_used in zip(buckets, own, np.bitwise_or.reduce(own, axis=1), strict=True):
         if is_used and bucket % 2:
             add(bucket // 2, (total & 0xFFFF) << 16)
             add(bucket // 2 + 1, total >> 16)

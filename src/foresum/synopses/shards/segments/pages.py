@@ -9,7 +9,8 @@ of every lane. A few large numbers need not widen the rest: each has a *patch* a
 with its row and its further bits.
 
 If the codes never fall, the page has the *steps* between them instead. Each `STEP_ROWS` of those
-are a byte with their width, and then their slices.
+are a byte with their width, and then their slices. If few are not zero, the byte counts those, and
+each is a patch.
 
 The head has the checksum of the whole page. A page is also cut into *blocks*, and is followed by
 the checksum of each, so that a few rows can be read without the rest.
@@ -38,7 +39,7 @@ include(__name__, m)
 
 PATCH_BITS = 6
 """A patch counts as so many bits more than it takes, for the time that it costs to read."""
-STEP_ROWS = 2 * LANES
+STEP_ROWS, FEW_STEPS_BIT = 2 * LANES, 64
 LEAST_BLOCK_BITS, MOST_BLOCKS = 7, 16
 _GOLDEN, _HALF, _LOW = np.uint64(0x9E3779B97F4A7C15), np.uint64(32), np.uint64(2**32 - 1)
 
@@ -215,10 +216,15 @@ def unpack_steps(page: Any, head: Any, end: Any, most: Any, target: Any) -> Any:
     done = at = 0
     while done < end and code <= most and at < size:
         width, row = bytes_at(page)[at] & m.WIDTH_MASK, target + 4 * done
+        patches = width if bytes_at(page)[at] & FEW_STEPS_BIT else 0
+        width -= patches
         join_slices(page + at + 1, width, row)
         join_slices(page + at + 1 + 2 * width, width, row + m.LINE)
+        for i in range(patches):
+            patch = codes_at(page + at + 1 + 2 * i)[0] & 0xFFFF
+            out[done + patch % STEP_ROWS] = patch // STEP_ROWS
         add_up_lanes(row, STEP_ROWS // LANES, code)
-        done, at = done + STEP_ROWS, at + 1 + 4 * width
+        done, at = done + STEP_ROWS, at + 1 + 4 * width + 2 * patches
         code = np.int64(out[done - 1])
     _restore_nulls(head, out, 0, done)
     return min(done, end), at
@@ -297,13 +303,19 @@ def _put_steps(source: Any, rows: Any, page: Any) -> Any:
     for i in range(STEP_ROWS):
         codes_at(source)[rows + i] = 0
     for row in range(source, source + 4 * rows, 4 * STEP_ROWS):
-        bits = np.uint32(0)
+        steps, bits, count = codes_at(row), np.uint32(0), 0
         for i in range(STEP_ROWS):
-            bits = np.uint32(bits | codes_at(row)[i])
+            bits, count = np.uint32(bits | steps[i]), count + (steps[i] != 0)
         bytes_at(page)[at] = width = bit_length(bits)
-        slice_lanes(row, width, page + at + 1)
-        slice_lanes(row + m.LINE, width, page + at + 1 + 2 * width)
-        at += 1 + 4 * width
+        if count < 2 * width and bits < 2**16 // STEP_ROWS:
+            bytes_at(page)[at], at = FEW_STEPS_BIT | count, at + 1
+            for i in range(STEP_ROWS):
+                codes_at(page + at)[0] = steps[i] * STEP_ROWS + i
+                at += 2 * (steps[i] != 0)
+        else:
+            slice_lanes(row, width, page + at + 1)
+            slice_lanes(row + m.LINE, width, page + at + 1 + 2 * width)
+            at += 1 + 4 * width
     for i in range(8):
         bytes_at(page + at)[i] = 0
     return at + 7 & -8

@@ -152,6 +152,9 @@ class Transfers:
             raise PiecesMissing("some inputs cannot be had", lacking, unreached)
         return Inputs({}, [])
 
+    async def prefetch(self, _: object) -> None:
+        self._world.note("a pack was fetched ahead")
+
     async def store(self, order: Store) -> list[Page]:
         await asyncio.sleep(4 * self._world.latency())
         if self._node.machine.is_full:

@@ -2,9 +2,14 @@
 
 from foresum.model.codec import ChunkSet
 from foresum.model.machine import UNTHROTTLED, Hello
+from foresum.model.rollup import Rollup
 from foresum.model.synopsis import Pack
+from foresum.model.tasks import Prefetch, RollupRead
+from foresum.planner.reads import Reads
 from foresum.scheduler.pool import Machine
 from foresum.scheduler.recruits import KEPT_SECONDS, Recruits
+from foresum.synopses.samples import holders
+from tests.planner.rig import KEY, Rig
 
 PACK = Pack("hot", "rollup", 0, ChunkSet([1]), 400_000, 3_000_000, ("w0", "w1"))
 
@@ -33,3 +38,31 @@ def test_nobody_is_recruited_for_a_pack_that_cannot_be_fetched():
     machines = pool(w1=9.0)
     del machines["w0"]
     assert Recruits().readers(PACK, machines, 0.0) == PACK.holders
+
+
+def test_each_read_of_a_large_pack_doubles_its_readers_once_they_have_fetched_it():
+    recruits, machines, counts = Recruits(), pool(), []
+    for now in range(0, 50, 10):
+        before = recruits.readers(PACK, machines, now)
+        new = recruits.foresee(PACK, 1, machines, now)
+        assert recruits.readers(PACK, machines, now) == before
+        assert recruits.readers(PACK, machines, now + 9) == before + new
+        counts.append(len({*before, *new}))
+    assert counts == [2, 4, 8, 16, 20]
+
+
+def test_a_read_that_many_packs_spread_anyway_recruits_nobody():
+    recruits = Recruits()
+    assert not any(recruits.foresee(PACK, 12, pool(), 0.0) for _ in range(10))
+
+
+def test_the_planner_has_recruits_fetch_the_pack_down_a_tree():
+    rig = Rig(1, **dict.fromkeys(pool(), "fast")).start()
+    dispatcher = rig.planner.jobs[KEY].dispatcher
+    task = RollupRead([PACK], PACK.chunks, Rollup((), (), "", 1, ()), [])
+    for _ in range(3):
+        Reads(dispatcher, task, lambda *_: None).start(rig.now)
+    orders = {name: order for name, order in rig.sent if isinstance(order, Prefetch)}
+    parents = [holders.sources(order.pack, name)[0] for name, order in orders.items()]
+    assert len(orders) == 6 and max(map(parents.count, parents)) == holders.FAN
+    assert all(parent in o.peers for parent, o in zip(parents, orders.values(), strict=True))

@@ -59,6 +59,7 @@ class MemberLoad(Struct, frozen=True, array_like=True):
     urgent_backlog: float
     users: int
     speed_ratio: float
+    read_backlog: float = 0.0
 
 
 class CellLoad(Struct, frozen=True, array_like=True):

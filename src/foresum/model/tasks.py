@@ -339,6 +339,13 @@ class Forget(Struct, frozen=True, tag=True):
 Order = Assign | Recall | Urgency | Forget
 
 
+class Prefetch(Struct, frozen=True, tag=True):
+    """Keep a pack in memory for reads to come. It is for no job, and nothing is reported."""
+
+    pack: Pack
+    peers: dict[str, str]
+
+
 class Recount(Struct, frozen=True):
     """From a coordinator: redo a task. The reply is the state of its run, or its moments."""
 
@@ -497,3 +504,5 @@ class Report(Struct, frozen=True):
     """How many have work queued."""
     spent: dict[str, float] = {}
     """By job, the price of the machine time that this link's tasks took since the last report."""
+    read_backlog: float = 0.0
+    """The part of the `early_backlog` that even a read of a rollup would wait for."""

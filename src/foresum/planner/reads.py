@@ -69,6 +69,14 @@ class Reads(TaskSet):
             self._delegate(cell, shares, placement.finish, now)
         self._launch(placement, now)
         self.schedule(now)
+        if isinstance(self._task, RollupRead):
+            self._spread(self._task.packs, now)
+
+    def _spread(self, packs: list[Pack], now: float) -> None:
+        recruits, usable = self.dispatcher.pool.recruits, self.machines(now)
+        for pack in packs:
+            if new := recruits.foresee(pack, len(packs), usable, now):
+                self.dispatcher.prefetch(replace(pack, holders=recruits.all_of(pack)), new)
 
     def start_placed(self, shares: Mapping[str, list[int]], now: float) -> None:
         """Each share stays with its machine, if that is usable."""

@@ -183,11 +183,8 @@ class Scheduler:
             )
             if max(errors) > LEAST_SURPRISE:
                 client.told[name] = frees
-                surprises.append(
-                    MemberLoad(
-                        name, waits[0], waits[1], waits[2], machine.users, machine.speed_ratio
-                    )
-                )
+                rest = machine.users, machine.speed_ratio, max(0.0, machine.reads_free - now)
+                surprises.append(MemberLoad(name, waits[0], waits[1], waits[2], *rest))
         speed = speed or 1.0
         whole = MemberLoad("", early / speed, sweep / speed, urgent / speed, 0, speed)
         silent = [name for name, machine in self.pool.machines.items() if machine.is_silent(now)]

@@ -8,6 +8,7 @@ from typing import Protocol, TypeVar, cast
 
 from foresum.model.cells import Delegation
 from foresum.model.custody import CustodyOrder
+from foresum.model.synopsis import Pack
 from foresum.model.table import Chunk
 from foresum.model.tasks import (
     Assign,
@@ -17,6 +18,7 @@ from foresum.model.tasks import (
     Lane,
     Order,
     Outcome,
+    Prefetch,
     Recall,
     Task,
     Urgency,
@@ -29,7 +31,7 @@ from foresum.scheduler.speculation import Speculation
 from foresum.scheduler.timings import Timings
 
 T = TypeVar("T")
-WorkerOrder = Order | CustodyOrder | Delegation
+WorkerOrder = Order | CustodyOrder | Delegation | Prefetch
 
 
 class WorkerOutlet(Protocol):
@@ -161,6 +163,11 @@ class Dispatcher:
         self._outlet.to_worker(machine.name, order := make(self._key, self.enlist(machine)))
         machine.take_task(now, self.pool.silence)
         return order.number
+
+    def prefetch(self, pack: Pack, names: Iterable[str]) -> None:
+        """Have these of a pack's holders fetch it, each from its parent among them."""
+        for name in names:
+            self._outlet.to_worker(name, Prefetch(pack, self.addresses_of(pack.holders)))
 
     def addresses_of(self, peers: Iterable[str]) -> dict[str, str]:
         known, others = self.pool.machines, self.addresses

@@ -106,7 +106,8 @@ class Machine:
         self.early_free = now + load.early_backlog
         self.sweep_free = now + load.sweep_backlog
         self.urgent_free = now + load.urgent_backlog
-        self.reads_free, self.users = min(self.reads_free, self.early_free), load.users
+        self.reads_free = max(min(self.reads_free, self.early_free), now + load.read_backlog)
+        self.users = load.users
 
     def observe(self, speed_ratio: float, trust: float = 0.1) -> None:
         """Learn slowly, since chunks differ too, and lean back towards the class's speed."""

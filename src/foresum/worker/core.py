@@ -127,6 +127,9 @@ class Core:
         """The predicted seconds of work that a new small job would wait for, and of the rest."""
         return self._time.backlogs()
 
+    def read_backlog(self) -> float:
+        return self._queue.read_backlog()
+
     def urgent_backlog(self) -> float:
         return self._queue.urgent_backlog()
 

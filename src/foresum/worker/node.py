@@ -34,7 +34,7 @@ from foresum.model.errors import ChunkError
 from foresum.model.machine import Hello, MachineClass, Tenancy
 from foresum.model.pieces import job_lease
 from foresum.model.table import BYTE_SECONDS
-from foresum.model.tasks import Assign, Forget, Order, Recount, Report
+from foresum.model.tasks import Assign, Forget, Order, Prefetch, Recount, Report
 from foresum.pieces import PieceStore
 from foresum.scan.source import ChunkSource
 from foresum.synopses.samples import PackStore
@@ -181,6 +181,7 @@ class Worker:
         hello = Hello(self.name, f"{host}:{port}", self._machine, tenancy)
         orders: Handlers = {**dict.fromkeys(get_args(Order), self._receive), **self.pieces.handlers}
         orders = {**orders, **dict.fromkeys(get_args(CustodyOrder), self._take_custody)}
+        orders = {**orders, Prefetch: self._prefetch}
         try:
             self._executors.fill()
             self._errands.start(self._scrubber.run())
@@ -293,7 +294,7 @@ class Worker:
             if isinstance(line, Tunnel) and not (outcomes or spent or is_draining):
                 return None
             load = *core.backlogs(), is_draining, core.urgent_backlog(), core.users()
-            return Report(outcomes, *load, spent)
+            return Report(outcomes, *load, spent, core.read_backlog())
 
         origin, stretch = id(line), self._config.tuning.groups.stretch if is_retiring else 1.0
         self._reporters[origin] = Reporter(line, report, is_busy, BUSY_BEAT * stretch)
@@ -311,6 +312,9 @@ class Worker:
         else:
             leases.take_over(origin, order.job)
         reporter.hasten(reporter.busy_beat)
+
+    def _prefetch(self, _: Line, order: Prefetch) -> None:
+        self._errands.start(self._transfers.prefetch(order))
 
     def _take_custody(self, planner: Line, order: CustodyOrder) -> None:
         reporter = self._reporters[id(planner)]

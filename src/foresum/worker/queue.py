@@ -163,6 +163,11 @@ class Queue:
         ahead = sum(self._ahead.values())
         return ahead, max(0.0, sum(self._total.values()) - ahead)
 
+    def read_backlog(self) -> float:
+        """The closing work among the first of the `backlogs`."""
+        self._refresh()
+        return sum(ahead for account, ahead in self._ahead.items() if account.is_closing)
+
     def urgent_backlog(self) -> float:
         """One average job of each user. A job passes a flood, so its length must not count."""
         self._refresh()

@@ -17,7 +17,7 @@ from foresum.model.exchange import CopyOutput, ExchangeRead, RunFragment, Source
 from foresum.model.pieces import Parts, PiecesMissing, RunRows, Selection, job_lease
 from foresum.model.sealing import read_sealed
 from foresum.model.snapshot import Page
-from foresum.model.tasks import Gather, Held, Reduce
+from foresum.model.tasks import Gather, Held, Prefetch, Reduce
 from foresum.pieces import LeasedPieces, LocalPiece
 from foresum.pieces.fetching import Caller, Wanted
 from foresum.pieces.sinks import Copy, Spool
@@ -98,6 +98,11 @@ class Transfers:
         if isinstance(task, Gather | Reduce):
             await self._fetch_runs(work, task, inputs)
         return inputs
+
+    async def prefetch(self, order: Prefetch) -> None:
+        """It pushes out no pack that this worker is meant to hold."""
+        if self._host.packs.can_keep(order.pack):
+            await ensure_packs(self._host, [order.pack], order.peers)
 
     async def store(self, order: Store) -> list[Page]:
         work, task = order.work, cast(Reduce | RunFragment, order.work.task)

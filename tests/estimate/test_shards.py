@@ -13,7 +13,7 @@ from foresum.bench.calibration_cases import SUITES
 from foresum.bench.calibration_job import Rehearsal
 from foresum.engine import Engine
 from foresum.estimate.question import Question
-from foresum.estimate.shards import ShardEstimator, can_estimate, digests, significant
+from foresum.estimate.shards import Prospector, ShardEstimator, can_estimate, digests, significant
 from foresum.estimate.shards.reach import KeyReach
 from foresum.estimate.shards.significance import swollen
 from foresum.estimate.shards.tally import ShardTally
@@ -24,6 +24,7 @@ from foresum.model.shards import Facts, Sharding, Shards, Span, tabulate
 from foresum.model.snapshot import Run
 from foresum.model.units import units_of
 from foresum.plan import compile_query
+from foresum.planner.shard_waves import spread_of
 from foresum.scan.source import ChunkSource
 from foresum.synopses.shards import dealing, peaks
 from foresum.tables import survey_here
@@ -144,6 +145,25 @@ def test_only_what_a_sample_of_keys_can_bound_has_waves(bench, select, targets, 
     assert can_estimate(plan, request, bench.dealt("shards").synopsis.shards.sharding) == expected
 
 
+def prospect_of(bench, rest):
+    dealt, request = bench.dealt("shards"), Request(f"SELECT count(*) FROM events {rest}", 0.1)
+    plan = compile_query(Engine(), request, "events", bench.table.layout, {}, 0.0)
+    spread = spread_of(bench.table, dealt.synopsis.summaries, plan, dealt.catalog.chunks)
+    return Prospector(plan, dealt.catalog, dealt.catalog.chunks, spread).prospect(request)
+
+
+def test_a_prospect_follows_the_filter_and_the_groups(bench):
+    rests = "", "GROUP BY team", "WHERE won GROUP BY team", "WHERE site_id = 900 GROUP BY team"
+    rows = [prospect_of(bench, rest).rows for rest in rests]
+    assert rows == sorted(set(rows), reverse=True) and 50_000 < rows[1] < 100_000
+
+
+@pytest.mark.parametrize("end", ["7", "NULL", "1.5"])
+def test_a_long_list_of_ids_does_not_hold_up_the_planner(bench, end):
+    ids = ", ".join(map(str, range(10**9, 10**9 + 2000)))
+    assert prospect_of(bench, f"WHERE site_id IN ({ids}, {end})").rows > 0
+
+
 def test_bounds_of_joins_and_windows_hold(folder):
     bench = Bench("journeys", folder)
     trials = [bench.trial_of_waves(case, "slices", seed) for seed, case in enumerate(bench.cases)]
@@ -169,6 +189,8 @@ def test_no_query_that_has_an_answer_fails_in_an_estimate(tmp_path, seed):
             fold.finish(engine, job.plan, job.run(table.everything), request, lookups)
         except QueryError:
             continue
+        spread = spread_of(table, table.summaries, job.plan, table.everything)
+        assert Prospector(job.plan, catalog, table.everything, spread).prospect(request).groups >= 1
         free = {output.name: Tolerance() for output in job.plan.outputs[seed % 2 :]}
         if can_estimate(job.plan, request := replace(request, targets=free), sharding):
             runs = [Run(units_of([id]), job.run([id]).state) for id in table.everything]

@@ -17,6 +17,8 @@ from collections.abc import Callable, Iterator
 from math import inf
 from typing import Literal
 
+import pyarrow as pa
+
 from foresum.engine import Engine
 from foresum.estimate import Estimate
 from foresum.estimate.shards import (
@@ -41,6 +43,7 @@ from foresum.model import costs
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
+from foresum.model.table import Table
 from foresum.model.tasks import ShardsCounted
 from foresum.model.types import is_moment
 from foresum.model.units import shards_in, units_of
@@ -348,17 +351,7 @@ class ShardWaves:
 
     def _prospect(self) -> Prospect:
         source, plan, chunks = self._context.source, self._context.plan, self._shards.chunks
-        summaries, ids = (source.synopsis or source.table).summaries, source.table.ids
-        first, last = ids.searchsorted([chunks.min(), chunks.max()])
-        oldest = Summaries(source.table.layout, summaries[first : first + 1])
-        newest = Summaries(source.table.layout, summaries[: last + 1][-SOME_CHUNKS:])
-        values = {name: most_values(newest, name) for name in plan.columns}
-        seconds = {
-            name: abs(newest.seconds(name).high.max() - oldest.seconds(name).low.min())
-            for name in plan.columns
-            if is_moment(newest.types[name])
-        }
-        spread = Spread(values, seconds)
+        spread = spread_of(source.table, (source.synopsis or source.table).summaries, plan, chunks)
         return Prospector(plan, self._shards.catalog, chunks, spread).prospect(self._request)
 
     # Waves
@@ -417,6 +410,18 @@ class ShardWaves:
             return self._shards.seconds
         mean = sum(map(self._shards.seconds, machines.values())) / len(machines)
         return lambda _: mean
+
+
+def spread_of(table: Table, summaries: pa.Table, plan: Plan, chunks: ChunkSet) -> Spread:
+    first, last = table.ids.searchsorted([chunks.min(), chunks.max()])
+    oldest = Summaries(table.layout, summaries[first : first + 1])
+    newest = Summaries(table.layout, summaries[: last + 1][-SOME_CHUNKS:])
+    seconds = {
+        name: abs(newest.seconds(name).high.max() - oldest.seconds(name).low.min())
+        for name in plan.columns
+        if is_moment(newest.types[name])
+    }
+    return Spread({name: most_values(newest, name) for name in plan.columns}, seconds)
 
 
 def estimate_wave(

@@ -47,7 +47,8 @@ TELLING = 30
 """Peaks tell how common a value is if the largest key is so many times a small one."""
 _NAME = r't\."([^"]*)"'
 _ITEM = re.compile(r"'([^']*)'|(-?\d{1,18})")
-_LISTING = re.compile(rf"\({_NAME} (?:= |IN \()((?:(?:{_ITEM.pattern}),? ?){{1,64}})\)")
+_ITEMS = rf"(?:{_ITEM.pattern})(?:, (?:{_ITEM.pattern})){{0,999}}+"
+_LISTING = re.compile(rf"\({_NAME} (?:= |IN \()({_ITEMS})\)")
 _COMPARISON = re.compile(rf"\({_NAME} [<>]=? -?\d")
 _UNIT = re.compile(r"date_trunc\('(\w+)|AS (DATE)\)$")
 _SECONDS = {"second": 1, "minute": 60, "hour": 3_600, "day": 86_400, "DATE": 86_400}
@@ -236,7 +237,7 @@ class Prospector:
         largest key, and in a weighted sample."""
         text = f"{aggregate.argument} {aggregate.filter or ''}"
         flags, compared = self._flags(text), _COMPARISON.findall(text)
-        rare, chance = USUAL_SHARE ** len(compared), prod(map(self._mean, flags))
+        rare, chance = USUAL_SHARE ** min(len(compared), 2), prod(map(self._mean, flags[:2]))
         if aggregate.function not in ("sum", "avg", "var_pop", "var_samp"):
             return 1 / rare / chance, (aggregate.function != "count_distinct") / rare, 1 / rare
         amounts = set(re.findall(_NAME, aggregate.argument)) - {*flags, *compared}

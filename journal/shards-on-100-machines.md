@@ -10,6 +10,11 @@ waited behind large reads, and slow submits. Do the fixes remove them?
 **The third question.** A call that takes 5 ms of CPU on one large machine is charged 70 to 150 ms on the real ones, and jobs with a few files to scan still wait.
 Where do real workers and coordinators spend that time, by their profiles and by every job's log?
 
+**The fourth question.** Segments, the build and the order of work have been changed on that evidence. Do real disks and networks give the gains that models predict?
+
+**The fifth question** needs a pool of the same size. Is a funnel, a retention table or a click rate over 2.9 billion impressions ready at 2% within 3 s?
+One machine's table has too few users for any slice to reach 2%.
+
 ## What the runs showed
 
 Both had 3.0 billion rows in 130 GB, two copies, TLS, and three coordinators of eight cores with three planners each. Each load ran once. The two runs had different

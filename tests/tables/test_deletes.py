@@ -150,3 +150,17 @@ def test_answers_follow_random_deletes_updates_and_renames(shared_cluster, make,
         (job := db.submit(QUERIES[2].format(name), reuse=False)).result(50)
         assert job.verify() == []
         table.drop()
+
+
+def test_a_purge_keeps_a_file_whose_rows_are_all_deleted(tmp_path):
+    with foresum.LocalCluster(workers=1, planners=1) as cluster, foresum.connect(cluster.url) as db:
+        for mode in "name", "parquet":
+            lake = LAKES[mode](tmp_path / mode, rows(1, y=[1]).schema, mode)
+            for x in 1, 2:
+                lake.append(rows(x, y=[10 * x]))
+            table = db.add_table(mode, lake.source)
+            lake.delete({0: [0]})
+            db.purge(mode)
+            lake.rename({"x": "y", "y": "x"})
+            table.refresh()
+            assert db.submit(f'SELECT sum(x) FROM "{mode}"').result(60)[0].to_pylist() == [20]

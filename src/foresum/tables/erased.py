@@ -91,7 +91,7 @@ class Screen:
     def denials(self, findings: Iterable[tuple[str, Findings]]) -> dict[tuple[str, str], str]:
         """Given what holders have found, says why some files must not count, by holder and path.
 
-        A barred file counts if it is a copy of one that does.
+        A barred file counts if it is a copy of one that does. So does any file with no live rows.
         """
         if not (len(self.erased) or self.bars):
             return {}
@@ -99,7 +99,10 @@ class Screen:
             (holder, file, fingerprint)
             for holder, found in findings
             for group in found.groups
-            for file, fingerprint in zip(group.files, group.fingerprints, strict=True)
+            for file, fingerprint, rows in zip(
+                group.files, group.fingerprints, group.summaries["rows"].to_pylist(), strict=True
+            )
+            if rows != 0
         ]
         own = [set(digests_of(file.path, fingerprint)) for _, file, fingerprint in files]
         asked, in_folder = np.array(list(set().union(*own)), DIGEST), cache(self._in_folder)

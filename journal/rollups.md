@@ -74,6 +74,10 @@ jobs must gain too. The first guess also lacked a time's minimum and maximum. Th
 By the cost that those machines measured, a choice from 300 jobs serves hardly any dear job that the first choice misses. Dear jobs have a threshold on a float, a constant in a measure,
 an id of users, or a publisher with another id. Extremes in every guessed rollup served 12 more jobs, but pushed a sum out of the budget, and were taken back.
 
+The choice took any job to cost a hundredth of a scan. On 3 billion rows that is 30 million rows, so a rollup of 600,000 looked as good as one of 20,000, and half of a crowd's
+jobs queued for the former. Now the fixed cost is 500,000 rows, a job that rollups miss costs a fifth of a scan, and wide buckets are credited with their merging. With six first
+rollups in place of four, the median job reads an estimated 20,000 rows in place of 95,000, for 0.04% more bytes. After 300 jobs it is 22,000 in place of 81,000.
+
 ## What failed
 
 - **A skewed amount passed for a counter.** `price_micros` spans little in a typical chunk beside its

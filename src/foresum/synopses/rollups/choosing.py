@@ -16,7 +16,7 @@ from foresum.model.table import Column
 from foresum.scan.source import ChunkSource
 from foresum.synopses.rollups import forecast
 from foresum.synopses.rollups.building import arrange, bucket_key, roll_up
-from foresum.synopses.rollups.greedy import Chooser, Measures, Shape
+from foresum.synopses.rollups.greedy import Chooser, Measures, Prices, Shape
 from foresum.synopses.rollups.layout import can_be_key, is_time
 from foresum.synopses.rollups.survey import Survey
 from foresum.synopses.samples.packfile import encode_pack
@@ -28,6 +28,13 @@ LABEL_VALUES, LABELS_RATIO = 64, 1 / 100
 MOST_KEYS, MOST_SHAPES, MOST_MEASURES = 32, 400, 48
 PACK_OVERHEAD = 8000
 LEAST_IMPROVEMENT = 0.04
+FIXED_ROWS, MOST_FIXED = 500_000, 0.01
+"""Any job costs as much as a scan of so many rows, but at most this share of a small table's."""
+SHARD_WORK = 0.2
+"""A read of shards costs this share of a scan of their files."""
+WINDOW_SECONDS, MERGING = 2 * 86_400, 0.7
+"""Merged rows serve a window in spans of about this width. A merge of n chunks that follow each
+other in time divides their rows by n to this power."""
 
 
 def choose(engine: Engine, source: ChunkSource, choice: Choice, budget: float) -> list[Rollup]:
@@ -77,7 +84,7 @@ def choose(engine: Engine, source: ChunkSource, choice: Choice, budget: float) -
     usable = survey.measures(_measures(weights, choice.demands, old))
     old = {shape: frozenset(usable).intersection(each) for shape, each in old.items()}
     costs = {measure: found[1:] for measure, found in usable.items()}
-    chooser = Chooser(weights, sized, costs, PACK_OVERHEAD / choice.rows, tuning.row_work)
+    chooser = Chooser(weights, sized, costs, PACK_OVERHEAD / choice.rows, _prices(choice, sized))
 
     def defined(picks: dict[Shape, Measures]) -> list[Rollup]:
         kept = {_shape(rollup): rollup for rollup in present if rollup.ranged == ranged}
@@ -103,6 +110,20 @@ def choose(engine: Engine, source: ChunkSource, choice: Choice, budget: float) -
     judges = chooser.cost, chooser.cost_of_traffic
     is_better = all(cost(picks) < (1 - LEAST_IMPROVEMENT) * cost(old) for cost in judges)
     return defined(picks) if is_better or not old else present
+
+
+def _prices(choice: Choice, ratios: Mapping[Shape, float]) -> Prices:
+    tuning, spans = choice.tuning, choice.ranged or {}
+    times = [spans[c.name] for c in choice.layout.columns if c.name in spans and is_time(c.type)]
+    chunks = choice.size / choice.chunks[0].size
+
+    def read(shape: Shape) -> float:
+        span = spans[shape.bucketed] if shape.bucketed else min(times, default=0.0)
+        merged = min(min(shape.width, WINDOW_SECONDS) / max(span, 1.0), chunks / 16)
+        return float(ratios[shape] * tuning.row_work / max(merged, 1.0) ** MERGING)
+
+    unaided = SHARD_WORK if choice.rows >= tuning.least_layout_rows else 1.0
+    return Prices(min(FIXED_ROWS / choice.rows, MOST_FIXED), unaided, {s: read(s) for s in ratios})
 
 
 def _trial_size(

@@ -20,8 +20,6 @@ from foresum.synopses.rollups.survey import KEY_BYTES, ROW_BYTES
 Floats = npt.NDArray[np.float64]
 Measures = frozenset[Measure]
 
-FIXED_WORK, EDGE_WORK = 0.01, 0.01
-"""As shares of a full scan: what any job costs, and what it costs to scan anything at all."""
 TOLLS = (0.5, 3.0)
 """Only so many rollups are built, so each new one is charged some more bytes than it has, or specks
 would take every place. These are the charges that are tried, as shares of an even part."""
@@ -35,6 +33,17 @@ class Shape(NamedTuple):
     keys: frozenset[str]
     bucketed: str
     width: int
+
+
+class Prices(NamedTuple):
+    """Each is a share of a scan of all the table's files."""
+
+    fixed: float
+    """Any job costs this, and as much again if it scans any file."""
+    unaided: float
+    """A job over the whole table costs this if no rollup serves it."""
+    reads: Mapping[Shape, float]
+    """A read of a whole rollup costs this."""
 
 
 @dataclass
@@ -61,14 +70,14 @@ class Chooser:
         ratios: Mapping[Shape, float],
         measures: Mapping[Measure, tuple[float, float]],
         overhead: float,
-        row_work: float,
+        prices: Prices,
     ) -> None:
         """`measures` gives bytes and fill. `overhead` is any rollup's, for a table's row."""
-        demands, self._row_work = list(weights), row_work
+        demands, self._prices = list(weights), prices
         self._weights = np.array(list(weights.values()))
         self._is_asked = np.array([bool(demand.table) for demand in demands])
         self._shares = np.array([demand.share for demand in demands])
-        self._unaided = np.sqrt(self._shares + FIXED_WORK)
+        self._unaided = np.sqrt(self._shares * prices.unaided + 2 * prices.fixed)
         self._keys, self._key_of = _numbered([frozenset(demand.keys) for demand in demands])
         self._aggregates, self._aggregates_of = _numbered([d.aggregates for d in demands])
         self._left = {
@@ -156,7 +165,8 @@ class Chooser:
         fits &= np.array([need is not None for need in wanted])[self._aggregates_of]
         jobs = np.flatnonzero(fits)
         left, shares = self._left[shape[1:]][jobs], self._shares[jobs]
-        work = FIXED_WORK + left + EDGE_WORK * (left > 0) + (shares - left) * ratio * self._row_work
+        fixed, read = self._prices.fixed, self._prices.reads[shape]
+        work = fixed + left + fixed * (left > 0) + (shares - left) * read
         base = overhead + ratio * (ROW_BYTES + KEY_BYTES * len(shape.keys))
         need = need_of[self._aggregates_of[jobs]]
         return _Candidate(ratio, jobs, np.sqrt(work), need, needs, sizes, base)

@@ -65,7 +65,7 @@ class DealtTable:
             facts = [segments.write(path, shard, *stored, own, {}) for shard in self.shards]
         known = [each.peaks for each in facts if each.peaks is not None]
         whole = peaks.widest(known) if known and not is_new else None
-        span = Span("s", *stored, peaks=whole)
+        span = Span("s", *stored, rows=len(rows), peaks=whole)
         self.catalog = Shards(sharding, (span,), (), tabulate(facts))
         self.synopsis = replace(synopsis, shards=self.catalog)
         self._run = cache(self._scan)

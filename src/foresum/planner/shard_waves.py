@@ -17,6 +17,7 @@ from collections.abc import Callable, Iterator
 from math import inf
 from typing import Literal
 
+import numpy as np
 import pyarrow as pa
 
 from foresum.engine import Engine
@@ -412,6 +413,7 @@ class ShardWaves:
         return lambda _: mean
 
 
+@np.errstate(all="ignore")
 def spread_of(table: Table, summaries: pa.Table, plan: Plan, chunks: ChunkSet) -> Spread:
     first, last = table.ids.searchsorted([chunks.min(), chunks.max()])
     oldest = Summaries(table.layout, summaries[first : first + 1])

@@ -246,6 +246,13 @@ def test_open_parameters_are_inferred_in_any_clause_and_statement(pg):
     pg.execute("DROP TABLE pg_inferred")
 
 
+def test_open_parameters_are_inferred_over_the_catalog_and_however_many_there_are(pg):
+    kinds = told(pg, "SELECT relname FROM pg_class WHERE oid = $1 AND relname <> $2")
+    assert [kind.name for kind in kinds] == ["numeric", "text"]
+    many = " OR ".join(f"day = ${number}" for number in range(1, 41))
+    assert {kind.name for kind in told(pg, f"SELECT count(*) FROM sales WHERE {many}")} == {"date"}
+
+
 def test_a_value_in_text_is_read_as_ever_whatever_type_was_told(pg):
     told(pg, "SELECT count(*) FROM sales WHERE day = $1 AND price > $2")
     assert pg.pgconn.exec_prepared(b"", [b"2026-03-02 +05", b"6.5"]).get_value(0, 0) == b"1"

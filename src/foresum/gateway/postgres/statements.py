@@ -77,6 +77,12 @@ def change_in(tokens: list[Token]) -> Change | None:
         return None
 
 
+def _is_evaluated(tokens: list[Token]) -> bool:
+    """Whether the query reads no stored table, and so is no job."""
+    has_from = tokens[0].name in ALWAYS_JOBS or any(token.name == "from" for token in tokens)
+    return catalog.reads_catalog(tokens) or not has_from
+
+
 def _query_in(change: list[Token]) -> list[Token]:
     (query,) = statements(read_statement(spell(change)).query) or [change]
     return query
@@ -105,10 +111,12 @@ class StatementRunner:
             query = declare.query
         examples = list(map(types.example_of, oids))
 
-        async def compile(probe: list[Token]) -> None:
-            await self._route(probe, await self._settled(probe, examples), self._describe_job)
+        async def compare() -> untyped.Compared:
+            with suppress(QueryError):
+                return await self._compared(query, await self._settled(query, examples))
+            return {}
 
-        return await inferring.inferred(query, oids, compile)
+        return await inferring.inferred(query, oids, compare)
 
     async def query(
         self, tokens: list[Token], arguments: list[Argument], held: Write | None
@@ -193,8 +201,17 @@ class StatementRunner:
         return seeing
 
     async def _settled(self, tokens: list[Token], arguments: list[Argument]) -> list[Parameter]:
-        compile = partial(self._route, as_job=self._describe_job)
-        return await untyped.settled(tokens, arguments, compile)
+        compile = partial(self._route, tokens, as_job=self._describe_job)
+        return await untyped.settled(tokens, arguments, compile, partial(self._compared, tokens))
+
+    async def _compared(self, tokens: list[Token], params: list[Parameter]) -> untyped.Compared:
+        front, params = self._session.front, cast(list[Parameter], portable(params))
+        if _is_evaluated(tokens):
+            evaluate = replace(await self._evaluation(tokens, []), open_params=params)
+            return next(iter((await _patiently(lambda: front.ask(evaluate))).to_pylist()), {})
+        sql = read_statement(self._request(await self._with_user(tokens, params), params).sql).query
+        ask = Translate(self._session.caller, sql, params, is_for_types=True)
+        return (await _patiently(lambda: front.ask(ask))).compared
 
     async def _meant(self, request: Request, may_refuse: bool = True) -> tuple[Request, list[str]]:
         """With Postgres's meaning, and the names of the columns that are to be called `numeric`."""
@@ -247,8 +264,7 @@ class StatementRunner:
         elif tokens[0].name == "show":
             value = pa.array([self._settings.get(name := setting_named(tokens[1:]))])
             return _small(pa.table([value], [name]))
-        has_from = tokens[0].name in ALWAYS_JOBS or any(token.name == "from" for token in tokens)
-        if catalog.reads_catalog(tokens) or not has_from:
+        if _is_evaluated(tokens):
             result = (await self._evaluate(tokens, params))._replace(names_vary=bool(params))
         else:
             result = await as_job(self._request(await self._with_user(tokens, params), params))
@@ -274,18 +290,21 @@ class StatementRunner:
         return tokens
 
     def _request(self, tokens: list[Token], params: list[Parameter]) -> Request:
-        tokens = untyped.respelled(_plain_limits(catalog.unqualified(tokens)))
+        tokens = untyped.respelled(catalog.unqualified(tokens))
         sql = spell(templates.respelled(tokens))
         return replace(self._settings.request(sql), params=params or None)
 
-    async def _evaluate(self, tokens: list[Token], params: list[Parameter]) -> ResultSet:
+    async def _evaluation(self, tokens: list[Token], params: list[Parameter]) -> Evaluate:
         front, caller, settings = self._session.front, self._session.caller, self._settings
         sql = catalog.respell(templates.respelled(untyped.respelled(tokens)), params, caller.user)
         needs_tables = catalog.reads_catalog(tokens) or "to_regclass" in sql
         tables = await _patiently(lambda: front.ask(ListColumns(caller))) if needs_tables else []
         relations = catalog.relations(sql, tables, settings, caller.user)
-        ask = Evaluate(caller, sql, settings.get("timezone"), catalog.SETUP, relations)
-        rows = await _patiently(lambda: front.ask(ask))
+        return Evaluate(caller, sql, settings.get("timezone"), catalog.SETUP, relations)
+
+    async def _evaluate(self, tokens: list[Token], params: list[Parameter]) -> ResultSet:
+        ask = await self._evaluation(tokens, params)
+        rows = await _patiently(lambda: self._session.front.ask(ask))
         return _with_numerics(_small(rows), [name.decode() for name in rows.schema.metadata or ()])
 
     async def _outcome(
@@ -350,20 +369,6 @@ async def _patiently(call: Callable[[], Awaitable[T]]) -> T:
             if now - failing_since > PATIENCE:
                 raise
             await asyncio.sleep(0.25)
-
-
-def _plain_limits(tokens: list[Token]) -> list[Token]:
-    """Drivers write `LIMIT $1::INTEGER`, where a job takes only the number."""
-    kept: list[Token] = []
-    for token in tokens:
-        match [each.text.lower() for each in (*kept[-3:], token)]:
-            case ["limit" | "offset", count, "::", "integer" | "bigint"] if count.lstrip(
-                "$"
-            ).isdecimal():
-                kept.pop()
-            case _:
-                kept.append(token)
-    return kept
 
 
 def _headings(names: list[str], kinds: list[pa.DataType], bounded: list[int]) -> list[Heading]:

@@ -6,7 +6,7 @@ could still be meant as text, so it is read as something else only where text ca
 """
 
 import re
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 from contextlib import suppress
 from decimal import Decimal
 
@@ -14,14 +14,14 @@ from foresum.gateway.postgres import types
 from foresum.gateway.postgres.messages import SqlError
 from foresum.gateway.postgres.types import Argument, Untyped
 from foresum.model.errors import QueryError
-from foresum.model.lexing import Token, literal, spell
+from foresum.model.lexing import Token, literal
 from foresum.model.parameters import Parameter, Typed
 
 FRACTION = re.compile(r"\s*[+-]?(\d+\.\d*|\.\d+|\d+(?=e))(e[+-]?\d{1,3})?\s*", re.I | re.A)
 BYTES = re.compile(r"\\x([0-9a-f]{2})*", re.I)
 TEXTS = {"text", "varchar", "char", "character", "bpchar", "string", "name", "json"}
-SIGNS, SUBQUERIES, CASE = ("<", ">", ":", "!", "="), ("select", "with", "from"), ("case", "end")
-EQUALITY = {"=", "<>", "!=", "==", "is distinct from", "is not distinct from"}
+BESIDE_TEXT = {"VARCHAR", "ENUM", "STRUCT", "MAP", "NULL", ""}
+"""Text stays text where it is compared with one of these types."""
 DATE, TIME, OFFSET = r"\d{4,}-\d\d-\d\d", r"\d\d:\d\d(:\d\d(\.\d+)?)?", r"(Z|[+-]\d\d(:?\d\d)*)"
 ITEMS = {
     "BIGINT": r"[+-]?\d{1,18}",
@@ -35,13 +35,17 @@ ITEMS = {
 }
 """The first of these that all an array's items are written as is its type, where text is not."""
 
-Compile = Callable[[list[Token], list[Parameter]], Awaitable[object]]
+Compared = Mapping[str, list[str]]
+"""As `Translation.compared`."""
 
 
 async def settled(
-    tokens: list[Token], arguments: list[Argument], compile: Compile
+    tokens: list[Token],
+    arguments: list[Argument],
+    compile: Callable[[list[Parameter]], Awaitable[object]],
+    compare: Callable[[list[Parameter]], Awaitable[Compared]],
 ) -> list[Parameter]:
-    """`compile` raises `QueryError` for a query whose types do not fit."""
+    """Both calls raise `QueryError` for values whose types do not fit the query."""
     every = [
         _readings(tokens, number, each.text) if isinstance(each, Untyped) else [each]
         for number, each in enumerate(arguments)
@@ -49,27 +53,37 @@ async def settled(
     params = [each[0] for each in every]
     readings = {number: each for number, each in enumerate(every) if each[1:]}
 
-    async def fits(query: list[Token], changes: Mapping[int, Parameter]) -> bool:
-        try:
-            await compile(query, [changes.get(n, param) for n, param in enumerate(params)])
-        except QueryError:
-            return False
-        return True
+    def trials(changes: Mapping[int, Parameter]) -> Iterator[list[Parameter]]:
+        """The others in doubt are null meanwhile or, where a null will not do, not text."""
+        for others in (dict.fromkeys(readings), {n: each[-1] for n, each in readings.items()}):
+            yield [{**others, **changes}.get(n, param) for n, param in enumerate(params)]
+
+    async def fits(number: int, value: Parameter) -> bool:
+        for trial in trials({number: value}):
+            with suppress(QueryError):
+                await compile(trial)
+                return True
+        return False
+
+    compared: Compared = {}
+    for trial in trials({}) if readings else ():
+        with suppress(QueryError):
+            compared = await compare(trial)
+            break
 
     async def reading(number: int) -> Parameter:
-        """The others in doubt are null meanwhile or, where a null will not do, not text."""
-        query, (written, *rest) = strict(tokens, _places_of(tokens, number)), readings[number]
+        """An equality would take any two types, so it counts by the other side's."""
+        written, *rest = readings[number]
         written = Typed("VARCHAR", written) if isinstance(written, str) else written
-        for others in (dict.fromkeys(readings), {n: each[-1] for n, each in readings.items()}):
-            if await fits(query, others | {number: written}):
-                return params[number]
-            for other in rest:
-                # A date with an offset is still text, which `strict` may keep from being cast.
-                typed = [Typed("TIMESTAMPTZ", other)] if isinstance(other, str) else []
-                for form in (other, *typed):
-                    if await fits(query, others | {number: form}):
-                        return other
-        await compile(tokens, params)  # the query may be at fault
+        may_be_text = BESIDE_TEXT.issuperset(compared.get(str(number + 1), ()))
+        if may_be_text and await fits(number, written):
+            return params[number]
+        for other in rest:
+            # A date with an offset is still text, which a function may not take.
+            for form in (other, *[Typed("TIMESTAMPTZ", str(other))] * isinstance(other, str)):
+                if await fits(number, form):
+                    return other
+        await compile(params)  # the query may be at fault
         if isinstance(rest[0], list):  # a literal of a struct or a map is written in braces too
             return params[number]
         raise _unclear(number)
@@ -191,51 +205,11 @@ def _takes_either(tokens: list[Token], at: int) -> bool:
     return after == "[" or (before, after, word_at(tokens, at + 2)) == ("(", ")", "[")
 
 
-def _opener(tokens: list[Token], at: int, pair: tuple[str, str] = ("(", ")")) -> int:
+def _opener(tokens: list[Token], at: int) -> int:
     """The place of the bracket that encloses that token, or -1."""
     depth = 0
     while (at := at - 1) >= 0:
-        depth += (word_at(tokens, at) == pair[1]) - (word_at(tokens, at) == pair[0])
+        depth += (word_at(tokens, at) == ")") - (word_at(tokens, at) == "(")
         if depth < 0:
             break
     return at
-
-
-def strict(tokens: list[Token], places: list[int]) -> list[Token]:
-    """With an ordering for each test of those tokens' equality, which would take any types."""
-    changed = list(tokens)
-
-    def put(start: int, text: str, size: int = 1) -> None:
-        changed[start : start + size] = [
-            Token("sign", text, " "),
-            *[Token("sign", "")] * (size - 1),
-        ]
-
-    def word(at: int) -> str:
-        return word_at(tokens, at)
-
-    for at in places:
-        before, after = at - 1, at + 1
-        while (word(before), word(after)) == ("(", ")") and word(before - 1) != "in":
-            before, after = before - 1, after + 1
-        for size in (4, 3, 2, 1):
-            sides = (start for start in (before + 1 - size, after) if word(start - 1) not in SIGNS)
-            for start in sides:
-                words = list(map(word, range(start, start + size)))
-                if all(words) and {"".join(words), " ".join(words)} & EQUALITY:
-                    put(start, "<", size)
-        is_item = word(before) in ("(", ",") and word(after) in (")", ",")
-        call = _opener(tokens, before + 1) - 1 if is_item else after + (word(after) == "not")
-        if word(call) == "nullif":
-            put(call, "greatest")
-        elif (word(call), word(call + 1)) == ("in", "(") and word(call + 2) not in SUBQUERIES:
-            put(call, "BETWEEN NULL AND greatest")
-        if "when" in (word(before), word(after)) and (case := _opener(tokens, at, CASE)) >= 0:
-            whens = [n for n in range(case, len(tokens)) if word(n) == "when"]
-            own = [n for n in whens if _opener(tokens, n, CASE) == case]
-            if own[0] > case + 1 and (word(after) == "then" or before == case):
-                put(case, "CASE WHEN (")
-                put(own[0], ") <")
-                for later in own[1:]:
-                    put(later, f"WHEN ({spell(tokens[case + 1 : own[0]])}) <")
-    return changed

@@ -176,6 +176,15 @@ def test_a_small_overrun_takes_a_column_from_the_oldest_chunks_alone(tmp_path, d
     assert not any(span.shed for span in rig.update().spans)
 
 
+def test_a_wide_column_is_shed_where_a_narrow_one_would_leave_recent_chunks(tmp_path):
+    columns = "hash(n) % 2500 AS user_id, hash(n) % 16 AS narrow, (hash(n) >> 9)::BIGINT AS wide"
+    rig = Rig(tmp_path, 6, columns)
+    recent = [job("wide", share=0.3)] * 90 + [job("narrow", share=0.6)] * 5
+    rig.update(recent, least_shards=1, total_budget=3)
+    old, new = rig.update(recent, least_shards=1, total_budget=0.97 * share_taken(rig)).spans
+    assert (old.shed, new.shed) == (("wide",), ())
+
+
 def test_a_span_is_not_split_if_its_parts_would_repeat_a_large_dictionary(tmp_path):
     rig = Rig(
         tmp_path, 6, "md5((hash(n) % 2500)::VARCHAR) AS user_id, n % 97 AS a, hash(n) % 999 AS b"

@@ -66,6 +66,11 @@ NOISE = 5
 DENSITY = 0.8
 """A whole segment is hoped to take this share of the bytes a row that the sample does. To err so is
 cheap, as a column is dropped without reading any file."""
+USUAL_OVERRUN, OLD_SHARE = 0.04, 0.25
+"""Columns are ordered for shedding as if at least this share of the bytes had to go. This share of
+what jobs read is taken to be of any age, and the rest to be the newest chunks."""
+SCAN_WEIGHT = 3
+"""To scan all of a table's files counts as losing so many jobs, as most read only a window."""
 _BY_ORDER = re.compile(r" ([<>]=?|BETWEEN) ")
 
 
@@ -74,6 +79,8 @@ class _Job(NamedTuple):
     columns: frozenset[str]
     filtered: frozenset[str]
     ranged: frozenset[str]
+    share: float
+    """It read this share of the table's chunks."""
 
 
 class _Id(NamedTuple):
@@ -137,12 +144,30 @@ def choose(
         return None
     order = {name: share for name, share in order.items() if name in kept}
     ranged = tuple(column.name for column in stored if _is_ranged(column, jobs))
-    names = list(_least_useful(kept, sizes, fixed, jobs, needs))
+    total = sum(map(sizes.__getitem__, kept))
+    over = max(total - room / STRETCH, USUAL_OVERRUN * total)
+    losses = {name: _scanned(name, sizes[name], over, jobs, needs) for name in sorted(kept - fixed)}
+    names = sorted(losses, key=losses.__getitem__)[:-1]
     if old and kept == had and (before := [name for name, _ in old.spare if name in kept]):
-        lost, instead = (_served(jobs, kept - set(each[:1])) for each in (before, names))
-        names = names if _is_gain(instead - lost, jobs) else before
+        spared = SCAN_WEIGHT * (losses[before[0]] - min(losses.values()))
+        names = names if _is_gain(spared, jobs) else before
     spare = tuple((name, sizes[name] / (1 if scale else DENSITY)) for name in names)
     return Chosen(sharding, Design(stored, order, sum(map(sizes.__getitem__, kept)), ranged, spare))
+
+
+def _scanned(
+    name: str, size: float, over: float, jobs: list[_Job], needs: dict[str, float]
+) -> float:
+    """Gives the tables' worth of files that jobs would scan if a column freed `over` bytes a row.
+
+    A wide column leaves only the very oldest chunks, which few jobs' windows reach.
+    """
+    shed = min(over / size, 1)
+    found = GUESSED_JOBS * needs[name] * OLD_SHARE * shed
+    for job in jobs:
+        if name in job.columns:
+            found += job.weight * max(job.share + shed - 1, OLD_SHARE * job.share * shed)
+    return found * max(over / size, 1)
 
 
 def _is_gain(gain: float, jobs: list[_Job]) -> bool:
@@ -157,6 +182,7 @@ def _weighed(lesson: Lesson) -> list[_Job]:
             frozenset(each.columns),
             frozenset(name for name, _ in each.conditions),
             frozenset(name for name, sql in each.conditions if _BY_ORDER.search(sql)),
+            each.share,
         )
         for age, each in enumerate(reversed(lesson.footprints))
     ]

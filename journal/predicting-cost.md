@@ -14,3 +14,20 @@ Predicting every job as it starts would give more history, but would add to each
 Three runs on a quiet machine had 20 workers, about 26 chunks and 300 drill-downs each. By hundreds, the cost was within a factor of two for 76, 78 and 83%, then 80, 78 and 90%,
 and on throttled workers 83, 73 and 76%. So the aim is missed. The time to exact was that near for 83 to 94% unthrottled. Throttled, it was twice too long at the median, and that near for 46 to 57%.
 The correction's gain by itself was not measured.
+
+## A model of the shards
+
+Reads of shards were priced by their columns' shares of the files. That was three to five times the bytes really charged, and counted no groups. `synopses/shards/effort.py` now uses
+the stored widths, the columns' numbers of values and the weights of the sort. Its constants were fitted by least squares on logarithms, to the logs of 400 drill-downs on two schemas.
+It has the bytes within a factor of two for 77% of those, and the CPU for 73%. What it misses most is how common a filter's value is.
+
+These shares of 600 jobs were within a factor of two. They ran on eight throttled workers of a machine with a load of 50 to 100, and include the fitted jobs.
+
+| | Ads | Parcels |
+| --- | --- | --- |
+| The old model, corrected by the median of three like jobs | 56% | 60% |
+| The new model alone | 71% | 70% |
+| With that correction | 64% | 65% |
+| **With a mean of the errors, weighted by likeness and shrunk** | 72% | 73% |
+
+So the old correction added more noise than it removed. The new one gains little on the machine that was fitted, and is kept for others.

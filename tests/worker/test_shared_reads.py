@@ -7,10 +7,11 @@ from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
 from foresum.model.machine import CLASSES
 from foresum.model.pieces import FetchHeavy
-from foresum.model.tasks import Failed, Forget, Recall, Reduce, ShardRead, ShardsCounted
+from foresum.model.rollup import Rollup
+from foresum.model.tasks import Failed, Forget, Recall, Reduce, RollupRead, ShardRead, ShardsCounted
 from foresum.worker.work import Prepare
 from foresum.worker.yielding import kind_of_fetch
-from tests.worker.rig import PLAN, Rig, scan
+from tests.worker.rig import PLAN, Rig, read, scan
 
 READ = ShardRead("generation", ("span",), ChunkSet([0]), [0], size=5_000_000, rows=100_000)
 JOBS = [f"job-{number}" for number in range(60)]
@@ -119,3 +120,14 @@ def test_only_reads_of_the_same_columns_share_a_slice(is_alike):
         planned(rig, job, 1, need=0.2, columns=("x" if is_alike else job,))
     rig.run()
     assert (len(rig.steps) < 10) == is_alike
+
+
+def test_a_small_job_passes_the_equally_small_part_of_a_large_read_of_rollups():
+    rig = Rig()
+    rig.assign("running", "early", read())
+    rig.run(0.001)
+    for job, rows, need in ("large", 400_000, 0.05), ("small", 500_000, 0.001):
+        task = RollupRead(read(rows).packs, ChunkSet(), Rollup((), (), "", 1, ()), [])
+        rig.assign(job, "early", task, user=job, urgent=True, need=need)
+    rig.run(0.005)
+    assert rig.steps[1].works[0].job.name == "small"

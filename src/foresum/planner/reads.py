@@ -58,6 +58,9 @@ class Reads(TaskSet):
         for split, item in enumerate(self._items):
             if isinstance(item, Pack):
                 self._preferred[split] = dispatcher.pool.recruits.readers(item, usable, now)
+        if isinstance(self._task, RollupRead) and usable:
+            need = sum(map(self.cost, self.waiting)) / dispatcher.pool.speed(now)
+            dispatcher.need = max(dispatcher.need, need)
         placement = self._place(self.runnable(self.waiting), usable, now)
         workers, tuning = len(dispatcher.machines), dispatcher.tuning.planner
         if isinstance(self._task, RollupRead) or tuning.merges(workers):

@@ -13,7 +13,7 @@ Shards' runs are kept apart from chunks' runs until every shard is in, so that t
 
 from collections.abc import Callable, Iterable, Mapping
 from math import inf
-from statistics import median_low
+from statistics import geometric_mean, median_low
 from zlib import crc32
 
 from msgspec.structs import replace
@@ -47,7 +47,7 @@ LEAST_TRIED = 0.01
 """A job that should need fewer seconds of the pool is not worth a trial."""
 TELLING_CPU = 0.02
 """Reads that are worth fewer seconds of a core say nothing of their workers' speeds."""
-SPEED_TRUST, MOST_CHANGE = 0.25, 1.8
+SPEED_TRUST, MOST_CHANGE = 0.3, 2.0
 """A read moves its worker's speed this far towards its own, which counts up to this factor."""
 TASK_ROWS = 500_000_000
 """A worker's shards are cut into tasks of about so many rows, so that none holds it for long."""
@@ -420,7 +420,7 @@ class ShardReads(RacingSet):
             self._learn_speeds()
 
     def _observe(self, attempt: Attempt, now: float) -> None:
-        if attempt.predicted:
+        if attempt.predicted and now > attempt.began:
             self._observed[attempt.machine] = (now - attempt.began) / attempt.predicted
 
     def _learn_speeds(self) -> None:
@@ -431,9 +431,13 @@ class ShardReads(RacingSet):
         observed, self._observed = self._observed, {}
         if len(observed) > 1 and len(self.done) * self.cost(0) > TELLING_CPU * len(observed):
             usual = median_low(observed.values())
-            for machine, slowness in observed.items() if usual else ():
-                change = min(max(usual / (slowness or usual), 1 / MOST_CHANGE), MOST_CHANGE)
-                machine.observe(machine.speed_ratio * change, SPEED_TRUST)
+            changes = {
+                m: min(max(usual / own, 1 / MOST_CHANGE), MOST_CHANGE)
+                for m, own in observed.items()
+            }
+            mean = geometric_mean(changes.values())
+            for machine, change in changes.items():
+                machine.observe(machine.speed_ratio * (change / mean) ** SPEED_TRUST, trust=1.0)
 
     # Ends
 

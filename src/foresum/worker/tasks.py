@@ -30,6 +30,7 @@ from foresum.model.tasks import (
     Recall,
     Reduce,
     Released,
+    RollupRead,
     Scan,
     Scanned,
     ShardRead,
@@ -39,7 +40,7 @@ from foresum.model.tasks import (
 from foresum.model.tuning import WorkerTuning
 from foresum.worker import costs, failures
 from foresum.worker.kinds import kind_of
-from foresum.worker.queue import Demand, Queue
+from foresum.worker.queue import CLOSING_LEAD, Demand, Queue
 from foresum.worker.timeshare import Timeshare
 from foresum.worker.work import (
     MOST_JOBS,
@@ -56,8 +57,8 @@ from foresum.worker.work import (
 )
 
 LEAST_WEIGHT = 1 / 8
-"""A read of shards ranks by its job's need, and so alike on every worker, but never as less than
-this share of its own time."""
+"""A read of shards or of a few chunks ranks by its job's need, and so alike on every worker, but
+never as less than this share of its own time."""
 EDGE_CHUNKS = 4
 """A sweep of so few, by a job that needs little of the pool, is closing work. It is usually the
 edge of a window whose other chunks come from a rollup."""
@@ -211,6 +212,8 @@ class Tasks:
             demand = job.folding = job.folding or demand
         if isinstance(task, Reduce | RunFragment):
             demand.need = order.need  # these come a few at a time, and must not pass for small
+        elif isinstance(task, RollupRead):
+            demand.need = CLOSING_LEAD * order.need  # a part of a large read has no lead
         work = job.works[order.number] = Work(
             user=job.brief.user,
             demand=demand,
@@ -230,7 +233,8 @@ class Tasks:
             if task.report_every == 0:
                 work.most_chunks = 1
             demand.weight = 1.0
-        elif isinstance(task, ShardRead) and order.need:
+        is_few = 0 < len(work.queue) <= EDGE_CHUNKS and not (work.is_closing or is_early)
+        if order.need and (is_few or isinstance(task, ShardRead)):
             demand.weight = min(
                 max(order.need / costs.expect(self._machine, work), LEAST_WEIGHT), 1
             )

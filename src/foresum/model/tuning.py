@@ -360,7 +360,7 @@ class RollupTuning(Section, frozen=True):
     budget: float = 0.045
     """The most that a table's rollups may take, as a share of its bytes."""
     first_share: float = 0.4
-    first_count: int = 4
+    first_count: int = 6
     """Of the budget, and how many, before any job has shown what is wanted. So a new table is built
     quickly."""
     most_count: int = 16

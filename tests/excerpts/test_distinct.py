@@ -79,6 +79,16 @@ def test_the_ids_read_are_just_those_of_the_files_with_small_keys(site, where):
     assert estimate.answer.cells["v0"][0].as_py() == round(ids * 2**44 / limit)
 
 
+def test_ids_that_the_filter_names_are_told_by_their_keys(site):
+    hashing = sample_of(site.synopsis).hashing
+    first = site.truth(
+        f"SELECT DISTINCT user_id FROM {keyed_sql(site.engine, hashing, 't', 2**32)}"
+    )
+    (a,), (b,), (c,), *_ = first
+    where = f"user_id <> {a} AND (won OR user_id NOT IN ({b}, {c}, -1))"
+    test_the_ids_read_are_just_those_of_the_files_with_small_keys(site, where)
+
+
 def test_a_looser_target_reads_fewer_layers(site):
     def layers(error):
         job = site.job(f"SELECT {USERS} FROM t", error)

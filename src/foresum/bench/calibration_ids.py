@@ -56,6 +56,7 @@ _CASES = [
     _case("users by kind", f"kind, {_USERS}", "GROUP BY kind"),
     _case("bots and nulls", _VISITORS),
     _case("bots in a few rows", _VISITORS, "WHERE won AND kind = 'a' AND visitor_id IS NOT NULL"),
+    _case("all but a placeholder", f"count(*) / {_VISITORS}", "WHERE visitor_id <> '0'"),
     _case("near ties in a top 5 of users", *_TEAMS, "ORDER BY n DESC LIMIT 5"),
     _case("near ties at a HAVING on users", *_TEAMS, "HAVING n > 12000"),
     _case("users of each day", f"ts::DATE AS day, {_USERS}", "GROUP BY day"),

@@ -6,10 +6,13 @@ come in other packs too. One more row has `bots`, the keys of the ids that lack 
 Of extremes, `seen{i}` is the best value. More rows give the `edge` of each `_chunk`.
 """
 
+from functools import partial
+
 import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec.structs import replace
 
 from foresum.engine import Engine, quote
 from foresum.estimate.binomial import MARKS
@@ -20,7 +23,7 @@ from foresum.model.plan import Plan
 from foresum.model.rows import Rows
 from foresum.model.tasks import ExtremesRead, KeyRead, KeySpan
 from foresum.synopses.excerpts import layout, needs
-from foresum.synopses.excerpts.keys import keyed_sql
+from foresum.synopses.excerpts.keys import key_sql, keyed_sql
 from foresum.synopses.samples.loan import PackLoan
 
 Pairs = npt.NDArray[np.uint64]
@@ -106,7 +109,12 @@ def starts_of(pairs: Pairs, groups: int) -> npt.NDArray[np.intp]:
 def _counting(engine: Engine, plan: Plan, span: KeySpan) -> Plan:
     asked = needs.needs_of(engine, plan)
     own = {i: asked[i] for i in span.aggregates}
-    return needs.narrowed(plan, own, "count_distinct", f"t.{quote(KEY)}")
+    plan = needs.narrowed(plan, own, "count_distinct", f"t.{quote(KEY)}")
+    id, key = (
+        (span.hashing.column, plan.aggregates[0].argument_type),
+        partial(key_sql, span.hashing),
+    )
+    return replace(plan, filter=needs.by_keys(engine, plan.filter or "true", *id, key))
 
 
 def _groups_sql(plan: Plan) -> list[str]:

@@ -199,7 +199,8 @@ class ShardWaves:
         rows = min(prospect.groups, most_rows(plan))
         self._width = int(min(max(MOST_CELLS / rows, SOME_WORKERS), MOST_WORKERS))
         preview = PREVIEW_DELAY * self._context.shared.tuning.planner.quick_scan
-        if not is_quick and synopsis and prospect.suits_samples(plan, synopsis):
+        waved = prospect._replace(shards=max(prospect.shards, self._least / self._shards.total))
+        if not is_quick and synopsis and waved.suits_samples(plan, synopsis):
             self._sample(now, "they should make it ready for less than shards")
         elif prospect.shards <= MOST_PROSPECT or self._may_stop:
             self._begin_waves(now)
@@ -229,6 +230,11 @@ class ShardWaves:
         return bool(self._request.deadline or self._request.max_cost)
 
     @property
+    def _least(self) -> int:
+        """The size of the smallest wave."""
+        return FIRST_WAVE if self._shards.total > FEW_SHARDS else -(-FIRST_WAVE // 2)
+
+    @property
     def _can_estimate(self) -> bool:
         return can_estimate(self._context.plan, self._request, self._shards.catalog.sharding)
 
@@ -237,8 +243,7 @@ class ShardWaves:
         if self._request.order == "significance":
             self._first = significant(self._context.plan, self._shards.catalog)
         total, share = self._shards.total, self._share if self._share <= MOST_PROSPECT else 0
-        least = FIRST_WAVE if total > FEW_SHARDS else -(-FIRST_WAVE // 2)
-        self._ask(max(least, int(total * min(FIRST_MARGIN * share, FIRST_SHARE))), now)
+        self._ask(max(self._least, int(total * min(FIRST_MARGIN * share, FIRST_SHARE))), now)
 
     def _hear(self, outcome: ShardsCounted) -> None:
         if self._phase == "waves":

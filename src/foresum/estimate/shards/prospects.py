@@ -36,7 +36,7 @@ CAUTION, KEY_ALLOWANCE, UNSEEN_ALLOWANCE = 3, 3.5, 14
 many of the largest keys. That of an unseen group allows for more."""
 SAMPLES_MARGIN, SMALL_WAVE, RANKED_GROUPS = 3, 0.1, 30_000
 """The samples must have so many times the rows that they are guessed to need. If a job needs over
-that share of the shards, they need no margin, and may also serve a top N of so many groups."""
+that share of the shards, only ids need a margin, and may also serve a top N of so many groups."""
 FEW_GROUPS, MANY_GROUPS = 64, 2_000
 """Samples cost the least for so few groups. Of so many, some are taken to stay unseen."""
 USUAL_VALUES, USUAL_SHARE, HEADLINE_SHARE = 8, 0.15, 0.9
@@ -107,12 +107,10 @@ class Prospect(NamedTuple):
         rates += [
             keyed.get(a.argument, 0) for a in plan.aggregates if a.function == "count_distinct"
         ]
-        if self.shards <= SMALL_WAVE:
-            return self.groups <= FEW_GROUPS and self.rate * SAMPLES_MARGIN <= min(rates)
-        is_ranked = ranks_by_total(plan) and not plan.counts_distinct
-        return self.groups <= (RANKED_GROUPS if is_ranked else FEW_GROUPS) and self.rate <= min(
-            rates
-        )
+        is_dear = self.shards > SMALL_WAVE
+        margin = 1 if is_dear and not plan.counts_distinct else SAMPLES_MARGIN
+        most = RANKED_GROUPS if is_dear and ranks_by_total(plan) else FEW_GROUPS
+        return self.groups <= most and self.rate * margin <= min(rates)
 
 
 class Spread(NamedTuple):

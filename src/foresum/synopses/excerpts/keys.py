@@ -42,6 +42,14 @@ def _hash_sql(id: str) -> str:
     return f"if(typeof({id}) IN {_NARROW}, hash({id}), md5_number_lower({id}::VARCHAR))"
 
 
+def _seeded_sql(hashing: Hashing, id: str) -> str:
+    return f"hash(xor({_hash_sql(id)}, {hashing.seed % 2**64}::UBIGINT))"
+
+
+def key_sql(hashing: Hashing, id: str) -> str:
+    return f"({_seeded_sql(hashing, id)} >> {_UNUSED_BITS})::BIGINT"
+
+
 def hash_check(engine: Engine) -> int:
     values = "7::INTEGER", "7::BIGINT", "7::UBIGINT", "7::HUGEINT", "'id'", "repeat('id', 20)"
     sql = f"SELECT hash({', '.join(map(_hash_sql, values))}) >> 32"
@@ -54,9 +62,9 @@ def keyed_sql(engine: Engine, hashing: Hashing, relation: str, limit: int) -> st
     if hashing.check != hash_check(engine):
         raise QueryError("this key sample was drawn with another hash function")
     id = f"t.{quote(hashing.column)}"
-    hashed = f"hash(xor({_hash_sql(id)}, {hashing.seed % 2**64}::UBIGINT))"
+    hashed = _seeded_sql(hashing, id)
     is_kept = f"{id} IS NOT NULL AND {hashed} <= {(limit << _UNUSED_BITS) - 1}::UBIGINT"
-    key = f"({hashed} >> {_UNUSED_BITS})::BIGINT AS {quote(KEY)}"
+    key = f"{key_sql(hashing, id)} AS {quote(KEY)}"
     return f"(SELECT *, {key} FROM {relation} AS t WHERE {is_kept})"
 
 

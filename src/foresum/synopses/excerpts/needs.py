@@ -6,14 +6,16 @@ those of the query's other aggregates. Columns are found in the plan's text, whi
 many but never too few.
 """
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from foresum.engine import Engine, quote
-from foresum.model.excerpt import Extremes, KeySample, Use
+from foresum.model.excerpt import KEY, Extremes, KeySample, Use
 from foresum.model.plan import Aggregate, Plan
 from foresum.model.synopsis import Pack
+from foresum.model.types import INTEGERS
 from foresum.sql import Expr, read_expressions
 from foresum.sql.expression import NULL
 from foresum.synopses.bids import Inquiry
@@ -21,6 +23,8 @@ from foresum.synopses.excerpts.keys import hash_check
 from foresum.synopses.excerpts.rounding import is_only_compared
 
 FUNCTIONS = ("count_distinct", "min", "max")
+_MATCHES = "=", "<>", "IN", "IS DISTINCT FROM", "IS NOT DISTINCT FROM"
+_TEXTS = "VARCHAR", "UUID"
 
 
 class Need(NamedTuple):
@@ -66,7 +70,10 @@ def needs_of(engine: Engine, plan: Plan) -> dict[int, Need]:
             column, *conditions = found
             conditions += [aggregate.filter] if aggregate.filter else []
             only = " AND ".join(f"({condition})" for condition in conditions)
-            texts = [_where(plan, column), plan.joins, only, *(key.sql for key in plan.keys)]
+            where = _where(plan, column)
+            if aggregate.function == "count_distinct":
+                where = by_keys(engine, where, column, aggregate.argument_type, lambda _: "0")
+            texts = [where, plan.joins, only, *(key.sql for key in plan.keys)]
             others = tuple(sorted(c for c in plan.columns if any(_sql(c) in t for t in texts)))
             compared = tuple(c for c in others if is_only_compared(_sql(c), " ".join(texts)))
             use = Use(aggregate.function, column, others, compared)  # type: ignore[arg-type]
@@ -86,6 +93,30 @@ def narrowed(plan: Plan, needs: dict[int, Need], function: str, argument: str) -
     )
     columns = tuple(sorted({name for need in needs.values() for name in need.use.others}))
     return replace(plan, columns=columns, filter=_where(plan, column), aggregates=aggregates)
+
+
+def by_keys(engine: Engine, where: str, name: str, kind: str, key: Callable[[str], str]) -> str:
+    """Gives the filter with each match of that id against constants made on their keys instead.
+
+    A key sample stores no ids, and jobs often leave out a placeholder, as in `user_id <> 0`.
+    """
+    if _sql(name) not in where:
+        return where
+
+    def is_constant(x: Expr) -> bool:
+        if (x.kind, x.text) == ("cast", kind):
+            return is_constant(x.args[0])
+        return x.is_whole if kind in INTEGERS else kind in _TEXTS and x.string is not None
+
+    def rewritten(x: Expr) -> Expr:
+        if x.kind == "operator" and x.text in _MATCHES and x.args[0].sql == _sql(name):
+            if all(map(is_constant, x.args[1:])):
+                keys = (key(f"TRY_CAST({item.sql} AS {kind})") for item in x.args[1:])
+                return Expr(x.kind, x.text, tuple(Expr("literal", k) for k in (_sql(KEY), *keys)))
+            return x
+        return x.map(rewritten)
+
+    return rewritten(read_expressions(engine, [where])[0]).sql
 
 
 def _sql(column: str) -> str:

@@ -22,6 +22,7 @@ from foresum.scan.kernel import nodes
 from foresum.scan.kernel.lookup import Lookup, Memo, Recipe
 from foresum.scan.kernel.rows import Node
 from foresum.sql import Expr, read_expressions
+from foresum.sql.cutoffs import micros_of
 from foresum.sql.ends import ZONE_STEP, Grains
 from foresum.sql.expression import BETWEEN, cast, operator
 
@@ -93,6 +94,8 @@ class Translator:
         return self._on_operand(x)
 
     def _constant(self, x: Expr) -> Term:
+        if x.kind == "cast" and (micros := micros_of(x)) is not None:  # most jobs have a new one
+            return Term(nodes.Constant(micros, np.int64, False), "TIMESTAMP")
         kind, found = self._ask(f"SELECT typeof({x.sql}) AS kind, {x.sql} AS value").columns
         term = _held(kind[0].as_py())
         vector = from_arrow(found, self._texts)

@@ -84,7 +84,7 @@ def counts_of(views):
 class Machine:
     def __init__(self, kind):
         self.kind, self.closed = kind, asyncio.get_running_loop().create_future()
-        self.turn, self.network, self.disk, self.peers = asyncio.Lock(), asyncio.Lock(), {""}, {""}
+        self.turn, self.disk, self.peers = asyncio.Lock(), {""}, {""}
         self.writing, self.free_at = asyncio.Lock(), 0.0
         self.builds = Builds(
             SimpleNamespace(data=None, folder=Path(gettempdir(), uuid4().hex)), None
@@ -117,8 +117,7 @@ class Machine:
     async def fetch(self, peers, size):
         self.peers.update(peers)
         traffic["fetches"] += len(peers)
-        async with self.network:
-            await self.compute(size * NS_A_FETCHED_BYTE / 1e9 + 0.001 * len(peers))
+        await self.compute(size * NS_A_FETCHED_BYTE / 1e9 + 0.001 * len(peers))
 
     async def on_takestock(self, _):
         return calls.Stock(0, self.disk, set(), set(), set(), set())

@@ -63,9 +63,15 @@ class _Parcels(LeasedPieces):
 
 
 def _choose(
-    engine: Engine, source: ChunkSource, call: calls.Choose, packs: list[memoryview], path: Path
+    engine: Engine,
+    source: ChunkSource,
+    staging: Staging,
+    call: calls.Choose,
+    packs: list[memoryview],
+    path: Path,
 ) -> list[calls.Chosen]:
-    chosen = choosing.choose(engine, source, call.choice, call.lesson, packs, path)
+    with storing(staging, call.build, "shards"):
+        chosen = choosing.choose(engine, source, call.choice, call.lesson, packs, path)
     return [chosen] if chosen else []
 
 
@@ -144,7 +150,8 @@ class ShardBuilder:
         except NotFound as error:
             raise Unavailable(str(error)) from error
         size = sum(map(len, packs)) or sum(chunk.size for chunk in call.choice.chunks)
-        return await host.background(_choose, host.source, call, packs, path, reads=size)
+        staging = self._builds.staging
+        return await host.background(_choose, host.source, staging, call, packs, path, reads=size)
 
     async def _deal(self, link: Link, call: calls.Deal) -> calls.Parcels:
         self._builds.join(link, call.build)

@@ -36,6 +36,7 @@ from foresum.scheduler.blame import REREAD_SECONDS
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.placement import Placement
 from foresum.scheduler.pool import Machine, Pool
+from foresum.scheduler.tasks import Attempt
 from foresum.system import wait_for
 
 TICK = 0.1
@@ -48,6 +49,8 @@ DELAY_SECONDS = 20.0
 MOST_COPIES, MOST_REFUSALS, MOST_FAILURES, CANDIDATES = 3, 2, 8, 16
 LANE_CALLS = 2
 """A worker has so many of a lane's calls at once, so that one computes while another fetches."""
+LANE_PATIENCE = 3
+"""Such calls also give way to others, so one is late only after so many times as long."""
 log = logging.getLogger(__name__)
 
 
@@ -128,7 +131,7 @@ class _Batch(TaskSet):
         on_delay: Callable[[str | None], object],
         lane: Lane,
     ) -> None:
-        self._lane = lane
+        self._lane, self._patience = lane, LANE_PATIENCE if lane.rank else 1
         self._pool = Pool((tuning := Tuning()).planner)
         super().__init__(Dispatcher("", None, self._pool, self, tuning), Policy())
         self.dispatcher.is_urgent = False
@@ -224,6 +227,9 @@ class _Batch(TaskSet):
         """The seconds that it should take at full speed, going by the errands that are done."""
         return self.cost(split) * (self._slowness or [1.0])[len(self._slowness) // 2]
 
+    def _due(self, attempt: Attempt) -> float:
+        return attempt.began + self._patience * (super()._due(attempt) - attempt.began)
+
     def _is_free(self, name: str, now: float) -> bool:
         line = self._lines[name]
         if line.running is not None or not line.worker.is_answering or line.rest_until > now:
@@ -285,7 +291,8 @@ class _Batch(TaskSet):
         self._timely = {}
         for name, line in self._lines.items():
             usual = 0.0 if line.running is None else self._usual(line.running) / speed(line.worker)
-            is_stuck = line.running is not None and now > line.began + 2 * usual + STUCK_SECONDS
+            allowed = 2 * self._patience * usual + STUCK_SECONDS
+            is_stuck = line.running is not None and now > line.began + allowed
             if line.worker.is_answering:
                 self._pool.hear(name, Report([], 0.0, 0.0), now)
                 if not is_stuck and line.rest_until <= now:

@@ -21,7 +21,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.assigning import Errand, Lane, speed
-from foresum.coordinator.catalog.crew import BUILD_BYTES_S, CHUNK_SECONDS, Crew
+from foresum.coordinator.catalog.crew import CHUNK_SECONDS, Crew
 from foresum.coordinator.workers import Worker
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import DiskFull, Error
@@ -34,6 +34,7 @@ from foresum.synopses.shards.building.dealer import PARCEL_ROWS
 
 MOST_DIRECT = 200
 """More dealers than this are asked by way of relays."""
+RELAYED_BYTES_S = 50e6
 LEAST_SPARE = 0.2
 """A worker relays in proportion to this and the part of its core that its class leaves unused."""
 log = logging.getLogger(__name__)
@@ -185,7 +186,7 @@ class Exchange:
             cuts = np.rint(shares / shares[-1] * len(self._batches)).astype(int).tolist()
             for name, (first, end) in zip(names, pairwise(cuts), strict=True):
                 relay = partial(run, team, Parts(self._starts[first], self._starts[end]), size)
-                seconds = CHUNK_SECONDS + size * (end - first) / cuts[-1] / BUILD_BYTES_S
+                seconds = CHUNK_SECONDS + size * (end - first) / cuts[-1] / RELAYED_BYTES_S
                 errands += [Errand(relay, (), name, seconds, "relaying shards")] * (first < end)
         return errands
 

@@ -52,6 +52,12 @@ Seven are ready in a third of their exact time, where the aim was 12. All 30 exa
 | Two joins of totals | Rollups | They are exact in under 0.2 s. |
 | Daily delivery; opt-outs; reach and frequency; spend without bots | One table's samples | 0.59, 1.2; 0.72, 0.72; 5.9, 5.9; 2.4, 4.1 |
 
+## How often the bounds hold
+
+[The calibration page](../docs/calibration.md) has the suites that are built to fool a sample. On the 192 chunks, 200 seeds of each query ran on a real cluster, and all were ready early.
+Bounds held in 100% of the cells for the funnel and for overlap, 98.6% for spend without repeats, and 97.3% for the click rate. Those seeds are far from independent, as all draw
+from the one stored part, and the first two queries read all of it.
+
 ## What it costs
 
 - A slice that cannot make its job ready adds 0.3 to 0.6 s. Nothing tells beforehand how small the headline groups are.

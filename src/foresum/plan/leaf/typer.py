@@ -17,6 +17,7 @@ from foresum.plan.leaf.holistic import rounded_once
 from foresum.plan.leaf.joins import Join
 from foresum.plan.leaf.reduce import Primitive
 from foresum.plan.leaf.twins import told_apart
+from foresum.sql.cutoffs import cutoff_of
 from foresum.sql.drafting import no_rows
 from foresum.sql.expression import BETWEEN, TRUE, Expr, cast, conjuncts, operator
 from foresum.sql.fallible import partition
@@ -83,7 +84,9 @@ class Typer:
         )
 
     def _has_plain_constants(self, condition: Expr) -> bool:
-        """Whether it only compares columns with numbers, or text with text. Most need no call."""
+        """Whether it only compares columns with numbers or plain times, or text with text."""
+        if cutoff_of(condition, "TIMESTAMP", ""):
+            return Column(condition.args[0].text, "TIMESTAMP") in self._columns
         parts = list(condition.walk())
         is_plain = all(
             p.kind in ("name", "field", "literal") or p.text in _PREDICATES for p in parts

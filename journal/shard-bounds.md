@@ -65,7 +65,36 @@ much variance at ±2%, whatever τ is. No sample bounds a group's maximum.
 To follow every key cost the build 530 ns a row, or 240 when vectorised. To follow only the largest keys, which have a quarter of the rows,
 costs 70 to 100 on top of 315 to 380 for writing. It loses almost nothing: distinct counts read 0.06 and not 0.05. A span's peaks take 3 to 13 KB.
 
+## Tighter allowances
+
+These figures come from 32 real shards of 512, in four spans, and the 161 estimable jobs that cost over 0.005 in a run on 100 machines.
+They are forecasts, as above. Each is the cost to be ready, of 3.17 to be exact, if every job asked for just the shards that it needs.
+
+| Change, each on top of the last | Cost | Jobs that need at most a quarter |
+| --- | --- | --- |
+| What the run itself spent, samples included | 2.49 | |
+| An unseen group takes the largest peak of its key's values, and not the table's | 2.26 | 51 |
+| What digests left out is added once. It had been one more unseen key, and so was multiplied by 14. | 2.24 | 51 |
+| Keys with 40% of the rows are followed, and times have peaks by the hour | 2.12 | 56 |
+| An unseen group takes only the peaks of values that have not all been seen | 2.11 | 57 |
+| No allowance at all, which would be unsound | 1.79 | 73 |
+
+**So no estimator of uniform shards can reach a tenth at 3 billion rows.** A row's price has 158 times its squared mean as its mean square, so ±2% takes
+1.5 million rows in each headline group. A filter for one publisher leaves far fewer. At 30 billion rows the variance needs a tenth of the share, but the allowance
+does not fall: the largest light key is 5 in 100,000 rows at any size. A job needs about 1.5% of the shards, divided by the share of rows that its other conditions keep.
+
+A first measure of the ideal gave 46% and not 57%. It shrank τ, which also caps the variance.
+
+To follow 50% or 70% of the rows gained nothing more. To follow all of them took 360 ns a row with the old loop, which gathered each dimension apart. Rows are now
+sorted once into records, so 40% and one more dimension take 75 to 90 ns, where 25% took 75.
+
+Peaks for pairs of columns were not built. They would gain at most the last row's difference, and each pair adds 8 KB to every segment's report.
+More heavy keys would lower τ, but each is listed in the state of every distinct count.
+
 ## What an estimate costs
 
 On a loaded machine a wave's estimate took a median of 23 ms of an executor's time, and 42 at p90. A distinct count that is ready takes 9 to 20.
 From 2,000 chunks to 20,000 that grows by about 10 ms. The aim was a few milliseconds and no growth.
+
+It is 19 ms now, and no part of it is over a sixth. It also grows with the digests' rows: 160 digests of 3,000 groups took 150 to 180 ms, and of 700 took 30 to 50. So a wave calls
+from 32 to 160 workers, as its groups allow. The real saving is that [a hopeless job has no wave](waves-or-samples.md#guessing-before-the-first-wave).

@@ -46,3 +46,21 @@ in all they cost 29% as much to be ready as to be exact. Only one of the 41 othe
 - Hopeless jobs held their other shards back for 0.4 to 8 s. In the forecasts of [shard-bounds.md](shard-bounds.md), waves made ready about half of the jobs that were guessed to need under 1% of the
   rows. Of the rest, less distinct counts, they made ready about one in eight. Those now hold nothing back.
 - A job that was late went on to read samples which its wave had shown could not make it ready. It no longer does.
+
+## Guessing before the first wave
+
+In the second run, ready still cost 85% of exact. The guess knew only how many values a key has. So hopeless jobs paid for a wave and its estimate, while jobs that a
+fifth of the shards would have made ready were taken for long shots, and held nothing back. Late jobs also read samples that waited in the same queues.
+
+The peaks turned out to hold the missing statistics. The largest keys' rows are a sample, so a value's peak over the table's is about its share of the rows. A column's
+skew is taken as the root of its greatest value over its mean, which gives 126 for prices whose true figure is 158. The guess takes 1.5 ms, and needs no executor.
+
+Against the needs that 32 real shards forecast, it was within three times for 149 of 161 jobs. Its constants were chosen on those same jobs. Of 76 that it put above twice the table, two needed 3 shards in 8 and the rest all. With its choices, those jobs are forecast to cost 2.23 to be ready, where the run spent 2.49 and perfect choices 2.11.
+Where users keep to one country, every value's peak is near the table's. The guess is then too hopeful, and the first wave corrects it.
+
+A job is now late only if no shard has come in and the queues are short. Two other faults kept slow jobs from any early answer:
+
+- A plan that the loop leaves to DuckDB was predicted at 1 ns a row, and took 100. So it seemed too quick to estimate. Text keys took 60.
+- A key sample stores no ids, so `user_id <> 0` ruled it out. The filter is now made on the ids' keys. On four workers, reach and frequency by campaign was ready in 0.72 s of 2.4, and in 0.82 of 2.0 from waves.
+
+Key samples and deep row samples stay, with a cap on their size. Only weighted rows make a skewed sum ready, and only key samples serve a second id.

@@ -8,12 +8,13 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from foresum import tables
+from foresum import native, tables
 from foresum.engine import Engine
 from foresum.model.job import Request
 from foresum.model.table import Column
 from foresum.plan import TableFacts, plan_query
 from foresum.planner.graphs import PinnedTable, _facts
+from foresum.scan import decode
 from simulation.exchanges import Job, sources_of
 from tests.exchange.graphs import ROW, SMALL, Logs, rows_of, table_scan
 from tests.exchange.rig import Rig
@@ -73,6 +74,24 @@ def test_rows_that_can_have_no_match_do_not_move_though_the_join_keeps_them(logs
     assert rows_of(played.result()) == logs.rows(sql)
     reads = {(task.id, read.relation): read for _, task in played.ran for read in task.reads}
     assert sum(read.rows for read in reads.values() if read.columns) < 10_000
+
+
+@pytest.mark.parametrize("kind", ["INNER", "LEFT"])
+@pytest.mark.parametrize("decoder", ["reads", "cannot read", "gives up"])
+def test_a_filtered_scan_is_the_same_whoever_decodes_it(logs, rig, monkeypatch, kind, decoder):
+    def read(self, name, groups, real=decode.ParquetChunk.read):
+        names.add(name)
+        if decoder == "gives up" and name == "note":
+            raise decode.Unsupported("a page")
+        return real(self, name, groups)
+
+    native.wait()
+    monkeypatch.setattr(decode.ParquetChunk, "read", read)
+    monkeypatch.setattr(decode, "can_read", lambda *_: decoder != "cannot read")
+    names, rows = set(), f"nulls v {kind} JOIN rare r USING (id)"
+    sql = f"SELECT v.note, sum(v.n), count(r.n) FROM {rows} GROUP BY 1 ORDER BY 1"
+    assert rows_of(rig(sql, lookup_bytes=400).result()) == logs.rows(sql)
+    assert names == (set() if decoder == "cannot read" else {"id", "n", "note"})
 
 
 @pytest.mark.parametrize("odd", [0.1, 2.0**-100, 2.0**-125, 1e-300, 2.0**62, 1e300, math.inf])

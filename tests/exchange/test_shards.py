@@ -67,6 +67,15 @@ def test_a_join_moves_only_the_side_that_is_not_sharded(logs, over_shards, right
     assert moved <= rows_sent(played) < moved + 100
 
 
+@pytest.mark.parametrize("kind", ["INNER", "LEFT"])
+def test_shards_by_another_key_send_only_the_rows_that_may_match(logs, over_shards, kind):
+    job, truth = join(logs, "views", "rare", kind, filters=kind == "INNER")
+    job.lookup_bytes = 400
+    played = over_shards(job, "views", key="n", fresh=2)
+    assert rows_of(played.result()) == truth
+    assert rows_sent(played) < 10_000
+
+
 @pytest.mark.parametrize("loss", ["one holder", "both holders", "segment"])
 def test_files_are_read_only_if_no_worker_can_give_a_shard(logs, over_shards, tmp_path, loss):
     job, truth = window(logs, "views")

@@ -1,6 +1,6 @@
 """One task of a fragment: its relations are put in place, its SQL runs, and its rows are routed."""
 
-from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
+from collections.abc import Generator, Iterable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from foresum.engine import Batches, Engine
 from foresum.exchange import bloom, routing
 from foresum.exchange.encoding import schema_of, typed
+from foresum.exchange.filtering import ScanFilter
 from foresum.exchange.loops import Words
 from foresum.exchange.reader import read_batches
 from foresum.exchange.writer import PartitionWriter
@@ -25,6 +26,7 @@ from foresum.model.exchange import (
     OUTPUT_PREFIX,
     ByHash,
     ExchangeRead,
+    KeyTest,
     Partitioner,
     RunFragment,
     ShardRows,
@@ -40,6 +42,7 @@ from foresum.model.shards import SPREAD, Sharding
 from foresum.model.slices import KeySlice
 from foresum.model.table import Column
 from foresum.pieces import Draft, LeasedPieces, LocalPiece
+from foresum.scan.decode import Unsupported
 from foresum.scan.source import ChunkSource
 from foresum.unload.writing import write_files
 
@@ -87,6 +90,7 @@ def run_fragment(engine: Engine, task: RunFragment, space: Workspace) -> TaskOut
     """Nothing is committed until every chunk has been found unchanged after its last row."""
     space.pieces.remove(task.releases)
     if isinstance(route := task.route, ToAnswer):
+        task = _read_by_duckdb(task)
         if route.files:
             named = [Column(n, c.type) for n, c in zip(route.names, task.columns, strict=True)]
             with _query(engine, task, space, "*") as (sql, tables):
@@ -96,13 +100,19 @@ def run_fragment(engine: Engine, task: RunFragment, space: Workspace) -> TaskOut
             return _answer(rows, route, space.pieces)
     with suppress(PiecesMissing):
         return decode(space.pieces.open(task.id).piece.label, TaskOutput)
-    if SUM_PARTS[0] in task.sql:
-        try:
-            return _produce(engine, replace(task, sql=for_usual_doubles(task.sql)), route, space)
-        except QueryError as error:
-            if not str(error).startswith("Conversion Error"):
-                raise
-    return _produce(engine, task, route, space)
+    try:  # The quickest way gives up on unusual values, and on files that are written unusually.
+        sql = for_usual_doubles(task.sql) if SUM_PARTS[0] in task.sql else task.sql
+        return _produce(engine, replace(task, sql=sql), route, space)
+    except (QueryError, Unsupported) as error:
+        is_unusual = sql != task.sql and str(error).startswith("Conversion Error")
+        if not (is_unusual or isinstance(error, Unsupported)):
+            raise
+    return _produce(engine, _read_by_duckdb(task), route, space)
+
+
+def _read_by_duckdb(task: RunFragment) -> RunFragment:
+    tests = (each and replace(each, origin="") for each in (task.test, task.unmatched))
+    return replace(task, test=next(tests), unmatched=next(tests))
 
 
 def _produce(
@@ -128,7 +138,7 @@ def _partition(
         select += f", {hashed} AS {_ROUTE}"
     if test := task.test:
         select += f", {routing.hash_sql(test.keys)} AS {_TEST}"
-        words = _words(next(r for r in task.reads if r.relation == test.relation), space)
+        words = _words(task, test, space)
     writer = PartitionWriter(task.id, route, draft, space.buffer_bytes)
     with closing(_rows(engine, task, space, select)) as batches:
         for batch in batches:
@@ -141,14 +151,10 @@ def _partition(
     return writer.close()
 
 
-def _words(read: ExchangeRead, space: Workspace) -> Words:
-    (piece,) = space.parts_of(read)
+def _words(task: RunFragment, test: KeyTest, space: Workspace) -> Words:
+    (piece,) = space.parts_of(next(r for r in task.reads if r.relation == test.relation))
     ((_, data),) = piece.parts()
     return np.frombuffer(data, np.uint64)
-
-
-def _may_have(words: Words) -> Callable[[pa.ChunkedArray], pa.Array]:
-    return lambda hashes: pa.array(bloom.may_have(words, hashes.to_numpy()))
 
 
 def _build_filter(
@@ -190,7 +196,9 @@ def _query(
     engine: Engine, task: RunFragment, space: Workspace, select: str
 ) -> Iterator[tuple[str, dict[str, pa.Table | Batches]]]:
     tables: dict[str, pa.Table | Batches] = dict(space.lookups)
-    relations = {}
+    relations, test = {}, task.unmatched or task.test
+    keys = test and ScanFilter(engine, test, _words(task, test, space), test is task.unmatched)
+    is_filtered = False
     for read in (each for each in task.reads if each.columns):  # a Bloom filter has none
         pieces, schema = space.parts_of(read), schema_of(engine, read.columns)
         name = f"{read.relation}_batches"
@@ -200,13 +208,24 @@ def _query(
         assert space.shards
         for held, batches in zip(task.shards, space.shards.batches(task.shards), strict=True):
             space.source.require_unchanged(held.files)
+            if keys and len(task.shards) == 1 and (is_filtered := keys.applies_to(held.columns)):
+                batches = keys.of_shards(batches)
             tables[name := f"{held.relation}_batches"] = batches
             relations[held.relation] = f"SELECT {typed(held.columns) or SPREAD} FROM {name}"
     with ExitStack() as stack:
-        for read in (r for r in task.reads if not r.columns and f"{r.relation}(" in task.sql):
-            test = _may_have(_words(read, space))
-            stack.enter_context(engine.with_predicate(read.relation, "UBIGINT", test))
-        if scan := task.scan:
+        scan, sql, decoded = task.scan, task.sql, None
+        columns = tuple(c for c in scan.layout.columns if c.name in scan.columns) if scan else ()
+        if scan and keys and keys.applies_to(columns):
+            is_filtered = bool(decoded := keys.of_files(space.source, scan))
+        if task.unmatched and is_filtered:
+            sql = sql.replace(f"WHERE NOT {task.unmatched.sql}", "")
+        elif task.unmatched and keys:
+            name = task.unmatched.relation
+            stack.enter_context(engine.with_predicate(name, "UBIGINT", keys.predicate))
+        if scan and decoded:
+            tables[name := f"{scan.relation}_batches"] = decoded
+            relations[scan.relation] = f"SELECT {typed(columns)} FROM {name}"
+        elif scan:
             chunks = space.source.open(engine, scan.layout, scan.chunks, scan.columns)
             relations[scan.relation] = f"FROM {stack.enter_context(chunks).sql}"
             if scan.slice:
@@ -214,7 +233,6 @@ def _query(
                 every = engine.stream(relations[scan.relation], BATCH_ROWS)
                 kept = [space.shards.rows_in(scan.slice, rows) for rows in every]
                 tables[name := f"{scan.relation}_slice"] = pa.concat_tables(kept).combine_chunks()
-                columns = tuple(c for c in scan.layout.columns if c.name in scan.columns)
                 relations[scan.relation] = f"SELECT {typed(columns)} FROM {name}"
         with engine.keeping_join_order():
-            yield over(relations, task.sql, select), tables
+            yield over(relations, sql, select), tables

@@ -172,10 +172,13 @@ class KeyTest(Struct, frozen=True):
 
     keys: tuple[str, ...]
     relation: str
+    origin: str = ""
+    """The column of the task's scan that its one key equals, if that is a BIGINT."""
 
-    def failing_sql(self, rows: str) -> str:
-        """The rows that it would drop. In SQL, a filter that is read is a function of a hash."""
-        return f"FROM ({rows}) WHERE NOT {self.relation}(hash({', '.join(self.keys)}))"
+    @property
+    def sql(self) -> str:
+        """Whether a row passes. In SQL, a filter that a task reads is a function of a hash."""
+        return f"{self.relation}(hash({', '.join(self.keys)}))"
 
 
 class RunFragment(Struct, frozen=True, tag=True):
@@ -197,6 +200,8 @@ class RunFragment(Struct, frozen=True, tag=True):
     shards: list[ShardRows] = []
     releases: list[str] = []
     """The ids of earlier outputs on its worker, which it deletes first."""
+    unmatched: KeyTest | None = None
+    """A test that its SQL calls, to keep only the scan's rows that fail."""
 
     @property
     def broadcasts(self) -> list[Source]:

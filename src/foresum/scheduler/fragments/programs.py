@@ -64,6 +64,7 @@ def program_of(
         passing,
         tuple(shards),
         version,
+        next((program.unmatched for program in inner.values()), None),
     )
 
 

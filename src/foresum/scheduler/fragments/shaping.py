@@ -31,6 +31,7 @@ from foresum.model.exchange import (
 from foresum.model.fragments import Fragment, Input
 from foresum.model.shards import Sharding
 from foresum.model.snapshot import Answer
+from foresum.model.table import Column
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.fragments.colocating import colocations
 from foresum.scheduler.fragments.copying import STEADY_LOSSES
@@ -204,7 +205,7 @@ class Shaper:
             bloom = None if stayers else (yield from self._matches(producer, below, sides))
             if bloom:
                 unmatched = yield from self._unmatched(fragment, below, wholes, sides[0], bloom)
-                test = producer.output.keys, bloom
+                test = _key_test(producer, bloom), bloom
                 below = replace(below, program=_tested(below.program, test))
             yield from self._launch(producer, below)
             sides.append((yield from self._relation(fragment, large)))
@@ -261,10 +262,9 @@ class Shaper:
     ) -> Planning[Pipeline]:
         """The fragment over the large side's rows that fail the filter, and none of the other's."""
         large = self._forecast.large_sides[fragment.id]
-        keys = self._graph.fragments[large.fragments[0]].output.keys
-        rows = below.program.passing_sql or below.program.sql
-        sql = KeyTest(keys, bloom.relation.name).failing_sql(rows)
-        failing = replace(below.program, sql=sql, wholes=(*below.program.wholes, bloom))
+        test, rows = _key_test(self._graph.fragments[large.fragments[0]], bloom), below.program
+        sql = f"FROM ({rows.passing_sql or rows.sql}) WHERE NOT {test.sql}"
+        failing = replace(rows, sql=sql, wholes=(*rows.wholes, bloom), unmatched=test)
         reads = yield from self._wholes(fragment, wholes, self._tasks(below))
         reads.append(Read(side, side.bundle(0, 0), 0))
         program = program_of(self._work, fragment, reads, {large.relation: failing})
@@ -326,7 +326,7 @@ class Shaper:
         if keys and tasks > 2 and self._partial.isdisjoint([fragment.id, *keys.fragments]):
             rare = yield from self._relation(fragment, Input("rare_side", keys.fragments, True))
             bloom = yield from self._filter(fragment, rare, keys.their_keys, pipeline.size, tasks)
-            program = _tested(program, (keys.keys, bloom)) if bloom else program
+            program = _tested(program, (_key_test(fragment, bloom), bloom)) if bloom else program
         rest = pipeline.unmatched
         every = tasks + (self._tasks(rest) if rest else 0)
         stage = self._stage_of(pipeline, program)
@@ -442,6 +442,14 @@ class Shaper:
         self._dispatcher.note(words)
 
 
-def _tested(program: Program, test: tuple[tuple[str, ...], Read]) -> Program:
+def _tested(program: Program, test: tuple[KeyTest, Read]) -> Program:
     """Most rows are about to be dropped, so to group them first would be waste."""
     return replace(program, sql=program.passing_sql or program.sql, test=test, passing_sql=None)
+
+
+def _key_test(fragment: Fragment, bloom: Read) -> KeyTest:
+    output = fragment.output
+    keys = output.filter.keys if output.filter else output.keys
+    origins = dict(zip(output.keys, output.origins, strict=False))
+    is_plain = fragment.scan and len(keys) == 1 and Column(keys[0], "BIGINT") in fragment.columns
+    return KeyTest(keys, bloom.relation.name, origins.get(keys[0], "") if is_plain else "")

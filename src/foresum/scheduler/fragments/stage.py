@@ -56,7 +56,7 @@ class Program:
     """It has no chunks."""
     wholes: tuple[Read, ...] = ()
     lookups: Mapping[str, str] = field(default_factory=dict)
-    test: tuple[tuple[str, ...], Read] | None = None
+    test: tuple[KeyTest, Read] | None = None
     """The keys to test, and the Bloom filter."""
     passing_sql: str | None = None
     """The same without its partial aggregation, for when that proves to remove few rows."""
@@ -64,6 +64,7 @@ class Program:
     """A split that has shards reads these in place of `scan`. They are all of one sharding."""
     version: str = ""
     """Names the version of the table that it scans."""
+    unmatched: KeyTest | None = None
 
 
 @dataclass
@@ -331,10 +332,11 @@ class Stage(TaskSet):
             else None,
             [message(read) for read in (*split.reads, *self._shared)],
             dict(program.lookups),
-            KeyTest(program.test[0], program.test[1].relation.name) if program.test else None,
+            program.test[0] if program.test else None,
             split.cpu,
             [each.of(split.shards) for each in program.shards if split.shards],
             sorted(self._lineage.released.pop(machine.name, ())),
+            program.unmatched,
         )
 
     def inputs(self, split: int) -> Mapping[str, str]:

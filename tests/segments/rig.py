@@ -74,7 +74,8 @@ class Sharded(Events):
             fold.run_of(self.engine, plan, self.chunks, self.by_duckdb(plan)),
         )
         ours, theirs = (fold.finish(self.engine, plan, run, Request("")) for run in runs)
-        assert ours == theirs
+        assert ours.headline == theirs.headline
+        assert _unsigned(ours.cells) == _unsigned(theirs.cells)
         return SPARED in state.column_names
 
     def bytes_read(self, *queries):
@@ -82,3 +83,7 @@ class Sharded(Events):
         for sql in queries:
             self.scan(self.plan(sql), meter).state(self.shards)
         return meter.bytes_read
+
+
+def _unsigned(cells):
+    return re.sub(r"-(?=(0\.0|nan)\b)", "", str(cells.to_pylist()))

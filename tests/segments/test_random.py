@@ -80,5 +80,7 @@ def test_random_queries_on_random_segments_get_duckdbs_bits(tmp_path, monkeypatc
         print(sql, how)
         got, is_compiled = events.from_shards(plan, **how, **some)
         assert got == want, sql
+        if not plan.keys:
+            events.compare_answer(plan, **some)
         compiled.append(is_compiled)
     assert sum(compiled) >= 10

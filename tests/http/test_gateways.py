@@ -32,7 +32,7 @@ def gateways(cluster):
 
 
 def test_a_machine_has_gateways_only_for_its_spare_cores():
-    assert [gateways_for(cores, 3) for cores in (1, 2, 4, 8, 128)] == [0, 0, 1, 2, 3]
+    assert [gateways_for(cores, 3) for cores in (1, 2, 4, 8, 128)] == [0, 0, 1, 3, 3]
 
 
 def test_the_front_holds_no_client_and_runs_ahead_of_those_who_do(cluster):

@@ -27,14 +27,14 @@ from foresum.wire import Handlers
 from foresum.wire.accepting import BACKLOG
 
 PROGRAM = "foresum.gateway"
-CORES_EACH = 4
+CORES_KEPT, CORES_EACH = 2, 2
 HUNG = 60.0
 log = logging.getLogger(__name__)
 
 
 def gateways_for(cores: int, planners: int) -> int:
     """One gateway can bring in more jobs than one planner and its executors can run."""
-    return min(cores // CORES_EACH, planners)
+    return min(max(0, cores - CORES_KEPT) // CORES_EACH, planners)
 
 
 @contextmanager

@@ -7,8 +7,10 @@ with 0x16. The byte is only peeked at, so each protocol gets its connection whol
 import asyncio
 import socket
 import ssl
+import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
+from math import inf
 from pathlib import Path
 
 from foresum.gateway.detour import follow_detours
@@ -23,6 +25,9 @@ from foresum.wire import tls
 AT_ONCE = 16
 """Connections that are taken in one turn of the loop. The rest are left to other gateways."""
 SILENT_SECONDS, REST_SECONDS = 60.0, 0.1
+FEW, TURN_SECONDS_EACH = 4, 0.025
+"""A gateway accepts a few callers in a turn, so that a crowd is shared evenly and its first jobs
+run during the later handshakes. After a long turn it accepts one more for each so many seconds."""
 Protocol = Callable[[], asyncio.BaseProtocol]
 
 
@@ -50,12 +55,15 @@ async def serve(
 
     async def accept(listener: socket.socket) -> None:
         listener.setblocking(False)
+        left_waiting = inf
         while True:
             await _readable(listener)
+            waited, left_waiting = max(0.0, time.monotonic() - left_waiting), inf
             try:
-                for _ in range(AT_ONCE):
+                for _ in range(min(FEW + int(waited / TURN_SECONDS_EACH), AT_ONCE)):
                     (caller := listener.accept()[0]).setblocking(False)
                     tasks.start(admit(caller))
+                left_waiting = time.monotonic()
             except BlockingIOError:
                 pass
             except OSError:  # such as too many open files

@@ -90,7 +90,7 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True):
     tuning: Tuning = field(default_factory=Tuning)
     gateways: int | None = None
     """Processes on each coordinator that clients talk to. By default, one for each planner, but
-    at most one for each four cores."""
+    at most one for each two cores after the first two."""
     audit: Audit = field(default_factory=Audit)
     oidc: Oidc | None = None
     outputs: tuple[Annotated[str, Meta(pattern="^(/|s3://[^/])")], ...] = ()

@@ -15,7 +15,7 @@ from foresum.model.errors import Fenced
 
 LAST_RECORDED = "cluster/last-recorded"
 """Every submit writes this empty key beside its record, to show that there has been one."""
-PATIENCE, SETTLED = 0.05, 5.0
+PATIENCE, SETTLED = 0.05, 1.0
 """A change during the compile would have it done again. So a submit catches up after all once it
 has taken the first of these times, or if anything that it rests on changed within the second."""
 IN_TOUCH = 1.5

@@ -17,7 +17,7 @@ from foresum.coordinator.planners.outbox import Outbox
 from foresum.model.cells import CellLoad, CellReport, Delegation, OpenCell
 from foresum.model.config import Config
 from foresum.model.machine import Hello, MachineClass
-from foresum.model.tasks import Assign, Merge, Probe, Read, Report, RollupRead
+from foresum.model.tasks import Assign, Forget, Merge, Probe, Read, Report, RollupRead
 from foresum.planner import Planner
 from foresum.planner.outlet import WorkerOrder
 from foresum.planner.stepping import Stepper
@@ -27,6 +27,8 @@ from foresum.wire.tunnel import CLOSED, Line, Parcel, Post, Tunnel
 
 PASSING = Read, RollupRead, Probe, Merge
 """These tasks are small and few, so they never wait in the outbox."""
+FORGETTING_SECONDS = 0.005
+"""So a job's answer leaves before its workers are dismissed, and in a crowd that needs no write."""
 CELL_CLASS = MachineClass("cell", 1.0, None, 0.0)
 
 
@@ -71,6 +73,9 @@ class Hub:
         line = self._named[name].link if isinstance(message, Delegation) else self.lines[name]
         if isinstance(line, Tunnel):
             line.send(message)
+        elif isinstance(message, Forget):
+            line.gather(message)
+            asyncio.get_running_loop().call_later(FORGETTING_SECONDS, line.flush)
         else:
             order = message.order if isinstance(message, Delegation) else message
             is_read = isinstance(order, Assign) and isinstance(order.task, PASSING)

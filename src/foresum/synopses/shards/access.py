@@ -15,7 +15,7 @@ from foresum.model.plan import Plan
 from foresum.model.shards import Footprint, Shards, Span
 from foresum.model.shortcuts import PRUNING
 from foresum.model.table import BYTE_SECONDS, OPENING_BYTES, Layout
-from foresum.model.tasks import ShardRead
+from foresum.model.tasks import RollupRead, ShardRead
 from foresum.model.types import FLOATS
 from foresum.model.units import places_of
 from foresum.sql import Expr, read_expressions
@@ -24,13 +24,17 @@ from foresum.sql.expression import column, conjuncts
 from foresum.sql.fallible import partition
 from foresum.sql.summary import Summaries
 from foresum.synopses.bids import Inquiry
-from foresum.synopses.shards.effort import effort_of, share_met
-from foresum.synopses.shards.segments import serves
+from foresum.synopses.shards.effort import decoding_cpu, effort_of, share_met
+from foresum.synopses.shards.segments import serves, translate
 
 SHARDS = PRUNING._replace(name="shards")
 """Rows come in another order, on which no aggregate depends."""
 MOST_CONDITION = 2000
 """A longer condition is not learned from."""
+LEAST_UNDERCUT = 0.05
+"""A read of a rollup that takes fewer seconds of a core is never weighed against the shards."""
+BYTE_CPU = 6e-9
+"""Most classes of machine read a byte in the time that they compute for so long."""
 Conditions = Sequence[tuple[str, str]]
 
 
@@ -85,6 +89,35 @@ def choose(
     if calls * costs.SHARD_CALL_CPU > path.files_cpu:
         return None, f"{len(chunks):,} files cost less than a call to every holder of shards"
     return path, limit
+
+
+def undercut(
+    inquiry: Inquiry, reads: Sequence[RollupRead], left: ChunkSet, conditions: Conditions
+) -> list[RollupRead]:
+    """Gives the reads whose chunks the shards would count for less, beside those that are `left`.
+
+    A rollup by several ids may keep a row for every few of the table's, and each costs far more.
+    """
+
+    def cpu_of(read: RollupRead) -> float:
+        return costs.ROLLUP_ROW_CPU * sum(pack.rows for pack in read.packs)
+
+    dear = [read for read in reads if cpu_of(read) >= LEAST_UNDERCUT]
+    if not (dear and (shards := inquiry.synopsis.shards)):
+        return []
+    chunks = ChunkSet().union(*(read.chunks for read in dear))
+    if not (wider := choose(inquiry, left | chunks, conditions)[0]) or chunks - wider.chunks:
+        return []
+    program = translate(inquiry.engine, inquiry.plan, inquiry.table.layout)
+
+    def seconds(path: ShardPath) -> float:
+        cpu, count = path.cpu + decoding_cpu(program, path.read.rows), shards.sharding.count
+        calls = min(len(shards.held), count) * (costs.SHARD_CALL_CPU + costs.QUERY_CPU)
+        return calls + count * max(cpu, path.read.size * BYTE_CPU)
+
+    narrower = choose(inquiry, left, conditions)[0] if left else None
+    added = seconds(wider) - (seconds(narrower) if narrower else 0.0)
+    return dear if added < sum(map(cpu_of, dear)) else []
 
 
 def _needs_few_files(inquiry: Inquiry, share: float) -> bool:

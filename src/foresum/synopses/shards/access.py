@@ -33,6 +33,8 @@ MOST_CONDITION = 2000
 """A longer condition is not learned from."""
 LEAST_UNDERCUT = 0.05
 """A read of a rollup that takes fewer seconds of a core is never weighed against the shards."""
+WARM_ROWS, COLD_ROW_CPU = 5_000_000, 1e-7
+"""Rows of a rollup beyond so many seldom stay decoded, and to decode one takes so long."""
 BYTE_CPU = 6e-9
 """Most classes of machine read a byte in the time that they compute for so long."""
 Conditions = Sequence[tuple[str, str]]
@@ -100,7 +102,8 @@ def undercut(
     """
 
     def cpu_of(read: RollupRead) -> float:
-        return costs.ROLLUP_ROW_CPU * sum(pack.rows for pack in read.packs)
+        rows = sum(pack.rows for pack in read.packs)
+        return rows * costs.ROLLUP_ROW_CPU + max(0, rows - WARM_ROWS) * COLD_ROW_CPU
 
     dear = [read for read in reads if cpu_of(read) >= LEAST_UNDERCUT]
     if not (dear and (shards := inquiry.synopsis.shards)):

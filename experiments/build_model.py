@@ -75,6 +75,7 @@ WORKERS = int(sys.argv[2])
 ROWS, SIZE = built.summaries["rows"][0].as_py(), small.chunks[0].size
 summaries, spent, traffic = over_a_month(built.summaries, 20 * WORKERS), Counter(), Counter()
 view_rows, FACTS = {}, built.shards.by_shard()[0]
+chance = np.random.default_rng(1)
 
 
 def counts_of(views):
@@ -85,6 +86,7 @@ class Machine:
     def __init__(self, kind):
         self.kind, self.closed = kind, asyncio.get_running_loop().create_future()
         self.turn, self.disk, self.peers = asyncio.Lock(), {""}, {""}
+        self.slowness = chance.choice([1, 1, 1, 1, 1, 1, 1, 0.9, 1.1, 1.1, 1.2, 1.3] * 3 + [2])
         self.writing, self.free_at = asyncio.Lock(), 0.0
         self.builds = Builds(
             SimpleNamespace(data=None, folder=Path(gettempdir(), uuid4().hex)), None
@@ -105,10 +107,11 @@ class Machine:
         if name == "write":
             await self.builds.give_way()
         async with self.turn:
-            owed = max(seconds / self.kind.cpu, reads / self.kind.read_mb_s / 1e6)
+            owed = max(seconds * self.slowness / self.kind.cpu, reads / self.kind.read_mb_s / 1e6)
             await asyncio.gather(asyncio.sleep(owed), self.compute(seconds))
 
     async def compute(self, seconds):
+        seconds *= self.slowness
         for _ in range(slices := ceil(seconds / SLICE_SECONDS)):
             now = time.monotonic()
             self.free_at = max(self.free_at, now - LAG_SECONDS) + seconds / slices / MOST_SPEED

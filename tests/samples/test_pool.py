@@ -7,6 +7,7 @@ import threading
 from collections import Counter
 from functools import partial
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -25,6 +26,8 @@ from foresum.synopses.samples import PackStore, calls, staging
 from foresum.synopses.samples.layers import chunks_of
 from foresum.wire import Ping, dial, listen
 from foresum.worker import building as sampling
+from foresum.worker.builds import Builds
+from foresum.worker.packs import Holder
 from foresum.worker.pieces import WorkerPieces
 from tests.durability.rig import until
 from tests.samples.lab import SMALL, assert_whole, down_to
@@ -475,3 +478,13 @@ async def test_many_small_files_are_built_in_bundles(pool, fault):
     else:
         pool.assert_sound(synopsis)
         assert len(pool.served(calls.ReadBundle)) < 20 and not pool.served(calls.ReadChunk)
+
+
+async def test_a_late_duplicate_does_not_cost_a_copy_that_was_kept(tmp_path):
+    (host := Host("a", tmp_path)).pieces = WorkerPieces(tmp_path, None)
+    builds, link = Builds(host, Holder(host)), Mock(closed=asyncio.Future())
+    with builds.adding("b", builds.join(link, "b"), "p"):
+        host.packs.path("p").write_bytes(b"a copy")
+        builds.keep(link, calls.Keep("b", ["p"]))
+    await builds.end(link, calls.EndBuild("b"))
+    assert host.packs.path("p").exists()

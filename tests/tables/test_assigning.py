@@ -84,6 +84,17 @@ async def test_a_worker_takes_two_of_a_lanes_calls_at_once(pool):
     lane, steps, running, most, batches = Lane({}), [], [], [], []
     for step in range(3):
         errands = [Errand(partial(run, step)) for _ in range(5)]
-        batches.append(assign(errands, lambda: {"a": pool["a"]}, lane=lane.at(step)))
+        batches.append(assign(errands, lambda: {"a": pool["a"]}, lane=lane.at(0, step)))
     await asyncio.gather(*batches)
     assert max(most) == 2 and len(steps) == 15
+
+
+async def test_idle_workers_take_over_a_lanes_long_errands(pool, monkeypatch):
+    async def run(worker):
+        await asyncio.sleep(3600 * (worker.hello.name == "a"))
+
+    for name, value in ("LONG_SECONDS", 0), ("STUCK_SECONDS", 3600), ("LANE_PATIENCE", 10**6):
+        monkeypatch.setattr(assigning, name, value)
+    errands = [Errand(run, best="a", seconds=0.005) for _ in range(6)]
+    await asyncio.wait_for(assign(errands, lambda: pool, lane=Lane({}).at(0)), 30)
+    assert not any(errand.error for errand in errands)

@@ -46,6 +46,8 @@ class Builds:
         self.kept: dict[str, Kept] = {}
         self._written: dict[str, set[str]] = {}
         """For each build under way, the packs that it has put on this disk and not said to keep."""
+        self._to_keep: dict[str, set[str]] = {}
+        """A late duplicate may still be writing one of these, which has since come as a copy."""
         self._begun_on: dict[Link, set[str]] = {}
         self._pressing, self._pressed_at = 0, -inf
 
@@ -79,6 +81,7 @@ class Builds:
             with self.disk():
                 self.staging.begin(build)
             self.kept[build] = Kept()
+        self._to_keep.setdefault(build, set())
         return self._written.setdefault(build, set())
 
     def is_running(self, build: str, written: set[str]) -> bool:
@@ -88,12 +91,13 @@ class Builds:
     def adding(self, build: str, written: set[str], *ids: str) -> Iterator[None]:
         """Surrounds the writing of packs. The build will not remove one that was there before."""
         new = [id for id in ids if not self._host.packs.path(id).exists()]
+        kept = self._to_keep.get(build, set())
         if self.is_running(build, written):
             self._holder.guard(build, ids)
         try:
             yield
         finally:
-            written.update(id for id in new if self._host.packs.path(id).exists())
+            written.update(id for id in set(new) - kept if self._host.packs.path(id).exists())
             if not self.is_running(build, written):
                 self._discard(written)
         if not self.is_running(build, written):
@@ -108,6 +112,7 @@ class Builds:
 
     def keep(self, _: Link, call: calls.Keep) -> None:
         self._written.get(call.build, set()).difference_update(call.ids)
+        self._to_keep.get(call.build, set()).update(call.ids)
 
     async def end(self, link: Link, call: calls.EndBuild) -> None:
         self._begun_on.get(link, set()).discard(call.build)
@@ -117,6 +122,7 @@ class Builds:
         self._discard(self._written.pop(build, set()))
         self._holder.release(build)
         self.kept.pop(build, None)
+        self._to_keep.pop(build, None)
         return asyncio.get_running_loop().run_in_executor(None, self.staging.end(build))
 
     def _discard(self, packs: set[str]) -> None:

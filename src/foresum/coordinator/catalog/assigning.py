@@ -51,6 +51,9 @@ LANE_CALLS = 2
 """A worker has so many of a lane's calls at once, so that one computes while another fetches."""
 LANE_PATIENCE = 3
 """Such calls also give way to others, so one is late only after so many times as long."""
+LONG_SECONDS, IDLE_SHARE = 1.5, 2 / 3
+"""An idle worker takes a lane's long errand that still waits for its `best` one. Once this share
+are idle, a long call is late if it takes much longer than a fast worker would alone."""
 log = logging.getLogger(__name__)
 
 
@@ -76,7 +79,8 @@ class Lane(NamedTuple):
     batches: "dict[_Batch, tuple[int, ...]]"
     """These are under way, each with its rank."""
     rank: tuple[int, ...] = ()
-    """A worker that comes free is offered to the batches of least rank first."""
+    """A worker that comes free is offered to the batches of least rank first. It begins no call
+    while it is making one whose rank has a lesser first number."""
 
     def at(self, *rank: int) -> "Lane":
         return Lane(self.batches, rank)
@@ -137,7 +141,7 @@ class _Batch(TaskSet):
         self.dispatcher.is_urgent = False
         self._errands, self._live, self._on_delay = errands, pool, on_delay
         self._lines: dict[str, _Line] = {}
-        self._ended = asyncio.Event()
+        self._ended, self._is_ending = asyncio.Event(), False
         self._done_at = self._hope_at = monotonic()
         self._only: dict[str, BitMap] = defaultdict(BitMap)
         self._best: dict[str, BitMap] = defaultdict(BitMap)
@@ -228,14 +232,39 @@ class _Batch(TaskSet):
         return self.cost(split) * (self._slowness or [1.0])[len(self._slowness) // 2]
 
     def _due(self, attempt: Attempt) -> float:
-        return attempt.began + self._patience * (super()._due(attempt) - attempt.began)
+        due = attempt.began + self._patience * (super()._due(attempt) - attempt.began)
+        if self._is_ending and (seconds := self.cost(attempt.left.min())) >= LONG_SECONDS:
+            return min(due, attempt.began + self.speculation.allowance(seconds / self._top_speed))
+        return due
+
+    def _calls_of(self, name: str) -> list[tuple[int, ...]]:
+        """Gives the ranks of the lane's calls that a worker is making."""
+        lines = ((batch._lines.get(name), rank) for batch, rank in self._lane.batches.items())
+        return [rank for line, rank in lines if line and line.running is not None]
+
+    def _steal(self, now: float) -> None:
+        """Machines of one class may differ twofold, so no plan keeps them all busy to the end."""
+        idle = [name for name in self._timely if not self._calls_of(name)]
+        self._is_ending = len(idle) > IDLE_SHARE * len(self._lines)
+        if self._is_ending:  # so that those which are running may be duplicated
+            running = (attempt.left.min() for attempt in self.attempts.values())
+            self._reserved -= BitMap(split for split in running if self.cost(split) >= LONG_SECONDS)
+        idle.sort(key=self._timely.__getitem__)
+        for split in list(self.waiting & self._reserved) if idle else ():
+            errand = self._errands[split]
+            if not idle or errand.seconds < LONG_SECONDS or errand.only:
+                continue
+            if 2 * self._timely[name := idle[-1]] > self._timely.get(errand.best or "", 0.0):
+                seconds = errand.seconds / self._timely[idle.pop()]
+                self._reserved.discard(split)
+                self._launch(Placement({name: [split]}, {name: seconds}), now)
 
     def _is_free(self, name: str, now: float) -> bool:
         line = self._lines[name]
         if line.running is not None or not line.worker.is_answering or line.rest_until > now:
             return False
-        lines = (batch._lines.get(name) for batch in self._lane.batches)
-        return sum(each.running is not None for each in lines if each) < LANE_CALLS
+        ranks = self._calls_of(name)
+        return len(ranks) < LANE_CALLS and all(rank[:1] >= self._lane.rank[:1] for rank in ranks)
 
     def _send(self, splits: list[int], machine: Machine, now: float) -> int:
         line, number = self._lines[machine.name], self.dispatcher.enlist(machine)
@@ -302,6 +331,8 @@ class _Batch(TaskSet):
         for name in self._best.keys() - self._timely.keys():
             self._reserved -= self._best[name]
         self.schedule(now)
+        if self._lane.rank:
+            self._steal(now)
         self.check(now)
         self._review(now)
 

@@ -76,8 +76,14 @@ def access_paths(
             left -= chunks
     footprint, path, limits = shards.footprint(inquiry, left), None, []
     demand = _demand(inquiry, bids, footprint, 2 * len(left) > len(wanted))
+    conditions = footprint.conditions if footprint else ()
+    if dear := shards.undercut(inquiry, reads, left, conditions):
+        reads = [each for each in reads if each not in dear]
+        served -= Counter({each.rollup.title: len(each.chunks) for each in dear})
+        left = left.union(*(each.chunks for each in dear))
+        bids = [Bid(limit=f"the shards cost less than {each.rollup.title}") for each in dear]
     if left:
-        path, limit = shards.choose(inquiry, left, footprint.conditions if footprint else ())
+        path, limit = shards.choose(inquiry, left, conditions)
         limits = [*(bid.limit for bid in bids), limit]
     if path:
         read = replace(path.read, program=translate(engine, plan, table.layout))

@@ -54,8 +54,6 @@ The clusters had `lookup_mb` at 1. Of the three nested cases, two page a `UNION 
 than DuckDB, and one was run under another clock than its expected answer. A sweep of 1,585 calls of 381 scalar functions
 found no difference but for two refusals that the manual states.
 
-## What is not done
+## What came next
 
-Only queries that the old front end refuses come this way, so both front ends remain. A fragment scans with plain DuckDB:
-today's leaf, with its kernel, rollups and early bounds, is not yet a part of a graph. Until it is, the stage cutter
-cannot be deleted.
+At first only the queries that the old front end refused came this way. [one-front-end.md](one-front-end.md) tells how the others followed.

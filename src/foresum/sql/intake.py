@@ -6,6 +6,7 @@ from threading import Lock
 import pyarrow as pa
 
 from foresum.engine import Engine
+from foresum.model.table import Column
 from foresum.sql.check import check
 from foresum.sql.inline import inline
 from foresum.sql.mistake import pointing_into
@@ -32,8 +33,12 @@ def table_names(sql: str) -> list[str]:
 
 def sql_types(schema: pa.Schema) -> dict[str, str]:
     """DuckDB's type for each column."""
+
+    def describe(_: list[int]) -> list[list[Column]]:
+        return [_parser().describe("FROM given", given=pa.Table.from_batches([], schema))]
+
     with _parser_lock:
-        columns = _parser().describe("FROM given", given=pa.Table.from_batches([], schema))
+        (columns,) = _parser().recall([schema.serialize().hex().decode()], describe)
     return {column.name: column.type for column in columns}
 
 

@@ -1,4 +1,4 @@
-"""DuckDB's syntax tree for an expression becomes an `Expr`. Names are not yet resolved."""
+"""DuckDB's syntax tree for an expression becomes an `Expr`."""
 
 import re
 from collections.abc import Callable, Mapping, Sequence
@@ -9,7 +9,7 @@ from foresum.model.plan import Order
 from foresum.sql.expression import BETWEEN, TRUE, Expr, Kind, operator, verbatim
 from foresum.sql.functions import AGGREGATES, OPERATORS
 from foresum.sql.mistake import unsupported
-from foresum.sql.parse import Node, parse, place, table_key, unnested
+from foresum.sql.parse import Node, parse, place, table_key
 
 _SYMBOLS = {
     "COMPARE_EQUAL": "=",
@@ -33,8 +33,6 @@ _CALLS = {
     "ARRAY_CONSTRUCTOR": "list_value",
 }
 _EXCLUSIONS = {"CURRENT_ROW": "CURRENT ROW", "GROUP": "GROUP", "TIES": "TIES"}
-_WITHIN_GROUP = {"quantile_cont": 1, "quantile_disc": 1, "mode": 0}
-"""With so many arguments, these take the first from their ORDER BY."""
 _OPEN_END = Expr("call", "list_value")
 """How DuckDB marks the missing end of a slice."""
 MOST_REMEMBERED, LONGEST_REMEMBERED = 1000, 1000
@@ -114,8 +112,6 @@ class Reader:
 
     def _path(self, names: list[str], at: int | None) -> Expr:
         value = self.locals.get(table_key(names[0])) or Expr("name", names[0], at=at)
-        if names[1:] and value.kind == "form":  # `Scope` looks for a relation of that name first
-            value = replace(value, args=(Expr("literal", literal(names[0])),))
         for name in names[1:]:
             value = Expr("field", name, (value,), at)
         return value
@@ -131,16 +127,10 @@ class Reader:
 
     def _call(self, node: Node) -> Expr:
         name, args, at = node["function_name"].lower(), self._arguments(node), place(node)
-        if name == "contains" and len(args) == 2 and (test := _membership(args[1], args[0])):
-            return test
         if name not in AGGREGATES:
             return Expr("operator" if name in OPERATORS else "call", name, tuple(args), at)
         orders = node["order_bys"]["orders"]
         keys = [self.read(order["expression"]) for order in orders]
-        if len(orders) == 1 and len(args) == _WITHIN_GROUP.get(name):
-            args = keys + args
-            if not direction(orders[0])[0]:
-                orders, keys = [], []
         args += [sort_expression(k, *direction(o)) for k, o in zip(keys, orders, strict=True)]
         condition = self.read(node["filter"]) if node["filter"] else TRUE
         return Expr("aggregate", name + " distinct" * node["distinct"], (condition, *args), at)
@@ -180,10 +170,6 @@ class Reader:
         return inner._node("form", text, node, "expr")
 
     def _subquery(self, node: Node) -> Expr:
-        if node.get("comparison_type") == "COMPARE_EQUAL" and (items := unnested(node)):
-            listed = self.read(items["arguments"][0]["expression"])
-            if test := _membership(self.read(node["child"]), listed):
-                return test
         query = self.subquery(node["subquery"]["node"])
         query = Expr("form", f"({verbatim(query)})") if isinstance(query, str) else query
         if node["subquery_type"] == "ANY":
@@ -223,13 +209,6 @@ class Reader:
         return f" {unit} BETWEEN {span}" + (f" EXCLUDE {excluded}" if excluded else "")
 
 
-def _membership(x: Expr, listed: Expr) -> Expr | None:
-    """`x IN [...]` as an IN list, which prunes. They agree if all items are text, or all whole."""
-    items = listed.args if (listed.kind, listed.text) == ("call", "list_value") else ()
-    is_alike = all(i.string is not None for i in items) or all(i.is_whole for i in items)
-    return operator("IN", x, *items) if items and is_alike else None
-
-
 def _constant(value: Node) -> str:
     match value["kind"]:
         case "NULL_LITERAL":
@@ -243,18 +222,12 @@ def _constant(value: Node) -> str:
     return str(value["text"]).replace("_", "")
 
 
-_POSTGRES_NAMES = {"INT2": "SMALLINT", "INT4": "INTEGER", "INT8": "BIGINT"}
-_POSTGRES_NAMES |= {"FLOAT4": "FLOAT", "FLOAT8": "DOUBLE"}
-"""Ranges and error bars know a cast by DuckDB's own name for its type."""
-
-
 def _type(node: Node) -> str:
     if node["class"] == "CONSTANT":
         return _constant(node["literal"])
     name = node.get("type_name", "").upper()
     if not re.fullmatch(r"[A-Z][A-Z0-9_ ]*", name):
         raise unsupported(f"The type {name}", place(node))
-    name = _POSTGRES_NAMES.get(name, name)
     parts = [
         f"{quote(child['alias'])} {_type(child)}" if child["alias"] else _type(child)
         for child in node["children"]

@@ -122,7 +122,7 @@ def plans_of(
     plans = []
     for stage in script.stages:
         asked = Request(stage.sql, time_zone=request.time_zone)
-        own = stage.table, layouts[stage.table], tables
+        own = stage.table, layouts[stage.table], {name: tables[name] for name in stage.lookups}
         plans.append(compile_query(engine, asked, *own, now=0.0, is_stage=True))
     return plans
 

@@ -7,7 +7,7 @@ shard, so its pairs need only be counted. Those of heavy keys are given back, to
 import numpy as np
 
 from foresum.native import Codes, Int64s, address_of, compiled
-from foresum.native.memory import count_bits
+from foresum.native.memory import count_bits, prefetch
 from foresum.synopses.shards.segments import machine as m
 
 FEW_WORDS, MOST_WORDS, WORDS_A_PAIR = 2**13, 2**22, 16
@@ -116,8 +116,9 @@ def _count_pairs(
         ends[group] += ends[group - 1]
     for i in range(len(pairs)):
         at = np.uint64((pairs[i] >> 32) + 1)
-        keys[ends[at]] = pairs[i]
-        ends[at] += 1
+        place = ends[at]
+        keys[place], ends[at] = pairs[i], place + 1
+        prefetch(np.int64(keys.ctypes.data) + 4 * place + m.LINE)  # a missed store stalls
     done = 0
     for group in range(len(counts)):
         own, counted = keys[ends[group] : ends[group + 1]], 0

@@ -2,11 +2,11 @@
 
 import asyncio
 from collections import Counter
-from functools import partial
-from types import SimpleNamespace
 
 from foresum.coordinator import workers
+from foresum.model.control import Census
 from foresum.model.machine import UNTHROTTLED, Hello
+from foresum.synopses.samples.calls import TakeStock
 from foresum.wire import dial, listen
 from tests.durability.rig import until
 
@@ -27,20 +27,27 @@ async def test_a_silent_worker_leaves_and_a_returning_one_takes_its_name(monkeyp
     server.close()
 
 
-async def test_a_large_pool_shares_its_idle_pings_but_one_that_owes_a_reply_gets_all(monkeypatch):
+async def test_idle_workers_share_their_pings_but_one_that_owes_a_reply_gets_all(monkeypatch):
     monkeypatch.setattr(workers, "PING_SECONDS", 0.0)
-    registry, pings, rounds = workers.Workers(), Counter(), 10
+    monkeypatch.setattr(workers, "MOST_IDLE_PINGS", 1)
+    registry, pings, never = workers.Workers(), Counter(), asyncio.Future()
+    server = await listen("127.0.0.1:0", {Hello: registry.join}, None)
+    address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+    for name in "abcd":
+        link = await dial(address, dict.fromkeys((TakeStock, Census), lambda *_: never), None)
+        await link.call(Hello(name, name, UNTHROTTLED), type(None))
+        registry.live[name].link.begin_call(TakeStock(), type(None))
+    registry.live["a"].link.begin_call(Census(), type(None))
 
-    def ping(name, *_):
-        pings[name] += 1
-        if pings["0"] > 3 * rounds:
+    def ping(worker):
+        worker.missed = 0
+        pings[worker.hello.name] += 1
+        if pings["a"] > 12:
             pinging.cancel()
-        (reply := asyncio.Future()).set_result(None)
-        return reply
 
-    for name in map(str, range(rounds * workers.MOST_IDLE_PINGS)):
-        link = SimpleNamespace(closed=asyncio.Future(), begin_call=partial(ping, name))
-        link.awaits_reply = name == "0"
-        registry.join(link, Hello(name, "", UNTHROTTLED))
+    monkeypatch.setattr(registry, "_ping", ping)
     await asyncio.wait([pinging := asyncio.create_task(registry.run())])
-    assert {pings[name] for name in registry.live if name != "0"} <= {3, 4}
+    assert pings == {"a": 13, "b": 3, "c": 3, "d": 3}
+    never.set_result(None)
+    await until(lambda: not any(each.link.awaits_reply for each in registry.live.values()))
+    server.close()

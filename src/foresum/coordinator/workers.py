@@ -15,7 +15,7 @@ from itertools import count, islice
 from cachetools import LRUCache
 
 from foresum.model.machine import Hello
-from foresum.synopses.samples.calls import Stock
+from foresum.synopses.samples.calls import Stock, TakeStock
 from foresum.wire import Link, Ping
 
 NAMES = "cluster/workers/"
@@ -72,7 +72,8 @@ class Workers:
             self._silent_turns += 1
             (round, turn), stride = divmod(step, TURNS), -(-len(self.live) // MOST_IDLE_PINGS)
             for place, (name, worker) in enumerate(islice(self.live.items(), turn, None, TURNS)):
-                if not (worker.missed or worker.link.awaits_reply) and (place + round) % stride:
+                is_awaited = worker.link.awaits_reply_besides(TakeStock)  # which is always open
+                if not (worker.missed or is_awaited) and (place + round) % stride:
                     continue
                 worker.missed += 1
                 if worker.missed == 1:

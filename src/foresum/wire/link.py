@@ -73,7 +73,8 @@ class Link(Stream):
         handlers = {Ping: lambda link, ping: None, Inquiry: Link._running_for, **handlers}
         handlers[CountBytes] = lambda link, _: link.flow.carried
         self._handlers = {k.__name__.encode(): (k, handle) for k, handle in handlers.items()}
-        self._calls: dict[int, tuple[Any, asyncio.Future[Any]]] = {}
+        self._calls: dict[int, tuple[type, Any, asyncio.Future[Any]]] = {}
+        """Each has its message's class, and that of its reply."""
         self._last_number = 0
         self._serving = Background()
         self._turns: dict[int, tuple[Hold, Hold | None]] = {}
@@ -128,7 +129,7 @@ class Link(Stream):
             return future
         self._request(number, message)
         self.flush_soon()
-        self._calls[number] = reply, future
+        self._calls[number] = type(message), reply, future
         future.add_done_callback(partial(self._end_call, number))
         return future
 
@@ -136,13 +137,16 @@ class Link(Stream):
     def awaits_reply(self) -> bool:
         return bool(self._calls)
 
+    def awaits_reply_besides(self, kind: type) -> bool:
+        return any(asked is not kind for asked, _, _ in self._calls.values())
+
     def connection_lost(self, exc: Exception | None) -> None:
         for turn, _ in self._turns.values():
             turn.then = None
         super().connection_lost(exc)
         for number in list(self._turns):
             self._drop(number)
-        for _, future in self._calls.values():
+        for *_, future in self._calls.values():
             if not future.done():
                 future.set_exception(Unavailable(self._why_closed))
 
@@ -192,7 +196,7 @@ class Link(Stream):
             self._outgoing[lane].withdraw(number)
 
     def _take_reply(self, name: bytes, number: int, body: memoryview) -> None:
-        reply, future = self._calls.get(number, (None, None))
+        _, reply, future = self._calls.get(number, (None, None, None))
         if future is None or future.done():
             return
         if name == REPLY:

@@ -9,7 +9,6 @@ import asyncio
 import time
 from collections.abc import Iterable
 
-from foresum.coordinator.jobs.changing import Check
 from foresum.ledger import Mirror, revision_of
 from foresum.model.errors import Fenced
 
@@ -24,9 +23,9 @@ could take effect long after its submit was refused."""
 
 
 class Premises:
-    def __init__(self, mirror: Mirror, keys: Iterable[str], require_caller: Check) -> None:
+    def __init__(self, mirror: Mirror, keys: Iterable[str]) -> None:
         """Catching up begins once the caller yields, unless it has been `put_off` by then."""
-        self._mirror, self._require_caller = mirror, require_caller
+        self._mirror = mirror
         self._seen = {key: revision_of(mirror.records, key) for key in keys}
         self._loop = asyncio.get_running_loop()
         self._due = self._loop.call_soon(self._catch_up)
@@ -47,10 +46,9 @@ class Premises:
         return await self._catch_up()
 
     async def require(self) -> None:
-        """Raises if the caller has gone, or `Fenced` if they are known not to hold."""
+        """Raises `Fenced` if they are known not to hold."""
         if self._is_put_off and not self._proof:
             self._due.cancel()
-            await self._require_caller()
         elif not await self.hold():
             raise Fenced("the mirror was behind")
 
@@ -76,7 +74,6 @@ class Premises:
     def _catch_up(self) -> "asyncio.Future[bool]":
         async def prove() -> bool:
             await self._mirror.sync()
-            await self._require_caller()
             return self._are_unchanged()
 
         self._proof = self._proof or asyncio.create_task(prove())

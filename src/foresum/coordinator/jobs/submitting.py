@@ -74,8 +74,6 @@ WORD = re.compile(r"\w+")
 PIVOT = re.compile(r"(?i)\bpivot(_wider)?\b")
 LISTING_SECONDS = 2.0
 TRIES = 3
-RECHECK_SECONDS = 0.25
-"""A first try asks after its client while it compiles, and again only if that took longer."""
 RUSH, RUSH_SECONDS = 12, 0.5
 """So many users who submit here in so long are a crowd too, even if none of them has to wait."""
 CROWD, CROWD_SECONDS = 16, 2.0
@@ -354,11 +352,12 @@ class Submits:
         )
         keys += [REVOKED + token.id] if (token := submission.caller.token) else []
         began = time.monotonic()
-        with closing(Premises(mirror, keys, submission.require_caller)) as premises:
+        with closing(Premises(mirror, keys)) as premises:
             try:
                 await self._create(submission, names, premises)
             except QueryError:
                 if await premises.hold():
+                    await submission.require_caller()
                     raise
             except (Unavailable, Overloaded):
                 raise
@@ -412,8 +411,7 @@ class Submits:
             latest = revision_of(self._view, FENCE) if is_intact and is_recent else fence
             if premises:
                 await premises.require()
-            if not premises or latest != fence or time.monotonic() - began > RECHECK_SECONDS:
-                await require_caller()
+            await require_caller()
             return latest
 
         retry_after = 0.0 if leader else admit()

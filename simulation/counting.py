@@ -41,9 +41,10 @@ from foresum.model.tasks import (
 )
 from foresum.model.units import shards_in, units_of
 from foresum.planner import checkpoint, computations, shard_waves
+from foresum.planner.shard_routes import ShardRoutes
 from foresum.synopses.access import Paths
 from foresum.synopses.bids import Inquiry
-from foresum.synopses.shards import access
+from foresum.synopses.shards import access, scouting
 from simulation import operating
 from simulation.patching import patched
 from simulation.sharding import as_chunks, parts_of
@@ -80,6 +81,7 @@ class Query:
     """Whether each round reads the samples again."""
     stages: tuple[Stage, ...] = ("finish",)
     has_quantile: bool = False
+    is_scouted: bool = False
     is_rolled: bool = False
     """Whether it reads the `rollup`, for the chunks that it has."""
     is_cheap: bool = False
@@ -140,6 +142,8 @@ class Counting:
         with (
             operating.installed(),
             patched(shard_waves, **self._waves),
+            patched(ShardRoutes, _is_worth_scouting=lambda own, *_: self._is_scouted(own)),
+            patched(scouting, is_safe=lambda *_: True, narrowed=self._narrowed),
             patched(computations, compile_query=self.compile, Estimator=self.estimator),
             patched(computations, _prepare=partial(self._prepare, computations._prepare)),
             patched(checkpoint, save=_copy_of_last, load=_copy_of_last),
@@ -290,9 +294,18 @@ class Counting:
 
     def count_shards(self, plan: Plan, task: ShardRead, shards: list[int]) -> Run:
         query = self.query(plan)
-        chunks = task.chunks - self._pruned_at_once(plan)
+        chunks = ChunkSet() if task.scouts else task.chunks - self._pruned_at_once(plan)
         rows = query.rows * len(chunks) * len(shards) // self._shard_count
         return Run(units_of(shards), State(parts_of(shards, chunks), min(rows + 1, query.groups)))
+
+    def _is_scouted(self, routes: ShardRoutes) -> bool:
+        return self.query(routes._context.plan).is_scouted
+
+    def _narrowed(self, *args: Any) -> tuple[bytes, int]:
+        *_, reports, _ = args
+        shards = sorted(shard for each in reports for shard in shards_in(each.chunks))
+        require(shards == list(range(self._shard_count)), "the scouts reported {}", shards)
+        return b"", 1
 
     @property
     def _waves(self) -> dict[str, Any]:

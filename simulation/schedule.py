@@ -176,6 +176,7 @@ def _query(chance: random.Random, chunks: int, turn: int) -> Query:
         rereads=chance.random() < 0.5,
         stages=STAGES[turn % len(STAGES)],
         has_quantile=turn % 7 == 0,
+        is_scouted=turn % 5 == 3,
     )
 
 

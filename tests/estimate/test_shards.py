@@ -24,7 +24,7 @@ from foresum.model.shards import Facts, Sharding, Shards, Span, tabulate
 from foresum.model.snapshot import Run
 from foresum.model.units import units_of
 from foresum.plan import compile_query
-from foresum.planner.shard_waves import spread_of
+from foresum.planner.shard_routes import spread_of
 from foresum.scan.source import ChunkSource
 from foresum.synopses.shards import dealing, peaks
 from foresum.tables import survey_here

@@ -11,8 +11,7 @@ from foresum.estimate.shards import Forecast, Prospect
 from foresum.model.shards import Facts, tabulate
 from foresum.model.snapshot import Answer, Run
 from foresum.model.tasks import ShardsCounted
-from foresum.planner import computations, shard_waves
-from foresum.synopses.shards import scouting
+from foresum.planner import computations, shard_routes, shard_waves
 from tests.planner.rig import KEY
 from tests.planner.test_shards import ShardRig
 
@@ -26,7 +25,7 @@ class WaveRig(ShardRig):
         )
         self.needs, self.estimates, self._answered = needs, [], set()
         monkeypatch.setattr(shard_waves, "can_estimate", lambda *_: True)
-        monkeypatch.setattr(shard_waves.Prospector, "prospect", lambda *_: Prospect(100, share))
+        monkeypatch.setattr(shard_routes.Prospector, "prospect", lambda *_: Prospect(100, share))
         monkeypatch.setattr(shard_waves, "estimate_wave", self._estimate)
 
     def _estimate(self, engine, source, plan, chunks, runs, digests, first):
@@ -169,13 +168,20 @@ def test_a_late_job_turns_to_samples_only_if_the_queues_are_short(monkeypatch, b
     )
 
 
+@pytest.mark.parametrize("backlog", [0, 30])
+def test_samples_that_wait_in_long_queues_are_not_given_up_for_a_wave(monkeypatch, backlog):
+    monkeypatch.setattr(Prospect, "suits_samples", lambda *_: True)
+    rig = WaveRig(monkeypatch, 20, share=0.2)
+    rig.backlogs, rig.compute = dict.fromkeys(rig.backlogs, backlog), lambda: None
+    rig.start().wait(15)
+    assert bool(rig.asked("fast")) == (not backlog)
+
+
 @pytest.mark.parametrize("found", [(b"winners", 3), None])
 def test_the_shards_are_read_once_the_scouts_are_in(monkeypatch, found):
     rig = WaveRig(monkeypatch, inf)
     monkeypatch.setattr(shard_waves, "can_estimate", lambda *_: False)
-    monkeypatch.setattr(shard_waves.ShardWaves, "_is_worth_scouting", lambda *_: True)
-    monkeypatch.setattr(scouting, "is_safe", lambda *_: True)
-    monkeypatch.setattr(scouting, "narrowed", lambda *_: found)
+    rig.load._is_scouted, rig.load._narrowed = lambda _: True, lambda *_: found
     rig.start().answer("fast", without=rig.asked("fast")[:1])
     assert all(order.task.scouts for order in rig.reads("fast") + rig.reads("cheap"))
     for name in "cheap", "fast", "cheap":

@@ -92,6 +92,8 @@ class Prospect(NamedTuple):
     """So should a sample that has this share of the rows, and more of those that weigh more."""
     rows: float = 0.0
     """The smallest headline group has about so many."""
+    hits: float = 1.0
+    """This share of the rows add to the total that ranks the groups."""
 
     def suits_samples(self, plan: Plan, synopsis: Synopsis) -> bool:
         """Whether to try the stored samples first, as they cost the least if they will do."""
@@ -175,7 +177,12 @@ class Prospector:
         tails = re.findall(rf"\({_NAME} >=? \d", plan.filter or "")
         if any(self._most(name) > SKEWED * self._mean(name) for name in tails):
             weighted *= USUAL_SHARE  # samples favour the very rows that the filter keeps
-        return Prospect(groups, float(share), float(weighted * rate), float(rows[-1]))
+        ranked = aggregates_in(plan.order[0].sql, len(plan.aggregates)) if plan.order else []
+        text = " ".join(
+            f"{plan.aggregates[i].argument} {plan.aggregates[i].filter}" for i in ranked
+        )
+        hits = prod(map(self._mean, self._flags(text)))
+        return Prospect(groups, float(share), float(weighted * rate), float(rows[-1]), hits)
 
     def _peaks(self, dimension: str, measure: str) -> Floats:
         return by_bucket(self._tables, dimension, measure)

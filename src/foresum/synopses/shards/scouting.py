@@ -66,15 +66,13 @@ def is_safe(engine: Engine, plan: Plan, layout: Layout, summaries: pa.Table) -> 
     """Whether no row that a narrowed read skips could fail the query, or lower a group's total."""
     race = fold.race_of(plan)
     assert race
-    skipped, texts = dict(enumerate(plan.aggregates)), [plan.filter or "true"]
-    texts += [f"({key.sql}) IS NULL" for key in plan.keys]
-    if race.combine is np.add:  # the scouts themselves evaluate all that ranks a row
-        ends, texts = limits(engine, plan, layout, summaries, None), ["true"]
+    if race.combine is np.add:
+        ends = limits(engine, plan, layout, summaries, None)
         if not (ends.low[race.aggregate].min() >= 0 and ends.high[race.aggregate].max() < np.inf):
             return False
-        del skipped[race.aggregate]
-    for each in skipped.values():
-        texts += [f"({each.argument}) IS NULL", each.filter or "true"]
+    values = [key.sql for key in plan.keys] + [each.argument for each in plan.aggregates]
+    texts = [f"({value}) IS NULL" for value in values]
+    texts += filter(None, (plan.filter, *(each.filter for each in plan.aggregates)))
     types = {each.name: each.type for each in layout.columns}
     return not partition(list(read_expressions(engine, texts)), types)[1]
 
@@ -95,6 +93,8 @@ def scout(
     assert race and len(plan.aggregates) == 1
     state, floor = fold.empty(engine, plan).state, np.inf
     if race.combine is np.add:
+        ranked = plan.aggregates[0]
+        plan = _only(plan, [ranked.filter, f"({ranked.argument}) > 0" * (race.function == "sum")])
         margins = [state_of(replace(plan, keys=(key,))) for key in plan.keys]
         values, floor = _large_values(race, margins)
         state, count = state_of(_keeping(plan, values)), MOST_RIVALS * race.wanted
@@ -167,7 +167,11 @@ def _large_values(race: Race, margins: list[pa.Table]) -> tuple[dict[int, pa.Arr
 
 def _keeping(plan: Plan, values: dict[int, pa.Array]) -> Plan:
     """Gives the plan for the rows that have these values, by the place of the key."""
-    tests = [plan.filter, *(_among(plan.keys[k].sql, own) for k, own in values.items())]
+    return _only(plan, [_among(plan.keys[k].sql, own) for k, own in values.items()])
+
+
+def _only(plan: Plan, conditions: Sequence[str | None]) -> Plan:
+    tests = [plan.filter, *conditions]
     return replace(plan, filter=" AND ".join(f"({test})" for test in tests if test) or None)
 
 
@@ -221,15 +225,6 @@ def _with_threshold(
     rank = min(rank for rank, met in tried.items() if met == tried[low])
     floor = np.copysign(np.int64(abs(rank)).view(np.float64), rank) if is_float else rank
     return replace(program, conditions=past(rank)), float(floor)
-
-
-def _may_fail(engine: Engine, plan: Plan, layout: Layout) -> bool:
-    """Whether a row of some other group could fail the query."""
-    values = [key.sql for key in plan.keys] + [each.argument for each in plan.aggregates]
-    texts = [f"({value}) IS NULL" for value in values]
-    texts += filter(None, (plan.filter, *(each.filter for each in plan.aggregates)))
-    types = {each.name: each.type for each in layout.columns}
-    return bool(partition(list(read_expressions(engine, texts)), types)[1])
 
 
 def _among(key: str, values: pa.Array) -> str:

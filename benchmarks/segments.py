@@ -32,8 +32,10 @@ from foresum.model.shards import SPREAD, segment_id
 from foresum.model.tasks import Brief, ShardRead
 from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
+from foresum.sql.summary import Summaries
 from foresum.synopses.samples.loan import PackLoan
 from foresum.synopses.shards import dealing, segments
+from foresum.synopses.shards.segments.sparing import with_zeros
 from foresum.tables import survey_here
 from foresum.worker.kinds import Context, Order, perform
 from foresum.worker.work import Inputs
@@ -101,6 +103,7 @@ class Worker:
 
     def order(self, sql):
         plan, layout = self.plan(sql), self.table.layout
+        program = segments.translate(self.engine, plan, layout)
         task = ShardRead(
             "g",
             tuple(map(str, range(SPANS))),
@@ -109,7 +112,7 @@ class Worker:
             sole_key=self.key,
             inline_rows=2**40,
             may_spare=True,
-            program=segments.translate(self.engine, plan, layout),
+            program=with_zeros(program, plan, Summaries(layout, self.table.summaries)),
         )
         return Order("job", Brief("", 0.0, plan, layout, {}, 1), task, Inputs({}, []))
 

@@ -8,8 +8,12 @@ also add groups, whose totals are null or zero. So a call reads the other leaves
 every group that the keys allow, or enough groups that rank ahead of a null. Otherwise it reads them too, and nothing is read twice.
 
 A leaf is idle if running the aggregates' arguments on its heads alone gives nulls. That needs no rules of its own, as the loop
-already skips what a `FILTER` or a `CASE` rules out. A zero counts only if all groups are known, since it would turn a null sum into
-a number. So a top N of `count_if` by an id gains nothing.
+already skips what a `FILTER` or a `CASE` rules out.
+
+A zero would turn a null sum into a number, and would outrank a negative one, so at first it counted only where all groups were
+known. Then the two dearest jobs of a burst on 100 machines were top Ns of `count_if`. The planner now proves from the summaries that
+the score is never negative and the other sums' arguments never null. One of those jobs went from 24.5 MB and 2.6 million groups a
+worker to 7.8 and 1.1.
 
 **Estimates use `_rows`,** so such a run must never reach one.
 

@@ -12,7 +12,9 @@ from foresum.model.codec import ChunkSet, decode
 from foresum.model.snapshot import Run, ShardList
 from foresum.model.units import units_of
 from foresum.planner import partials
+from foresum.sql.summary import Summaries
 from foresum.synopses.shards import segments
+from foresum.synopses.shards.segments import sparing
 from tests.segments.rig import Sharded
 
 MEASURES = [
@@ -24,6 +26,8 @@ MEASURES = [
     "count_if(won)",
     "count_if(rare)",
     "sum(CASE WHEN rare THEN price ELSE 0 END)",
+    "sum(CASE WHEN rare THEN shop ELSE 0 END)",
+    "sum(idle)",
     "max(x) FILTER (rare)",
     "min(price)",
     "count(DISTINCT k) FILTER (won)",
@@ -48,6 +52,7 @@ def events(tmp_path_factory):
             "kind": random.choice(["a", "b", "c"], rows),
             "lost": np.where(won, 0, shop % 3),
             "won": won,
+            "idle": pa.array(np.zeros(rows, int), mask=won),
             "rare": random.random(rows) < 0.004,
             "price": pa.array(random.integers(-900, 800, rows), mask=~won),
             "x": random.normal(0, 9, rows),
@@ -55,6 +60,12 @@ def events(tmp_path_factory):
         }
         pq.write_table(pa.table(columns), folder / f"{number}.parquet")
     return Sharded(folder, "k", [5], {"shop": 0.3}, span_chunks=1)
+
+
+def program_of(events, plan):
+    layout, summaries = events.table.layout, events.table.summaries
+    program = segments.translate(events.engine, plan, layout)
+    return sparing.with_zeros(program, plan, Summaries(layout, summaries))
 
 
 @pytest.mark.parametrize("first", MEASURES)
@@ -65,7 +76,8 @@ def test_the_answer_is_that_of_every_row(events, first):
         limit = pick(["5", "5", "100 OFFSET 90"])
         sql = f"{keys}, {sql} GROUP BY ALL ORDER BY m {order} LIMIT {limit}" if keys else sql
         print(sql)
-        events.compare_answer(events.plan(f"SELECT {sql}"))
+        plan = events.plan(f"SELECT {sql}")
+        events.compare_answer(plan, program=program_of(events, plan))
 
 
 @pytest.mark.parametrize(
@@ -78,13 +90,19 @@ def test_the_answer_is_that_of_every_row(events, first):
         ("shop, count(DISTINCT k) FILTER (won) GROUP BY 1 ORDER BY 2 DESC LIMIT 10", True),
         ("shop, sum(price) GROUP BY 1 ORDER BY 2 DESC LIMIT 190", False),
         ("kind, sum(price) GROUP BY 1", False),
+        ("shop, count_if(rare), count_if(won) GROUP BY 1 ORDER BY 2 DESC LIMIT 10", True),
+        ("shop, sum(CASE WHEN rare THEN shop ELSE 0 END) GROUP BY 1 ORDER BY 2 DESC LIMIT 9", True),
+        ("shop, count_if(won) GROUP BY 1 ORDER BY 2 LIMIT 10", False),
+        ("shop, count_if(won), sum(idle) GROUP BY 1 ORDER BY 2 DESC LIMIT 10", False),
+        ("k, sum(CASE WHEN rare THEN price ELSE 0 END) GROUP BY 1 ORDER BY 2 DESC LIMIT 9", False),
     ],
 )
 def test_idle_leaves_are_not_read(events, select, spares):
     plan, meters = events.plan(f"FROM events SELECT {select}"), [segments.Meter() for _ in "ab"]
-    assert events.compare_answer(plan) == spares
+    program = program_of(events, plan)
+    assert events.compare_answer(plan, program=program) == spares
     for may_spare, meter in enumerate(meters):
-        events.scan(plan, meter, may_spare=may_spare).state(events.shards)
+        events.scan(plan, meter, may_spare=may_spare, program=program).state(events.shards)
     assert (meters[1].bytes_read < meters[0].bytes_read) == spares
 
 

@@ -37,6 +37,8 @@ class Program(Struct, frozen=True, array_like=True):
     values: tuple[Formula, ...] = ()
     weighted: frozenset[int] = frozenset()
     measures: tuple[Measure, ...] = ()
+    spares_zeros: bool = False
+    """Whether `sparing.with_zeros` has found that rows which add zero cannot change a top N."""
 
 
 def serves(plan: Plan) -> bool:

@@ -10,15 +10,19 @@ A state that lacks them has the column `SPARED`. It is good only for its own pla
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
-from foresum.fold import leaders
-from foresum.fold.state import integers
+from foresum.fold import leaders, limbs
+from foresum.fold.state import integers, read_limbs
+from foresum.model.codec import encode
 from foresum.model.plan import Plan
 from foresum.model.shortcuts import SPARING
+from foresum.scan.kernel.formulas import Formula
+from foresum.sql.summary import Summaries
 from foresum.synopses.shards.segments import lowering
 from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments.assembly import Assembly
-from foresum.synopses.shards.segments.programs import Program
+from foresum.synopses.shards.segments.programs import Measure, Program, program_of
 
 MOST_PARTS = 40
 """Arguments with more parts in all are not tried."""
@@ -33,12 +37,49 @@ def applies_to(plan: Plan, program: Program) -> bool:
     return not counts_rows and bool(plan.limit or not plan.keys) and SPARING.applies_to(plan)
 
 
+def with_zeros(data: bytes, plan: Plan, summaries: Summaries) -> bytes:
+    """Marks a top N's program if the whole table's summaries show that it needs no zeros.
+
+    Its score must never be negative, so that a zero ranks last. Its other sums' arguments must
+    never be null, so that a winner's are numbers without the zeros too.
+    """
+    if not plan.limit or (ranked := leaders.ranked_by(plan)) is None:
+        return data
+    program = program_of(data)
+    sums = [each for each in program.measures if _is_sum(plan, each)]
+    if sums and all(_is_tame(each.argument, each.place == ranked, summaries) for each in sums):
+        return encode(replace(program, spares_zeros=True))
+    return data
+
+
+def _is_sum(plan: Plan, measure: Measure) -> bool:
+    return measure.function == plan.aggregates[measure.place].function == "sum"
+
+
+def _is_tame(formula: Formula, is_score: bool, summaries: Summaries) -> bool:
+    """Says whether a score's argument is surely never negative, or another's never null."""
+    match formula.kind:
+        case "Column" if is_score:
+            return bool(np.all(summaries.span(formula.columns[0]).low >= 0))
+        case "Column":
+            return not summaries.has_nulls(formula.columns[0])
+        case "Constant":
+            value = formula.details[0]
+            return isinstance(value, int) and (value >= 0 or not is_score)
+        case "Compare":
+            parts = () if is_score else formula.args
+        case "Case":
+            parts = (*formula.args[1::2], formula.args[-1])
+        case _:
+            return False
+    return all(_is_tame(each, is_score, summaries) for each in parts)
+
+
 def add_trial(code: Assembly, plan: Plan, program: Program) -> None:
     """Appends the instructions that find idle leaves, which must be the first."""
     can_idle = True
     arguments = [(formula, False) for formula in program.values] + [
-        (each.argument, each.function == plan.aggregates[each.place].function == "sum")
-        for each in program.measures
+        (each.argument, _is_sum(plan, each)) for each in program.measures
     ]
     for formula, is_sum in arguments:
         value = (lowering.lower if is_sum else lowering.presence)(code, formula)
@@ -47,21 +88,25 @@ def add_trial(code: Assembly, plan: Plan, program: Program) -> None:
     code.end_trial(can_idle)
 
 
-def can_spare(plan: Plan, spared: int, groups: pa.Table, are_all: bool) -> bool:
+def can_spare(plan: Plan, program: Program, spared: int, groups: pa.Table, are_all: bool) -> bool:
     """Says whether idle leaves with those bits cannot change the answer.
 
     `groups` has the totals of the other leaves. They `are_all` if the keys can make no others.
     """
-    if spared & m.ZEROS_BIT:  # a zero would turn a null sum into a number
-        sums = (i for i, each in enumerate(plan.aggregates) if each.function == "sum")
-        return are_all and all(integers(groups, f"n{i}").all() for i in sums)
-    if are_all or (i := leaders.ranked_by(plan)) is None:
-        return are_all
+    has_zeros = bool(spared & m.ZEROS_BIT)  # which would turn a null sum into a number
+    sums = (i for i, each in enumerate(plan.aggregates) if has_zeros and each.function == "sum")
+    if are_all and all(integers(groups, f"n{i}").all() for i in sums):
+        return True
+    if not plan.limit or (i := leaders.ranked_by(plan)) is None or has_zeros > program.spares_zeros:
+        return False
     function, first = plan.aggregates[i].function, plan.order[0]
+    is_last = first.descending if function.startswith("count") else not first.nulls_first
     if function in ("min", "max"):
         ahead = len(groups) - groups[f"{function}{i}"].null_count
+    elif function == "sum" and has_zeros:
+        ahead = np.count_nonzero(limbs.to_floats(read_limbs(groups, f"sum{i}")) > 0)
+        is_last &= first.descending
     else:
         name = f"own{i}" if function == "count_distinct" else f"n{i}"
         ahead = np.count_nonzero(integers(groups, name))
-    is_last = first.descending if function.startswith("count") else not first.nulls_first
-    return bool(is_last and ahead >= (plan.limit or 0) + plan.offset)
+    return bool(is_last and ahead >= plan.limit + plan.offset)

@@ -130,7 +130,9 @@ class Pass:
     def _can_spare(self, columns: Columns) -> bool:
         groups, filled = self._groups, np.count_nonzero(columns["_rows"])
         are_all = groups.is_dense and not groups.is_by_shard and filled == len(groups)
-        return sparing.can_spare(self._plan, self._spared, _table(columns), bool(are_all))
+        return sparing.can_spare(
+            self._plan, self._program, self._spared, _table(columns), bool(are_all)
+        )
 
     def _count_keys(self, value: Formula) -> PairSet:
         code, pairs, is_filtered = self._code, PairSet(), value.kind == "Filtered"

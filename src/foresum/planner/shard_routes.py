@@ -61,12 +61,14 @@ QUICK = "the exact answer costs little more than an estimate"
 
 
 class Route(NamedTuple):
-    way: Literal["exact", "scouts", "samples", "waves", "preview"]
+    way: Literal["exact", "samples", "waves", "preview"]
     """A preview is one wave that holds nothing back."""
     why: str = ""
     share: float | None = None
     """Waves are guessed to need this share of the shards. It is None if they have little hope."""
     groups: float = inf
+    has_scouts: bool = False
+    """Whether the exact read is to wait for scouts, once any samples have been tried."""
 
 
 class ShardRoutes:
@@ -82,11 +84,14 @@ class ShardRoutes:
         delay = WAVE_DELAY / (DISTINCT_EFFORT if self._context.plan.counts_distinct else 1)
         if self.is_quick(now, delay):
             return Route("exact", QUICK)
-        if self._is_worth_scouting(prospect := self._prospect(), now):
-            return Route("scouts")
-        return (
+        prospect = self._prospect()
+        route = (
             self._by_need(prospect, least, now) if can_estimate else self._unbounded(prospect, now)
         )
+        if not self._is_worth_scouting(prospect, now):
+            return route
+        first = Route("samples", route.why) if route.way == "samples" else Route("exact")
+        return first._replace(has_scouts=True)
 
     def _by_need(self, prospect: Prospect, least: int, now: float) -> Route:
         plan, synopsis = self._context.plan, self._context.source.synopsis

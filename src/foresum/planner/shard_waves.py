@@ -104,6 +104,8 @@ class ShardWaves:
             self._shards.release()
         elif self._phase == "over":
             self._watch(now)
+        elif self._phase == "scouts":
+            self._scout(now)
         elif self._publisher.is_ready:
             self._end(now, "")
         elif self._phase == "new" and self._routes.holders(now):
@@ -111,8 +113,6 @@ class ShardWaves:
         elif self._phase == "new":  # only a released shard can be found to be lost
             if self._context.dispatcher.usable(now):
                 self._end(now, "")
-        elif self._phase == "scouts":
-            self._scout(now)
         elif self._phase == "samples":
             rounds = self._rounds
             is_late = now > self._until and not self._is_waiting_its_turn(now)
@@ -132,8 +132,6 @@ class ShardWaves:
         match self._route.way:
             case "exact":
                 self._end(now, self._route.why)
-            case "scouts":
-                self._scout(now)
             case "samples":
                 self._sample(now, self._route.why)
             case way:
@@ -223,8 +221,10 @@ class ShardWaves:
         self._context.life.note(f"reading samples, as {why}")
 
     def _end(self, now: float, why: str) -> None:
+        if self._route.has_scouts and not self._scouting.is_over:
+            self._scout(now)
+            return
         self._phase, self._digests = "over", []
-        self._scouting.stop()
         self._put_off_samples(now)
         self._release(now)
         if why:

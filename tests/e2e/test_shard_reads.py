@@ -20,7 +20,7 @@ QUERIES = [
     "SELECT count(DISTINCT user_id), median(latency_ms) FROM events WHERE ts >= '2026-11-12'",
     f"SELECT user_id, count(DISTINCT campaign_id), {CAPPED} FROM events GROUP BY 1",
     f"SELECT size, {CAPPED} FROM events JOIN screens USING (device) GROUP BY 1",
-    "SELECT n, count(*) FROM (SELECT user_id, count(*) AS n FROM events GROUP BY 1) GROUP BY 1",
+    "SELECT n, max(u) FROM (SELECT user_id AS u, count(*) AS n FROM events GROUP BY 1) GROUP BY 1",
     "SELECT user_id, price_micros FROM events WHERE won ORDER BY price_micros DESC LIMIT 7",
 ]
 

@@ -1,6 +1,8 @@
 """The ways from a query's text to its tree, and to its graph of fragments."""
 
-from collections.abc import Mapping, Sequence
+import re
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 
 import pyarrow as pa
 
@@ -64,7 +66,8 @@ def written_tree(
     """
     engine.use_time_zone(request.time_zone)
     binder = binder_of(request, layouts, lookups, now)
-    tree = binder.bind_as_written(request.sql, request.params, pivots, is_checked)
+    with _explaining_text(request.sql, layouts.values()):
+        tree = binder.bind_as_written(request.sql, request.params, pivots, is_checked)
     with pointing_into(request.sql):
         if any(name.startswith("_") and name not in layouts for name in tree.tables):
             # So do the relations that queries are run beside.
@@ -72,6 +75,19 @@ def written_tree(
         if pivots or tree.lists_values:  # The values must be those of the very rows that are used.
             tree = with_ties_fixed(tree)
         return settle_calls(trim(inlined(with_totals_as_windows(tree), most_uses=1)))
+
+
+@contextmanager
+def _explaining_text(sql: str, layouts: Iterable[Layout]) -> Iterator[None]:
+    """Say why a column that the query names is text, if that may be what is wrong."""
+    try:
+        yield
+    except QueryError as error:
+        notes = (note for layout in layouts for note in layout.notes)
+        named = [n for c, n in notes if re.search(rf"(?i)(?<!\w){re.escape(c)}(?!\w)", sql)]
+        if error.is_unsupported or not named or "VARCHAR" not in str(error):
+            raise
+        raise QueryError("\n\n".join([str(error), *named])) from error
 
 
 def binder_of(

@@ -219,9 +219,10 @@ class WrittenScope(Scope):
         """A literal adapts to the other operand, and a constant that DuckDB has folded must not."""
         x, written = super().value(node), self._places.literals.get(span_of(node))
         is_folded = written is None and has_place(node)
+        if written is None and x.type == "VARCHAR":  # `typeof` or SUMMARIZE may have given it.
+            x = constant(re.sub(MARK_IN_TYPE.replace("'", "''"), "", x.sql), x.type)
         if is_folded and x.type in ("VARCHAR", "INTEGER") and not x.sql.startswith("CAST"):
-            sql = re.sub(MARK_IN_TYPE.replace("'", "''"), "", x.sql)  # `typeof` may have given it.
-            return constant(f"CAST({sql} AS {x.type})", x.type)
+            return constant(f"CAST({x.sql} AS {x.type})", x.type)
         sql = "" if is_folded else literal_sql(node["value"], written or "") or ""
         return constant(f"({sql})" if sql[0] == "-" else sql, x.type) if sql else x
 

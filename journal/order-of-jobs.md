@@ -39,6 +39,20 @@ It has no disks, cold caches or shuffles. These are single runs on 50 workers.
 
 A lone job has no trial, as that would add a round trip and order nothing.
 
+## On the real machines
+
+Both runs had the same data and traffic. The second had all these changes but the spreading of rollups, and also cheaper reads and more early answers.
+
+| Seconds to ready | With only the edges' fix | Then |
+| --- | --- | --- |
+| Two jobs a second, p95 | 2.5 | 1.0 to 1.1 |
+| 600 at once, p95 | 42 | 21 |
+| The ideal for that burst's costs | 22 | 11 |
+
+So the burst kept its ratio to the ideal. A job's median call now ended at about its ideal time, and the rest was mostly one or two workers that were far slower than their class.
+Their reads were duplicated late or never, as helpers seemed to have long queues. A worker that has done its part of a job now counts as free for it, and
+lateness in a crowd is judged by the peers' times, not by their ratios to a prediction.
+
 ## Shared reads
 
 Real reads were bound by bytes, 2.4 to 1. One worker's real segments were read for 119 jobs of a burst, through the real queue. All in one slice would read a third of the bytes,
@@ -56,5 +70,6 @@ The last is as good here, but costs 60% where reads are bound by CPU, as the tab
 ## What was not built, and wrong guesses
 
 - To steal single shards from a running read would need it cut into slices, whose states merge less. It would also gain little: one shard takes a cheap machine half of a whole job's time.
+- Two late workers that share a shard block each other's races. Recalling such a queued read and sharing it out again was built, and removed. In two simulated bursts it gave a p80 of 5.4 and 6.1 s, against 4.4 and 5.2 without.
 - A usual holder for each shard was meant to halve a fast worker's cached bytes. Over 25 unlike jobs it still touched 19 of its 25 shards, against 20 before.
 - A new executor's first reads cost only about 45 ms more here, so killed executors are not the main cause of slow duplicates.

@@ -128,6 +128,14 @@ def test_a_job_that_is_cancelled_in_a_race_leaves_no_count_behind():
     assert {(m.tasks, m.answered) for m in rig.planner.pool.machines.values()} == {(0, 0)}
 
 
+def test_a_worker_that_has_done_its_part_helps_though_larger_jobs_wait_there():
+    rig = pair(rows=10**7).start()
+    rig.stage.dispatcher.need, rig.backlogs["a"] = 9.0, 9.0
+    rig.count("a")
+    rig.wait(0.2)
+    assert rig.shares("a") == [[0, 2], [1, 3]]
+
+
 def test_the_log_says_where_the_time_went():
     rig = pair().start()
     rig.count("a", seconds=0.03)

@@ -27,9 +27,10 @@ from foresum.model.tasks import (
     RolledUp,
     RollupRead,
 )
-from foresum.scheduler import Attempt, Policy, TaskSet
+from foresum.scheduler import Attempt, Policy
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.pool import Cell, Machine
+from foresum.scheduler.races import RacingSet
 
 PackTask = Read | RollupRead | Probe
 T = TypeVar("T", bound=PackTask)
@@ -38,7 +39,7 @@ Settle = Callable[[Any, Any], None]
 """Takes a part of the task, and its outcome or None. It may be called before `start` returns."""
 
 
-class Reads(TaskSet):
+class Reads(RacingSet):
     """The parts of one task. A split is one of its items."""
 
     def __init__(self, dispatcher: Dispatcher, task: PackTask, settle: Settle) -> None:

@@ -11,6 +11,7 @@ job first counts one shard as a *trial*, and sends the others with the need that
 Shards' runs are kept apart from chunks' runs until every shard is in, so that they can be dropped.
 """
 
+from bisect import insort
 from collections.abc import Callable, Iterable, Mapping
 from math import inf
 from statistics import geometric_mean, median_low
@@ -84,6 +85,8 @@ class ShardReads(RacingSet):
         """The other shards wait for one of these. It is None until that has been decided."""
         self._observed: dict[Machine, float] = {}
         """Each worker's time over its prediction, in the present read."""
+        self._times: list[float] = []
+        """Its replies have taken so long. They are sorted."""
         self._merging = 0.0
         """The seconds of a full core that each shard's state should take to merge."""
         self._stranded_since = inf
@@ -318,6 +321,7 @@ class ShardReads(RacingSet):
         if shares := self._affordable(placement.assignments):
             if not self.attempts:  # these are predicted at another pace than the earlier ones were
                 self._slowness.clear()
+                self._times.clear()
                 self._finished.clear()
                 self._note_prediction(sum(map(len, shares.values())), placement)
             self._choose_inline_rows()
@@ -400,6 +404,8 @@ class ShardReads(RacingSet):
         if len(ratios := self._slowness) < len(self.attempts):
             return attempt.due
         usual = ratios[len(ratios) // 2] * attempt.predicted
+        if times := self._times:  # a long wait is no multiple of the read's own time
+            usual = min(usual, times[len(times) // 2] + 2 * attempt.predicted)
         if self.dispatcher.is_urgent:
             return attempt.began + HEDGE_FACTOR * usual + HEDGE_SLACK
         return attempt.began + self.speculation.allowance(usual)
@@ -410,6 +416,8 @@ class ShardReads(RacingSet):
 
     def _learn(self, attempt: Attempt, splits: BitMap, outcome: Outcome, now: float) -> None:
         super()._learn(attempt, splits, outcome, now)
+        insort(self._times, now - attempt.began)
+        self._finished.add(attempt.machine)
         seconds = max(outcome.seconds - self.policy.setup / attempt.machine.speed, 0.0)
         slowdown = max(seconds, outcome.seconds / 2) / len(splits) / self.seconds(attempt.machine)
         self._paces += 1

@@ -9,7 +9,7 @@ from pyroaring import BitMap
 
 from foresum.model.tasks import Failed, Outcome
 from foresum.scheduler.dispatch import Dispatcher
-from foresum.scheduler.pool import Machine
+from foresum.scheduler.pool import Cell, Machine
 from foresum.scheduler.tasks import Attempt, Policy, TaskSet
 
 
@@ -22,7 +22,7 @@ class RacingSet(TaskSet):
     def hear(self, outcome: Outcome, now: float) -> None:
         attempt = self.attempts[outcome.number]
         is_rival = attempt.is_trusted and attempt.left.intersect(self._doubled)
-        if is_rival and not isinstance(outcome, Failed):
+        if is_rival and not (isinstance(outcome, Failed) or isinstance(attempt.machine, Cell)):
             self._aside[attempt] = outcome
             self.dispatcher.set_aside(attempt.number)
         else:

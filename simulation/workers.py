@@ -292,7 +292,7 @@ class Runner:
         if not shards:
             return ShardRuns([], [], [])
         run = load.count_shards(work.job.brief.plan, task, shards)
-        made, digests = self._send_or_hold(work, run), [run] if task.digest else []
+        made, digests = self._send_or_hold(work, run), [run] if task.digest or task.scouts else []
         self._keep(work, made)
         if isinstance(made, Held):
             return ShardRuns([], [made], digests)

@@ -22,6 +22,7 @@ from foresum.model.table import Table
 from foresum.model.tasks import RollupRead
 from foresum.model.units import chunk_set
 from foresum.sql import prune
+from foresum.sql.summary import Summaries
 from foresum.synopses.bids import Bid, Inquiry
 from foresum.synopses.excerpts.needs import Excerpt, needs_of
 from foresum.synopses.kinds import KINDS
@@ -31,6 +32,7 @@ from foresum.synopses.shards import access as shards
 from foresum.synopses.shards.access import ShardPath
 from foresum.synopses.shards.effort import decoding_cpu
 from foresum.synopses.shards.segments import translate
+from foresum.synopses.shards.segments.sparing import with_zeros
 
 NONE = ChunkSet()
 
@@ -86,7 +88,9 @@ def access_paths(
         path, limit = shards.choose(inquiry, left, conditions)
         limits = [*(bid.limit for bid in bids), limit]
     if path:
-        read = replace(path.read, program=translate(engine, plan, table.layout))
+        program = translate(engine, plan, table.layout)
+        program = with_zeros(program, plan, Summaries(table.layout, synopsis.summaries))
+        read = replace(path.read, program=program)
         path = path._replace(read=read, cpu=path.cpu + decoding_cpu(read.program, read.rows))
         served["the shards"], left = len(path.chunks), left - path.chunks
     reasons = [f"{count:,} chunks come from {title}" for title, count in served.items()]

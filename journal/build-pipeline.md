@@ -35,12 +35,33 @@ CPU is from eight of the 2,000 chunks in one process, on a busy machine where ru
 | Parcels are columns of packed bits, with no room for nulls | 24.5 bytes a row in place of 31.7. Unpacking fell from 127 ns to 75, and packing rose by about 30. |
 | Writers are chosen by both their class and the bytes that they must move | Computed: the writing takes 68 s in place of 100 |
 | Ids get a bound in place of totals by key, and times are cut by dividing doubles | Writing fell from 535 ns to about 450 |
-| Copies are compared by GMAC in place of SHA-256 | 16 GB/s in place of 1.1. **Adding did not get quicker:** see below. |
+| Copies are compared by GMAC in place of SHA-256 | 16 GB/s in place of 1.1. **Adding did not get quicker:** it took 28 and 17 s, against 18 and 17. |
 | [Rollups](rollup-cube.md) | 1,450 ns a row to 935, for the 13 that traffic chose |
 | A review sorts the shards while rollups are chosen | Not measured. The choice takes one worker 7 to 13 s. |
 | A worker whose files crowd its page cache drops each after its last reading | Not measured |
 
 The price of the lane is that the newest span is no longer early: in the model it came at 130 s in place of 95.
+
+## The second run on 100 machines
+
+| | Before | With most of the above |
+| --- | --- | --- |
+| Adding, s | 28 | 17 |
+| Then samples, s | 51 | 42 |
+| The whole first build, s | 322 | 254 |
+| Chores, ns a row | 2,090 | 1,650 |
+
+The model had said 180 s, and nearly all machines were indeed idle by 190. **Two slow machines took the last minute.** The
+model's machines of one class were all alike, and real ones differ twofold. A write could not be duplicated until its
+worker counted as stuck, which was judged against calls that had all been slow. Before that, fast machines had taken over
+writes that were only giving way, which made them receive about a quarter more.
+
+So a lane's calls now have three times the patience, but a worker with nothing to do takes a long call that still waits.
+Once two thirds are idle, running calls are judged by what they would take alone. With one machine in 37 at half speed,
+the model took 206 s in place of 249.
+
+Reading that path showed an old fault. If a holder got a segment as a copy while its own late write went on, the build's
+end removed that segment though it had been told to keep it. Repair made it again, so it cost only a copy for a while.
 
 ## What grows with the pool
 
@@ -64,8 +85,10 @@ builds in 180 s on 100 workers and in 210 to 220 s on 260, where every row cross
 | Adding without comparing whole copies | Most machines had hashed theirs in 15 s, and one took 28. Skipping it would let unlike copies count as one chunk. |
 | New rollups from shards or from stored rollups | Rollups are by chunk, so shards would need a shuffle. Stored rollups spare the reading only if every new one follows from them, and decoding is 80 of its 570 ns. |
 | Deleting samples that shards serve | Weighted rows make a skewed sum ready from 10,000 rows a group, where shards need 1.5 million. Key samples serve until shards exist, and for other ids. Both are capped. |
-| Stealing writes at the end | A fast worker has about one call a span, so nothing is left to steal. |
 | Keeping freed memory in the worker's own process | Receiving took 3.2 ns a byte in place of 4.0. That process must give its peak back. |
+
+On one machine of 32 cores, a build of 256 chunks takes 52 s, against 43 for 0.3.0, which stored half as much. With all
+cores busy it costs 3,400 ns a row, twice what the chores of one-core machines do. I did not find out why.
 
 **120 s is out of reach on such machines.** Samples need 36 s, of which 22 are the bytes. Dealing with views needs 45, and
 writing with its traffic about 70. The next gains would be from storing less: one copy, fewer columns, or no guessed rollups.

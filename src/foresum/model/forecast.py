@@ -7,7 +7,7 @@ from foresum.model.lexing import literal
 
 COST_UNIT = "credits"
 """Of the machine classes' prices. A fast machine costs 8 an hour."""
-FIXED_SECONDS = 0.03
+FIXED_SECONDS = 0.025
 """For submitting, compiling and publishing."""
 
 

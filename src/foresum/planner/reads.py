@@ -32,6 +32,9 @@ from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.pool import Cell, Machine
 from foresum.scheduler.races import RacingSet
 
+WEIGHED_READERS, FEW_READERS = 512, 4
+"""A read chooses among about so many holders in all, and at least so many for each pack."""
+
 PackTask = Read | RollupRead | Probe
 T = TypeVar("T", bound=PackTask)
 Item = Pack | Chunk
@@ -58,7 +61,9 @@ class Reads(RacingSet):
         dispatcher, usable = self.dispatcher, self.machines(now)
         for split, item in enumerate(self._items):
             if isinstance(item, Pack):
-                self._preferred[split] = dispatcher.pool.recruits.readers(item, usable, now)
+                names = dispatcher.pool.recruits.readers(item, usable, now)
+                stride = max(1, len(names) // max(FEW_READERS, WEIGHED_READERS // len(self._items)))
+                self._preferred[split] = names[(split + hash(now)) % stride :: stride]
         if isinstance(self._task, RollupRead) and usable:
             need = sum(map(self.cost, self.waiting)) / dispatcher.pool.speed(now)
             dispatcher.need = max(dispatcher.need, need)

@@ -32,6 +32,10 @@ RECENT, CANDIDATES, NEIGHBOURS = 1000, 16, 3
 correct the cost, and so many of them tell how early the job should be ready."""
 SHARPNESS, USUAL_LIKENESS = 4, 0.5
 """A job's error weighs its likeness to this power. The usual error counts as one more job's."""
+OUTDATED = 0.6
+"""A job that read other synopses is less alike by this factor."""
+MOST_EXCESS = log(2)
+"""A job that met cold caches may have cost many times more than the next will."""
 WORD = re.compile(r"[^\W\d]\w*")
 MOST_TEXT = 1000
 
@@ -40,8 +44,9 @@ def _words(job: Job) -> set[str]:
     return set(WORD.findall(job.request.sql[:MOST_TEXT].lower()))
 
 
-def _likeness(words: set[str], status: Status) -> float:
-    return len(words & (theirs := _words(status.job))) / len(words | theirs)
+def _likeness(job: Job, words: set[str], status: Status) -> float:
+    share = len(words & (theirs := _words(status.job))) / len(words | theirs)
+    return share if job.synopsis == status.job.synopsis else share * OUTDATED
 
 
 def _error(status: Status, forecast: Forecast) -> float:
@@ -52,7 +57,7 @@ class Forecaster:
     def __init__(self, store: JobStore, planners: Planners) -> None:
         self._store, self._planners = store, planners
         self._earlier = LRUCache[tuple[str, float], Forecast](RECENT)
-        self._errors = defaultdict[tuple[str, ...], deque[float]](lambda: deque(maxlen=100))
+        self._errors = defaultdict[tuple[str, ...], deque[float]](lambda: deque(maxlen=20))
         """By route, those of the jobs that were last predicted."""
 
     async def outline(self, job: Job) -> Outline:
@@ -73,9 +78,9 @@ class Forecaster:
         return replace(outline, forecast=own)
 
     def _correction(self, job: Job, near: list[tuple[Status, Forecast]]) -> float:
-        words, errors = _words(job), [_error(*pair) for pair in near]
-        likenesses = [USUAL_LIKENESS, *(_likeness(words, status) for status, _ in near)]
-        usual = median(self._errors[near[0][1].route])
+        words, usual = _words(job), median(self._errors[near[0][1].route])
+        errors = [min(_error(*pair), usual + MOST_EXCESS) for pair in near]
+        likenesses = [USUAL_LIKENESS, *(_likeness(job, words, status) for status, _ in near)]
         return exp(fmean([usual, *errors], [each**SHARPNESS for each in likenesses]))
 
     def _alike(self, job: Job) -> list[Status]:
@@ -84,7 +89,7 @@ class Forecaster:
             is_whole = status.progress.state == "exact" and "reuse" not in status.progress.served_by
             if is_whole and status.progress.cost and job.lineage == status.job.lineage != "":
                 done.append(status)
-        return heapq.nlargest(CANDIDATES, done, partial(_likeness, words))
+        return heapq.nlargest(CANDIDATES, done, partial(_likeness, job, words))
 
     async def _forecast_of(self, status: Status) -> Forecast:
         if (key := (status.job.id, status.job.submitted)) not in self._earlier:

@@ -25,7 +25,7 @@ from foresum.wire import tls
 AT_ONCE = 16
 """Connections that are taken in one turn of the loop. The rest are left to other gateways."""
 SILENT_SECONDS, REST_SECONDS = 60.0, 0.1
-FEW, TURN_SECONDS_EACH = 4, 0.025
+FEW, TURN_SECONDS_EACH = 4, 0.01
 """A gateway accepts a few callers in a turn, so that a crowd is shared evenly and its first jobs
 run during the later handshakes. After a long turn it accepts one more for each so many seconds."""
 Protocol = Callable[[], asyncio.BaseProtocol]

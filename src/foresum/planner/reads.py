@@ -63,7 +63,7 @@ class Reads(RacingSet):
             if isinstance(item, Pack):
                 names = dispatcher.pool.recruits.readers(item, usable, now)
                 stride = max(1, len(names) // max(FEW_READERS, WEIGHED_READERS // len(self._items)))
-                self._preferred[split] = names[(split + hash(now)) % stride :: stride]
+                self._preferred[split] = names[(split + int(now * 1e6)) % stride :: stride]
         if isinstance(self._task, RollupRead) and usable:
             need = sum(map(self.cost, self.waiting)) / dispatcher.pool.speed(now)
             dispatcher.need = max(dispatcher.need, need)

@@ -20,11 +20,15 @@ storing and thinning of large state, which added a seventh to a fifth on the rea
 | 100 publishers, the same | 43.5, 62 | 0.59, 2 | 38.9, 82 | Yes, for no gain |
 | 10 publishers by highest price, with the first time | 6.5, 25 | 0.31, 1 | 3.2, 41 | No |
 | 10 advertisers and publishers by their bids | 49.3, 344 | 49.5, 176 | 4.6, 9 | Yes |
-| 25 publishers and campaigns by wins | 2.7, 64 | 2.2, 29 | 0.9, 5 | Yes |
+| 25 publishers and campaigns by wins | 2.7, 49 | 0.85, 12 | 0.9, 3 | Yes |
+| 10 publishers and campaigns by clicks | 4.3, 70 | 0.32, 2 | 1.0, 4 | Yes |
 | 100 publishers and advertisers by spend, with a filter | 6.9, 27 | 7.2, 43 | 5.4, 22 | No |
 
 The wrong guess was that winners would be a small part of the rows. The publishers with the highest bids are mostly the largest ones. So scouts gain two to three times where
 state is the cost, and little or less than nothing elsewhere. The thresholds in `planner/shard_waves.py` keep them to the first case.
+
+A scout of a total needs no row that adds zero. To filter those out took the scouts of wins from 29 ms to 12. Clicks have their own leaves, so a top N by them gains ten times.
+The rows for bids and spend were measured before that. A job still tries the weighted samples first, if they may make it ready.
 
 ## Top users from the heavy keys: measured, and not adopted
 

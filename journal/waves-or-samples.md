@@ -64,3 +64,17 @@ A job is now late only if no shard has come in and the queues are short. Two oth
 - A key sample stores no ids, so `user_id <> 0` ruled it out. The filter is now made on the ids' keys. On four workers, reach and frequency by campaign was ready in 0.72 s of 2.4, and in 0.82 of 2.0 from waves.
 
 Key samples and deep row samples stay, with a cap on their size. Only weighted rows make a skewed sum ready, and only key samples serve a second id.
+
+## What the next run showed
+
+With the guess, 7 of the 23 steady jobs over shards that took over a second were ready in a third of that. Jobs that were early cost 18% as much to be ready as to be exact.
+But 36 of the 82 were rightly or wrongly judged too fine for any sample, and one top N was 44% of their cost. Three rules came from its logs:
+
+- In the burst, 31 jobs gave up on samples that were only queued, and paid for a wave as well. Samples now keep their turn while the planner is crowded or the queues are long.
+- Samples take two rounds, and the first goes to few holders. So a job takes a wave if that is a fortieth of the shards, or a tenth in a crowd.
+- A preview of millions of groups took 2.9 s, and 24 s in the burst. Such a job has none now, and nor has any in a crowd.
+
+Significance was measured again on ten throttled workers and 32 shards, with five distinct counts of many groups, six times each way, at ±10%. It was ready in 0.17 s for 357 µ$,
+and random order in 0.39 s for 242 µ$. To be exact cost 1,720 and 1,659. So it still buys time and not money, unless a shard is swollen.
+
+The cells of an hourly distinct count share their frequent users, and so part of their error. One such job held 91.7% of its 720 bounds. Over 120 seeds the mean was 95.6%.

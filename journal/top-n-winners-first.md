@@ -25,7 +25,7 @@ storing and thinning of large state, which added a seventh to a fifth on the rea
 | 100 publishers and advertisers by spend, with a filter | 6.9, 27 | 7.2, 43 | 5.4, 22 | No |
 
 The wrong guess was that winners would be a small part of the rows. The publishers with the highest bids are mostly the largest ones. So scouts gain two to three times where
-state is the cost, and little or less than nothing elsewhere. The thresholds in `planner/shard_waves.py` keep them to the first case.
+state is the cost, and little or less than nothing elsewhere. The thresholds in `planner/shard_routes.py` keep them to the first case.
 
 A scout of a total needs no row that adds zero. To filter those out took the scouts of wins from 29 ms to 12. Clicks have their own leaves, so a top N by them gains ten times.
 The rows for bids and spend were measured before that. A job still tries the weighted samples first, if they may make it ready.

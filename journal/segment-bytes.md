@@ -72,11 +72,29 @@ rows and needs 2.5%.
 | --- | --- |
 | A reducer joins its holders' small parts first, checks small blocks whole, and uses a faster CRC | With 100 holders, 150 → 34 ms for 36,000 rows, and 254 → 178 for 1.9 million |
 | A slot for every pair of ids, in place of a hash table | 2.9 → 2.1 s for 29 million rows in 3 million groups. For 7 million rows a busy machine showed no gain. |
+| Prefetching where a distinct count's pairs are sorted into groups | 12 to 14.5 ns a pair became 9 to 12.5 |
 | Prefetching totals; a byte for each key in counting pairs | No gain that a busy machine could show. Both were dropped. |
 
 Such jobs still take 60 to 70 ns a row, which is 1.5 to 3 times what their bytes cost. The profile is flat, and bound by memory.
 A top N by a sum could bound its losers by one key's totals, before it makes their groups. That takes another round of calls, and
 was not built.
+
+## On jobs that the design was not chosen on
+
+Three hundred jobs on the parcels read 10.7 MB each, and not 13.9, in the same CPU. Their segments grew from 103 bits a row to 106.
+Writing took a tenth to a fifth longer on both schemas, on a busy machine.
+
+`benchmarks/misses.py` then gave these costs to be exact, as shares of 0.3.0's. They include the same period's work on planning and
+estimates. Each is one run, with the two versions in turn, and all answers matched DuckDB's.
+
+| Table | Share | The machine's load, for this code and for 0.3.0 |
+| --- | --- | --- |
+| Ads, the table on which shedding was fixed | 0.39 | Both about 20 |
+| Ads, from the project's generator | 0.51 | Up to 57; 33 to 57 |
+| Parcels | 0.38 | Both about 40 |
+
+**The aim of 0.25 is missed.** The first row read 0.25 against a run of 0.3.0 under twice the load, so load alone moves these by a
+half. Four jobs with about a million groups each are over two fifths of what is left for the ads. Two of them, medians, cost what they did.
 
 ## Cold executors
 

@@ -74,9 +74,13 @@ def _agrees(duck: Any, sql: str, found: pa.Table, truth: pa.Table) -> bool:
     """Doubles are compared to seven digits."""
     if found.schema != truth.schema or len(found) != len(truth):
         return False
+    if found.equals(truth):
+        return True
     query = parse(engine := Engine(), sql)
     sorts = (modifier(query, "ORDER") or {"orders": []})["orders"]
-    query["select_list"] += [sort["expression"] for sort in sorts]
+    aliased = {(item["alias"],): item for item in query["select_list"]}
+    keys = (sort["expression"] for sort in sorts)
+    query["select_list"] += [aliased.get(tuple(x.get("column_names", ())), x) for x in keys]
     cut = duck.sql(unparse(engine, query)).to_arrow_table()
     query["modifiers"] = [each for each in query["modifiers"] if "DISTINCT" in each["type"]]
     names = [f"c{i}" for i in range(cut.num_columns)]

@@ -37,6 +37,7 @@ CPU seconds of the workers, on 48 chunks, from single runs:
 | DuckDB | 1.0 to 1.3 | 0.55 to 0.65 |
 
 On 192 chunks and 16 workers, the first change alone left the left join at 5.1 times DuckDB's time, and the semi join at 4.1.
+Both changes brought them to 3.3 and 3.4, in one run that also had other work on scans.
 A wrong guess came between the two. Testing only shards' rows early gained nothing here, as these queries read the files.
 
 A left join in which most rows match pays for a second scan in vain. So it gets a filter only if the other side is four times rarer than an inner

@@ -352,7 +352,7 @@ class Nester:
             "«arg_max_null({0}, {by}){only}¦first({0} ORDER BY {by} DESC, {ties}) "
             "FILTER ({by} NOT NULL AND {kept})»",
         )
-        if x == y:
+        if x in (y, _RELATION.sub("", y)) or y == _RELATION.sub("", x):
             raise IndexError("no pair")
         tests = [f"{self._whole(refs)} % {self.pick(2, 3)} {self.pick('=', '<>')} 0" for _ in "xy"]
         kept = self.pick(["true", "true"], tests, tests, [tests[0], f"NOT NOT {tests[0]}"])

@@ -64,3 +64,13 @@ from the one stored part, and the first two queries read all of it.
 - The exact run reads the slice again, which is usually 3% of its rows. To keep that work, a slice would need exact partial states in place of totals by batch, and every exact scan a filter by hash.
 - Aggregates of aggregates run as fragments if only those can be early. Spend without repeats was exact in 2.0 s as one stage, and is in 3.2 now.
 - Jobs share the stored keys, and prefer those of the fast holders, so they share much of their error. The calibration suite draws another part for each seed.
+
+## On 100 machines
+
+With 2,000 chunks of impressions, the funnel, retention and the click rate were ready at ±2% in 0.8 to 1.8 s. The funnel and the click rate were exact in 79 and 54 s. Retention's exact run
+failed: the zero id had 7 GB of rows on the join's unfiltered side, though the other side excludes it.
+
+## A purge missed the shared lists
+
+Sharing large keys put 32 bits of an id's hash into other tables' entries and synopses, which a purge did not touch. Listing the design's limits found it. A purge now takes every such key that no table
+still has as its own, as it does with rollups that quote a purged job.

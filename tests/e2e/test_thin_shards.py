@@ -1,13 +1,18 @@
 """Early answers for joins on an id that is no table's key, on a real cluster."""
 
+from contextlib import suppress
+
 import duckdb
+import pyarrow as pa
 import pytest
 
 import foresum
 from foresum.bench.calibration import Bench, misses_too_often
 from foresum.bench.calibration_cases import SUITES
 from foresum.model.config import Limits
+from foresum.model.shards import heavy_list
 from foresum.model.tuning import PlannerTuning, RollupTuning, Tuning
+from foresum.synopses.shards import dealing
 
 TUNING = Tuning(
     planner=PlannerTuning(quick_scan=0), rollups=RollupTuning(least_layout_rows=0, total_budget=9)
@@ -16,7 +21,7 @@ TABLES = {
     "shown": "SELECT * EXCLUDE value, (hash(auction_id) % 90000)::INT AS user_id "
     "FROM events WHERE NOT is_click",
     "clicks": "SELECT if(value % 200 = 7, 77, auction_id) AS auction_id, ts, value "
-    "FROM events WHERE is_click",
+    "FROM events WHERE is_click AND value % 2 = 1",
     "sales": "SELECT auction_id AS lot, ts, price FROM shown",
 }
 JOINED = "count(value) / count(*) FROM shown s LEFT JOIN clicks USING (auction_id)"
@@ -82,9 +87,28 @@ def test_an_id_that_no_table_shares_is_learned_from_a_job(db, duck):
     assert_is_early_and_right(db, duck, sql)
 
 
-def test_thin_shards_come_back_after_a_purge_and_outlive_a_worker(cluster, db, duck):
+def test_a_purge_takes_a_common_id_from_other_tables_and_early_answers_return(
+    cluster, db, duck, folder
+):
+    def files_with(key):
+        """A list of marks is in order, and this one's neighbour keeps a chance match out."""
+        marks = dealing.marks(dealing.hashes(pa.array([key, 0, -1]))).tolist()
+        pairs = [heavy_list({marks[0], other}) for other in marks[1:]]
+        (node,) = (node for node in cluster.nodes if node.role == "coordinator")
+        found = []
+        for path in node.folder.rglob("*"):
+            with suppress(OSError):
+                data = path.read_bytes() if path.is_file() else b""
+                found += [path] * any(pair in data for pair in pairs)
+        return found
+
+    db.submit("SELECT max(price) FROM shown").result()  # it outlives the purge, and pins a synopsis
+    assert files_with(77)
+    duck.execute("CREATE OR REPLACE VIEW clicks AS " + TABLES["clicks"] + " AND value % 200 <> 7")
+    duck.execute(f"COPY clicks TO '{folder}-clicks.parquet'")
     db.purge("clicks")
-    for name in "clicks", "shown":
+    assert files_with(77) == []
+    for name in "clicks", "shown", "clicks":
         db.table(name).wait()
     next(node for node in cluster.nodes if node.role == "worker").kill()
     assert_is_early_and_right(db, duck, f"{QUERIES['a rate']} ORDER BY 1")

@@ -164,6 +164,7 @@ class Beginning:
         table = replace(table, layout=replace(table.layout, notes=tuple(notes.items())))
         blank = replace(old, lineage=secrets.token_hex(8), table=None, delay=None, drift=(0, ""))
         blank = replace(blank, built=0, reviewed=None, settled_until=0.0)
+        blank = replace(blank, joined=(), large_keys={}, others_keys={})
         purge = replace(purge, workers=purge.workers | absent, unlisted=absent, unseen=unseen)
         new = await self.refresher.with_table(blank, table)
         return new, replace(purge, successor=new.lineage)

@@ -2,9 +2,11 @@
 
 Nothing records which jobs taught a rollup, and they may have expired. So a purge takes each rollup
 with SQL that no job which is kept has asked for. Any coordinator may do this, any number of times.
+It likewise takes the large keys that a table has learnt from another, if no table still has them.
 A build that is under way checks its own commits: see `catalog.upkeep`.
 """
 
+from collections.abc import Set
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache, partial
@@ -31,6 +33,7 @@ from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.model.versions import is_root, pack
 from foresum.synopses.rollups.forgetting import quoting, without
+from foresum.synopses.shards import forgetting as keys
 
 WAITING = "waiting for"
 """In the message of a job, or of its stage, that can do nothing for now."""
@@ -45,38 +48,46 @@ class Unlearning:
 
     async def run(self) -> list[str]:
         """Gives the running jobs that still use such a rollup. It is done once there are none."""
-        for entry in await self.entries.all():
-            while entry.synopsis and not await self._mend(entry):
+        live = keys.live_keys(entries := await self.entries.all())
+        for entry in entries:
+            while not await self._mend(entry, live):
                 now, _ = await self.entries.read(entry.name)
                 entry = now or Entry(name=entry.name)
         await self.store.mirror.sync()
-        return await self._mend_jobs()
+        return await self._mend_jobs(live)
 
-    async def _mend(self, old: Entry) -> bool:
+    async def _mend(self, old: Entry, live: Set[int]) -> bool:
         """False if the entry has changed since it was read."""
-        new = old
+        new = keys.entry_within(old, live)
         with suppress(NotFound):  # it has been replaced, or is lost
-            head = await self.entries.versions.head(old.synopsis or "", Synopsis)
-            if not (rollups := quoting(head, self.traffic.asked(old.name)).keys()):
+            head = (
+                await self.entries.versions.head(old.synopsis, Synopsis) if old.synopsis else None
+            )
+            rollups = quoting(head, self.traffic.asked(old.name)) if head else {}
+            if (dead := keys.dead_keys(head, live) if head else set()) or rollups:
+                synopsis = without(await self.entries.load(old.synopsis, Synopsis), rollups.keys())
+                synopsis = keys.without_rows_of(synopsis, dead)
+                table = await self.entries.load(old.table, Table)
+                blob = await self.entries.store_synopsis(synopsis, table, old.synopsis)
+                new = replace(new, synopsis=blob, sampled=False, reviewed=None)
+            elif new == old:
                 return True
-            synopsis = without(await self.entries.load(old.synopsis, Synopsis), rollups)
-            table = await self.entries.load(old.table, Table)
-            blob = await self.entries.store_synopsis(synopsis, table, old.synopsis)
-            new = replace(old, synopsis=blob, sampled=False, reviewed=None)
         now, revision = await self.entries.read(old.name)
         fences = {CLAIMS + old.lineage: b"", FENCE: b""}  # of its build, and of submits
-        return now == old and (new is old or await self.entries.write(new, revision, put=fences))
+        return now == old and (new == old or await self.entries.write(new, revision, put=fences))
 
-    async def _mend_jobs(self) -> list[str]:
+    async def _mend_jobs(self, live: Set[int]) -> list[str]:
         """An ended job reads no rollup again, so its own synopsis loses only those measures."""
         versions, asked, running = self.entries.versions, cache(self.traffic.asked), list[str]()
         jobs = [job for job, _ in self.store.jobs.values()]
         found: dict[str, dict[str, Rollup]] = {}
         for blob, table in {p.synopsis: p.table for job in jobs for p in job.pins}.items():
             with suppress(NotFound):
-                if blob and (head := await versions.head(blob, Synopsis)).has_rollups:
-                    name = (await versions.head(table, Table)).name
-                    found |= {blob: rollups} if (rollups := quoting(head, asked(name))) else {}
+                if blob and (
+                    (head := await versions.head(blob, Synopsis)).has_rollups or head.thin
+                ):
+                    rollups = quoting(head, asked((await versions.head(table, Table)).name))
+                    found |= {blob: rollups} if rollups or keys.dead_keys(head, live) else {}
         ended = []
         for job in jobs:
             if any(pin.synopsis in found for pin in job.pins):
@@ -86,23 +97,26 @@ class Unlearning:
             fence, kept = revision_of(self.store.mirror.records, FENCE), self.store.jobs
             some = [kept[id].job for id in ids if id in kept]
             blobs = {pin.synopsis or "" for job in some for pin in job.pins} & found.keys()
-            copies = {blob: await self._copy(blob, found[blob]) for blob in blobs}
+            copies = {blob: await self._copy(blob, found[blob], live) for blob in blobs}
             pinned = [_pinning(job, copies) for job in some]
             while _rewrite(self.store.mirror.records, pinned, fence):
                 await self.store.settle(partial(_rewrite, jobs=pinned, fence=fence))
         for id in running:
             status, tenure = self.store.running.get(id), self.ownership.tenures.get(id)
             if status and tenure and WAITING in status.progress.message:
-                await self._restart(tenure, found)
+                await self._restart(tenure, found, live)
         return running
 
-    async def _restart(self, tenure: Tenure, found: dict[str, dict[str, Rollup]]) -> None:
+    async def _restart(
+        self, tenure: Tenure, found: dict[str, dict[str, Rollup]], live: Set[int]
+    ) -> None:
         """It may wait for ever, so its owner has it start again without those rollups."""
         view, copies = self.store.mirror.records, {}
         fence = revision_of(view, FENCE)
         for pin in tenure.job.pins:
             if (blob := pin.synopsis or "") in found:
                 synopsis = without(await self.entries.load(blob, Synopsis), found[blob].keys())
+                synopsis = keys.without_rows_of(synopsis, keys.dead_keys(synopsis, live))
                 table = await self.entries.load(pin.table, Table)
                 copies[blob] = await self.entries.store_synopsis(synopsis, table, blob)
                 await self.entries.write_out(copies[blob])
@@ -112,10 +126,11 @@ class Unlearning:
             with suppress(Fenced):
                 await self.ownership.move(tenure, move)
 
-    async def _copy(self, blob: str, rollups: dict[str, Rollup]) -> str:
+    async def _copy(self, blob: str, rollups: dict[str, Rollup], live: Set[int]) -> str:
         versions, put = self.entries.versions, self.entries.blobs.put
         head = await versions.head(blob, Synopsis)
         head = replace(head, views=head.views | rollups)
+        head = keys.without_marks(head, keys.dead_keys(head, live))
         if not is_root(blob):
             return await put(encode(head), owner_of(blob))
         root = await versions.root(blob)

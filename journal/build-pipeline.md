@@ -50,6 +50,7 @@ The price of the lane is that the newest span is no longer early: in the model i
 | Then samples, s | 51 | 42 |
 | The whole first build, s | 322 | 254 |
 | Chores, ns a row | 2,090 | 1,650 |
+| The rebuild after 300 jobs, s | 293, as a client waited | 210, from its start |
 
 The model had said 180 s, and nearly all machines were indeed idle by 190. **Two slow machines took the last minute.** The
 model's machines of one class were all alike, and real ones differ twofold. A write could not be duplicated until its
@@ -60,7 +61,11 @@ So a lane's calls now have three times the patience, but a worker with nothing t
 Once two thirds are idle, running calls are judged by what they would take alone. With one machine in 37 at half speed,
 the model took 206 s in place of 249.
 
-Reading that path showed an old fault. If a holder got a segment as a copy while its own late write went on, the build's
+The rebuild is still dear. Its chores took 1,450 ns a row: 670 to read for the new rollups, and 600 to sort the shards and
+merge. Its choice took 24 s beside the traffic. Each choice was also made on a random fast worker, and so by other chunks.
+Rollups are now chosen on the same worker each time. That change was not measured.
+
+Reading the path of duplicates showed an old fault. If a holder got a segment as a copy while its own late write went on, the build's
 end removed that segment though it had been told to keep it. Repair made it again, so it cost only a copy for a while.
 
 ## What grows with the pool

@@ -10,6 +10,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Hashable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
+from hashlib import blake2b
 from time import monotonic
 from typing import TypeVar
 from uuid import uuid4
@@ -57,7 +58,7 @@ class Troubles:
 class Crew:
     def __init__(self, workers: Workers, troubles: Troubles, lineage: str = "") -> None:
         self.workers, self._troubles = workers, troubles
-        self.build = lineage + uuid4().hex
+        self.build, self._lineage = lineage + uuid4().hex, lineage
         self.best: dict[int, str] = {}
         """By chunk, a worker that need not read its file again."""
         self.piggyback, self.shard_lane = Piggyback(), Lane({})
@@ -214,7 +215,11 @@ class Crew:
         asks: Sequence[Callable[[Choice], object]],
         reply: type[T],
     ) -> list[T | None]:
-        """Each on one fast worker, by the chunks that it can read. None where that is refused."""
+        """Each on one fast worker, by the chunks that it can read. None where that is refused.
+
+        The first of several goes to the same worker in every build. By other chunks, another
+        choice could seem better by chance, and its views would be built for nothing.
+        """
         chosen: dict[int, T] = {}
 
         async def run(number: int, worker: Worker) -> None:
@@ -222,8 +227,12 @@ class Crew:
             ask = asks[number](replace(choice, chunks=spread_few(own)))
             chosen.setdefault(number, await self.call(worker, ask, reply))
 
-        able = [worker.hello.name for worker in _fastest(self.workers.live, chunks)]
+        able = [worker.hello.name for worker in _fastest(self.workers.live, chunks, self._lineage)]
         errands = [_choosing(partial(run, number), able) for number in range(len(asks))]
+        if able and errands[1:]:
+            errands[0].best = able[0]
+        elif able[1:] and len({speed(self.workers.live[name]) for name in able}) == 1:
+            errands[0].best = able[-1]  # so as not to wait behind that one
         await self.assign(errands if able else [])
         for number, errand in enumerate(errands):
             if number not in chosen and not errand.refusals:
@@ -235,8 +244,10 @@ def _choosing(run: Callable[[Worker], Awaitable[None]], able: list[str]) -> Erra
     return Errand(run, able, seconds=CHOICE_SECONDS, purpose="choosing the synopses")
 
 
-def _fastest(live: Mapping[str, Worker], chunks: list[Chunk]) -> list[Worker]:
-    """A few that can read some of these."""
+def _fastest(live: Mapping[str, Worker], chunks: list[Chunk], seed: str) -> list[Worker]:
+    """Gives a few that can read some of these. The seed picks the first, and chance the rest."""
     names = {name for chunk in chunks for name in chunk.holders or ("",)}
     able = [worker for name, worker in live.items() if name in names or "" in names]
-    return sorted(random.sample(able, len(able)), key=speed, reverse=True)[:CHOOSERS]
+    able.sort(key=lambda w: (-speed(w), blake2b((seed + w.hello.name).encode()).digest()))
+    rest = random.sample(able[1:], len(able[1:]))
+    return (able[:1] + sorted(rest, key=speed, reverse=True))[:CHOOSERS]

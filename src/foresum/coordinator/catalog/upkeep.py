@@ -439,6 +439,8 @@ class Upkeep:
             purged = self._traffic.cleared
             if purged != cleared and quoting(synopsis, self._traffic.asked(built.name)):
                 raise Fenced(f"the rollups of {built.name} were chosen for jobs that are purged")
+            if purged != cleared and any(built.others_keys.values()):
+                raise Fenced(f"{built.name} may have learnt keys from a table that is purged")
             expect = fence | {PURGE_CLEARED: purged}
             if new == entry or await self._entries.write(new, revision, expect):
                 return

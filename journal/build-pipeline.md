@@ -68,6 +68,10 @@ Rollups are now chosen on the same worker each time. That change was not measure
 Reading the path of duplicates showed an old fault. If a holder got a segment as a copy while its own late write went on, the build's
 end removed that segment though it had been told to keep it. Repair made it again, so it cost only a copy for a while.
 
+A third run had those changes to the lane, and sent every row through relays, on 99 workers. Samples were packed at 42 s,
+and the build ended at 232 s. Relaying took 40 ns a row. The last span's relaying ended only at 197 s, as it ranks behind
+the other spans' writes. The rebuild took 195 s, of which the choice of rollups took the first 59 beside the traffic.
+
 ## What grows with the pool
 
 | For 1,000 workers and 20,000 chunks | Before | Now |

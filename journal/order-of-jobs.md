@@ -73,3 +73,4 @@ The last is as good here, but costs 60% where reads are bound by CPU, as the tab
 - Two late workers that share a shard block each other's races. Recalling such a queued read and sharing it out again was built, and removed. In two simulated bursts it gave a p80 of 5.4 and 6.1 s, against 4.4 and 5.2 without.
 - A usual holder for each shard was meant to halve a fast worker's cached bytes. Over 25 unlike jobs it still touched 19 of its 25 shards, against 20 before.
 - A new executor's first reads cost only about 45 ms more here, so killed executors are not the main cause of slow duplicates.
+- Doubling 8 cheap workers on 12 million rows still gives only 1.35 times the jobs a second. A read of shards calls nearly every worker, so its fixed costs grow with the pool.

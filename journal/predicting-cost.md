@@ -31,3 +31,7 @@ These shares of 600 jobs were within a factor of two. They ran on eight throttle
 | **With a mean of the errors, weighted by likeness and shrunk** | 72% | 73% |
 
 So the old correction added more noise than it removed. The new one gains little on the machine that was fitted, and is kept for others.
+
+On a quiet machine and other seeds, predictions then ran 1.2 to 1.4 times too high for ads once the synopses had been chosen again. So jobs that read older synopses now weigh less,
+and an error counts up to twice the usual. By hundreds, the cost was then within a factor of two for 80, 90 and 89% on ads, and 87, 93 and 96% on parcels, with 16 workers.
+On 20 throttled workers it was 80, 81 and 88%, and the time 82, 90 and 90%, with a median of 0.94 to 1.09 times the real one. So the aim is met for some warmed tables, and missed overall, at 87%.

@@ -66,3 +66,22 @@ take 6.1%.
 - Each coordinator's front process still has a link to every worker, and pings it once a second.
 - Gathers, reduces and fragments go through tunnels one by one, so a planner still pays for each.
 - One relay carries all planners' traffic for its cell, on a core that it shares with its executors.
+
+## Cells on 100 real machines
+
+Four cells were forced on a pool that would have none, and one machine was lost. The run before it had no cells and older code. At two jobs a second, p95 to ready was 1.0 s against 1.1.
+For 600 jobs at once it was 27 s against 21, and for 600 plain ones 8.2 against 6.1.
+
+| The slowest read of rollups in a job, at the median | In its worker's queue, s | Outside its worker, s |
+| --- | --- | --- |
+| Two jobs a second | 0.00 | 0.01 |
+| 600 plain jobs | 0.05 | 0.33 |
+| 600 of all kinds | 0.07 | 1.8 |
+| The same, with no cells | 0.9 | 0.03 |
+
+So small reads wait on the way through relays. The delay is spread over the workers, and a job waited only 0.02 s for its planner's steps. The relays were fast workers, whose one core
+was over 90% busy or stolen throughout the burst. So were most other fast workers, which means that a relay is spared nothing for its relaying.
+
+The logs do not show whether a message waits for the relay's core or for credit on its link. Either way, a relay passes messages on as they come, and knows nothing of jobs' ranks.
+So a small read can wait behind a large job's orders and runs. No fix has been tried. The candidates are to give a relay a smaller share of reads, to relay from a slow worker
+whose core is mostly idle, and to send small reads straight to their workers. A time stamp at each hop would tell which is needed.

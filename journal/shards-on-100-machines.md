@@ -15,6 +15,9 @@ Where do real workers and coordinators spend that time, by their profiles and by
 **The fifth question** needs a pool of the same size. Is a funnel, a retention table or a click rate over 2.9 billion impressions ready at 2% within 3 s?
 One machine's table has too few users for any slice to reach 2%.
 
+**The sixth question.** Cells, and a build that deals through relays, have run only on one machine. What do they cost on real ones? The same 100 machines answer
+that with cells of 25 and the limit for direct dealing lowered to 50.
+
 ## What the runs showed
 
 Both had 3.0 billion rows in 130 GB, two copies, TLS, and three coordinators of eight cores with three planners each. Each load ran once. The two runs had different

@@ -32,6 +32,9 @@ Taking turns on one cluster, 200 jobs of each way cost 49.2 and 46.0 ms, and too
 | No key for the other jobs | A mirror that lagged by one compile would miss a job to share with. |
 | One commit for the record and the first snapshot | The submit's reply would have to carry rows that the client may use after a revoke or a deletion. It might save 10 ms more. It was not built. |
 
+**It was taken back,** and is kept as `experiments/submit_without_catching_up.patch`. It saved no time, the simulation never took its path, and the tests of durability
+passed only with it switched off. It also let a coordinator that had just been cut off send the record of a job that it then refused.
+
 ## Times and ids without DuckDB
 
 A new window of time took a statement in each of four passes. `sql/cutoffs.py` reads the plain spellings itself. Each figure is milliseconds a job, over 200

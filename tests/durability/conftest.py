@@ -1,8 +1,6 @@
-from math import inf
-
 import pytest
 
-from foresum.coordinator.jobs import manifests, premises
+from foresum.coordinator.jobs import manifests
 from foresum.ledger import MemoryLedger
 from foresum.model.config import Limits
 from tests.durability.rig import Node
@@ -11,12 +9,6 @@ from tests.durability.rig import Node
 @pytest.fixture
 def ledger():
     return MemoryLedger()
-
-
-@pytest.fixture(autouse=True)
-def catches_up(monkeypatch):
-    """The rig's table is always new. `test_submitting` also tries the way of a settled one."""
-    monkeypatch.setattr(premises, "SETTLED", inf)
 
 
 @pytest.fixture(params=["inline", "in blobs"])

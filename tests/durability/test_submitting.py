@@ -1,16 +1,11 @@
 """A submit that begins on a mirror which is behind ends as if it had waited."""
 
 import asyncio
-from math import inf
 
 import pytest
-from msgspec.structs import replace
 
-from foresum.coordinator.jobs import premises
-from foresum.coordinator.tokens import Tokens
-from foresum.model.access import Token
 from foresum.model.control import Stop
-from foresum.model.errors import Denied, NotFound, QueryError, Refused, Unavailable
+from foresum.model.errors import NotFound, QueryError, Refused, Unavailable
 from foresum.model.job import Request
 from tests.durability.rig import ANN, BOB, COUNT
 
@@ -18,16 +13,6 @@ from tests.durability.rig import ANN, BOB, COUNT
 @pytest.fixture
 def is_inline():
     return True
-
-
-@pytest.fixture(autouse=True, params=["by catching up", "by its commit"])
-def catches_up(request, monkeypatch):
-    """How a submit proves what it took from its mirror."""
-    catches_up = request.param == "by catching up"
-    monkeypatch.setattr(premises, "SETTLED", inf if catches_up else 0.0)
-    monkeypatch.setattr(premises, "IN_TOUCH", inf)
-    monkeypatch.setattr(premises, "PATIENCE", 60.0)
-    return catches_up
 
 
 @pytest.fixture
@@ -132,29 +117,6 @@ async def test_a_table_that_is_only_mentioned_is_not_taken_for_the_one_queried(n
     assert (await node.jobs.submit("a", ANN, request)).job.table == spaced
     with pytest.raises(NotFound, match="no table clicks"):
         await node.jobs.submit("b", ANN, Request("SELECT count(*) AS events FROM clicks"))
-
-
-async def test_a_token_that_was_revoked_before_it_leaves_no_job(start, ledger):
-    node, token = await start(), Token("t", "ann", False, (), inf)
-    tokens, caller = Tokens(node.store.mirror), replace(ANN, token=token)
-    await node.store.mirror.sync()
-    node.wire.lag = asyncio.Event()
-    await ledger.commit(*tokens.revocation(caller, token.id, token))
-
-    async def require_caller():
-        tokens.require_valid(caller)
-
-    with pytest.raises(Denied, match="revoked"):
-        await node.jobs.submit("a", caller, COUNT, require_caller)
-    assert "job/a" not in ledger.records
-
-
-async def test_on_a_settled_table_it_asks_the_ledger_for_nothing_but_its_commit(node, catches_up):
-    await node.store.mirror.sync()
-    revision, asked = node.wire.revision, []
-    node.wire.revision = lambda: asked.append(True) or revision()
-    await node.jobs.submit("a", ANN, COUNT)
-    assert len(asked) == catches_up
 
 
 async def test_bad_sql_is_compiled_once(node):

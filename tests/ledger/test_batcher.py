@@ -41,15 +41,6 @@ def creations(group, count, size=1):
     ]
 
 
-async def test_changes_that_write_the_same_value_share_a_commit_unless_one_expects_its_key():
-    group = Batcher(ledger := Counted())
-    changes = [Change({}, {f"k{n}": b"v", "mark": b""}) for n in range(FEW + 10)]
-    changes.append(Change({"mark": FEW}, {"late": b"v", "mark": b""}))
-    *revisions, refused = await asyncio.gather(*map(group.commit, changes))
-    assert set(revisions[FEW:]) == {FEW + 1}
-    assert refused is None and "late" not in ledger.records
-
-
 async def test_a_crowd_shares_a_commit_and_its_reads_need_none():
     group = Batcher(ledger := Counted())
     *revisions, read = await asyncio.gather(*creations(group, 50), group.revision())

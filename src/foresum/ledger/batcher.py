@@ -1,7 +1,7 @@
 """Group commit: in a crowd, one commit carries many changes, and the reads that wait for one.
 
 A commit costs every member a sync and some CPU, whatever its size. While few calls are under way,
-each leaves at once. Beyond that they gather for a moment, and changes that do not conflict are
+each leaves at once. Beyond that they gather for a moment, and changes with no key between them are
 merged into one. If that is refused, each half is sent again, so only the stale ones fail.
 The revision of a commit also answers everyone who asked for the revision before it left.
 
@@ -56,7 +56,7 @@ class Batch:
                 or max(len(ours.put) + len(change.put), len(ours.expect) + len(change.expect))
                 > MOST_KEYS
                 or self._bytes + size > MOST_BYTES
-                or any(ours.put.get(k, v) != v or k in ours.expect for k, v in change.put.items())
+                or any(key in ours.put or key in ours.expect for key in change.put)
                 or any(
                     k in ours.put or ours.expect.get(k, r) != r for k, r in change.expect.items()
                 )

@@ -134,7 +134,6 @@ class Ownership:
         kept: Keep | None = None,
         beside: Callable[[Job], dict[str, bytes]] = lambda _: {},
         settle: Settle | None = None,
-        expected: Callable[[], dict[str, int]] = dict,
     ) -> None:
         """Start a new job and record it, while its planner works. Bad SQL leaves no record.
 
@@ -142,7 +141,6 @@ class Ownership:
         raises. That is made between the two, and gives the fence for `rules.create`.
         Raises `Fenced` if it must be tried again from the start. What `beside` makes of the
         compiled job is written in the same commit, which a statement makes through its `settle`.
-        Before each try at that commit, `expected` gives further revisions to expect, or raises.
         """
         tenure = self._open(job, 0)
         epoch, tenure.kept = tenure.epoch, kept
@@ -154,7 +152,7 @@ class Ownership:
                     job = tenure.job = replace(job, reads=(is_short and reads) or {})
                 fence, more = await check(), beside(job)
                 await (settle or self._store.settle)(
-                    lambda view: rules.create(view, job, self._me, epoch, fence, more, expected)
+                    lambda view: rules.create(view, job, self._me, epoch, fence, more)
                 )
         except BaseException as error:
             if not isinstance(error, QueryError):

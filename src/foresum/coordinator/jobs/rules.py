@@ -12,7 +12,7 @@ timed out is to catch up and apply the rule again.
 """
 
 import zlib
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -80,18 +80,11 @@ def require_undeleted(view: View, job: str) -> None:
 
 
 def create(
-    view: View,
-    job: Job,
-    owner: str,
-    epoch: int,
-    fence: int,
-    beside: Mapping[str, bytes] = {},
-    expected: Callable[[], dict[str, int]] = dict,
+    view: View, job: Job, owner: str, epoch: int, fence: int, beside: Mapping[str, bytes] = {}
 ) -> Change | None:
     """None if the id is taken, whether by this submit or by another try at it.
 
-    `fence` is the revision that `FENCE` had when the job's tables were looked up. `expected`
-    is asked for further expectations only if there is a change to make.
+    `fence` is the revision that `FENCE` had when the job's tables were looked up.
     """
     require_undeleted(view, job.id)
     if PROGRESS + job.id in view:
@@ -100,7 +93,7 @@ def create(
         raise Fenced("the versions of the tables may have been swept away")
     require_fit("the query", record := encode(job))
     return Change(
-        {**expected(), PROGRESS + job.id: 0, DELETED + job.id: 0, FENCE: fence},
+        {PROGRESS + job.id: 0, DELETED + job.id: 0, FENCE: fence},
         {JOB + job.id: record, PROGRESS + job.id: encode(Progress(owner, epoch)), **beside},
     )
 

@@ -2,9 +2,9 @@
 
 A job pins its tables as they stand after every write that was acknowledged before the submit. To
 know that takes a commit, but the mirror is nearly always up to date already. So the first try does
-not wait: it pins what the mirror shows, and the planner compiles. The job is recorded only if those
-`premises` prove true. Otherwise, or if it is refused for any reason that may have passed, it starts
-again in the plain order.
+not wait: it pins what the mirror shows, and the planner compiles while the mirror catches up. The
+job is recorded only if that changed nothing which it rests on. Otherwise, or if it is refused for
+any reason that may have passed, it starts again in the plain order.
 
 Nor does the first try parse a text that mentions just one table of files. The planner parses it
 anyway, and refuses it unless it names that table and no other.
@@ -14,7 +14,7 @@ import asyncio
 import re
 import time
 from collections.abc import Callable, Container, Iterable, Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from functools import cache, partial
 from math import inf
 from typing import NamedTuple
@@ -34,14 +34,11 @@ from foresum.coordinator.jobs.forecasts import Forecaster
 from foresum.coordinator.jobs.overtaking import if_overtaken
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.pinning import large_of, pin
-from foresum.coordinator.jobs.premises import LAST_RECORDED, Premises
 from foresum.coordinator.jobs.resolving import Resolver
 from foresum.coordinator.jobs.reuse import Reuse
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.jobs.unloading import outline_of_report
 from foresum.coordinator.reach import listed
-from foresum.coordinator.restoring import CLOSED
-from foresum.coordinator.tokens import REVOKED
 from foresum.engine import quote
 from foresum.ledger import revision_of
 from foresum.model.access import Caller, Guard
@@ -74,6 +71,8 @@ WORD = re.compile(r"\w+")
 PIVOT = re.compile(r"(?i)\bpivot(_wider)?\b")
 LISTING_SECONDS = 2.0
 TRIES = 3
+RECHECK_SECONDS = 0.25
+"""A first try asks after its client while it compiles, and again only if that took longer."""
 RUSH, RUSH_SECONDS = 12, 0.5
 """So many users who submit here in so long are a crowd too, even if none of them has to wait."""
 CROWD, CROWD_SECONDS = 16, 2.0
@@ -95,10 +94,6 @@ class Submission(NamedTuple):
     unread: tuple[str, ...] = ()
     """The tables that its text names, but that its job does not read."""
     unloads: Destination | None = None
-
-
-def _beside(caller: Caller, job: Job) -> dict[str, bytes]:
-    return records.of_query(caller, listed(job)) | {LAST_RECORDED: b""}
 
 
 class Submits:
@@ -346,36 +341,43 @@ class Submits:
             return False
         if submission.unread or any(map(self._is_view, names)):  # other tables may be behind too
             return False
-        keys, mirror = (
-            [*tables, FENCE, CLOSED, rules.JOB + id, rules.DELETED + id],
-            self._store.mirror,
-        )
-        keys += [REVOKED + token.id] if (token := submission.caller.token) else []
-        began = time.monotonic()
-        with closing(Premises(mirror, keys)) as premises:
-            try:
-                await self._create(submission, names, premises)
-            except QueryError:
-                if await premises.hold():
-                    await submission.require_caller()
-                    raise
-            except (Unavailable, Overloaded):
+        keys = *tables, FENCE, rules.JOB + id, rules.DELETED + id
+        before = [revision_of(self._view, key) for key in keys]
+
+        async def was_current() -> bool:
+            await self._store.mirror.sync()
+            await submission.require_caller()
+            return before == [revision_of(self._view, key) for key in keys]
+
+        async def confirm() -> None:
+            if not await current:
+                raise Fenced("the mirror was behind")
+
+        current = asyncio.create_task(was_current())
+        try:
+            await self._create(submission, names, confirm)
+        except QueryError:
+            if await current:
                 raise
-            except Error:
-                pass
-            else:
-                await mirror.sync(since=began)  # which its own commit has done, if it made one
-                return id in self._store.jobs
+        except (Unavailable, Overloaded):
+            raise
+        except Error:
+            pass
+        else:
+            return await current and id in self._store.jobs
+        finally:
+            if not (current.cancel() or current.cancelled()):
+                current.exception()
         return False
 
     async def _create(
         self,
         submission: Submission,
         names: list[str],
-        premises: Premises | None = None,
+        confirm: Check | None = None,
         with_rows: bool = False,
     ) -> None:
-        """With `premises`, the mirror may be behind."""
+        """With `confirm`, the mirror may be behind until that has returned."""
         given = submission
         id, caller, request, require_caller, admit, *_ = submission
         fence, began = revision_of(self._view, FENCE), time.monotonic()
@@ -386,8 +388,6 @@ class Submits:
             admit()  # to refuse it before its files are checked
         entries = await self._checked(stored, with_rows)
         job = await self._job_of(submission, entries, with_rows)
-        if premises and not self._store.mirror.batcher.is_crowded():
-            premises.put_off()
         leader, may_reuse = self._reuse.leader(job), True
         kept = None if leader else await self._ownership.keeping.for_job(job)
         if leader or (kept and kept.data):
@@ -409,15 +409,18 @@ class Submits:
             is_recent = time.monotonic() - began < self._limits.kept_seconds
             is_intact &= revision_of(self._view, PURGE_BEGUN) <= fence
             latest = revision_of(self._view, FENCE) if is_intact and is_recent else fence
-            if premises:
-                await premises.require()
-            await require_caller()
+            if confirm:
+                await confirm()
+            if not confirm or latest != fence or time.monotonic() - began > RECHECK_SECONDS:
+                await require_caller()
+            self._admit(id, user)
+            if confirm and leader is None and may_reuse and self._reuse.leader(job):
+                raise Fenced("there is a job to share with after all")
             return latest
 
         retry_after = 0.0 if leader else admit()
         stand_in = None if leader is None else partial(self._reuse.copy, leader=leader)
-        expected = partial(self._expected, job, premises, leader is None and may_reuse)
-        writes = partial(_beside, caller), submission.settle, expected
+        writes = lambda job: records.of_query(caller, listed(job)), submission.settle
         try:
             with self._resolver.discreetly(caller, entries, given.request.sql):
                 await self._ownership.begin(job, stand_in, check, retry_after, kept, *writes)
@@ -427,15 +430,7 @@ class Submits:
                 raise
             if with_rows or len(large_of(entries)) != 1:
                 raise QueryError(str(error)) from None
-            await self._create(given, names, premises, with_rows=True)
-
-    def _expected(self, job: Job, premises: Premises | None, would_share: bool) -> dict[str, int]:
-        """The last checks before a try at the record's commit, and what that must expect."""
-        unproved = premises.unproved() if premises else {}
-        self._admit(job.id, job.user)
-        if premises and would_share and self._reuse.leader(job):
-            raise Fenced("there is a job to share with after all")
-        return unproved
+            await self._create(given, names, confirm, with_rows=True)
 
     async def _with_rows(self, entries: dict[str, Entry], refusal: NeedsRows) -> dict[str, Entry]:
         """The one large table's are stored, if they fit. Otherwise the refusal stands."""

@@ -97,3 +97,17 @@ def test_the_top_rows_of_a_few_partitions_are_found_before_they_move(plan):
 def test_a_query_always_gives_the_same_graph(plan):
     sql = "SELECT s, count(DISTINCT a), sum(x) FROM visits SEMI JOIN orders USING (b) GROUP BY s"
     assert plan(sql) == plan(sql)
+
+
+@pytest.mark.parametrize("test", ["a <> 2", "a NOT IN (2, 5)"])
+@pytest.mark.parametrize("kind", ["INNER", "SEMI", "RIGHT", "LEFT", "ANTI", "FULL"])
+@pytest.mark.parametrize("is_first", [False, True])
+def test_a_key_that_one_side_excludes_leaves_the_other(plan, runner, duck, test, kind, is_first):
+    sides = ["visits", f"(SELECT a, min(t) AS began FROM orders WHERE {test} GROUP BY a)"]
+    rows = f" {kind} JOIN ".join(reversed(sides) if is_first else sides)
+    sql = f"SELECT a, count(*) FROM {rows} USING (a) GROUP BY a"
+    scans = [each.scan for each in plan(sql) if each.scan and each.scan.table == "visits"]
+    keeping = ("FULL", "RIGHT") if is_first else ("FULL", "LEFT", "ANTI")
+    assert {"2" in (scan.filter or "") for scan in scans} == {kind not in keeping}
+    found = zip(*runner.answer(sql).to_pydict().values(), strict=True)
+    assert set(found) == set(duck.sql(sql).fetchall())

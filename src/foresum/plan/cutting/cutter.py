@@ -7,6 +7,7 @@ from foresum.model.table import Column
 from foresum.model.types import INTEGERS, is_moment
 from foresum.plan.carrying import carrier
 from foresum.plan.cutting.exchanges import Exchange, Exchanges
+from foresum.plan.cutting.exclusions import with_exclusions_shared
 from foresum.plan.cutting.partials import row_by_row
 from foresum.plan.cutting.placing import Placer
 from foresum.plan.cutting.reads import origin_of, splittable, table_reads
@@ -54,7 +55,7 @@ def cut(
     tree: Tree, time_zone: str = "UTC", small_bytes: int = SMALL_BYTES, is_unloaded: bool = False
 ) -> FragmentGraph:
     """A relation that is sure to be within `small_bytes` is broadcast or gathered, not hashed."""
-    tree = break_ties(with_strict_keys(tree), is_unloaded)
+    tree = break_ties(with_exclusions_shared(with_strict_keys(tree)), is_unloaded)
     tree = trim(make_exact(with_totals_joined(tree))).rewritten(with_few_filters)
     exchanges = Exchanges(Sizes(tree, small_bytes), tree.fresh)
     answer = Placer(tree, exchanges).place(tree.root).rel

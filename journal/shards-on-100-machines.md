@@ -18,6 +18,8 @@ One machine's table has too few users for any slice to reach 2%.
 **The sixth question.** Cells, and a build that deals through relays, have run only on one machine. What do they cost on real ones? The same 100 machines answer
 that with cells of 25 and the limit for direct dealing lowered to 50.
 
+**The seventh question.** The tuning saw the records of one table and one traffic. Do its gains hold on new seeds of both?
+
 ## What the runs showed
 
 Both had 3.0 billion rows in 130 GB, two copies, TLS, and three coordinators of eight cores with three planners each. Each load ran once. The two runs had different

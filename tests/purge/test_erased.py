@@ -5,6 +5,7 @@ import time
 from unittest.mock import AsyncMock, Mock
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 import foresum
@@ -100,7 +101,8 @@ def test_a_purge_is_not_clean_while_a_table_made_from_the_rows_remains(cluster, 
 
 
 def denied(bars, *files, **more):
-    groups = [(h, Group(None, [Listed(p, 1, int(at * 1e9))], [p], None)) for h, p, at in files]
+    rows = pa.table({"rows": [1]})
+    groups = [(h, Group(None, [Listed(p, 1, int(at * 1e9))], [p], rows)) for h, p, at in files]
     found = Screen(bars=bars, **more).denials((h, Findings([group], {})) for h, group in groups)
     return sorted(path for _, path in found)
 

@@ -32,7 +32,7 @@ from foresum.model.shards import SPREAD, segment_id
 from foresum.model.tasks import Brief, ShardRead
 from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
-from foresum.sql.summary import Summaries
+from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.samples.loan import PackLoan
 from foresum.synopses.shards import dealing, segments
 from foresum.synopses.shards.segments.sparing import with_zeros

@@ -18,7 +18,7 @@ import pyarrow as pa
 import foresum
 from foresum.engine import Engine
 from foresum.model.config import Limits
-from foresum.sql.parse import modifier, parse, unparse
+from foresum.sql.syntax.parse import modifier, parse, unparse
 
 
 @click.command(context_settings={"show_default": True})

@@ -33,7 +33,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.tasks import CoverRead, Read
 from foresum.model.types import INTEGERS
 from foresum.sql import read_expressions
-from foresum.sql.expression import conjoin, conjuncts
+from foresum.sql.expressions.expression import conjoin, conjuncts
 from foresum.synopses.access import access_paths, covers_for
 from foresum.synopses.rollups.access import smallest_first
 from foresum.synopses.rollups.covers import relax

@@ -15,8 +15,8 @@ import sqlglot
 
 from foresum.engine import Engine
 from foresum.sql import read_expressions
-from foresum.sql.functions import OPERATORS, SCALARS
-from foresum.sql.parse import parse
+from foresum.sql.syntax.functions import OPERATORS, SCALARS
+from foresum.sql.syntax.parse import parse
 
 ROW = """(SELECT 7 AS i, 2.5::DOUBLE AS x, 'ab c' AS s, TIMESTAMP '2026-11-01 10:30:00' AS ts,
     DATE '2026-11-03' AS d, [3, 1, NULL] AS l, true AS b, NULL::INT AS n)"""

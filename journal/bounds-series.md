@@ -11,7 +11,7 @@ still allowed for one unseen row, τ, from any other chunk. That is over 2% unti
 
 ## What was built
 
-The summaries already give each chunk's range of times and lists of values. `sql/domain.py` turns
+The summaries already give each chunk's range of times and lists of values. `sql/pruning/domain.py` turns
 them into each key's possible values by chunk, after the filter. From that:
 
 - A group that no unscanned chunk can hold is closed, and exact.

@@ -7,7 +7,7 @@
 
 **Cause.** The view was compiled against a schema without the column, so its text meant something else.
 
-**Fix.** Before a view is spelled out for such a reader, `sql/hiding.py` follows the hidden columns through its scopes.
+**Fix.** Before a view is spelled out for such a reader, `sql/syntax/hiding.py` follows the hidden columns through its scopes.
 A plain `*` may pass one on. Any other use refuses the query.
 
 **Cost.** The syntax decides, so a few views are refused that would have been right, such as a `UNION ALL` of two stars.

@@ -92,7 +92,7 @@ domains each had their own list of what may be judged so.
 | --- | --- |
 | Also test the middle of the step | Mends this case. `second(x) % 30` passes that test. |
 | Remove that cast from the kernel's list | Leaves four lists to drift apart. |
-| **One module, `sql/ends.py`, for all of them** | A test holds each form to DuckDB on both sides of every edge, for four types and two zones. |
+| **One module, `sql/expressions/ends.py`, for all of them** | A test holds each form to DuckDB on both sides of every edge, for four types and two zones. |
 
 It also showed that a range of nanoseconds went through a double, and could begin a second late.
 

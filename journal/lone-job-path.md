@@ -37,7 +37,7 @@ passed only with it switched off. It also let a coordinator that had just been c
 
 ## Times and ids without DuckDB
 
-A new window of time took a statement in each of four passes. `sql/cutoffs.py` reads the plain spellings itself. Each figure is milliseconds a job, over 200
+A new window of time took a statement in each of four passes. `sql/pruning/cutoffs.py` reads the plain spellings itself. Each figure is milliseconds a job, over 200
 drill-downs on 20,000 chunks, in one process on a busy machine. Pruned chunks, reads and demands were identical.
 
 | Step | Before | After |

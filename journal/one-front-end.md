@@ -71,6 +71,6 @@ the other side. Now one bound plan gives all those types. `LIMIT $1::INTEGER` ne
 | The tokens of a cast, in `inferring.py` | DuckDB reads `float` as four bytes, where the client means eight. |
 | `estimate/composing` | It reads the syntax tree of the query over the stages. That text is now printed with unique names, so its rules for stars and aliases are idle. Moving it to the tree changes how bounds are composed, and needs a calibration of its own. |
 | `plan/settling/serial.py`, beside the rules for fragments | One DuckDB takes its rows in a fixed order, so it needs fewer sort keys and refuses nothing. The stricter rules would change released answers, such as the order of unsorted rows. |
-| `sql/pivot.py` and `inline.py` | A `PIVOT` with no list has no plan until its values are known. |
-| `sql/reads.py` and `hiding.py` | A plan drops the columns that a query names and does not use. |
+| `sql/syntax/pivot.py` and `inline.py` | A `PIVOT` with no list has no plan until its values are known. |
+| `sql/syntax/reads.py` and `hiding.py` | A plan drops the columns that a query names and does not use. |
 | Two kinds of expression | A `Plan` travels as text, which pruning, the kernel and the estimator read into their own small tree. |

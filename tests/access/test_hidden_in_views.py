@@ -11,8 +11,8 @@ import foresum
 from foresum.engine import Engine
 from foresum.model.errors import Denied, JobStopped, QueryError
 from foresum.model.withholding import HIDDEN_VIEW, without_views
-from foresum.sql.hiding import HIDDEN_IN_VIEW, spell_out_granted
-from foresum.sql.reads import columns_read
+from foresum.sql.syntax.hiding import HIDDEN_IN_VIEW, spell_out_granted
+from foresum.sql.syntax.reads import columns_read
 
 STAFF = pa.table({"team": ["a", "a", "b"], "id": [3, 1, 2], "pay": [1, 1, 2]})
 ORDERS = pa.table({"team": ["a", "b", "b"], "id": [1, 5, 2], "n": [10, 20, 40]})

@@ -12,7 +12,7 @@ from foresum.model.codec import ChunkSet, decode
 from foresum.model.snapshot import Run, ShardList
 from foresum.model.units import units_of
 from foresum.planner import partials
-from foresum.sql.summary import Summaries
+from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.shards import segments
 from foresum.synopses.shards.segments import sparing
 from tests.segments.rig import Sharded

@@ -6,8 +6,8 @@ from foresum.model.errors import QueryError
 from foresum.model.job import Tolerance
 from foresum.model.plan import Aggregate, Key, Order, Output
 from foresum.sql import table_names
-from foresum.sql.functions import AGGREGATES, CLOCKS, OPERATORS, SCALARS, WINDOWS
-from foresum.sql.mistake import suggest
+from foresum.sql.syntax.functions import AGGREGATES, CLOCKS, OPERATORS, SCALARS, WINDOWS
+from foresum.sql.syntax.mistake import suggest
 
 NARROW = "(SELECT id, n FROM events) AS events"
 

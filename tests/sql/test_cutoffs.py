@@ -9,7 +9,7 @@ from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.units import places_of
 from foresum.sql import read_expressions
-from foresum.sql.cutoffs import cutoff_of
+from foresum.sql.pruning.cutoffs import cutoff_of
 
 PLAIN = "'2026-11-24'", "'1969-12-31 23:59:59'", "TIMESTAMP '2024-02-29 09:41:07'", "'0001-01-01'"
 ZONED = "TIMESTAMP WITH TIME ZONE"

@@ -9,8 +9,9 @@ from foresum.model.errors import QueryError
 from foresum.model.job import Request
 from foresum.model.table import Column, Layout
 from foresum.plan import compile_query
-from foresum.sql import ends, read_expressions
-from foresum.sql.summary import Summaries
+from foresum.sql import read_expressions
+from foresum.sql.expressions import ends
+from foresum.sql.pruning.summary import Summaries
 
 TYPES = ["TIMESTAMP", "TIMESTAMP WITH TIME ZONE", "TIMESTAMP_NS", "TIMESTAMP_MS"]
 TIMES = ["x", "x::TIMESTAMP", "x::TIMESTAMPTZ", "x::TIMESTAMP(6)", "x::TIMESTAMP_NS", "x::DATE"]

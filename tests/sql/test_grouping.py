@@ -4,7 +4,7 @@ import duckdb
 import pytest
 
 from foresum.engine import Engine
-from foresum.sql.parse import parse, unparse
+from foresum.sql.syntax.parse import parse, unparse
 
 ROWS = "(VALUES (1, 2, 3)) AS t(a, b, c)"
 

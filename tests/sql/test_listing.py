@@ -8,7 +8,7 @@ from foresum import fold, scan
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
 from foresum.model.tasks import Held
-from foresum.sql.listing import Contest
+from foresum.sql.pruning.listing import Contest
 
 SORT_KEYS = ["id", "ts", "tz", "day", "country", "n", "big", "wild", "ratio", "cash", "won", "geo"]
 SORT_KEYS += ["-id", "price / 1e6", "bid * n", "ts::DATE", "id % 7", "geo.zip", "upper(country)"]

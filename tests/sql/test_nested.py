@@ -16,7 +16,7 @@ from foresum.model.job import Request
 from foresum.model.statements import read_statement
 from foresum.plan.staging.cutter import cut_up
 from foresum.sql import table_names
-from foresum.sql.drafting import Drafter
+from foresum.sql.syntax.drafting import Drafter
 from tests.differential.nested import LARGE, fails_alike, write_tables
 from tests.differential.nesting import spelled
 from tests.sql.desk import Desk

@@ -9,8 +9,9 @@ from foresum.engine import Engine
 from foresum.model.job import Request
 from foresum.model.table import Column, Layout
 from foresum.plan import compile_query
-from foresum.sql import prune, value_index
-from foresum.sql.summary import Summaries
+from foresum.sql import prune
+from foresum.sql.pruning import value_index
+from foresum.sql.pruning.summary import Summaries
 
 LAYOUT = Layout("parquet", (Column("id", "INTEGER"), Column("word", "VARCHAR")))
 

@@ -15,8 +15,8 @@ from foresum.model.snapshot import Answer
 from foresum.model.table import Column, Layout
 from foresum.plan import compile_query
 from foresum.planner import scripts
-from foresum.sql.inline import inline
-from foresum.sql.parse import parse, unparse
+from foresum.sql.syntax.inline import inline
+from foresum.sql.syntax.parse import parse, unparse
 from tests.waiting import eventually
 
 ENGINE = Engine()

@@ -181,6 +181,6 @@ def _tables_in(sql: str) -> list[str]:
 
 
 def _is_files(name: str) -> bool:
-    from foresum.sql.parse import GIVEN_SCHEMAS
+    from foresum.sql.syntax.parse import GIVEN_SCHEMAS
 
     return name.partition(".")[0] not in GIVEN_SCHEMAS

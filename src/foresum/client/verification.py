@@ -28,7 +28,7 @@ from foresum.model.table import Chunk, Table
 from foresum.model.tasks import Probe, Read, Scan, ShardRecount
 from foresum.model.units import units_of
 from foresum.model.versions import load
-from foresum.sql.listing import Contest
+from foresum.sql.pruning.listing import Contest
 from foresum.synopses.shards.recounting import states_in
 
 AT_ONCE, CHUNKS_A_TASK, MEMORY_MB = 32, 4, 16_384

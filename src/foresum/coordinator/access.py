@@ -36,7 +36,7 @@ from foresum.model.errors import Denied, NotFound
 from foresum.model.job import ColumnsByTable, Job
 from foresum.model.lexing import statements
 from foresum.model.service import JobAction
-from foresum.sql.parse import GIVEN_SCHEMAS, table_key
+from foresum.sql.syntax.parse import GIVEN_SCHEMAS, table_key
 
 TableAction = Literal["read", "refresh", "replace", "drop", "share"]
 Allowed = frozenset[str] | None

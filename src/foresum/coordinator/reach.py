@@ -17,7 +17,7 @@ from foresum.model.entry import is_name
 from foresum.model.errors import Error, QueryError
 from foresum.model.job import Job
 from foresum.model.table import Table
-from foresum.sql.reads import tables_mentioned
+from foresum.sql.syntax.reads import tables_mentioned
 
 LISTS_MENTIONS = 4
 """The first edition whose jobs list the tables that they mention but do not read."""

@@ -13,7 +13,7 @@ from foresum.estimate.reads import Part
 from foresum.estimate.study import Study
 from foresum.estimate.tally import floats
 from foresum.sql import read_expressions
-from foresum.sql.expression import conjuncts
+from foresum.sql.expressions.expression import conjuncts
 
 MOST_CLUES = 8
 DOUBT = 0.05

@@ -26,7 +26,7 @@ from foresum.model.plan import Plan
 from foresum.model.table import Column, Layout, Table
 from foresum.model.types import INTEGERS
 from foresum.sql import Expr, Limits, read_expressions
-from foresum.sql.expression import conjuncts
+from foresum.sql.expressions.expression import conjuncts
 
 MOST_ENTRIES = 1_000_000
 """With more groups × chunks, every group is held against all the chunks."""

@@ -24,7 +24,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.excerpt import Extremes
 from foresum.model.job import Tolerance
 from foresum.model.tasks import ExtremesRead
-from foresum.sql.summary import Summaries
+from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.rollups.layout import is_time
 from foresum.synopses.samples.layers import chunks_of
 

@@ -11,8 +11,8 @@ from foresum.model.plan import Plan
 from foresum.model.table import Layout
 from foresum.model.types import INTEGERS
 from foresum.sql import Expr, KeyValues, read_expressions
-from foresum.sql.ends import only_column
-from foresum.sql.expression import NULL, column
+from foresum.sql.expressions.ends import only_column
+from foresum.sql.expressions.expression import NULL, column
 
 _PLAIN = (*(kind for kind in INTEGERS if "HUGE" not in kind), "VARCHAR")
 

@@ -32,7 +32,7 @@ from foresum.model.tasks import Probe, Read
 from foresum.scan import from_state, to_state
 from foresum.scan.columns import filtered
 from foresum.sql import read_expressions
-from foresum.sql.expression import conjoin, conjuncts
+from foresum.sql.expressions.expression import conjoin, conjuncts
 
 COLLAPSED = -1
 BIN_COLUMNS = ("least", "most", "mass", "massvar")

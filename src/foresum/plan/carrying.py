@@ -2,7 +2,7 @@
 
 import re
 
-from foresum.sql.mistake import unsupported
+from foresum.sql.syntax.mistake import unsupported
 
 _TEXT, _NAME = r"'(?:[^']|'')*+'", r'"(?:[^"]|"")*+"'
 _AS_TEXT = "INTERVAL|UHUGEINT|TIME WITH TIME ZONE|BIT|BIGNUM|UUID|JSON"

@@ -17,10 +17,10 @@ from foresum.plan.settling.serial import settle_calls, with_ties_fixed
 from foresum.plan.sharing import inlined, with_totals_as_windows
 from foresum.plan.tree import TableFacts, Tree
 from foresum.plan.trimming import trim
-from foresum.sql.drafting import no_rows
-from foresum.sql.intake import sql_types
-from foresum.sql.mistake import Mistake, pointing_into, unsupported
-from foresum.sql.pivot import Values
+from foresum.sql.syntax.drafting import no_rows
+from foresum.sql.syntax.intake import sql_types
+from foresum.sql.syntax.mistake import Mistake, pointing_into, unsupported
+from foresum.sql.syntax.pivot import Values
 
 
 def plan_query(

@@ -32,7 +32,7 @@ from foresum.planner.inputs import Source
 from foresum.planner.lineup import Lineup, line_up
 from foresum.planner.partials import Recorder
 from foresum.sql import table_names
-from foresum.sql.reads import columns_read, named_in
+from foresum.sql.syntax.reads import columns_read, named_in
 from foresum.synopses.access import Paths, access_paths, pruned_by_summaries
 
 T = TypeVar("T")

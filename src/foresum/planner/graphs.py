@@ -27,8 +27,8 @@ from foresum.plan.slicing import NoSlice
 from foresum.plan.staging.cutter import blank
 from foresum.planner.scripts import UNKNOWN_COLUMNS, Question, headline_of, reads_of
 from foresum.planner.slicing import SlicePlan, plan_slices
-from foresum.sql.pivot import Values
-from foresum.sql.summary import Summaries
+from foresum.sql.pruning.summary import Summaries
+from foresum.sql.syntax.pivot import Values
 from foresum.synopses.access import pruned_by_summaries
 from foresum.synopses.shards import segments
 from foresum.synopses.shards.access import SHARDS

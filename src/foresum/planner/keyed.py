@@ -22,7 +22,7 @@ from foresum.plan.slicing import (
     Amount,
     KeyFacts,
 )
-from foresum.sql.summary import Summaries
+from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.shards.access import SHARDS
 from foresum.synopses.shards.census import largest_key
 

@@ -12,7 +12,7 @@ from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
 from foresum.model.tasks import Held
 from foresum.planner.inputs import Source
-from foresum.sql.listing import Contest
+from foresum.sql.pruning.listing import Contest
 
 GROWTH = 4
 """So many times the chunks that are counted may be wanted."""

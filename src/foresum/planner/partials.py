@@ -35,7 +35,7 @@ from foresum.model.snapshot import Answer, Run, ShardList
 from foresum.model.units import has_shards, shards_in, units_of
 from foresum.planner.inputs import Source
 from foresum.sql import may_read_clock, prune
-from foresum.sql.sliding import Window, inside, window_of
+from foresum.sql.pruning.sliding import Window, inside, window_of
 from foresum.synopses.access import Paths
 from foresum.tables.summaries import rows_at
 

@@ -20,7 +20,7 @@ from foresum.model.types import INTEGERS
 from foresum.plan import TableFacts, lookup_facts, plan_query
 from foresum.planner.graphs import most_values
 from foresum.planner.scripts import Course, Question
-from foresum.sql.summary import Summaries
+from foresum.sql.pruning.summary import Summaries
 
 LEAST_ROWS = 2_000_000
 WIDE_BYTES = 5

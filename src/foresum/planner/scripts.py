@@ -25,7 +25,7 @@ from foresum.plan import Binder, TableFacts, lookup_facts
 from foresum.plan.leaf.compiler import check_targets
 from foresum.plan.reading.binder import stopped_clock
 from foresum.plan.staging.cutter import Script, Stage, blank, cut_up, plans_of
-from foresum.sql.reads import columns_read
+from foresum.sql.syntax.reads import columns_read
 
 T = TypeVar("T")
 Results = Mapping[str, pa.Table]

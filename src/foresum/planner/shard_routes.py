@@ -32,7 +32,7 @@ from foresum.planner.shards import ShardReads
 from foresum.planner.sweep import usual_urgent_wait
 from foresum.scheduler.placement import without
 from foresum.scheduler.pool import Machine
-from foresum.sql.summary import Summaries
+from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.shards.scouting import contest_of
 
 LEAST_GAIN = 3

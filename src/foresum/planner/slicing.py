@@ -41,7 +41,7 @@ from foresum.plan.slicing import (
 )
 from foresum.plan.tree import Scan
 from foresum.planner.keyed import KeyedTable, heavy_lists, most_by_range
-from foresum.sql.mistake import pointing_into
+from foresum.sql.syntax.mistake import pointing_into
 from foresum.synopses.shards.dealing import KEY_TYPES
 from foresum.synopses.shards.segments import can_store
 

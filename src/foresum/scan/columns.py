@@ -20,7 +20,7 @@ import re
 from msgspec.structs import replace
 
 from foresum.model.plan import Aggregate, Plan
-from foresum.sql.read import sort_key
+from foresum.sql.expressions.read import sort_key
 
 QUANTILES = ("quantile_cont", "quantile_disc")
 WEIGHTED = (*QUANTILES, "holistic")

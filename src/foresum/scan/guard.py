@@ -16,9 +16,9 @@ from foresum.engine import Engine
 from foresum.model.errors import QueryError
 from foresum.model.plan import Plan
 from foresum.model.table import Layout
-from foresum.sql.expression import conjoin, conjuncts
-from foresum.sql.parse import parse, unparse
-from foresum.sql.read import Reader
+from foresum.sql.expressions.expression import conjoin, conjuncts
+from foresum.sql.expressions.read import Reader
+from foresum.sql.syntax.parse import parse, unparse
 
 P = ParamSpec("P")
 T = TypeVar("T")

@@ -30,7 +30,7 @@ from foresum.scan.columns import (
     value_types,
 )
 from foresum.scan.source import ChunkSource
-from foresum.sql.listing import cut_off
+from foresum.sql.pruning.listing import cut_off
 
 _COLUMN = re.compile(r'\w+\."[^"]*"')
 

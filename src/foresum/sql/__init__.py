@@ -1,15 +1,15 @@
 """What is done to SQL before it is bound, and to the expressions of a plan once it is made.
 
-Before binding: `parse`, `check`, `parameters`, `views`, `pivot`, `reads` and `hiding`. A plan is
-held against a table's summaries in `limit.py`: probe, then infer.
+`syntax` parses, checks and rewrites a query, and `postgres` gives it Postgres's meaning.
+`expressions` holds a plan's scalar expressions. `pruning` holds a plan against a table's summaries.
 """
 
-from foresum.sql.check import may_read_clock
-from foresum.sql.domain import KeyValues, key_values
-from foresum.sql.expression import Expr
-from foresum.sql.intake import table_names
-from foresum.sql.limit import Limits, limits, prune
-from foresum.sql.read import read_expressions
+from foresum.sql.expressions.expression import Expr
+from foresum.sql.expressions.read import read_expressions
+from foresum.sql.pruning.domain import KeyValues, key_values
+from foresum.sql.pruning.limit import Limits, limits, prune
+from foresum.sql.syntax.check import may_read_clock
+from foresum.sql.syntax.intake import table_names
 
 __all__ = [
     "Expr",

@@ -22,7 +22,7 @@ from foresum.model.table import Table
 from foresum.model.tasks import RollupRead
 from foresum.model.units import chunk_set
 from foresum.sql import prune
-from foresum.sql.summary import Summaries
+from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.bids import Bid, Inquiry
 from foresum.synopses.excerpts.needs import Excerpt, needs_of
 from foresum.synopses.kinds import KINDS

@@ -25,7 +25,7 @@ from foresum.model.lexing import Token, literal, spell, statements
 from foresum.model.nesting import children
 from foresum.model.scales import mark
 from foresum.model.taking import taken
-from foresum.sql.intake import enum_names
+from foresum.sql.syntax.intake import enum_names
 
 PART = b"foresum.part"
 MOST_UNUSED = 1_000

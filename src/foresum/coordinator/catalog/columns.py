@@ -30,8 +30,8 @@ from foresum.model.errors import Error, TableError
 from foresum.model.job import Loan, Request
 from foresum.model.service import TableColumns
 from foresum.model.table import Table
-from foresum.sql.intake import sql_types
-from foresum.sql.mistake import suggest
+from foresum.sql.syntax.intake import sql_types
+from foresum.sql.syntax.mistake import suggest
 from foresum.tables.listing import FORMATS
 
 ABOUT_A_FILE = re.compile(

@@ -47,7 +47,7 @@ from foresum.model.job import Job, Request
 from foresum.model.service import Sent
 from foresum.model.snapshot import Manifest
 from foresum.model.statements import Change, read_statement
-from foresum.sql.intake import sql_types
+from foresum.sql.syntax.intake import sql_types
 
 Check = Callable[[], Awaitable[None]]
 """Raises if the client has hung up. Its call may then be so old that the job's id has been used,

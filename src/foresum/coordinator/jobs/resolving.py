@@ -27,7 +27,7 @@ from foresum.model.entry import Entry, is_name
 from foresum.model.errors import NotFound, QueryError
 from foresum.model.job import Request
 from foresum.model.withholding import without_views
-from foresum.sql.parse import table_key
+from foresum.sql.syntax.parse import table_key
 
 Provider = Callable[[Caller], Awaitable[pa.Table]]
 """Gives the rows that the caller may see."""

@@ -63,8 +63,8 @@ from foresum.model.purge import PURGE_BEGUN
 from foresum.model.service import Sent, Translate, Translation
 from foresum.model.statements import Change, read_statement
 from foresum.model.unload import Destination
-from foresum.sql.intake import sql_types
-from foresum.sql.parse import table_key
+from foresum.sql.syntax.intake import sql_types
+from foresum.sql.syntax.parse import table_key
 
 JOB_ID = re.compile(r"[A-Za-z0-9_-]{1,64}")
 WORD = re.compile(r"\w+")

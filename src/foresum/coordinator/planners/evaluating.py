@@ -15,11 +15,11 @@ import pyarrow as pa
 from foresum.engine import Engine
 from foresum.model.errors import QueryError
 from foresum.model.parameters import Parameter
-from foresum.sql.check import check
-from foresum.sql.mistake import pointing_into, unsupported
-from foresum.sql.parse import is_table, parse, walk
 from foresum.sql.postgres import translate
 from foresum.sql.postgres.compared import compared_types
+from foresum.sql.syntax.check import check
+from foresum.sql.syntax.mistake import pointing_into, unsupported
+from foresum.sql.syntax.parse import is_table, parse, walk
 
 ALSO = frozenset({"generate_subscripts", "COLLATE", "POSITIONAL_REFERENCE", "RECURSIVE_CTE_NODE"})
 """What tools ask of the catalog, and a job may not."""

@@ -8,7 +8,7 @@ from foresum.model.snapshot import Answer
 from foresum.planner.graphs import PreparedGraph, prepare_graph
 from foresum.scheduler import Execution, Host
 from foresum.scheduler.pool import Machine
-from foresum.sql.pivot import Values
+from foresum.sql.syntax.pivot import Values
 
 
 class PivotExecution:

@@ -78,10 +78,10 @@ from foresum.planner.outlet import WorkerOrder
 from foresum.planner.partials import Recorder, keep
 from foresum.planner.passing import would_pass
 from foresum.planner.scripts import Question, attempt
-from foresum.sql.hiding import spell_out_granted
 from foresum.sql.postgres import translate
 from foresum.sql.postgres.compared import compared_types
-from foresum.sql.reads import tables_mentioned
+from foresum.sql.syntax.hiding import spell_out_granted
+from foresum.sql.syntax.reads import tables_mentioned
 from foresum.system import Background
 from foresum.wire import Handlers, Link, dial, listen
 from foresum.wire.tls import node_context

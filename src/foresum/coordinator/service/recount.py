@@ -32,7 +32,7 @@ from foresum.model.snapshot import Manifest
 from foresum.model.synopsis import Pack, Synopsis
 from foresum.model.table import Table
 from foresum.model.tasks import KeyProbe, KeyRead, Read, Recount, Repeatable, ShardRecount
-from foresum.sql.expression import column
+from foresum.sql.expressions.expression import column
 
 
 class Inputs(NamedTuple):

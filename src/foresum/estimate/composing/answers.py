@@ -18,7 +18,7 @@ from foresum.estimate.readiness import shortfalls_of
 from foresum.estimate.tally import is_number
 from foresum.model.job import Request, Tolerance
 from foresum.model.snapshot import Answer
-from foresum.sql.parse import parse
+from foresum.sql.syntax.parse import parse
 
 
 class Demands(NamedTuple):

@@ -4,8 +4,8 @@ If it does, its bounds hold for as long as it is there. But it may outlast that 
 pads it with nulls, or another row takes the place, and the result does not show which one it is.
 """
 
-from foresum.sql.drafting import conditions, leaves
-from foresum.sql.parse import Node
+from foresum.sql.syntax.drafting import conditions, leaves
+from foresum.sql.syntax.parse import Node
 
 Name = tuple[str, str]
 """A column's relation, if that is given, and its name, in lower case. A star's is `*`."""

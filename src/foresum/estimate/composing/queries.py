@@ -17,8 +17,8 @@ from foresum.estimate.composing.rows import (
     values_of,
 )
 from foresum.estimate.composing.selects import BoundedSelect
-from foresum.sql.drafting import Drafter
-from foresum.sql.parse import Node, is_table
+from foresum.sql.syntax.drafting import Drafter
+from foresum.sql.syntax.parse import Node, is_table
 
 
 class Composer:

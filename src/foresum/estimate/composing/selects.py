@@ -18,9 +18,9 @@ from foresum.estimate.rules import rule_for
 from foresum.estimate.tally import Tally
 from foresum.fold.answer import MOST_POINTS
 from foresum.sql import Expr
-from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, outermost
-from foresum.sql.parse import Node, aggregates, is_table, walk
-from foresum.sql.read import Reader
+from foresum.sql.expressions.read import Reader
+from foresum.sql.syntax.drafting import Drafter, become, clauses, is_aggregate, outermost
+from foresum.sql.syntax.parse import Node, aggregates, is_table, walk
 
 _JOINS = {"INNER", "LEFT", "RIGHT", "OUTER", "FULL"}
 _LATERAL = {"SUBQUERY", "TABLE_FUNCTION", "EXPRESSION_LIST", "PIVOT"}

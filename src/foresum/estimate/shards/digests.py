@@ -24,7 +24,7 @@ from foresum.model.plan import Plan
 from foresum.model.shards import Sharding
 from foresum.model.snapshot import Run
 from foresum.scan.columns import value_numbers
-from foresum.sql.expression import column
+from foresum.sql.expressions.expression import column
 from foresum.synopses.shards import dealing
 
 MOST_GROUPS = 3_000

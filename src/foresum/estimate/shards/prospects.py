@@ -26,7 +26,7 @@ from foresum.model.plan import Aggregate, Plan
 from foresum.model.shards import Sharding, Shards
 from foresum.model.synopsis import Synopsis
 from foresum.model.types import is_numeric
-from foresum.sql.expression import column
+from foresum.sql.expressions.expression import column
 from foresum.synopses.shards import peaks
 from foresum.synopses.shards.peaks import ROWS
 

@@ -23,8 +23,8 @@ from foresum.model.codec import ChunkSet
 from foresum.model.shards import Shards
 from foresum.model.types import FLOATS, INTEGERS
 from foresum.sql import Expr, read_expressions
-from foresum.sql.expression import NULL, TRUE, conjuncts
-from foresum.sql.summary import Summaries, serial_of
+from foresum.sql.expressions.expression import NULL, TRUE, conjuncts
+from foresum.sql.pruning.summary import Summaries, serial_of
 from foresum.synopses.shards import peaks
 from foresum.synopses.shards.peaks import ROWS
 

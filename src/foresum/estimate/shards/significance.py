@@ -11,7 +11,7 @@ from foresum.estimate.terms import COUNT, terms_of
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
 from foresum.model.shards import Shards
-from foresum.sql.expression import column
+from foresum.sql.expressions.expression import column
 
 SWOLLEN, LEAST_GAIN = 2, 1.5
 """A shard is swollen if its largest key is so many times the usual shard's, and so many times the

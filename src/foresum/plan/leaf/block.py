@@ -8,7 +8,7 @@ from foresum.model.plan import PLACE_BITS, Listing, Order
 from foresum.plan import expressions as bound
 from foresum.plan.leaf.cut import Cut
 from foresum.plan.leaf.joins import Join
-from foresum.sql.expression import Expr, as_column
+from foresum.sql.expressions.expression import Expr, as_column
 
 PLACE = Expr("form", f"((t._chunk::BIGINT << {PLACE_BITS}) + row_number() OVER ())")
 """Of a matching row."""

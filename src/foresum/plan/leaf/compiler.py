@@ -24,10 +24,10 @@ from foresum.plan.printer import renumbered
 from foresum.plan.query import written_tree
 from foresum.plan.settling.serial import serial_sql
 from foresum.plan.tree import Rel, Scan, TableFacts, Tree
-from foresum.sql.expression import Expr, conjoin, conjuncts
-from foresum.sql.fallible import partition
-from foresum.sql.mistake import Mistake, pointing_into, suggest, unsupported
-from foresum.sql.read import sort_key
+from foresum.sql.expressions.expression import Expr, conjoin, conjuncts
+from foresum.sql.expressions.fallible import partition
+from foresum.sql.expressions.read import sort_key
+from foresum.sql.syntax.mistake import Mistake, pointing_into, suggest, unsupported
 
 _CORE = "_core"
 

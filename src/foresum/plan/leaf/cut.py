@@ -5,7 +5,7 @@ from copy import copy
 from foresum.model.macros import ROUNDED_SUM
 from foresum.model.plan import Listing
 from foresum.plan.leaf.reduce import Primitive, reduce
-from foresum.sql.expression import NULL, Expr, cast, operator
+from foresum.sql.expressions.expression import NULL, Expr, cast, operator
 
 
 class Cut:

@@ -10,8 +10,8 @@ from typing import NamedTuple
 
 from foresum.model.types import INTEGERS
 from foresum.plan.leaf.joins import Join
-from foresum.sql.expression import BETWEEN, Expr, conjuncts, operator
-from foresum.sql.probe import MIRRORS
+from foresum.sql.expressions.expression import BETWEEN, Expr, conjuncts, operator
+from foresum.sql.pruning.probe import MIRRORS
 
 Types = Callable[[list[str]], list[str]]
 """Gives the types of some expressions over the joined rows."""

@@ -23,8 +23,16 @@ from foresum.plan.leaf.typer import Typer
 from foresum.plan.printer import renumbered, subquery_sql, unnest_items, with_names
 from foresum.plan.settling.serial import serial_sql
 from foresum.plan.tree import Rel, Tree
-from foresum.sql.expression import TRUE, Expr, Kind, as_column, column, conjoin, verbatim
-from foresum.sql.read import sort_expression
+from foresum.sql.expressions.expression import (
+    TRUE,
+    Expr,
+    Kind,
+    as_column,
+    column,
+    conjoin,
+    verbatim,
+)
+from foresum.sql.expressions.read import sort_expression
 
 Columns = dict[bound.Expr, Expr]
 

@@ -10,8 +10,8 @@ from typing import NamedTuple
 
 from foresum.model.macros import ROUNDED_PARTS, SUM_PARTS
 from foresum.model.types import FLOATS
-from foresum.sql.expression import Expr, verbatim
-from foresum.sql.read import sort_expression
+from foresum.sql.expressions.expression import Expr, verbatim
+from foresum.sql.expressions.read import sort_expression
 
 _SAME_WITH_REPEATS = ("bit_and", "bit_or")
 _COUNTING = {

@@ -9,9 +9,18 @@ from foresum.engine import Engine
 from foresum.model.macros import PRODUCT_ERROR
 from foresum.model.plan import Function
 from foresum.plan.leaf.holistic import Holistic, holistic
-from foresum.sql.expression import NULL, ONE, TRUE, Expr, cast, conjoin, not_null, operator
-from foresum.sql.mistake import unsupported
-from foresum.sql.read import read_expressions, sort_expression
+from foresum.sql.expressions.expression import (
+    NULL,
+    ONE,
+    TRUE,
+    Expr,
+    cast,
+    conjoin,
+    not_null,
+    operator,
+)
+from foresum.sql.expressions.read import read_expressions, sort_expression
+from foresum.sql.syntax.mistake import unsupported
 
 
 class Primitive(NamedTuple):

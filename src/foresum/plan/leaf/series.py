@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from foresum.model.plan import Key
 from foresum.model.table import Column
 from foresum.model.types import is_moment
-from foresum.sql.expression import Expr, conjuncts
+from foresum.sql.expressions.expression import Expr, conjuncts
 
 _MEMBERSHIP = {"contains", "list_contains", "array_contains", "list_has", "array_has"}
 

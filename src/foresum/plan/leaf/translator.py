@@ -5,8 +5,8 @@ from collections.abc import Mapping
 
 from foresum.plan import expressions as bound
 from foresum.plan.tree import Window
-from foresum.sql.expression import BETWEEN, NULL, TRUE, Expr, as_column, operator
-from foresum.sql.functions import OPERATORS
+from foresum.sql.expressions.expression import BETWEEN, NULL, TRUE, Expr, as_column, operator
+from foresum.sql.syntax.functions import OPERATORS
 
 _OPERATORS = OPERATORS | {"AND", "OR", "NOT", "IN", "IS NULL", "=", "<>", "<", "<=", ">"}
 _OPERATORS |= {">=", "IS DISTINCT FROM", "IS NOT DISTINCT FROM"}

@@ -9,7 +9,7 @@ from foresum.model.plan import Plan
 from foresum.model.types import FLOATS, has_twins
 from foresum.plan.leaf.block import Block
 from foresum.plan.leaf.reduce import Primitive
-from foresum.sql.expression import Expr, cast, operator
+from foresum.sql.expressions.expression import Expr, cast, operator
 
 
 def told_apart(primitive: Primitive, kind: str) -> Primitive:

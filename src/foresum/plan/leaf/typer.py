@@ -17,12 +17,12 @@ from foresum.plan.leaf.holistic import rounded_once
 from foresum.plan.leaf.joins import Join
 from foresum.plan.leaf.reduce import Primitive
 from foresum.plan.leaf.twins import told_apart
-from foresum.sql.cutoffs import cutoff_of
-from foresum.sql.drafting import no_rows
-from foresum.sql.expression import BETWEEN, TRUE, Expr, cast, conjuncts, operator
-from foresum.sql.fallible import partition
-from foresum.sql.mistake import Mistake, unsupported
-from foresum.sql.summary import serial_of
+from foresum.sql.expressions.expression import BETWEEN, TRUE, Expr, cast, conjuncts, operator
+from foresum.sql.expressions.fallible import partition
+from foresum.sql.pruning.cutoffs import cutoff_of
+from foresum.sql.pruning.summary import serial_of
+from foresum.sql.syntax.drafting import no_rows
+from foresum.sql.syntax.mistake import Mistake, unsupported
 
 T = TypeVar("T")
 

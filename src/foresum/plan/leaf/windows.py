@@ -12,7 +12,7 @@ from dataclasses import replace
 
 from foresum.model.types import FLOATS
 from foresum.plan.leaf.block import Block
-from foresum.sql.expression import Expr
+from foresum.sql.expressions.expression import Expr
 
 BY_PEERS = {"rank", "dense_rank", "percent_rank", "cume_dist"}
 _BY_PLACE = {"row_number", "ntile", "lag", "lead", "first_value"}

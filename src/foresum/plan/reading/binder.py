@@ -25,11 +25,11 @@ from foresum.plan.reading.written import WrittenReader
 from foresum.plan.reading.written_scope import MARGIN, Places, macros
 from foresum.plan.tree import Filter, Project, TableFacts, Tree
 from foresum.plan.trimming import trim
-from foresum.sql.drafting import no_rows
-from foresum.sql.functions import CLOCKS
-from foresum.sql.mistake import Mistake, pointing_into, suggest, unsupported
-from foresum.sql.parse import table_key
-from foresum.sql.pivot import MOST_COLUMNS, Values
+from foresum.sql.syntax.drafting import no_rows
+from foresum.sql.syntax.functions import CLOCKS
+from foresum.sql.syntax.mistake import Mistake, pointing_into, suggest, unsupported
+from foresum.sql.syntax.parse import table_key
+from foresum.sql.syntax.pivot import MOST_COLUMNS, Values
 
 PASSES = (
     "expression_rewriter",

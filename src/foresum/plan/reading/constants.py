@@ -9,7 +9,7 @@ from uuid import UUID
 from foresum.engine import literal, quote
 from foresum.model.types import FLOATS, INTEGERS
 from foresum.plan.reading.fields import Node
-from foresum.sql.mistake import unsupported
+from foresum.sql.syntax.mistake import unsupported
 
 _EPOCH = datetime(1970, 1, 1)
 _DAY = 86_400 * 10**9

@@ -6,7 +6,7 @@ the query is refused. So is one whose field has another value than the only one 
 
 from typing import Any
 
-from foresum.sql.mistake import unsupported
+from foresum.sql.syntax.mistake import unsupported
 
 Node = dict[str, Any]
 

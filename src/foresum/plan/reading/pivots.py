@@ -5,11 +5,11 @@ from collections.abc import Sequence
 
 from foresum.engine import Engine, literal
 from foresum.model.scales import MARK_IN_TYPE
-from foresum.sql import pivot
-from foresum.sql.drafting import Drafter, as_subquery, become, is_aggregate
-from foresum.sql.inline import inline
-from foresum.sql.mistake import unsupported
-from foresum.sql.parse import Node, children, parse, unparse, walk
+from foresum.sql.syntax import pivot
+from foresum.sql.syntax.drafting import Drafter, as_subquery, become, is_aggregate
+from foresum.sql.syntax.inline import inline
+from foresum.sql.syntax.mistake import unsupported
+from foresum.sql.syntax.parse import Node, children, parse, unparse, walk
 
 LIST_THEM = "List its values with IN."
 _WITHOUT_TIES = {"count", "count_star", "count_if", "sum", "avg", "min", "max"}

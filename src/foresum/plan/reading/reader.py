@@ -35,7 +35,7 @@ from foresum.plan.tree import (
     adding,
     first_rows,
 )
-from foresum.sql.mistake import unsupported
+from foresum.sql.syntax.mistake import unsupported
 
 STAND_IN = "repeat_row"
 """The table function that stands for a table. Its last argument is the table's name."""

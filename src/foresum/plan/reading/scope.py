@@ -26,7 +26,7 @@ from foresum.plan.expressions import (
 from foresum.plan.reading.constants import constant_sql, number_sql, type_sql
 from foresum.plan.reading.fields import Node, check_fields
 from foresum.plan.tree import NULL_SAFE
-from foresum.sql.mistake import unsupported
+from foresum.sql.syntax.mistake import unsupported
 
 COMPARISONS = {
     "COMPARE_EQUAL": "=",

@@ -12,13 +12,13 @@ from foresum.engine import Engine
 from foresum.model.parameters import Parameters
 from foresum.plan.reading.written_scope import UNFOLDED
 from foresum.plan.tree import TableFacts
-from foresum.sql.check import check_nodes
-from foresum.sql.drafting import Drafter, become
-from foresum.sql.expression import MOST_NODES
-from foresum.sql.inline import inline
-from foresum.sql.mistake import Mistake, pointing_into, suggest, unsupported
-from foresum.sql.parameters import fill, has_marks
-from foresum.sql.parse import (
+from foresum.sql.expressions.expression import MOST_NODES
+from foresum.sql.syntax.check import check_nodes
+from foresum.sql.syntax.drafting import Drafter, become
+from foresum.sql.syntax.inline import inline
+from foresum.sql.syntax.mistake import Mistake, pointing_into, suggest, unsupported
+from foresum.sql.syntax.parameters import fill, has_marks
+from foresum.sql.syntax.parse import (
     Node,
     is_table,
     keep_names,

@@ -40,7 +40,7 @@ from foresum.plan.tree import (
     adding,
     outer_columns,
 )
-from foresum.sql.mistake import unsupported
+from foresum.sql.syntax.mistake import unsupported
 
 
 class WrittenReader(Reader):

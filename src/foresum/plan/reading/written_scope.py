@@ -27,9 +27,9 @@ from foresum.plan.expressions import (
 from foresum.plan.reading.constants import literal_sql, type_sql
 from foresum.plan.reading.fields import UNSET, Node
 from foresum.plan.reading.scope import Bindings, Scope
-from foresum.sql.expression import BETWEEN
-from foresum.sql.functions import AGGREGATES
-from foresum.sql.parse import walk
+from foresum.sql.expressions.expression import BETWEEN
+from foresum.sql.syntax.functions import AGGREGATES
+from foresum.sql.syntax.parse import walk
 
 MARGIN = " " * 1000
 """It goes before the text, so that no place in it is also a place in one of DuckDB's macros."""

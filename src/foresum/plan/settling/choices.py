@@ -24,7 +24,7 @@ from foresum.plan.fallible import may_fail
 from foresum.plan.lowering import Lowering
 from foresum.plan.settling.order import Keys, sort_key, total
 from foresum.plan.settling.sums import is_made_exact
-from foresum.sql.mistake import unsupported
+from foresum.sql.syntax.mistake import unsupported
 
 ENDS = ("first", "last")
 LISTS = ("list", "string_agg")

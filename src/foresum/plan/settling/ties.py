@@ -29,7 +29,7 @@ from foresum.plan.tree import (
     adding,
     first_rows,
 )
-from foresum.sql.mistake import unsupported
+from foresum.sql.syntax.mistake import unsupported
 
 Ordered = tuple[Rel, Order]
 

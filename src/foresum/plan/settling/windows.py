@@ -6,7 +6,7 @@ from foresum.plan.expressions import Call, Expr, Namer
 from foresum.plan.settling.choices import ENDS, LISTS, Choices
 from foresum.plan.settling.order import Keys, Order, total
 from foresum.plan.tree import Rel, Window
-from foresum.sql.mistake import unsupported
+from foresum.sql.syntax.mistake import unsupported
 
 RANKS = ("rank", "dense_rank", "percent_rank", "cume_dist")
 """These give one value to rows that tie."""

@@ -48,9 +48,9 @@ from foresum.plan.tree import (
     outer_columns,
 )
 from foresum.plan.trimming import trim
-from foresum.sql.mistake import Mistake, pointing_into, unsupported
-from foresum.sql.parse import table_key
-from foresum.sql.pivot import Values
+from foresum.sql.syntax.mistake import Mistake, pointing_into, unsupported
+from foresum.sql.syntax.parse import table_key
+from foresum.sql.syntax.pivot import Values
 
 MOST_STAGES = 64
 LOOKUP_LIMIT = "limits.lookup_mb"

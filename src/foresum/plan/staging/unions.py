@@ -27,7 +27,7 @@ from foresum.plan.tree import (
     adding,
     keeping,
 )
-from foresum.sql.mistake import unsupported
+from foresum.sql.syntax.mistake import unsupported
 
 TERMS = 3
 """The doubles in which an arm hands on its sum. They hold 159 of its bits at least."""

@@ -17,7 +17,7 @@ from foresum.scan.decode import Texts, Unsupported, arrow_type
 from foresum.scan.kernel.rows import Node
 from foresum.scan.kernel.translate import Memos, Translator
 from foresum.sql import Expr
-from foresum.sql.expression import TRUE, conjuncts
+from foresum.sql.expressions.expression import TRUE, conjuncts
 
 MOST_ENTRIES, MOST_TEXTS, MOST_TEXT_BYTES = 20_000, 2**18, 2**24
 """Past any of these, the cache starts again."""

@@ -22,9 +22,9 @@ from foresum.scan.kernel import nodes
 from foresum.scan.kernel.lookup import Lookup, Memo, Recipe
 from foresum.scan.kernel.rows import Node
 from foresum.sql import Expr, read_expressions
-from foresum.sql.cutoffs import micros_of
-from foresum.sql.ends import ZONE_STEP, Grains
-from foresum.sql.expression import BETWEEN, cast, operator
+from foresum.sql.expressions.ends import ZONE_STEP, Grains
+from foresum.sql.expressions.expression import BETWEEN, cast, operator
+from foresum.sql.pruning.cutoffs import micros_of
 
 _TICKS_A_MINUTE = {"TIMESTAMP_S": 60, "TIMESTAMP_MS": 60 * 10**3, "TIMESTAMP_NS": 60 * 10**9}
 _MOMENTS = {"TIMESTAMP", "TIMESTAMP WITH TIME ZONE"}

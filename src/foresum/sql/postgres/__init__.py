@@ -14,13 +14,13 @@ from foresum.engine import Engine
 from foresum.model.errors import QueryError
 from foresum.model.parameters import Parameter
 from foresum.model.service import Translation
-from foresum.sql.check import check
-from foresum.sql.drafting import become
-from foresum.sql.mistake import pointing_into
-from foresum.sql.parse import Node, keep_names, name_items, unparse, walk
 from foresum.sql.postgres import comparisons, lists, numbers, ordering, texts, times
 from foresum.sql.postgres.kinds import TRACED
 from foresum.sql.postgres.reading import Reading, Rule, form_of
+from foresum.sql.syntax.check import check
+from foresum.sql.syntax.drafting import become
+from foresum.sql.syntax.mistake import pointing_into
+from foresum.sql.syntax.parse import Node, keep_names, name_items, unparse, walk
 
 _RULES: list[Mapping[str, Rule]] = [
     numbers.RULES,

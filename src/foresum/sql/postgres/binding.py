@@ -21,10 +21,10 @@ from foresum.engine import Engine, literal, quote
 from foresum.model.errors import QueryError
 from foresum.model.parameters import Parameter
 from foresum.model.table import Column
-from foresum.sql.drafting import is_aggregate, no_rows, shape
-from foresum.sql.functions import CLOCKS
-from foresum.sql.parameters import fill
-from foresum.sql.parse import Node, is_table, parse, stored_name, unparse, walk
+from foresum.sql.syntax.drafting import is_aggregate, no_rows, shape
+from foresum.sql.syntax.functions import CLOCKS
+from foresum.sql.syntax.parameters import fill
+from foresum.sql.syntax.parse import Node, is_table, parse, stored_name, unparse, walk
 
 _MARK = "operand of unknown type"
 _PARTS = "SELECT CASE WHEN '' THEN 0 END FROM t PIVOT (count(*) FOR k IN (NULL))"

@@ -12,12 +12,12 @@ import pyarrow as pa
 from foresum.engine import Engine, quote
 from foresum.model.parameters import Parameter
 from foresum.model.service import Translation
-from foresum.sql.check import check
-from foresum.sql.drafting import no_rows
-from foresum.sql.mistake import pointing_into
-from foresum.sql.parse import Node, walk
 from foresum.sql.postgres.binding import operand_types
 from foresum.sql.postgres.reading import COMPARISONS, Reading, form_of, operands
+from foresum.sql.syntax.check import check
+from foresum.sql.syntax.drafting import no_rows
+from foresum.sql.syntax.mistake import pointing_into
+from foresum.sql.syntax.parse import Node, walk
 
 
 def compared_types(

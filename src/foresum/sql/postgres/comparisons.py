@@ -2,7 +2,6 @@
 
 import re
 
-from foresum.sql.parse import Node
 from foresum.sql.postgres.kinds import Kind, kind_of
 from foresum.sql.postgres.reading import (
     COMPARISONS,
@@ -12,6 +11,7 @@ from foresum.sql.postgres.reading import (
     operands,
     with_operands,
 )
+from foresum.sql.syntax.parse import Node
 
 _SIGNS = {
     "COMPARE_LESSTHAN": "<",

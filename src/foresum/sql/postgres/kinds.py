@@ -7,8 +7,8 @@ a mean or a quotient of exact numbers is a DOUBLE there and a `numeric` in Postg
 from enum import IntEnum
 
 from foresum.model.types import INTEGERS
-from foresum.sql.parse import Node
 from foresum.sql.postgres.reading import FLOATS, Reading, form_of, operands
+from foresum.sql.syntax.parse import Node
 
 
 class Kind(IntEnum):

@@ -1,8 +1,8 @@
 """Arrays, where they are null or empty, or are counted from their end."""
 
-from foresum.sql.mistake import unsupported
-from foresum.sql.parse import Node, place, unnested, walk
 from foresum.sql.postgres.reading import Reading, Rule, form_of, operands
+from foresum.sql.syntax.mistake import unsupported
+from foresum.sql.syntax.parse import Node, place, unnested, walk
 
 _OF_TWO = {
     "array_length": "nullif(array_length(_0, _1), 0)",

@@ -15,8 +15,6 @@ from fractions import Fraction
 
 from foresum.model.parameters import Typed
 from foresum.model.types import INTEGERS
-from foresum.sql.mistake import unsupported
-from foresum.sql.parse import Node, place, walk
 from foresum.sql.postgres.kinds import TRACED, WHOLE, Kind, kind_of
 from foresum.sql.postgres.reading import (
     COMPARISONS,
@@ -27,6 +25,8 @@ from foresum.sql.postgres.reading import (
     with_operands,
 )
 from foresum.sql.postgres.times import has_fraction
+from foresum.sql.syntax.mistake import unsupported
+from foresum.sql.syntax.parse import Node, place, walk
 
 DIGITS, PLACES, MOST_DIGITS = 18, 3, 38
 """DuckDB's bare DECIMAL has the first two. A product of such decimals overflows at 18 digits."""

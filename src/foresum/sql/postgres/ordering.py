@@ -2,8 +2,8 @@
 
 from collections.abc import Iterator
 
-from foresum.sql.parse import Node, placed, position, walk
 from foresum.sql.postgres.reading import Reading, form_of, output_name
+from foresum.sql.syntax.parse import Node, placed, position, walk
 
 _LISTING = "array_agg", "string_agg"
 """Postgres's aggregates whose values turn on where nulls are sorted."""

@@ -10,9 +10,9 @@ import pyarrow as pa
 from foresum.engine import Engine
 from foresum.model.errors import QueryError
 from foresum.model.parameters import Parameter, Typed
-from foresum.sql.drafting import leaves
-from foresum.sql.parse import Node, children, parse, table_key, walk
 from foresum.sql.postgres.binding import operand_types
+from foresum.sql.syntax.drafting import leaves
+from foresum.sql.syntax.parse import Node, children, parse, table_key, walk
 
 Rule = Callable[["Reading", Node], Node | None]
 """Gives a node's replacement, or None to leave it. It raises `Mistake` to refuse it, and changes

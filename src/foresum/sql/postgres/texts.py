@@ -3,11 +3,11 @@
 import re
 
 from foresum.engine import literal
-from foresum.sql.mistake import unsupported
-from foresum.sql.parse import Node, place
 from foresum.sql.postgres.kinds import Kind, kind_of
 from foresum.sql.postgres.numbers import MOST_DIGITS, ROUNDINGS, is_bare, is_in_double
 from foresum.sql.postgres.reading import Reading, Rule, form_of, operands, with_operands
+from foresum.sql.syntax.mistake import unsupported
+from foresum.sql.syntax.parse import Node, place
 
 _LIKES = {"~~": "like", "~~*": "ilike", "!~~": "not_like", "!~~*": "not_ilike"}
 _PART = re.compile(r"\\.|\[\^?\]?(?:\[:\w+:\]|\\.|[^]])*\]|\(\?|.", re.DOTALL)

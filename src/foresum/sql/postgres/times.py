@@ -3,9 +3,9 @@
 import re
 
 from foresum.engine import literal
-from foresum.sql.mistake import unsupported
-from foresum.sql.parse import Node, place
 from foresum.sql.postgres.reading import COMPARISONS, Reading, Rule, form_of, operands
+from foresum.sql.syntax.mistake import unsupported
+from foresum.sql.syntax.parse import Node, place
 
 _MICROSECONDS = dict.fromkeys(("second", "seconds", "sec", "secs", "s"), 10**6)
 _MICROSECONDS |= dict.fromkeys(("millisecond", "milliseconds", "msec", "msecs", "ms"), 10**3)

@@ -17,7 +17,7 @@ from foresum.model.plan import Aggregate, Plan
 from foresum.model.synopsis import Pack
 from foresum.model.types import INTEGERS
 from foresum.sql import Expr, read_expressions
-from foresum.sql.expression import NULL
+from foresum.sql.expressions.expression import NULL
 from foresum.synopses.bids import Inquiry
 from foresum.synopses.excerpts.keys import hash_check
 from foresum.synopses.excerpts.rounding import is_only_compared

@@ -15,7 +15,7 @@ from foresum.model.synopsis import Pack, Synopsis
 from foresum.model.table import Table
 from foresum.model.tasks import RollupRead
 from foresum.model.units import chunk_set, places_of
-from foresum.sql.summary import Summaries
+from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.bids import Bid, Inquiry, Offer
 from foresum.synopses.rollups.buckets import Numbers, stretches
 from foresum.synopses.rollups.layout import demand_key

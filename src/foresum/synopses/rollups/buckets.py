@@ -19,10 +19,10 @@ from foresum.model.errors import QueryError
 from foresum.model.rollup import UNITS, WHOLE
 from foresum.model.table import Column
 from foresum.sql import Expr
-from foresum.sql.cutoffs import Cutoff, cutoff_of
-from foresum.sql.ends import DAY, ZONE_STEP, Grains, only_column, thresholds
-from foresum.sql.span import Flags
-from foresum.sql.summary import Summaries, serial_of
+from foresum.sql.expressions.ends import DAY, ZONE_STEP, Grains, only_column, thresholds
+from foresum.sql.pruning.cutoffs import Cutoff, cutoff_of
+from foresum.sql.pruning.span import Flags
+from foresum.sql.pruning.summary import Summaries, serial_of
 from foresum.synopses.rollups.layout import is_time
 
 Integers = npt.NDArray[np.int64]

@@ -27,9 +27,9 @@ from foresum.model.synopsis import Synopsis
 from foresum.model.table import Layout
 from foresum.model.tasks import CoverRead, RollupRead
 from foresum.sql import Expr, read_expressions
-from foresum.sql.expression import column, conjoin, conjuncts
-from foresum.sql.fallible import partition
-from foresum.sql.summary import Summaries
+from foresum.sql.expressions.expression import column, conjoin, conjuncts
+from foresum.sql.expressions.fallible import partition
+from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.bids import Inquiry
 from foresum.synopses.rollups import reading
 from foresum.synopses.rollups.access import smallest_first

@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from foresum.model.codec import encode
 from foresum.model.table import Column, Layout
-from foresum.sql.summary import Summaries
+from foresum.sql.pruning.summary import Summaries
 
 STATE = "_state "
 """Comes before the name of a state's column, where a query reads it beside the table's own."""

@@ -20,9 +20,9 @@ from foresum.model.table import Layout
 from foresum.model.types import INTEGERS, decimal_scale
 from foresum.scan.columns import counts_every_row, is_inexact, value_types
 from foresum.sql import Expr, read_expressions
-from foresum.sql.expression import NULL
-from foresum.sql.parse import parse
-from foresum.sql.read import Reader
+from foresum.sql.expressions.expression import NULL
+from foresum.sql.expressions.read import Reader
+from foresum.sql.syntax.parse import parse
 from foresum.synopses.rollups.buckets import Term, terms_of
 from foresum.synopses.rollups.layout import can_be_key, can_measure
 

@@ -21,8 +21,8 @@ from msgspec.structs import replace
 from foresum.model.codec import ChunkSet
 from foresum.model.synopsis import Pack, Synopsis
 from foresum.model.table import Table
-from foresum.sql.ends import DAY
-from foresum.sql.summary import Summaries
+from foresum.sql.expressions.ends import DAY
+from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.rollups.layout import is_time
 
 FANOUT = 4

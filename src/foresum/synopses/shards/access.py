@@ -19,10 +19,10 @@ from foresum.model.tasks import RollupRead, ShardRead
 from foresum.model.types import FLOATS
 from foresum.model.units import places_of
 from foresum.sql import Expr, read_expressions
-from foresum.sql.ends import only_column
-from foresum.sql.expression import column, conjuncts
-from foresum.sql.fallible import partition
-from foresum.sql.summary import Summaries
+from foresum.sql.expressions.ends import only_column
+from foresum.sql.expressions.expression import column, conjuncts
+from foresum.sql.expressions.fallible import partition
+from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.bids import Inquiry
 from foresum.synopses.shards.effort import decoding_cpu, effort_of, share_met
 from foresum.synopses.shards.segments import serves, translate

@@ -15,8 +15,8 @@ from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
 from foresum.model.shards import Design, Shards, Span
 from foresum.model.types import INTEGERS, is_moment
-from foresum.sql.expression import column
-from foresum.sql.summary import Summaries
+from foresum.sql.expressions.expression import column
+from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.shards.segments.machine import LEAF_ROWS
 from foresum.synopses.shards.segments.programs import program_of
 

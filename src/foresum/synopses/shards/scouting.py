@@ -29,8 +29,8 @@ from foresum.model.types import FLOATS, INTEGERS
 from foresum.scan.decode import Unsupported
 from foresum.scan.kernel.formulas import Formula
 from foresum.sql import limits, read_expressions
-from foresum.sql.expression import column
-from foresum.sql.fallible import partition
+from foresum.sql.expressions.expression import column
+from foresum.sql.expressions.fallible import partition
 from foresum.synopses.shards.segments import Meter, Query, ShardScan, Shelf, translate
 from foresum.synopses.shards.segments.assembly import MOST_MEMBERS, Assembly, Source
 from foresum.synopses.shards.segments.machine import BOTTOM, LEAF_ROWS

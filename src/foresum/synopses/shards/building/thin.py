@@ -31,7 +31,7 @@ from foresum.model.shards import (
 from foresum.model.synopsis import Choice, Synopsis
 from foresum.model.table import Table
 from foresum.model.types import is_numeric
-from foresum.sql.summary import Summaries
+from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.samples.weights import names_a_thing
 from foresum.synopses.shards import census
 from foresum.synopses.shards.building import spans

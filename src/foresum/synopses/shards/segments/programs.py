@@ -14,8 +14,8 @@ from foresum.scan.decode import Unsupported
 from foresum.scan.kernel.formulas import Formula, formula_of
 from foresum.scan.kernel.program import Function, programs_of
 from foresum.sql import read_expressions
-from foresum.sql.ends import only_column
-from foresum.sql.expression import conjuncts
+from foresum.sql.expressions.ends import only_column
+from foresum.sql.expressions.expression import conjuncts
 
 
 class Measure(Struct, frozen=True, array_like=True):

@@ -18,7 +18,7 @@ from foresum.model.codec import encode
 from foresum.model.plan import Plan
 from foresum.model.shortcuts import SPARING
 from foresum.scan.kernel.formulas import Formula
-from foresum.sql.summary import Summaries
+from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.shards.segments import lowering
 from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments.assembly import Assembly

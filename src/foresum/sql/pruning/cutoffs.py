@@ -9,7 +9,7 @@ from contextlib import suppress
 from datetime import datetime, timedelta
 from typing import NamedTuple
 
-from foresum.sql.expression import Expr
+from foresum.sql.expressions.expression import Expr
 
 _PLAIN = re.compile(r"\d{4}-\d\d-\d\d( \d\d:\d\d:\d\d)?", re.ASCII)
 _EPOCH = datetime.fromisoformat("1970-01-01")

@@ -15,12 +15,12 @@ import numpy as np
 
 from foresum.model.synopsis import Recipe
 from foresum.model.types import FLOATS, INTEGERS
-from foresum.sql import span, times
-from foresum.sql.ends import are_alike
-from foresum.sql.expression import BETWEEN, NULL, TRUE, Expr, not_null, operator
-from foresum.sql.probe import MIRRORS, OPPOSITES, Test
-from foresum.sql.span import Flags, Floats, Span
-from foresum.sql.summary import Summaries
+from foresum.sql.expressions.ends import are_alike
+from foresum.sql.expressions.expression import BETWEEN, NULL, TRUE, Expr, not_null, operator
+from foresum.sql.pruning import span, times
+from foresum.sql.pruning.probe import MIRRORS, OPPOSITES, Test
+from foresum.sql.pruning.span import Flags, Floats, Span
+from foresum.sql.pruning.summary import Summaries
 
 MOST_STEPS = 5_000
 """After this many, the rest of a huge expression is taken as unknown."""

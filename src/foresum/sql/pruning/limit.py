@@ -19,14 +19,14 @@ from foresum.model.shortcuts import PRUNING
 from foresum.model.synopsis import Recipe
 from foresum.model.table import Layout
 from foresum.model.types import is_numeric
-from foresum.sql import span
-from foresum.sql.expression import conjoin, conjuncts
-from foresum.sql.fallible import partition
-from foresum.sql.infer import Inference, simplify, tests
-from foresum.sql.probe import probe
-from foresum.sql.read import read_expressions
-from foresum.sql.span import Flags, Floats, Span
-from foresum.sql.summary import Summaries
+from foresum.sql.expressions.expression import conjoin, conjuncts
+from foresum.sql.expressions.fallible import partition
+from foresum.sql.expressions.read import read_expressions
+from foresum.sql.pruning import span
+from foresum.sql.pruning.infer import Inference, simplify, tests
+from foresum.sql.pruning.probe import probe
+from foresum.sql.pruning.span import Flags, Floats, Span
+from foresum.sql.pruning.summary import Summaries
 
 _LEAST_SQUARABLE = 1e-140
 """Smaller values would seem to have no variance, so no sample may bound them."""

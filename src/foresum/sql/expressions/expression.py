@@ -21,7 +21,7 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 from foresum.engine import quote
-from foresum.sql.mistake import Mistake
+from foresum.sql.syntax.mistake import Mistake
 
 Kind = Literal[
     "name",

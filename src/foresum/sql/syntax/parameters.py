@@ -10,8 +10,8 @@ from collections.abc import Iterator, Mapping
 
 from foresum.engine import literal, quote
 from foresum.model.parameters import Parameter, Parameters, Typed, integer_type
-from foresum.sql.mistake import Mistake
-from foresum.sql.parse import Node, place, walk
+from foresum.sql.syntax.mistake import Mistake
+from foresum.sql.syntax.parse import Node, place, walk
 
 _PLAIN_NUMBER = re.compile(r"-?\d{1,18}(\.\d{1,18})?")
 _LONG = re.compile(r"-?[0-9]{1,18}")

@@ -8,9 +8,9 @@ every machine.
 import re
 from collections.abc import Iterable, Set
 
-from foresum.sql.functions import AGGREGATES, CLOCKS, SCALARS, WINDOWS
-from foresum.sql.mistake import Mistake, suggest, unsupported
-from foresum.sql.parse import Node, place, walk
+from foresum.sql.syntax.functions import AGGREGATES, CLOCKS, SCALARS, WINDOWS
+from foresum.sql.syntax.mistake import Mistake, suggest, unsupported
+from foresum.sql.syntax.parse import Node, place, walk
 
 _FUNCTIONS = SCALARS | AGGREGATES | WINDOWS | CLOCKS.keys() | {"unnest"}
 _EXPRESSIONS = {

@@ -15,12 +15,12 @@ from foresum.model.macros import WHOLE_MICROS
 from foresum.model.plan import Plan
 from foresum.model.table import Layout
 from foresum.model.types import INTEGERS, is_moment
-from foresum.sql.expression import BETWEEN, Expr, conjuncts
-from foresum.sql.fallible import partition
-from foresum.sql.probe import probe
-from foresum.sql.read import read_expressions
-from foresum.sql.span import Flags, Floats
-from foresum.sql.summary import Summaries
+from foresum.sql.expressions.expression import BETWEEN, Expr, conjuncts
+from foresum.sql.expressions.fallible import partition
+from foresum.sql.expressions.read import read_expressions
+from foresum.sql.pruning.probe import probe
+from foresum.sql.pruning.span import Flags, Floats
+from foresum.sql.pruning.summary import Summaries
 
 _RANGES = {"<", "<=", ">", ">=", BETWEEN}
 _ROUNDINGS = {"date", "date_trunc", "datetrunc", WHOLE_MICROS}

@@ -23,10 +23,10 @@ from foresum.model.rows import Rows
 from foresum.model.table import Table
 from foresum.model.tasks import Held
 from foresum.model.types import FLOATS, is_moment, is_numeric
-from foresum.sql.expression import Expr, column
-from foresum.sql.limit import prune
-from foresum.sql.read import read_expressions, sort_key
-from foresum.sql.summary import Summaries
+from foresum.sql.expressions.expression import Expr, column
+from foresum.sql.expressions.read import read_expressions, sort_key
+from foresum.sql.pruning.limit import prune
+from foresum.sql.pruning.summary import Summaries
 
 
 class Contest:

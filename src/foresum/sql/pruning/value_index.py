@@ -11,8 +11,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from foresum.model.types import FLOATS
-from foresum.sql.span import Flags
-from foresum.sql.summary import Summaries
+from foresum.sql.pruning.span import Flags
+from foresum.sql.pruning.summary import Summaries
 
 Places = npt.NDArray[np.intp]
 

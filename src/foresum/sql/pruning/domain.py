@@ -18,12 +18,12 @@ from foresum.model.errors import QueryError
 from foresum.model.plan import Key, Plan
 from foresum.model.table import Layout
 from foresum.model.types import FLOATS, INTEGERS, is_moment
-from foresum.sql.ends import DAY, ZONED, Grains, only_column, thresholds
-from foresum.sql.expression import Expr, column, conjuncts
-from foresum.sql.infer import simplify
-from foresum.sql.read import read_expressions
-from foresum.sql.span import Flags, Floats
-from foresum.sql.summary import Summaries
+from foresum.sql.expressions.ends import DAY, ZONED, Grains, only_column, thresholds
+from foresum.sql.expressions.expression import Expr, column, conjuncts
+from foresum.sql.expressions.read import read_expressions
+from foresum.sql.pruning.infer import simplify
+from foresum.sql.pruning.span import Flags, Floats
+from foresum.sql.pruning.summary import Summaries
 
 Places = npt.NDArray[np.intp]
 

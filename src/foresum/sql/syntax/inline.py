@@ -5,8 +5,8 @@ All uses of one CTE share one query node.
 
 from typing import NamedTuple
 
-from foresum.sql.mistake import Mistake, unsupported
-from foresum.sql.parse import Node, children, is_table, place, stored_name, table_key
+from foresum.sql.syntax.mistake import Mistake, unsupported
+from foresum.sql.syntax.parse import Node, children, is_table, place, stored_name, table_key
 
 MOST_TABLES = 200
 """The most tables and CTEs that a query may read, counting each use at any depth."""

@@ -10,8 +10,8 @@ import pyarrow as pa
 from foresum.engine import Engine, quote
 from foresum.model.errors import QueryError
 from foresum.model.table import Column
-from foresum.sql.functions import AGGREGATES
-from foresum.sql.parse import (
+from foresum.sql.syntax.functions import AGGREGATES
+from foresum.sql.syntax.parse import (
     Node,
     children,
     is_table,

@@ -6,10 +6,10 @@ zone and any cast to a date, so none of them needs to be followed exactly.
 
 from foresum.model.macros import WHOLE_MICROS
 from foresum.model.types import is_moment
-from foresum.sql import span
-from foresum.sql.expression import Expr
-from foresum.sql.span import Span
-from foresum.sql.summary import Summaries
+from foresum.sql.expressions.expression import Expr
+from foresum.sql.pruning import span
+from foresum.sql.pruning.span import Span
+from foresum.sql.pruning.summary import Summaries
 
 _DAY = 86_400
 _LEEWAY = 2 * _DAY

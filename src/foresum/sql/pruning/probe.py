@@ -19,12 +19,12 @@ from foresum.engine import Engine
 from foresum.model.errors import QueryError
 from foresum.model.macros import TRUNCATIONS
 from foresum.model.types import FLOATS, is_moment
-from foresum.sql.cutoffs import cutoff_of
-from foresum.sql.ends import are_alike, is_comparable, rises
-from foresum.sql.expression import BETWEEN, Expr, column
-from foresum.sql.span import Flags
-from foresum.sql.summary import Summaries
-from foresum.sql.value_index import SIGNED, index_of, may_equal
+from foresum.sql.expressions.ends import are_alike, is_comparable, rises
+from foresum.sql.expressions.expression import BETWEEN, Expr, column
+from foresum.sql.pruning.cutoffs import cutoff_of
+from foresum.sql.pruning.span import Flags
+from foresum.sql.pruning.summary import Summaries
+from foresum.sql.pruning.value_index import SIGNED, index_of, may_equal
 
 OPPOSITES = {"=": "<>", "<>": "=", "<": ">=", ">=": "<", ">": "<=", "<=": ">"}
 MIRRORS = {"=": "=", "<>": "<>", "<": ">", ">": "<", "<=": ">=", ">=": "<="}

@@ -13,8 +13,8 @@ from typing import Any
 import msgspec
 
 from foresum.engine import Engine, literal
-from foresum.sql.functions import AGGREGATES
-from foresum.sql.mistake import Mistake, unsupported
+from foresum.sql.syntax.functions import AGGREGATES
+from foresum.sql.syntax.mistake import Mistake, unsupported
 
 Node = dict[str, Any]
 

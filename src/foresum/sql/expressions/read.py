@@ -6,10 +6,10 @@ from dataclasses import dataclass, field, replace
 
 from foresum.engine import Engine, literal, quote
 from foresum.model.plan import Order
-from foresum.sql.expression import BETWEEN, TRUE, Expr, Kind, operator, verbatim
-from foresum.sql.functions import AGGREGATES, OPERATORS
-from foresum.sql.mistake import unsupported
-from foresum.sql.parse import Node, parse, place, table_key
+from foresum.sql.expressions.expression import BETWEEN, TRUE, Expr, Kind, operator, verbatim
+from foresum.sql.syntax.functions import AGGREGATES, OPERATORS
+from foresum.sql.syntax.mistake import unsupported
+from foresum.sql.syntax.parse import Node, parse, place, table_key
 
 _SYMBOLS = {
     "COMPARE_EQUAL": "=",

@@ -7,10 +7,10 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.table import Column
-from foresum.sql.check import check
-from foresum.sql.inline import inline
-from foresum.sql.mistake import pointing_into
-from foresum.sql.parse import (
+from foresum.sql.syntax.check import check
+from foresum.sql.syntax.inline import inline
+from foresum.sql.syntax.mistake import pointing_into
+from foresum.sql.syntax.parse import (
     Node,
     is_table,
     parse,

@@ -7,8 +7,8 @@ that is given at submit, such as `system.jobs`, gets the one name that it is pin
 from collections.abc import Iterator, Mapping
 
 from foresum.engine import Engine, quote
-from foresum.sql.mistake import Mistake, pointing_into
-from foresum.sql.parse import (
+from foresum.sql.syntax.mistake import Mistake, pointing_into
+from foresum.sql.syntax.parse import (
     Node,
     children,
     is_table,

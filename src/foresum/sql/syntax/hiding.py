@@ -15,10 +15,10 @@ from itertools import pairwise
 
 from foresum.engine import Engine
 from foresum.model.errors import QueryError
-from foresum.sql.mistake import Mistake, pointing_into
-from foresum.sql.parse import Node, children, is_table, parse, place, table_key, walk
-from foresum.sql.reads import is_all
-from foresum.sql.views import spell_out, stored_tables
+from foresum.sql.syntax.mistake import Mistake, pointing_into
+from foresum.sql.syntax.parse import Node, children, is_table, parse, place, table_key, walk
+from foresum.sql.syntax.reads import is_all
+from foresum.sql.syntax.views import spell_out, stored_tables
 
 HIDDEN_IN_VIEW = "A view in this query reads a column that you have not been granted."
 MADE_WITH_FEWER = (

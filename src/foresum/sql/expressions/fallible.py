@@ -9,8 +9,8 @@ from collections.abc import Mapping
 
 from foresum.model.macros import WHOLE_MICROS
 from foresum.model.types import is_moment, is_numeric
-from foresum.sql.expression import BETWEEN, NULL, Expr
-from foresum.sql.probe import MIRRORS
+from foresum.sql.expressions.expression import BETWEEN, NULL, Expr
+from foresum.sql.pruning.probe import MIRRORS
 
 _COMPARISONS = {*MIRRORS, "IN", BETWEEN, "IS DISTINCT FROM", "IS NOT DISTINCT FROM"}
 _TOTAL_CASTS = {("moment", "moment"), ("flag", "flag"), ("number", "flag"), ("flag", "number")}

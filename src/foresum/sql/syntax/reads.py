@@ -10,9 +10,9 @@ from collections.abc import Iterator, Mapping, Sequence
 
 from foresum.engine import Engine
 from foresum.model.job import ColumnsByTable
-from foresum.sql.mistake import pointing_into
-from foresum.sql.parse import Node, children, is_table, parse, stored_name, walk
-from foresum.sql.views import stored_tables
+from foresum.sql.syntax.mistake import pointing_into
+from foresum.sql.syntax.parse import Node, children, is_table, parse, stored_name, walk
+from foresum.sql.syntax.views import stored_tables
 
 WORD = re.compile(r"\w+")
 

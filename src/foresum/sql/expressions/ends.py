@@ -23,7 +23,7 @@ from collections.abc import Mapping, Sequence
 from foresum.engine import Engine
 from foresum.model import macros
 from foresum.model.types import is_moment, is_numeric
-from foresum.sql.expression import BETWEEN, Expr, operator
+from foresum.sql.expressions.expression import BETWEEN, Expr, operator
 
 DAY, ZONE_STEP = 86_400, 900
 """Time zones differ from UTC by whole quarters of an hour."""

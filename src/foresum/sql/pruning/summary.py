@@ -13,7 +13,7 @@ import pyarrow.compute as pc
 from foresum.model.synopsis import field_summary
 from foresum.model.table import Layout
 from foresum.model.types import FLOATS, INTEGERS, is_moment, is_numeric
-from foresum.sql.span import Flags, Floats, Span, between, loosen
+from foresum.sql.pruning.span import Flags, Floats, Span, between, loosen
 
 _EXACT = 2.0**53
 """Doubles hold every whole number below this."""

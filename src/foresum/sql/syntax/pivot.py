@@ -9,9 +9,9 @@ from copy import deepcopy
 from itertools import product
 
 from foresum.engine import literal, quote
-from foresum.sql.drafting import Drafter, as_subquery, become, is_aggregate, outermost, slots
-from foresum.sql.mistake import Mistake, unsupported
-from foresum.sql.parse import Node, place
+from foresum.sql.syntax.drafting import Drafter, as_subquery, become, is_aggregate, outermost, slots
+from foresum.sql.syntax.mistake import Mistake, unsupported
+from foresum.sql.syntax.parse import Node, place
 
 MOST_COLUMNS = 1000
 

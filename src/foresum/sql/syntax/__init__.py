@@ -1,0 +1,1 @@
+"""What is done to a query's syntax tree before DuckDB binds it: parsing, checks and rewrites."""

@@ -75,7 +75,7 @@ def serve(end: socket.socket, engine: Engine, scratch: Path, memory_mb: int) -> 
 
 def _answer(end: socket.socket, engine: Engine, known: dict[int, object]) -> None:
     message = Received(end, known)
-    began, reply = time.process_time(), Message()
+    began, reply = _cpu_clock(), Message()
     try:
         preface: Preface = message.load()
         for key in preface.forget:
@@ -100,8 +100,14 @@ def _reply(
     is_spent = is_unexpected or isinstance(error, OutOfMemory)
     is_spent |= str(error).startswith((DISK_FAULT, LOST_STATE))
     is_spent |= isinstance(cause, OutOfMemory)  # DuckDB measures the disk only once
-    clock = time.process_time()
+    clock = _cpu_clock()
     return Reply(value, error, clock - began, is_spent, engine.readable, private_mb, clock)
+
+
+def _cpu_clock() -> float:
+    """Under a limit on CPU, the process's clock lags by up to a tick until the thread's is read."""
+    time.thread_time()
+    return time.process_time()
 
 
 @lru_cache(maxsize=1)

@@ -20,7 +20,7 @@ that with cells of 25 and the limit for direct dealing lowered to 50.
 
 **The seventh question.** The tuning saw the records of one table and one traffic. Do its gains hold on new seeds of both?
 
-## What the runs showed
+## What the first two runs showed
 
 Both had 3.0 billion rows in 130 GB, two copies, TLS, and three coordinators of eight cores with three planners each. Each load ran once. The two runs had different
 seeds of data and of traffic, so they differ by more than the code. No machine was lost. Times are seconds to ready, as p50 and p95.
@@ -40,10 +40,33 @@ seeds of data and of traffic, so they differ by more than the code. No machine w
 **The fixes did not remove the tail.** With the missing column stored, the cost of steady traffic halved and p95 did not fall. Submits in a burst fell from 3.7 to 1.5 s, partly by a change to the load
 generator, and plain jobs were no sooner ready. With 24 client processes that were connected beforehand, their p95 was 5.4 s, so the client is not the limit.
 
-**What limits it now**
+**What limited it then**
 
 - In a burst, about 100 jobs need only rollups and a few files at a window's edges. They are 3% of the cost, and their median is 18 s, against 3.3 for rollups alone. It was 19 s before two fixes
   that worked in simulation, so the real cause is not known. Their logs were gone by the time they were asked for.
 - Some jobs that must count every shard take 7 to 10 s, though their cost is that of about one second of the pool. The slowest take `min` of a time by groups. A few slow calls are the likely cause.
 - Groups by two ids shuffle their state. One job merged 209 million rows, in 9 of its 16 s. A worker's shards share few groups with each other.
 - A job may still spend 1.7 s on samples, or 2.3 s on a first wave, that cannot make it ready.
+
+## What the later runs showed
+
+A, B and C had the same machines, table and traffic, and the tuning saw their records. D had new machines and new seeds, and played each load on two. So D differs by more than
+the code. In a burst just after B's, the host took a quarter to a half of the coordinators' CPU. C had cells of 25, and lost a machine before it began.
+
+| Seconds | A, 35bc12b1 | B, c1753110 | C, dc7a9476 | D, 7c2eaa4b |
+| --- | --- | --- | --- | --- |
+| From the add to samples; to everything | 79; 456 | 59; 276 | 62; 256 | 50; 190 |
+| The wait for the rebuild after 300 jobs | 293 | 199 | 192 | 223 |
+| Two jobs a second, p95 | 2.5 | 1.09 | 1.01 | 0.66 and 0.78 |
+| 600 at once: p50, p95, all exact | 5.8, 42, 63 | 5.1, 21, 40 | 5.6, 27, 58 | 3.6, 20, 64 and 2.8, 14, 30 |
+| 600 plain jobs at once, p95 | 8.1 | 6.1 | 8.2 | 2.9 and 2.6 |
+| Steady jobs on shards that took over 1 s, ready in a third of that | | 7 of 23 | | 10 of 22 |
+
+- **Jobs with a few edge files waited** because their need counted the chunks that they awaited from rollups. Their median in a burst fell from 19 s to 4.9.
+- **Bytes, and not a call's fixed cost, ruled reads of shards.** A replay on one worker matched the real costs job by job. [Smaller reads](segment-bytes.md) followed.
+- **Cells cost nothing at two jobs a second, but slow a burst.** Small reads spent 1.8 s outside their workers, and the relays were busy: see [cells](cells.md). This is not fixed.
+- **Dealing through relays** added 120 of 5,000 CPU seconds to a build.
+- **The slowest steady jobs in D** group by a publisher and another key, often with a float's sum. A change in traffic still reads all the files and sorts all the shards again.
+- **Early joins** were ready in 0.8 to 1.8 s, at under 2% of the exact cost. The exact retention table failed on the zero id, which only one side of its join excluded.
+  Such a condition now reaches both sides. On those tables, 60 drill-downs in a minute had a p95 of 16 s, and then 8.5 s beside a large join and a sessionization.
+  They had no warm-up, so that pair does not show what the join costs them. All 122 answers were right.

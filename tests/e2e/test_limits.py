@@ -56,7 +56,9 @@ def test_a_job_warns_of_a_deadline_that_it_then_misses(db):
     warnings = []
     job = db.submit(EVERYTHING, deadline=5)
     snapshots = list(job.snapshots(on_wait=warnings.append))
-    assert warnings == ["it is not expected to meet its deadline of 5 s"]
+    *progress, warning = warnings  # it may report its progress before it has measured its speed
+    assert all(note.startswith("so far ") for note in progress)
+    assert warning == "it is not expected to meet its deadline of 5 s"
     assert job.progress.state == "stopped"
     assert "could not meet its deadline of 5 s" in job.progress.message
     assert 0 < len(snapshots[-1].chunks.scanned) < 24

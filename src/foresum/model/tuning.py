@@ -57,6 +57,8 @@ class PlannerTuning(Section, frozen=True):
     deferral: float = 8.0
     """A job that passed over deeper samples for a cheap exact read makes them after all, if that
     read has taken so long, and so many times its prediction besides."""
+    scouting_bar: float = 1.0
+    """Multiplies the groups and rows that a top N must have to be scouted. At 0, a small one is."""
 
     # Priority scans
     priority_share: float = 0.3

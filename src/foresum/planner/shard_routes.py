@@ -124,18 +124,18 @@ class ShardRoutes:
         return Route("samples" if is_due else "exact", "shards cannot bound this query")
 
     def _is_worth_scouting(self, prospect: Prospect, now: float) -> bool:
-        plan = self._context.plan
+        plan, bar = self._context.plan, self._context.shared.tuning.planner.scouting_bar
         if self.may_stop or not contest_of(plan) or self.is_quick(now, SAMPLES_DELAY):
             return False
         if ranks_by_total(plan):
             is_rare = prospect.hits < RARE_HITS
             rows = 1 / prospect.hits if is_rare and prospect.hits else CLEAR_ROWS * prospect.hits
-            is_vast = prospect.groups > (SCOUTED_CHEAPLY if is_rare else SCOUTED_TOTALS)
-            is_clear = prospect.rows > rows * self._shards.total
+            is_vast = prospect.groups > bar * (SCOUTED_CHEAPLY if is_rare else SCOUTED_TOTALS)
+            is_clear = prospect.rows > bar * rows * self._shards.total
             is_whole = bool(self._shards.path.read.sole_key)  # each shard then keeps only its top
             return is_vast and is_clear and not is_whole and prospect.shards > SMALL_WAVE
         has_totals = any(each.function not in ("min", "max") for each in plan.aggregates)
-        return prospect.groups > (MANY_GROUPS if has_totals else SCOUTED_CHEAPLY)
+        return prospect.groups > bar * (MANY_GROUPS if has_totals else SCOUTED_CHEAPLY)
 
     # Costs
 

@@ -59,8 +59,8 @@ def logged(cluster):
     return counts
 
 
-def play(cluster, kind, options):
-    asked = arrivals(options.traffic[1], 2, kind, options.jobs)
+def play(cluster, kind, seed, options):
+    asked = arrivals(options.traffic[1], seed, kind, options.jobs)
     cpu, said = cpu_seconds(cluster), logged(cluster)
     jobs = load.run_load(cluster.url, asked, options.clients, patience=options.patience)
     cpu, said = cpu_seconds(cluster) - cpu, logged(cluster) - said
@@ -100,6 +100,7 @@ def main():
     parser.add_argument("--rounds", nargs="*", default=["plain", "all"])
     parser.add_argument("--traffic", nargs=2, type=Path, default=[None, None])
     parser.add_argument("--jobs", type=int, default=600)
+    parser.add_argument("--seed", type=int, default=2, help="and one more for each later round")
     parser.add_argument("--warm", type=int, default=200, help="jobs that the table learns from")
     parser.add_argument("--workers", type=int)
     parser.add_argument("--planners", type=int, help="of each coordinator")
@@ -121,9 +122,9 @@ def main():
         options.folder / "cluster", 3, options.workers, **settings
     ) as cluster:
         prepare(cluster, options)
-        for kind in options.rounds:
+        for seed, kind in enumerate(options.rounds, options.seed):
             time.sleep(1)
-            play(cluster, kind, options)
+            play(cluster, kind, seed, options)
 
 
 if __name__ == "__main__":

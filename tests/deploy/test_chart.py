@@ -6,8 +6,8 @@ No Kubernetes and no container engine takes part.
 import shutil
 import subprocess
 import sys
+import tomllib
 from contextlib import ExitStack
-from importlib.metadata import version
 from pathlib import Path
 
 import pytest
@@ -18,7 +18,8 @@ from foresum.cluster import certificates, ports
 from foresum.gateway import tokens
 from tests.waiting import await_health
 
-CHART = Path(__file__).parents[2] / "examples/deploy/helm/foresum"
+ROOT = Path(__file__).parents[2]
+CHART = ROOT / "examples/deploy/helm/foresum"
 pytestmark = pytest.mark.skipif(not shutil.which("helm"), reason="helm is missing")
 
 
@@ -36,7 +37,8 @@ def test_it_passes_helm_lint_and_refuses_two_coordinators():
     done = helm("lint", "--strict", CHART)
     assert done.returncode == 0, done.stdout
     assert helm("lint", CHART, "--set=coordinators.count=2").returncode
-    assert yaml.safe_load((CHART / "Chart.yaml").read_text())["appVersion"] == version("foresum")
+    version = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]["version"]
+    assert yaml.safe_load((CHART / "Chart.yaml").read_text())["appVersion"] == version
 
 
 def test_workers_mount_what_they_are_given():

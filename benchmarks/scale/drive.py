@@ -4,11 +4,12 @@
 
 A stage is `add`, `first` (the time until the table gives a ready answer), `samples` (until they are
 stored), `wait` (for all its synopses), `scan` (chunks scanned a second, with no synopses), `idle`,
-or a file of traffic with options, as in `steady.jsonl,patience=90,jobs=50`. Traffic is lines of
-JSON with `at_seconds`, `analyst`, `kind` and `sql`. The options are `patience` in seconds, `jobs`,
-`speed` (a multiple of the rate), `clients` (processes), `connected` (beforehand), `at_once` and
-`stop_when_ready`. Each job's record is kept in FOLDER. Exact answers are checked against truth.py's
-digests in FOLDER/truth.jsonl, if it is there, and bounds against exact answers.
+`bare,NAME=GLOB` (adds a table with no synopses), `repair,SECONDS` (follows what is short of
+copies), or a file of traffic with options, as in `steady.jsonl,patience=90,jobs=50`. That has lines
+of JSON with `at_seconds`, `analyst`, `kind` and `sql`. The options are `patience` in seconds,
+`jobs`, `speed` (a multiple of the rate), `clients` (processes), `connected` (beforehand), `at_once`
+and `stop_when_ready`. Each job's record is kept in FOLDER. Exact answers are checked against
+truth.py's digests in FOLDER/truth.jsonl, if it is there, and bounds against exact answers.
 """
 
 import json
@@ -16,7 +17,7 @@ import os
 import sys
 import threading
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from math import inf
@@ -40,6 +41,7 @@ TIMES = [
     ("exact", 100),
 ]
 SOURCE = "workers:*.parquet"
+SHORTAGES = "chunks", "short_files", "unreachable_files", "short_shards", "build", "problem"
 PLAIN = "SELECT country, sum(price_micros) AS spend FROM {} GROUP BY 1"
 
 
@@ -64,7 +66,9 @@ def play(
     )
     say(Path(path).stem, event="played")
     with ThreadPoolExecutor(32) as threads:
-        list(threads.map(lambda job: note_access(db, job), jobs))
+        list(threads.map(lambda job: note_log(db, job), jobs))
+    with suppress(foresum.Error):
+        note_access(db, jobs)
     check(folder, jobs)
     records = "".join(json.dumps(job) + "\n" for job in jobs)
     (folder / f"{Path(path).stem}-{time.time():.0f}.jobs").write_text(records)
@@ -72,25 +76,32 @@ def play(
     timings.report(jobs)
 
 
-def note_access(db, job):
-    """Its log, and the dearest path that any of its chunks took."""
+def note_log(db, job):
     with suppress(foresum.Error):
         events = db.job(job["id"]).log() if job["id"] else []
         job["log"] = [f"{e.age:.2f} {e.state}: {e.text}" for e in events]
-        paths = Counter(db.job(job["id"]).story()["access"].to_pylist() if job["id"] else [])
-        job["chunks"] = dict(paths)
-        job["access"] = next((p for p in ("scan", "layout", "rollup") if paths[p]), "pruned")
+
+
+def note_access(db, jobs):
+    """The dearest thing that each job read."""
+    served = {row["id"]: row["served_by"] or [] for row in db.system("jobs")}
+    for job in jobs:
+        found = [
+            path for path in ("layout", "files", "rollups") if path in served.get(job["id"], [])
+        ]
+        job["access"] = [*found, "pruned"][0].replace("layout", "shards")
 
 
 def check(folder, jobs):
     lines = (path := folder / "truth.jsonl").exists() and path.read_text().splitlines()
-    digests, db = {e["sql"]: e["digest"] for e in map(json.loads, lines or [])}, truth.connect()
+    digests, db = {e["sql"]: e for e in map(json.loads, lines or [])}, truth.connect()
     for job in jobs:
         trial, right = load.answers_of(job), digests.get(truth.name_of(job["sql"]))
         del job["answer"], job["early"]
         if trial.answer is not None and right:
-            job["digest"] = truth.digest(db, db.from_arrow(trial.answer))
-            job["checked"], job["wrong"] = True, not truth.is_same(job["digest"], right)
+            rows = db.from_arrow(trial.answer).filter(right.get("where", "true"))
+            job["digest"] = truth.digest(db, rows)
+            job["checked"], job["wrong"] = True, not truth.is_same(job["digest"], right["digest"])
         if trial.answer is not None and trial.early:
             job["held"], job["bounds"] = coverage(*trial.early, trial.answer)
 
@@ -127,7 +138,7 @@ def report(jobs):
 def time_first(db):
     trial = run_trial(db, PLAIN.format("events"), time.monotonic(), stop_when_ready=True)
     say("first", event="timed", ready=trial.ready, is_early=not trial.exact, error=trial.error)
-    note_access(db, job := {"id": trial.id})
+    note_log(db, job := {"id": trial.id})
     say("first", event="logged", log=job.get("log"))
 
 
@@ -145,6 +156,19 @@ def time_scans(db):
         rate = len(last.chunks.scanned) / (time.monotonic() - began)
         say("scan", event="timed", chunks_a_second=round(rate))
     table.drop()
+
+
+def follow_repair(db, seconds):
+    """Says each change in what the table is short of."""
+    end, last = time.monotonic() + seconds, None
+    while time.monotonic() < end:
+        with suppress(foresum.Error):
+            (row,) = (row for row in db.system("tables") if row["name"] == "events")
+            facts = {name: row[name] for name in SHORTAGES}
+            facts |= {row["kind"]: row["chunks"] for row in db.system("synopses")}
+            if facts != last:
+                say("repair", event="timed", **(last := facts))
+        time.sleep(3)
 
 
 @contextmanager
@@ -185,6 +209,11 @@ def main(folder, *stages):
                     time_scans(db)
                 elif stage == "wait":
                     db.table("events").wait()
+                elif stage == "bare":
+                    for name, _, glob in (option.partition("=") for option in options):
+                        db.add_table(name, f"workers:{glob}", samples=False, replace=True)
+                elif stage == "repair":
+                    follow_repair(db, float(options[0]))
                 elif stage == "idle":
                     time.sleep(20)
                 else:

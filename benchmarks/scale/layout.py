@@ -9,7 +9,7 @@ alone.
 import heapq
 import random
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 
 SPEEDS = {"fast": 1.0, "standard": 0.6, "slow": 0.3, "cheap": 0.15}
 TWENTY = "FSLCLCSLCLFSLCSLCSLC"
@@ -39,14 +39,34 @@ def held(workers, chunks, some):
     return found
 
 
-def checked_by(workers, chunks, worker):
-    """Its share of one pass over the table. Those that have most chunks to write read fewest."""
-    pairs = list(holders(workers, chunks))
-    work, share = Counter(holder for pair in pairs for holder in pair), []
-    for chunk, pair in enumerate(pairs):
-        work[reader := min(pair, key=work.get)] += 2
-        share += [chunk] * (reader == worker)
-    return share
+def makers(workers, chunks):
+    """For each chunk, the holder that writes it and reads it for the right answers.
+
+    Holders of few chunks choose first, so that the shares come out nearly equal.
+    """
+    pairs, work = list(holders(workers, chunks)), Counter()
+    counts, found = Counter(holder for pair in pairs for holder in pair), {}
+    for chunk in sorted(range(chunks), key=lambda chunk: min(map(counts.get, pairs[chunk]))):
+        found[chunk] = min(pairs[chunk], key=lambda w: (work[w] >= chunks / workers, counts[w]))
+        if work[found[chunk]] >= chunks / workers:
+            found[chunk] = min(pairs[chunk], key=work.__getitem__)
+        work[found[chunk]] += 1
+    return found
+
+
+def survivable(workers, chunks, count):
+    """Workers of each class in its share, drawn so that no chunk loses both its copies."""
+    partners, lost = defaultdict(set), []
+    for first, second in holders(workers, chunks):
+        partners[first].add(second)
+        partners[second].add(first)
+    turns = random.Random(2).sample(range(workers), workers)
+    quota = Counter(class_of(w) for w in range(count))
+    for worker in sorted(turns, key=lambda w: -SPEEDS[class_of(w)]):
+        if quota[class_of(worker)] and partners[worker].isdisjoint(lost):
+            quota[class_of(worker)] -= 1
+            lost.append(worker)
+    return lost
 
 
 if __name__ == "__main__":

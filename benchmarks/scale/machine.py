@@ -8,9 +8,9 @@ the cluster's `foresum.toml`, the traffic, and `run.json`:
     {"client": "h3", "workers": ["h4", ...], "chunks": 2000, "generate": ["foresum", "generate"],
      "checked": "checked.jsonl", "stages": ["add", "wait", "steady.jsonl"]}
 
-A worker's machine writes its chunks and its parts of the right answers, and then runs its worker.
-The client collects those parts, makes any that a lost machine owed, and drives the stages. A
-machine that is started again skips what it has done.
+A worker's machine writes its share of the chunks and of the right answers, fetches its other
+chunks, and then runs its worker. The client collects those answers, makes any that a lost machine
+owed, and drives the stages. A machine that is started again skips what it has done.
 
 If the first stage is `journeys`, the others are that script's, and linked.py makes the tables.
 """
@@ -21,6 +21,8 @@ import shutil
 import subprocess
 import sys
 import tarfile
+import tempfile
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -37,6 +39,7 @@ from workers import link_chunks
 from foresum.cluster import settings
 
 PARTS_PORT, LOST_SECONDS = linked.PORT, linked.LOST_SECONDS
+CHUNK = "chunk-{:05}.parquet"
 HERE = Path(__file__).parent
 COMPILE = "import foresum.engine, foresum.worker.node, foresum.native; foresum.native.wait()"
 """A new machine compiles its loops once, and that is kept out of the timed stages."""
@@ -56,19 +59,48 @@ def is_linked(run):
 
 
 def generate(run, folder, chunks):
-    if chunks and not (folder / "written").exists():
-        numbers = map(str, [run["chunks"], "--only", *chunks])
-        subprocess.run([*run["generate"], folder, "--chunks", *numbers], check=True)
-        (folder / "written").touch()
+    """Each chunk appears whole, under a name that other machines can ask for."""
+    folder.mkdir(parents=True, exist_ok=True)
+    if missing := [chunk for chunk in chunks if not (folder / CHUNK.format(chunk)).exists()]:
+        with tempfile.TemporaryDirectory(dir=folder.parent) as drafts:
+            numbers = map(str, [run["chunks"], "--only", *missing])
+            subprocess.run([*run["generate"], drafts, "--chunks", *numbers], check=True)
+            for chunk, path in zip(sorted(missing), sorted(Path(drafts).iterdir()), strict=True):
+                path.rename(folder / CHUNK.format(chunk))
+
+
+def share_of(run, worker):
+    makers = layout.makers(len(run["workers"]), run["chunks"])
+    return sorted(chunk for chunk, maker in makers.items() if maker == worker)
 
 
 def write_parts(run, folder, worker, parts):
-    chunks = layout.checked_by(len(run["workers"]), run["chunks"], worker)
-    generate(run, folder / "data", chunks)
-    link_chunks(folder / "share", folder / "data", chunks)
+    generate(run, folder / "served" / "data", chunks := share_of(run, worker))
+    link_chunks(folder / "share", folder / "served" / "data", chunks)
     parts.mkdir(parents=True, exist_ok=True)
     if chunks:
         truth.write_parts(parts, folder / "share", truth.queries_of([run["checked"]]))
+
+
+def prepare(run, folder, worker):
+    """Writes this machine's share of the chunks, and fetches the rest of its worker's."""
+    pool, data = (len(run["workers"]), run["chunks"]), folder / "served" / "data"
+    generate(run, data, share_of(run, worker))
+    say("chunks written")
+    if "checked" in run and not (tar := folder / "served" / "parts.tar").exists():
+        write_parts(run, folder, worker, folder / "parts")
+        Path(shutil.make_archive(folder / "parts", "tar", folder / "parts")).rename(tar)
+        say("parts written")
+    makers, held = layout.makers(*pool), layout.held(*pool, [worker])[worker]
+
+    def obtain(chunk):
+        name = CHUNK.format(chunk)
+        linked.fetch(run["workers"][makers[chunk]], f"data/{name}", data / name)
+
+    with ThreadPoolExecutor(8) as threads:
+        list(threads.map(obtain, held))
+    generate(run, data, held)
+    return data
 
 
 def be_worker(run, folder, name):
@@ -76,19 +108,13 @@ def be_worker(run, folder, name):
     (served := folder / "served").mkdir(exist_ok=True)
     serve = [sys.executable, "-m", "http.server", "-b", name, "-d", served, str(PARTS_PORT)]
     subprocess.Popen(serve, stderr=subprocess.DEVNULL)
+    subprocess.run([sys.executable, "-c", COMPILE], check=True)
+    say("compiled")
     if is_linked(run):
         linked.prepare(run, folder, worker)
-    else:
-        generate(run, folder / "data", layout.held(*pool, [worker])[worker])
-    say("chunks written")
-    subprocess.run([sys.executable, "-c", COMPILE], check=True)
-    if "checked" in run and not (served / "parts.tar").exists():
-        write_parts(run, folder, worker, folder / "parts")
-        Path(shutil.make_archive(folder / "parts", "tar", folder / "parts")).rename(
-            served / "parts.tar"
-        )
-        say("parts written")
-    places = folder / "foresum.toml", name, folder, folder / "data"
+    data = folder / "data" if is_linked(run) else prepare(run, folder, worker)
+    say("chunks held")
+    places = folder / "foresum.toml", name, folder, data
     os.execv(sys.executable, script("workers.py", *places, *pool, worker, 1))
 
 
@@ -108,24 +134,31 @@ def collect_parts(run, folder, worker):
     return write_parts(run, folder / f"lost-{worker}", worker, parts)
 
 
+def collect_truth(run, folder, records):
+    with ThreadPoolExecutor(64) as threads:
+        workers = range(len(run["workers"]))
+        list(threads.map(lambda worker: collect_parts(run, folder, worker), workers))
+    say("parts collected")
+    whole = "whole", records / "truth.jsonl", folder / "parts", run["checked"]
+    subprocess.run(script("truth.py", *whole), check=True)
+    say("right answers known")
+
+
 def be_client(run, folder, records):
     import drive
 
     import foresum
 
     records.mkdir(parents=True, exist_ok=True)
-    if "checked" in run:
-        with ThreadPoolExecutor(64) as threads:
-            workers = range(len(run["workers"]))
-            list(threads.map(lambda worker: collect_parts(run, folder, worker), workers))
-        say("parts collected")
-        whole = "whole", records / "truth.jsonl", folder / "parts", run["checked"]
-        subprocess.Popen(script("truth.py", *whole))  # it ends while the synopses are built
+    if Path("truth.jsonl").exists():
+        shutil.copy("truth.jsonl", records)
+    if "checked" in run:  # it ends while the synopses are built
+        threading.Thread(target=collect_truth, args=(run, folder, records)).start()
     if is_linked(run):
         linked.collect(run, folder / "parts", records)
         say("parts collected")
     began, joined = time.monotonic(), 0
-    while joined < len(run["workers"]) and time.monotonic() < began + LOST_SECONDS:
+    while joined < len(run["workers"]) * (1 if time.monotonic() < began + LOST_SECONDS else 0.9):
         with suppress(foresum.Error), foresum.connect() as db:
             joined, before = len(db.pool().workers), joined
             began = time.monotonic() if joined > before else began

@@ -23,8 +23,7 @@ def spread(values):
 
 
 def path_of(job):
-    chunks = job.get("chunks", {})
-    return "shards" if chunks.get("layout") else "files" if chunks.get("scan") else "rollups"
+    return job.get("access", "unknown")
 
 
 def report(jobs):

@@ -20,6 +20,8 @@ import sqlglot
 from sqlglot import exp
 
 FLOAT_TOLERANCE = 1e-9
+MOST_ROWS = 100_000
+"""A query with more groups on any machine goes unchecked, as one client merges them all."""
 
 
 def name_of(sql):
@@ -125,7 +127,11 @@ def write_parts(folder, data, queries):
         casts = ", ".join(
             f"{c}::{kind} AS {c}" for c, kind in zip(rows.columns, kinds, strict=True)
         )
-        rows.select(casts).write_parquet(f"{folder}/{name_of(sql)}.parquet", compression="zstd")
+        path, rows = Path(folder, f"{name_of(sql)}.parquet"), rows.select(casts)
+        rows.limit(MOST_ROWS + 1).write_parquet(str(path), compression="zstd")
+        if db.read_parquet(str(path)).shape[0] > MOST_ROWS:
+            path.unlink()
+            path.with_suffix(".large").touch()
 
 
 def write_digests(out, folder, queries):
@@ -136,6 +142,8 @@ def write_digests(out, folder, queries):
     )
     with Path(out).open("a") as lines:
         for sql in queries:
+            if any(Path(folder).glob(f"*/{name_of(sql)}.large")):
+                continue
             db.read_parquet(f"{folder}/*/{name_of(sql)}.parquet").create_view("parts")
             found = digest(db, db.sql(cut(sql)[1]))
             print(json.dumps({"sql": name_of(sql), "digest": found}), file=lines, flush=True)

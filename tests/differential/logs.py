@@ -1,0 +1,166 @@
+"""Two linked logs that are large enough for every use of shards, and random queries over them.
+
+Each query has one right answer. Its order is total, and no window leaves a tie to the engine.
+"""
+
+from pathlib import Path
+from random import Random
+
+import duckdb
+
+from tests.differential.queries import Query
+
+KINDS = ("top", "top", "totals", "by_key", "by_key", "joined", "joined")
+ROWS = 40_000
+"""In a file of `shown`. The clicks have a third as many."""
+_SHOWN = """
+SELECT
+    i AS row_id, CASE WHEN u(i, 1) < 0.02 THEN NULL WHEN u(i, 1) < 0.04 THEN 0
+        WHEN u(i, 1) < 0.06 THEN 77 + i % 3 ELSE u(i, 2) ^ 1.5 * 50000 END::BIGINT AS user_id,
+    if(u(i, 3) < 0.005, NULL, i - (u(i, 3) > 0.9)::INT) * 7919 AS auction_id,
+    TIMESTAMP '2026-11-01' + to_seconds((i * 1.08 - 9000 * u(i, 4) ^ 9)::INT) AS ts,
+    nullif(zipf(i, 5, 3000), 2) * 1000003 AS site, nullif(zipf(i, 6, 200), 5)::INT - 3 AS shop,
+    if(u(i, 7) < 0.03, 'new ' || i // {rows}, 'it''s ' || nullif(zipf(i, 8, 400), 3)) AS item,
+    ['tv', 'phone', 'phone', 'é', '', NULL][1 + floor(6 * u(i, 9))::INT] AS device,
+    u(i, 10) < 0.4 AS won, u(i, 11) < 0.015 AS clicked,
+    if(won, (100 / u(i, 12) ^ 0.6)::BIGINT, NULL) AS price, floor(200 * u(i, 13))::INT AS delay,
+    ln(u(i, 14)) * if(i % 2, 9, -7) AS bid, (-40 * ln(u(i, 15)))::DECIMAL(12, 3) AS cash
+FROM range({first}, {first} + {rows}) t(i)"""
+_CLICKS = f"""
+SELECT
+    row_id, user_id::INT + 60000 * (u(row_id, 21) < 0.1)::INT AS user_id, auction_id,
+    ts + to_seconds((4000 * u(row_id, 22) - 300)::INT) AS ts, device, shop,
+    nullif(floor(1 / u(row_id, 23))::BIGINT, 3) AS price, bid * u(row_id, 24) AS bid
+FROM ({_SHOWN}) WHERE u(row_id, 25) < 1 / 3"""
+TABLES = {"shown": _SHOWN, "clicks": _CLICKS}
+_MEASURES = ["count(*)", "sum(price)", "avg(bid)", "sum(bid)", "sum(cash)", "count_if(clicked)"]
+_MEASURES += ["min(ts)", "max(price)", "count(price)", "avg(delay) FILTER (won)"]
+
+
+def write_file(folder: Path, number: int, seed: int) -> None:
+    """Writes one file of each table."""
+    duck = duckdb.connect(config={"threads": 1})
+    duck.execute(f"CREATE MACRO u(i, k) AS (1 + hash(hash(i, {seed}) // 2 + k) % 1e9::INT) / 1e9")
+    duck.execute("CREATE MACRO zipf(i, k, n) AS floor(n ^ u(i, k))::BIGINT")
+    for name, sql in TABLES.items():
+        (folder / name).mkdir(exist_ok=True)
+        rows = sql.format(first=number * ROWS, rows=ROWS)
+        duck.execute(f"COPY ({rows}) TO '{folder}/draft.parquet'")
+        (folder / "draft.parquet").rename(folder / name / f"{number}.parquet")
+
+
+class Asker:
+    def __init__(self, seed: int, kinds: tuple[str, ...] = KINDS) -> None:
+        self.rng, self._kinds = Random(seed), kinds
+
+    def pick(self, *options):
+        return self.rng.choice(options)
+
+    def query(self) -> Query:
+        kind = self.pick(*self._kinds)
+        return Query(kind, getattr(self, f"_{kind}")(), True, None, self.pick("UTC", "Asia/Tokyo"))
+
+    def _where(self, *more: str) -> str:
+        """Without `more`, it suits either table."""
+        day = self.rng.randint(1, 4)
+        return self.pick(
+            *["true"] * 4,
+            *("device = 'phone'", "device IS NULL", "shop IN (-2, 0, 7)", "shop <> -2", "bid > 2"),
+            *("user_id <> 0", "user_id NOT IN (0, 77)", "price > 1", "user_id IS NOT NULL"),
+            *(f"ts >= '2026-11-0{day}'", f"ts < '2026-11-0{day} 15:30' AND shop < 50"),
+            *more,
+        )
+
+    def _filter(self) -> str:
+        sites = "site = 1000003", "site IN (3000009, 9000027)"
+        return self._where("won", "NOT clicked", "item <> 'it''s 1'", "delay < 20", *sites)
+
+    def _top(self) -> str:
+        """Most have a form that can be scouted, and the others come near to one."""
+        value, way = self.pick("bid", "price", "cash", "ts", "delay"), self.pick("max", "min")
+        totals = ["count(*)", "sum(price)", "sum(cash) / 100", "count_if(clicked)", "sum(delay)"]
+        totals += ["count(*) FILTER (won)", "sum(price) FILTER (clicked)", "count(price)"]
+        near = ["sum(bid)", "avg(price)", "sum(shop)", "max(bid) FILTER (won)", "-max(bid)"]
+        rank, order = self.pick(
+            *[(f"{way}({value})", "DESC" * (way == "max"))] * 4,
+            *[(self.pick(*totals), "DESC")] * 4,
+            (self.pick(*near, "max(price) / 1e3"), "DESC"),
+            (self.pick(*totals, f"{way}({value})"), self.pick("", "DESC NULLS FIRST")),
+        )
+        keys = self.rng.sample(["site", "shop", "item"], self.pick(1, 2, 2, 2, 3))
+        keys = ", ".join(keys + self.pick(*[[]] * 6, ["device"], ["ts::DATE"], ["user_id"]))
+        others = self.rng.sample(_MEASURES, self.pick(0, 1, 2))
+        having = self.pick(*[""] * 9, "HAVING count(*) > 2")
+        return (
+            f"SELECT {', '.join([keys, f'{rank} AS m', *others])} FROM shown "
+            f"WHERE {self._filter()} GROUP BY {keys} {having} ORDER BY m {order}, {keys} "
+            f"LIMIT {self.pick(1, 3, 5, 10, 25)} OFFSET {self.pick(0, 0, 0, 2)}"
+        )
+
+    def _totals(self) -> str:
+        """Waves of shards estimate these, and are then part of the exact answer."""
+        users = ["count(DISTINCT user_id)", "count(DISTINCT user_id) FILTER (won)"]
+        calls = [self.pick(*users, "median(delay)", "stddev(bid)", "count(DISTINCT item)", "1")]
+        calls += self.rng.sample(_MEASURES, self.pick(1, 2))
+        key = self.pick("0", "0", "device", "won", "ts::DATE", "shop", "delay // 50", "hour(ts)")
+        return (
+            f"SELECT {key} AS k, {', '.join(calls)} FROM shown WHERE {self._filter()} "
+            f"GROUP BY {self.pick('k', 'k', 'k', 'ROLLUP (k)')} ORDER BY ALL"
+        )
+
+    def _rows(self, table: str, key: str) -> str:
+        """Some of a table's rows, or one for each key. The columns are the same either way."""
+        rows, columns = f"FROM {table} WHERE {self._where()}", "ts, device, price, bid"
+        over = f"OVER (PARTITION BY {key}{self.pick('', '', ', device')} ORDER BY ts, row_id)"
+        gap = f"epoch(ts - lag(ts) {over})::BIGINT // 1800"
+        rank = self.pick(gap, f"row_number() {over}", f"sum(price) {over}")
+        return self.pick(
+            f"(SELECT {key}, {columns} {rows})",
+            f"(SELECT {key}, ts, device, {rank} AS price, bid {rows})",
+            f"(SELECT {key}, {columns} {rows} QUALIFY row_number() {over} <= {self.pick(1, 3)})",
+            self._keys(table, key),
+        )
+
+    def _keys(self, table: str, key: str) -> str:
+        rows, price = f"FROM {table} WHERE {self._where()}", self.pick("count(*)", "sum(price)")
+        return self.pick(
+            f"(SELECT {key}, min(ts) AS ts, max(device) AS device, {price} AS price, "
+            f"max(bid) AS bid {rows} GROUP BY 1 {self.pick('', '', 'HAVING count(*) > 1')})",
+            f"(SELECT DISTINCT ON ({key}) {key}, ts, device, price, bid {rows} "
+            f"ORDER BY {key}, ts DESC, row_id)",
+        )
+
+    def _summed(self, rows: str, key: str, *more: str) -> str:
+        calls = ["count(*)", f"count(DISTINCT {key})", "sum(l.price)", "avg(l.price)", "sum(l.bid)"]
+        calls += ["count_if(l.price > 2) / count(*)", "count(l.price)", "max(l.ts)", *more * 2]
+        by = self.pick("0", "0", "l.device", "l.ts::DATE", "least(l.price, 3)", "l.bid > 0")
+        chosen = ", ".join(dict.fromkeys(self.rng.sample(calls, self.pick(1, 1, 2, 3))))
+        return f"SELECT {by} AS k, {chosen} FROM {rows} GROUP BY k ORDER BY k"
+
+    def _by_key(self) -> str:
+        """Windows and aggregates of aggregates, which run on shards and on slices of a key."""
+        key = self.pick("user_id", "user_id", "auction_id")
+        return self._summed(f"{self._rows(self.pick('shown', 'shown', 'clicks'), key)} l", key)
+
+    def _joined(self) -> str:
+        """Common users are not joined row to row, as that would give too many."""
+        key = self.pick("user_id", "user_id", "auction_id")
+        one, other = self.pick(*[("shown", "clicks")] * 2, ("clicks", "shown"), ("shown", "shown"))
+        left, more = f"{self._rows(one, key)} l", self.pick("", "", "AND r.ts > l.ts")
+        rows, keys = f"{self._rows(other, key)} r", f"{self._keys(other, key)} r"
+        on, no = f"l.{key} = r.{key}", self.pick("", "NOT")
+        source = f"{left} {self.pick('', 'LEFT', 'LEFT', 'RIGHT', 'FULL')} JOIN"
+        source += f" {rows if key == 'auction_id' else keys} ON {on} {more}"
+        rates = "count(r.ts) / count(*)", "sum(r.price)", f"count(DISTINCT r.{key})"
+        tested = self.pick(
+            f"{self.pick('SEMI', 'ANTI')} JOIN {rows} ON {on}",
+            f"WHERE {no} EXISTS (FROM {keys} WHERE {on} {more})",
+            f"WHERE l.{key} {no} IN (SELECT {key} FROM {rows})",
+            f"ASOF {self.pick('', 'LEFT')} JOIN {rows} ON {on} AND l.ts >= r.ts",
+        )
+        operation = self.pick("INTERSECT", "EXCEPT", "UNION")
+        return self.pick(
+            *[self._summed(source, f"l.{key}", *rates)] * 5,
+            *[self._summed(f"{left} {tested}", f"l.{key}")] * 4,
+            f"SELECT count(*) FROM (SELECT {key} FROM {left} {operation} SELECT {key} FROM {rows})",
+        )

@@ -1,0 +1,129 @@
+"""The differential test of the routes through shards: `python -m tests.differential.sharded`.
+
+The other tests' tables are too small for scouts, waves, slices and cells. Here two logs have 32
+shards each, and thin shards. Halfway through a round, one of their files goes and another comes.
+Every exact answer must be DuckDB's. Some snapshots, early or exact, are also verified.
+"""
+
+import math
+import sys
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from functools import partial
+from multiprocessing import get_context
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+import click
+import duckdb
+
+import foresum
+from foresum.engine import literal
+from foresum.model.config import Limits
+from foresum.model.tuning import GroupTuning, PlannerTuning, RollupTuning, Tuning
+from tests.differential.compare import SECONDS
+from tests.differential.logs import KINDS, TABLES, Asker, write_file
+from tests.differential.queries import Query
+from tests.sql.messy import difference
+
+FILES, AT_ONCE = 8, 3
+ERRORS = 0.02, 0.1, 0.3, 0.7
+VERIFIED = 0.1
+ROUTES = {
+    "scouted": "scouting the shards",
+    "narrowed": "groups that can make the limit",
+    "waves": "asking",
+    "slices": "ranges of the key",
+    "heavy keys": "the heavy keys and",
+    "cells": "cells",
+}
+"""The words by which a job's log shows each."""
+
+
+def _cluster(has_cells: bool) -> foresum.LocalCluster:
+    """No job counts as quick, and rollups answer none."""
+    tuning = Tuning(
+        PlannerTuning(quick_scan=0, scouting_bar=0, few_senders=2 if has_cells else 8),
+        rollups=RollupTuning(least_layout_rows=0, total_budget=1000, budget=0, key_budget=0),
+        groups=GroupTuning(2, 2, member_rows=500) if has_cells else GroupTuning(),
+    )
+    workers = 5 if has_cells else 2
+    return foresum.LocalCluster(
+        workers=workers, planners=1, tuning=tuning, limits=Limits(lookup_mb=1)
+    )
+
+
+def _judge(db, duck, query: Query, error: float, verifies: bool) -> tuple[list[str], str]:
+    """Gives the routes that it took, and any complaint."""
+    with duck.cursor() as cursor:
+        cursor.execute(f"SET TimeZone = {literal(query.time_zone)}")
+        truth = cursor.sql(query.sql).to_arrow_table()
+    try:
+        job = db.submit(query.sql, error=error, time_zone=query.time_zone)
+        ready, complaint = job.wait_ready(SECONDS), difference(job.result(SECONDS), truth, True)
+        log = " ".join(event.text for event in job.log())
+        if verifies and not complaint:
+            complaint = "; ".join(map(str, job.verify(ready.version)))
+    except foresum.Error as failure:
+        return [], repr(failure)
+    routes = [name for name, words in ROUTES.items() if words in log]
+    return routes + ["early"] * (not ready.exact) + ["verified"] * verifies, complaint
+
+
+def run_round(seed: int, queries: int, kinds: tuple[str, ...] = KINDS) -> tuple[Counter, list[str]]:
+    """Gives how many queries took each route, and the faults. Odd seeds have cells."""
+    asker, counts, faults = Asker(seed, kinds), Counter(), []
+    dice, duck = asker.rng, duckdb.connect(config={"threads": 1})
+
+    def check(count: int) -> None:
+        for name in TABLES:
+            duck.execute(f"CREATE OR REPLACE TABLE {name} AS FROM '{folder}/{name}/*.parquet'")
+        cases = [
+            (asker.query(), dice.choice(ERRORS), dice.random() < VERIFIED) for _ in range(count)
+        ]
+        verdicts = threads.map(lambda case: _judge(db, duck, *case), cases)
+        for (query, error, _), (routes, complaint) in zip(cases, verdicts, strict=True):
+            counts.update(["asked", *routes, *["wrong"] * bool(complaint)])
+            if complaint:
+                faults.append(f"seed {seed}, {error}, {routes}: {query.sql}\n    {complaint[:400]}")
+
+    with (
+        TemporaryDirectory() as name,
+        _cluster(seed % 2 == 1) as cluster,
+        foresum.connect(cluster.url) as db,
+        ThreadPoolExecutor(AT_ONCE) as threads,
+    ):
+        folder = Path(name)
+        for number in range(FILES):
+            write_file(folder, number, seed)
+        tables = [db.add_table(name, folder / name, seed=seed) for name in TABLES]
+        for table in tables * 2:  # each learns from the other which ids they share
+            table.wait()
+        check(queries // 2)
+        write_file(folder, FILES, seed)
+        for table, name in zip(tables, TABLES, strict=True):
+            (folder / name / f"{dice.randrange(FILES)}.parquet").unlink()
+            table.refresh()
+        check(queries - queries // 2)
+    return counts, faults
+
+
+@click.command(context_settings={"show_default": True})
+@click.option("--queries", default=1000)
+@click.option("--seed", default=0, help="Of the first round. Each later one takes the next.")
+@click.option("--round", "size", default=250, help="The queries on one pair of logs.")
+@click.option("--processes", default=1, help="Rounds at once. Each takes about three cores.")
+@click.option("--kind", "kinds", type=click.Choice(sorted({*KINDS})), multiple=True, default=KINDS)
+def main(queries: int, seed: int, size: int, processes: int, kinds: tuple[str, ...]) -> None:
+    run, total = partial(run_round, queries=size, kinds=kinds), Counter()
+    with ProcessPoolExecutor(processes, get_context("spawn")) as pool:
+        for counts, faults in pool.map(run, range(seed, seed + math.ceil(queries / size))):
+            total += counts
+            for fault in faults:
+                click.echo(fault)
+            click.echo(dict(sorted(total.items())))
+    sys.exit(total["wrong"] > 0)
+
+
+if __name__ == "__main__":
+    main()

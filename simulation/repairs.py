@@ -51,6 +51,8 @@ class Catalog:
     def __init__(self, world: World, shards: Shards) -> None:
         self._world, self._revision = world, 0
         self.synopses = [Synopsis(cast(Any, None), shards=shards)]
+        files = [SimpleNamespace(holders=(f"w{n}", f"w{n + 3}")) for n in range(16)]
+        self.table = SimpleNamespace(chunks=files)
         self.entry = Entry(
             name="t", table="0", synopsis="0", samples=True, sampled=True, lineage="0", chunks=1
         )
@@ -69,8 +71,8 @@ class Catalog:
 
     require = read
 
-    async def load(self, blob: str, _: type) -> Synopsis:
-        return self.synopses[int(blob)]
+    async def load(self, blob: str, kind: type) -> object:
+        return self.synopses[int(blob)] if kind is Synopsis else self.table
 
     async def store_synopsis(self, synopsis: Synopsis, *_: object) -> str:
         self.synopses.append(synopsis)

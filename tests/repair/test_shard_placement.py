@@ -57,6 +57,27 @@ def test_a_doubled_pool_moves_half_of_the_copies(workers):
     assert copies_made(before, after) < 0.6 * 4096
 
 
+def test_a_fault_that_spares_the_files_spares_the_shards():
+    pool, chance = mixed(300), random.Random(1)
+    weights = [site.weight for site in pool.values()]
+    files = [chance.choices(list(pool), weights, k=2) for _ in range(6000)]
+    pairs, placed = set(map(frozenset, files)), []
+    for lost in chance.sample(list(pool), 6):
+        before, placed = placed, place_shards(2048, pool, 1, placed, files)
+        assert pairs.issuperset(map(frozenset, placed))
+        assert furthest_from_quota(placed, pool) <= 1.5
+        assert placed == place_shards(2048, pool, 1, placed, files)
+        if before:
+            assert copies_made(before, placed) <= 1.5 * sum(not {*h} <= pool.keys() for h in before)
+        del pool[lost]
+
+
+def test_quotas_come_before_partners():
+    pool = mixed(40)
+    placed = place_shards(512, pool, 1, files=[("w0", name) for name in list(pool)[1:20]])
+    assert furthest_from_quota(placed, pool) <= 1.5
+
+
 def test_tiny_pools_hold_what_they_can():
     assert place_shards(2, {}, 1) == [(), ()]
     assert place_shards(2, {"a": Site("h")}, 1) == [("a",), ("a",)]

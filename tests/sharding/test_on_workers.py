@@ -59,15 +59,14 @@ async def test_each_segment_is_written_once_and_fetched_by_its_other_holder(pool
 @pytest.mark.parametrize(
     "step", [calls.Deal, calls.Relay, FetchBackground, calls.Write, calls.Copy]
 )
-async def test_a_worker_may_die_at_any_step(pool, monkeypatch, step):
+async def test_a_worker_may_die_at_any_step(pool, step):
     async def die_if_first(host):
         if len(pool.up()) == 4:
             await host.die()
 
-    monkeypatch.setattr(dealing, "MOST_DIRECT", 1)
     for host in pool.hosts.values():
         host.before[step] = lambda host=host: die_if_first(host)
-    assert (await pool.update()).chunks == pool.lab.table.everything
+    assert (await pool.update(most_direct=1)).chunks == pool.lab.table.everything
     assert len(pool.up()) == 3
 
 
@@ -108,15 +107,31 @@ async def test_a_long_review_builds_views_while_it_sorts_the_shards(pool, monkey
     assert all(chunks_of(built.packs_of(name)) == after.chunks for name in built.views)
 
 
-async def test_writers_in_a_large_pool_ask_only_relays(pool, monkeypatch):
-    monkeypatch.setattr(dealing, "MOST_DIRECT", 1)
-    await pool.update()
+async def test_writers_in_a_large_pool_ask_only_relays(pool):
+    await pool.update(most_direct=1)
     relayed, written = (
         {id for call in pool.served(kind) for ids in call.sources.parcels.values() for id in ids}
         for kind in (calls.Relay, calls.Write)
     )
     assert relayed and written.isdisjoint(relayed)
     assert all(len(call.sources.parcels) <= 2 for call in pool.served(calls.Write))
+
+
+@pytest.mark.parametrize("step", [calls.Relay, calls.Write])
+async def test_writers_still_ask_only_relays_once_a_dealer_is_lost(pool, step):
+    async def lose_a_dealer():
+        if len(pool.up()) == 4:
+            dealers = (h for h in pool.up() if any(type(c) is calls.Deal for c in h.served))
+            await next(dealers).die()
+
+    for host in pool.hosts.values():
+        host.before[step] = lose_a_dealer
+    assert (await pool.update(most_direct=1)).chunks == pool.lab.table.everything
+    relayed, written = (
+        {id for call in pool.served(kind) for ids in call.sources.parcels.values() for id in ids}
+        for kind in (calls.Relay, calls.Write)
+    )
+    assert len(pool.up()) == 3 and relayed and written.isdisjoint(relayed)
 
 
 async def test_only_the_shards_that_lost_both_copies_are_dealt_again(pool):

@@ -2,12 +2,17 @@
 
 Each worker has a quota of copies that follows its speed. Copies stay where they are while their
 workers are within their quotas, and the others are dealt to the workers that have room.
+
+A shard that loses both copies costs a reading of the whole table. So where the quotas allow, its
+holders are *partners*: two workers that have the only copies of one of the table's files. A fault
+that spares the files then spares the shards.
 """
 
 import math
 import random
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence, Set
+from itertools import permutations
 from typing import NamedTuple
 
 COPIES = 2
@@ -30,14 +35,19 @@ def host_of(address: str) -> str:
 
 
 def place_shards(
-    count: int, pool: Mapping[str, Site], seed: int, before: Sequence[Sequence[str]] = ()
+    count: int,
+    pool: Mapping[str, Site],
+    seed: int,
+    before: Sequence[Sequence[str]] = (),
+    files: Iterable[Sequence[str]] = (),
 ) -> list[tuple[str, ...]]:
     """The holders of each of `count` shards, the faster first.
 
     A shard has two holders, on different hosts if the pool has two hosts. It has fewer only if
     fewer workers can take copies. A fast holder is paired with a slow one where there is a choice.
     `before` gives each shard's holders until now. They are kept as far as the quotas allow, so a
-    result that is passed back with the same pool does not change.
+    result that is passed back with the same pool does not change. `files` gives the holders of each
+    of the table's files.
     """
     draw = random.Random(seed)
     takers = sorted(name for name, site in pool.items() if site.weight and not site.is_leaving)
@@ -48,11 +58,21 @@ def place_shards(
         list({domains[name]: name for name in held if name in domains}.values())[:COPIES]
         for held in before or [()] * count
     ]
-    deal = _Deal(draw.sample(shards, count), pool, domains, _quotas(count, takers, pool, domains))
+    quotas, partners = _quotas(count, takers, pool, domains), _partners(files, domains)
+    deal = _Deal(draw.sample(shards, count), pool, domains, quotas, partners)
     deal.fill(draw)
-    while deal.level():
+    while (partners and deal.level(to_partners=True)) or deal.level(to_partners=False):
         pass
     return [tuple(sorted(held, key=lambda name: -pool[name].weight)) for held in shards]
+
+
+def _partners(files: Iterable[Sequence[str]], staying: Container[str]) -> dict[str, set[str]]:
+    partners = defaultdict[str, set[str]](set)
+    for holders in files:
+        if len(names := [name for name in holders if name in staying]) == COPIES:
+            for name, other in permutations(names):
+                partners[name].add(other)
+    return dict(partners)
 
 
 def _quotas(
@@ -78,7 +98,9 @@ class _Deal:
         pool: Mapping[str, Site],
         domains: Mapping[str, str],
         quotas: dict[str, float],
+        partners: Mapping[str, Set[str]],
     ) -> None:
+        self._partners = partners
         self._shards, self._pool, self._domains, self._quotas = shards, pool, domains, quotas
         self._load = Counter(name for held in shards for name in held)
 
@@ -90,9 +112,20 @@ class _Deal:
         for copies in range(COPIES):
             short = [held for held in self._shards if len(held) == copies]
             for held in sorted(short, key=lambda held: [self._pool[n].weight for n in held]):
-                if name := self._take_seat(seats, held):
+                if name := self._partner_for(held) or self._take_seat(seats, held):
                     held.append(name)
                     self._load[name] += 1
+
+    def _partner_for(self, held: list[str]) -> str | None:
+        """Gives the fastest that has room, or else the least full."""
+
+        def rank(name: str) -> tuple[float, float, str]:
+            excess = self._excess(name)
+            return -self._pool[name].weight * (excess <= -0.5), excess, name
+
+        known = self._partners.get(held[0], ()) if held else ()
+        able = (name for name in known if name in self._quotas and self._is_apart(name, held))
+        return min(able, key=rank, default=None)
 
     def _take_seat(self, seats: list[str], held: list[str]) -> str | None:
         for place in range(len(seats))[:-TRIES:-1]:
@@ -101,7 +134,7 @@ class _Deal:
         able = (name for name in self._quotas if self._is_apart(name, held))
         return min(able, key=self._excess, default=None)
 
-    def level(self) -> bool:
+    def level(self, to_partners: bool) -> bool:
         """Pass copies from the fullest workers to the emptiest, and say whether any moved.
 
         A copy moves only if one of the two is a whole copy from its quota.
@@ -114,7 +147,7 @@ class _Deal:
         has_moved = False
         for giver in givers:
             for place in range(len(takers))[:-TRIES:-1]:
-                if self._pass(holdings[giver], giver, takers[place]):
+                if self._pass(holdings[giver], giver, takers[place], to_partners):
                     del takers[place]
                     has_moved = True
                     break
@@ -129,11 +162,14 @@ class _Deal:
         ]
         return [name for _, name in sorted(turns, key=lambda turn: turn[0])]
 
-    def _pass(self, holding: list[list[str]], giver: str, taker: str) -> bool:
+    def _pass(self, holding: list[list[str]], giver: str, taker: str, to_partners: bool) -> bool:
         if self._excess(giver) < 1 and self._excess(taker) > -1:
             return False
         for place in reversed(range(len(holding))):
-            if self._is_apart(taker, [name for name in holding[place] if name != giver]):
+            others = [name for name in holding[place] if name != giver]
+            if to_partners and not self._partners.get(taker, set()) >= set(others):
+                continue
+            if self._is_apart(taker, others):
                 held = holding.pop(place)
                 held[held.index(giver)] = taker
                 self._load[giver] -= 1

@@ -354,6 +354,8 @@ class RollupTuning(Section, frozen=True):
     shard_rows: int = 6_000_000
     least_shards: int = 32
     """A table is dealt into the fewest shards, from this many up, that have no more rows each."""
+    most_direct: int = 200
+    """If more workers than this deal rows to shards, they do so by way of relays."""
     least_layout_rows: int = 2_000_000
     """A smaller table gets no shards, as it is scanned about as soon as they could be read."""
     least_block_rows: int = 0

@@ -5,17 +5,20 @@ together. A writer then asks each dealer once. In a large pool that would be a m
 so dealers form teams, and each member first gathers a stretch of the parts from its whole team,
 into one parcel. Writers then ask one relay of each team, and n workers make about 2 n √n calls.
 
-A relay is only a short cut: without it, writers ask its dealers. The chunks of a dealer that is
-lost are dealt again.
+A relay is only a short cut: without it, writers ask its dealers. A relay still serves once one of
+its dealers is lost, so that loss holds up few writers. For those, the lost chunks are dealt again
+within the same team, and relayed again.
 """
 
+import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
 from functools import partial
 from itertools import accumulate, pairwise
 from math import isqrt
-from typing import NamedTuple
+from typing import Any, NamedTuple, TypeGuard
 
 import numpy as np
 from msgspec.structs import replace
@@ -32,8 +35,8 @@ from foresum.synopses.bundles import Bundler
 from foresum.synopses.shards.building import calls
 from foresum.synopses.shards.building.dealer import PARCEL_ROWS
 
-MOST_DIRECT = 200
-"""More dealers than this are asked by way of relays."""
+DEALS = 3
+"""So many times, the chunks of dealers that were lost meanwhile are dealt again at once."""
 RELAYED_BYTES_S = 50e6
 LEAST_SPARE = 0.2
 """A worker relays in proportion to this and the part of its core that its class leaves unused."""
@@ -49,73 +52,110 @@ def lane_for(crew: Crew, span: Span, *, is_dealing: bool = False) -> Lane:
     return crew.shard_lane.at(not is_dealing, -max(span.chunks, default=0))
 
 
+_Holders = list[tuple[Worker, Iterable[str]]]
+"""The workers to ask for some parts, each with the ids of its parcels."""
+
+
 class _Dealt(NamedTuple):
     worker: Worker
     chunks: list[int]
     parcels: calls.Parcels
 
 
-class _Relay(NamedTuple):
-    worker: Worker
+@dataclass
+class _Relay:
     parts: Parts
-    ids: list[str]
+    best: str
+    """This worker should make it."""
+    worker: Worker | None = None
+    """It has these parts of all the team's chunks, in the parcels with these `ids`."""
+    ids: list[str] = field(default_factory=list)
 
 
-class _Team(NamedTuple):
-    dealt: list[_Dealt]
-    relays: list[_Relay]
-    """Each has some parts of just the parcels that are `dealt`."""
+@dataclass
+class _Team:
+    chunks: ChunkSet
+    dealt: list[_Dealt] = field(default_factory=list)
+    relays: list[_Relay] = field(default_factory=list)
 
-    def without(self, is_lost: Callable[[Worker], bool]) -> "_Team":
-        dealt = [each for each in self.dealt if not is_lost(each.worker)]
-        relays = [each for each in self.relays if not is_lost(each.worker)]
-        return _Team(dealt, relays if len(dealt) == len(self.dealt) else [])
+    @property
+    def lacking(self) -> ChunkSet:
+        return self.chunks - ChunkSet(id for each in self.dealt for id in each.chunks)
 
-    def holders(self, parts: Parts) -> list[tuple[Worker, Iterable[str]]]:
-        """Gives the workers to ask for these parts, each with the ids of its parcels."""
-        for worker, own, ids in self.relays:
-            if own.first <= parts.first < own.end:
-                return [(worker, ids)]
+    @property
+    def dealers(self) -> _Holders:
         return [(each.worker, each.parcels.sizes) for each in self.dealt]
+
+    def strike(self, is_lost: Callable[[Worker], bool]) -> None:
+        self.dealt[:] = [each for each in self.dealt if not is_lost(each.worker)]
+        for relay in self.relays:
+            relay.worker = None if relay.worker is None or is_lost(relay.worker) else relay.worker
+
+    def holders(self, parts: Parts) -> _Holders | None:
+        """Gives None if some chunks must first be dealt again."""
+        for relay in self.relays:
+            if relay.parts.first <= parts.first < relay.parts.end and _is_up(relay.worker):
+                return [(relay.worker, relay.ids)]
+        return self.dealers if self.is_whole() else None
+
+    def is_whole(self) -> bool:
+        return all(_is_up(each.worker) for each in self.dealt) and not self.lacking
+
+
+def _is_up(worker: Worker | None) -> TypeGuard[Worker]:
+    return worker is not None and not worker.link.closed.done()
 
 
 class Exchange:
     def __init__(
-        self, crew: Crew, table: Table, sharding: Sharding, span: Span, batches: list[list[int]]
+        self,
+        crew: Crew,
+        table: Table,
+        sharding: Sharding,
+        span: Span,
+        batches: list[list[int]],
+        most_direct: int,
     ) -> None:
         """Each batch has the shards that one call will write."""
         self._crew, self._table, self._sharding = crew, table, sharding
         self.span, self.refused = span, ChunkSet()
         """The span loses the chunks that cannot be read or are refused."""
-        self.rows = 0
-        self._batches = batches
+        self.rows = self._size = 0
+        self._batches, self._most_direct = batches, most_direct
         self._starts = list(accumulate(map(len, batches), initial=0))
-        self._teams: list[_Team] = []
-        self._size, self._is_whole = 0, False
+        self._teams = [_Team(span.chunks)]
         self._stored = defaultdict[str, list[str]](list)
         """By worker, the ids of all the parcels that it has made."""
 
-    async def deal(self, may_shrink: bool) -> None:
-        """Deals the chunks that have no parcels on a live worker. Raises `Incomplete`."""
-        self._teams = [
-            team.without(lambda worker: worker.link.closed.done()) for team in self._teams
-        ]
-        self._teams.append(_Team([], []))
-        await self._deal([self._table.by_id[id] for id in self.span.chunks - self._chunks()])
-        dealt, chunks = [each for team in self._teams for each in team.dealt], self._chunks()
-        if not any(e.parcels.sizes for e in dealt) or (
-            chunks != self.span.chunks and not may_shrink
-        ):
+    async def begin(self, may_shrink: bool) -> None:
+        """Deals all the chunks. Raises `Incomplete`."""
+        (whole,) = self._teams
+        await self._replenish(whole)
+        if not _size(whole.dealt) or (whole.lacking and not may_shrink):
             raise Incomplete
-        self.span, self._is_whole = replace(self.span, chunks=chunks), True
-        self.rows, self._size = sum(each.parcels.rows for each in dealt), _size(dealt)
-        if len(self._teams) == 1 and len(self._stored) > MOST_DIRECT:
-            await self._crew.assign(self._relaying(dealt), lane=lane_for(self._crew, self.span))
+        whole.chunks = whole.chunks - whole.lacking
+        self.span = replace(self.span, chunks=whole.chunks)
+        self.rows, self._size = sum(each.parcels.rows for each in whole.dealt), _size(whole.dealt)
+        if len(self._stored) > self._most_direct:
+            self._teams = list(self._teams_of(whole.dealt))
+        await self._relay()
 
-    def _chunks(self) -> ChunkSet:
-        return ChunkSet(id for team in self._teams for each in team.dealt for id in each.chunks)
+    async def mend(self) -> None:
+        """Makes again what lost workers had. Raises `Incomplete`."""
+        await asyncio.gather(*map(self._replenish, self._teams))
+        if any(team.lacking for team in self._teams):
+            raise Incomplete
+        await self._relay()
 
-    async def _deal(self, chunks: list[Chunk]) -> None:
+    async def _replenish(self, team: _Team) -> None:
+        for _ in range(DEALS):
+            team.strike(lambda worker: not _is_up(worker))
+            if lacking := team.lacking - self.refused:
+                await self._deal([self._table.by_id[id] for id in lacking], team)
+            if all(_is_up(each.worker) for each in team.dealt):
+                return
+
+    async def _deal(self, chunks: list[Chunk], team: _Team) -> None:
         def ask(some: list[Chunk]) -> calls.Deal:
             is_bundle = len(some) > 1 and some[0] in bundler
             build, columns = self._crew.build, self.span.columns
@@ -126,16 +166,16 @@ class Exchange:
 
         def collect(some: list[Chunk], worker: Worker, parcels: calls.Parcels) -> None:
             if not parcels.is_refused:
-                dealt.append(_Dealt(worker, [chunk.id for chunk in some], parcels))
+                team.dealt.append(_Dealt(worker, [chunk.id for chunk in some], parcels))
                 self._stored[worker.hello.name] += parcels.sizes
                 crew.piggyback.note(worker, parcels.counts)
             elif len(some) == 1:
                 self.refused |= ChunkSet([some[0].id])
 
         async def singly() -> list[tuple[Chunk, Error]]:
-            done = self._chunks() | self.refused
+            left = team.lacking - self.refused
             return await crew.try_each(
-                [chunk for chunk in chunks if chunk.id not in done],
+                [chunk for chunk in chunks if chunk.id in left],
                 lambda chunk, _: ask([chunk]),
                 calls.Parcels,
                 lambda chunk, worker, parcels: collect([chunk], worker, parcels),
@@ -143,7 +183,6 @@ class Exchange:
             )
 
         crew, table, bundler = self._crew, self._table, Bundler(self._table)
-        dealt = self._teams[-1].dealt
         shards = np.concatenate(self._batches).astype(np.uint16).tobytes()
         runs = bundler.with_runs(table, PARCEL_ROWS)
         lane = lane_for(crew, self.span, is_dealing=True)
@@ -155,53 +194,78 @@ class Exchange:
         errors = await singly() if had_views else errors
         for chunk, error in errors:
             log.warning("%s is left without shards: %s", chunk.path, error)
-        if not self._chunks() and (full := [e for _, e in errors if isinstance(e, DiskFull)]):
+        full = [error for _, error in errors if isinstance(error, DiskFull)]
+        if full and not any(each.dealt for each in self._teams):
             raise full[0]
 
-    def _relaying(self, dealt: list[_Dealt]) -> list[Errand]:
+    def _teams_of(self, dealt: list[_Dealt]) -> Iterator[_Team]:
         """Forms teams that are alike in speed, and gives each member a stretch to relay.
 
         Every span has the same teams, so that a worker has few peers to dial.
         """
-
-        async def run(team: _Team, parts: Parts, size: int, worker: Worker) -> None:
-            call = calls.Relay(
-                self._crew.build, self._sources([_Team(team.dealt, [])], parts, size)
-            )
-            if ids := list((await self._crew.call(worker, call, calls.Parcels)).sizes):
-                team.relays.append(_Relay(worker, parts, ids))
-                self._stored[worker.hello.name] += ids
-
         known = {name: each for name, each in self._crew.workers.live.items() if each.is_answering}
         known |= {each.worker.hello.name: each.worker for each in dealt}
         workers = sorted((known[name] for name in sorted(known)), key=speed)
-        errands, count, self._teams = [], isqrt(len(workers)), []
+        count = isqrt(len(workers))
         for members in (workers[first::count] for first in range(count)):
             names = dict.fromkeys(worker.hello.name for worker in members)
             if not (own := [each for each in dealt if each.worker.hello.name in names]):
                 continue
-            self._teams.append(team := _Team(own, []))
-            spare = (LEAST_SPARE + max(1 - speed(member), 0) for member in members)
-            shares, size = np.cumsum([0, *spare]), _size(team.dealt)
+            shares = np.cumsum([0, *(LEAST_SPARE + max(1 - speed(each), 0) for each in members)])
             cuts = np.rint(shares / shares[-1] * len(self._batches)).astype(int).tolist()
-            for name, (first, end) in zip(names, pairwise(cuts), strict=True):
-                relay = partial(run, team, Parts(self._starts[first], self._starts[end]), size)
-                seconds = CHUNK_SECONDS + size * (end - first) / cuts[-1] / RELAYED_BYTES_S
-                errands += [Errand(relay, (), name, seconds, "relaying shards")] * (first < end)
-        return errands
+            relays = [
+                _Relay(Parts(self._starts[first], self._starts[end]), name)
+                for name, (first, end) in zip(names, pairwise(cuts), strict=True)
+                if first < end
+            ]
+            yield _Team(ChunkSet(id for each in own for id in each.chunks), own, relays)
 
-    def _sources(self, teams: list[_Team], parts: Parts, size: int) -> calls.Sources:
-        """`size` is that of all the parts of these teams' parcels."""
+    async def _relay(self) -> None:
+        """Makes the relays that are lacking, as far as their dealers last."""
+
+        async def run(team: _Team, relay: _Relay, size: int, worker: Worker) -> None:
+            if not team.is_whole():
+                return
+            call = calls.Relay(crew.build, self._sources(team.dealers, relay.parts, size))
+            reply = asyncio.create_task(crew.call(worker, call, calls.Parcels))
+            try:  # the worker would wait far longer for a dealer that is gone
+                ends: set[asyncio.Future[Any]] = {
+                    reply,
+                    *(e.worker.link.closed for e in team.dealt),
+                }
+                await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
+                if reply.done() and (ids := list(reply.result().sizes)):
+                    relay.worker, relay.ids = worker, ids
+                    self._stored[worker.hello.name] += ids
+            finally:
+                reply.cancel()
+
+        crew, errands = self._crew, list[Errand]()
+        for team, size in [(team, _size(team.dealt)) for team in self._teams]:
+            for relay in (each for each in team.relays if each.worker is None):
+                seconds = CHUNK_SECONDS + self._share(relay.parts, size) / RELAYED_BYTES_S
+                make = partial(run, team, relay, size)
+                errands.append(Errand(make, (), relay.best, seconds, "relaying shards"))
+        await crew.assign(errands, lane=lane_for(crew, self.span))
+
+    def _share(self, parts: Parts, size: int) -> int:
+        return size * (parts.end - parts.first) // self._starts[-1]
+
+    def _sources(self, holders: _Holders, parts: Parts, size: int) -> calls.Sources:
+        """`size` is that of all the parts of the holders' chunks."""
         parcels = defaultdict[str, list[str]](list)
-        for worker, ids in (pair for team in teams for pair in team.holders(parts)):
+        for worker, ids in holders:
             parcels[worker.hello.address] += ids
-        return calls.Sources(parts, parcels, size * (parts.end - parts.first) // self._starts[-1])
+        return calls.Sources(parts, parcels, self._share(parts, size))
 
     async def write(self, batch: int, worker: Worker) -> calls.Written:
-        """If some parcels cannot be had, their chunks are left for `deal` to deal again."""
-        if not self._is_whole:
-            return calls.Written()
-        sources = self._sources(self._teams, Parts(*self._starts[batch : batch + 2]), self._size)
+        """If some parcels cannot be had, nothing is written, and they are left for `mend`."""
+        parts, holders = Parts(*self._starts[batch : batch + 2]), _Holders()
+        for team in self._teams:
+            if (own := team.holders(parts)) is None:
+                return calls.Written()
+            holders += own
+        sources = self._sources(holders, parts, self._size)
         shards, crew = self._batches[batch], self._crew
         call = calls.Write(crew.build, self._sharding, self.span, shards, sources)
         if failed := set((reply := await crew.call(worker, call, calls.Written)).failed):
@@ -211,10 +275,8 @@ class Exchange:
                 {names[a] for a in names.keys() & s} for s in (sources.parcels, failed)
             )
             crew.blame(worker, asked, silent)
-            self._teams = [
-                t.without(lambda each: each.hello.address in failed) for t in self._teams
-            ]
-            self._is_whole = self._chunks() == self.span.chunks
+            for team in self._teams:
+                team.strike(lambda each: each.hello.address in failed)
         return reply
 
     async def release(self) -> None:

@@ -33,6 +33,7 @@ from foresum.model.errors import Unavailable
 from foresum.model.pieces import StagedRows
 from foresum.model.synopsis import Choice, Pack, Recipe, Synopsis, View
 from foresum.model.table import Chunk, Table
+from foresum.model.tuning import RollupTuning
 from foresum.synopses.bundles import Bundler
 from foresum.synopses.kinds import KINDS
 from foresum.synopses.lifecycle import Wanted, build
@@ -82,7 +83,8 @@ async def build_synopsis(
         raise Unavailable("no worker is connected")
     await _await_holders(workers, published := Holdings.of([previous] if previous else []))
     crew = Crew(workers, troubles or Troubles(), lineage)
-    executor = _Pool(crew, publication := Publication(crew, published.packs), table, commit)
+    publication = Publication(crew, published.packs)
+    executor = _Pool(crew, publication, table, commit, wanted.tuning)
     try:
         synopsis = await executor.build(wanted, sizes, previous)
         for _ in range(ROUNDS):  # a worker may have died with the packs that it wrote
@@ -116,7 +118,12 @@ class _Pool:
     is_parallel = True
 
     def __init__(
-        self, crew: Crew, publication: Publication, table: Table, commit: Commit | None
+        self,
+        crew: Crew,
+        publication: Publication,
+        table: Table,
+        commit: Commit | None,
+        tuning: RollupTuning,
     ) -> None:
         self._crew, self._workers, self._id = crew, crew.workers, crew.build
         self._publication, self._table, self._commit = publication, table, commit
@@ -128,7 +135,7 @@ class _Pool:
         self._stage_again: Callable[[list[Chunk]], Awaitable[object]]
         """Stages some chunks' rows for the packs that come next."""
         self._staged: dict[int, Worker] = {}
-        self._shards = PoolShards(crew, table, self._wait)
+        self._shards = PoolShards(crew, table, self._wait, tuning.most_direct)
 
     async def build(self, wanted: Wanted, sizes: Sizes, previous: Synopsis | None) -> Synopsis:
         steps = partial(build, self, self._shards, self._table, wanted, sizes, previous)

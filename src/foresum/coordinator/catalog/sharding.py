@@ -55,14 +55,14 @@ class PoolShards:
 
     spans_at_once = 4
 
-    def __init__(self, crew: Crew, table: Table, wait: Wait) -> None:
-        self._crew, self._table, self._wait = crew, table, wait
+    def __init__(self, crew: Crew, table: Table, wait: Wait, most_direct: int) -> None:
+        self._crew, self._table, self._wait, self._most_direct = crew, table, wait, most_direct
         self._full: set[str] = set()
         """These workers have had no room."""
         self._homes: dict[Sharding, _Homes] = {}
 
     def _making(self, shards: Shards, span: Span) -> "_Making":
-        homes = self._homes.setdefault(shards.sharding, _Homes(shards))
+        homes = self._homes.setdefault(shards.sharding, _Homes(shards, self._table))
         return _Making(self._crew, shards, span, self._full, homes)
 
     def choose(
@@ -87,10 +87,12 @@ class PoolShards:
     async def _deal(self, shards: Shards, span: Span, only: list[int] | None) -> Stored:
         making = self._making(shards, span)
         batches = [batch.shards for batch in await making.plan(only, WRITER_COST)]
-        exchange = Exchange(self._crew, self._table, shards.sharding, span, batches)
+        exchange = Exchange(
+            self._crew, self._table, shards.sharding, span, batches, self._most_direct
+        )
         try:
-            await exchange.deal(may_shrink=only is None)
-            facts = await making.run(exchange.write, partial(exchange.deal, may_shrink=False))
+            await exchange.begin(may_shrink=only is None)
+            facts = await making.run(exchange.write, exchange.mend)
         except Incomplete:
             return Stored(ChunkSet(), exchange.refused, {}, ())
         finally:
@@ -140,7 +142,8 @@ class _Batch(NamedTuple):
 class _Homes:
     """The spans of one generation share this, as several are made at once."""
 
-    def __init__(self, shards: Shards) -> None:
+    def __init__(self, shards: Shards, table: Table) -> None:
+        self.files = [chunk.holders for chunk in table.chunks]
         self.holders = list(shards.holders or [()] * shards.sharding.count)
         self.placing, self.has_spans = asyncio.Lock(), bool(shards.spans)
         self.given, self.held = defaultdict[str, float](float), defaultdict[str, float](float)
@@ -206,8 +209,8 @@ class _Making:
                 for is_able in [each.is_answering and name not in self._full]
             }
             before = [() if n in homeless else names for n, names in enumerate(self.holders)]
-            seed = int(self._shards.sharding.name, 36)
-            placed = await asyncio.to_thread(place_shards, len(before), pool, seed, before)
+            seed, files = int(self._shards.sharding.name, 36), self._homes.files
+            placed = await asyncio.to_thread(place_shards, len(before), pool, seed, before, files)
             for shard in homeless:
                 self.holders[shard] = placed[shard]
         if self._full and any(self._full >= live & set(self.holders[shard]) for shard in wanted):

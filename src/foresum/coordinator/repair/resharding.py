@@ -7,6 +7,7 @@ from typing import NamedTuple
 from foresum.coordinator.repair.placement import staying
 from foresum.model.placement import COPIES, Site, place_shards
 from foresum.model.shards import Shards
+from foresum.model.table import Chunk
 
 BATCH_BYTES = 128 << 20
 """Each worker sends and receives about so much between two commits."""
@@ -34,7 +35,11 @@ class Move(NamedTuple):
 
 
 def moves_for(
-    shards: Shards, sites: Mapping[str, Site], disks: Disks, full: Collection[str] = ()
+    shards: Shards,
+    sites: Mapping[str, Site],
+    disks: Disks,
+    full: Collection[str] = (),
+    chunks: Iterable[Chunk] = (),
 ) -> list[Move]:
     """The shards that need copying or new holders, those with the fewest copies first.
 
@@ -56,7 +61,8 @@ def moves_for(
     ]
     count, moves = shards.sharding.count, []
     size = sum(span.size for span in shards.spans) // count
-    for shard, new in enumerate(place_shards(count, sites, int(shards.sharding.name, 36), before)):
+    seed, files = int(shards.sharding.name, 36), (chunk.holders for chunk in chunks)
+    for shard, new in enumerate(place_shards(count, sites, seed, before, files)):
         old = shards.holders[shard]
         if not new or (len(found[shard]) < len(shards.spans) and disks.keys().isdisjoint(old)):
             continue

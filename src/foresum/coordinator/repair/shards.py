@@ -26,6 +26,7 @@ from foresum.model.entry import Entry
 from foresum.model.errors import DiskFull, Error
 from foresum.model.shards import Shards
 from foresum.model.synopsis import Synopsis
+from foresum.model.table import Table
 from foresum.synopses.samples.calls import Keep, Remove, Stock, TakeStock
 from foresum.synopses.shards.building.calls import Copy
 
@@ -53,12 +54,13 @@ class ShardRepair(Rounds):
         if not ((facts := self._news(entry)) and entry.synopsis):
             return set()
         busy, is_settled = set[str](), True
+        table = await self._entries.load(entry.table, Table)
         for shards in (await self._entries.load(entry.synopsis, Synopsis)).generations:
             stocks, absent = known_stocks(self._workers), shards.held.keys() - facts.sites.keys()
             is_outage = 2 * len(absent) > len(shards.held)  # the few that are back would get all
             awaited = self._awaited(absent, is_outage * upkeep.GRACE_SECONDS)
             disks = {name: stock.on_disk for name, stock in stocks.items()}
-            facing = facts.sites | awaited, disks, set(self._full)
+            facing = facts.sites | awaited, disks, set(self._full), table.chunks
             due, name = await asyncio.to_thread(moves_for, shards, *facing), shards.sharding.name
             if moves := [move for move in due if (name, move.shard, move.new) not in self._failed]:
                 await self._move(entry, shards, batch_of(moves))

@@ -206,17 +206,24 @@ class Keeper:
 
     def _restore(self) -> None:
         """A span that cannot be made whole is given up, and its chunks are then in none."""
+
+        def deal(shards: Shards, some: list[Span], n: int) -> Stored | None:
+            with suppress(DiskFull, OutOfMemory):
+                live = replace(some[n], chunks=self._live([some[n]]))
+                return self._executor.deal(shards, live, hurt[live.name])
+            return None
+
         lost, hurt = self._executor.lost(self._shards), defaultdict[str, list[int]](list)
         for name, shard in sorted(lost):
             hurt[name].append(shard)
-        for span in [span for span in reversed(self._shards.spans) if span.name in hurt]:
-            self._show()
-            with suppress(DiskFull, OutOfMemory):
-                live = replace(span, chunks=self._live([span]))
-                if (stored := self._executor.deal(self._shards, live, hurt[span.name])).chunks:
+        due = [span for span in reversed(self._shards.spans) if span.name in hurt]
+        for start in range(0, len(due), at_once := self._executor.spans_at_once):
+            some = due[start : start + at_once]
+            for n, stored in self._at_once(some, partial(deal, self._shards, some)):
+                if stored and stored.chunks:
                     self._take(replace(self._shards, holders=stored.holders))
-                    continue
-            self._exchange([span], None, {})
+                else:
+                    self._exchange([some[n]], None, {})
 
     def _is_to_deal_again(self, span: Span) -> bool:
         return spans.is_to_deal_again(self._shards, span, self.rows, self._room)

@@ -14,9 +14,8 @@ from foresum.model.job import Request
 from foresum.model.snapshot import Answer
 from foresum.model.table import Column, Layout
 from foresum.plan import compile_query
+from foresum.plan.staging.cutter import cut_up
 from foresum.planner import scripts
-from foresum.sql.syntax.inline import inline
-from foresum.sql.syntax.parse import parse, unparse
 from tests.waiting import eventually
 
 ENGINE = Engine()
@@ -37,14 +36,15 @@ def named(sql):
     return f"WITH a(k, m) AS (FROM sa), b(k, m) AS (FROM sb) {sql}"
 
 
-def inlined(sql):
-    inline(query := parse(ENGINE, named(sql)))
-    return unparse(ENGINE, query)
+def printed(sql):
+    """The query over the stages, as a job would hand it to the composer."""
+    stage = pa.table({"v0": ["x"], "v1": [0.0]})
+    return cut_up(ENGINE, Request(named(sql)), {}, DAYS | {"sa": stage, "sb": stage}, {}, 0).rough
 
 
 def answer(sql, a, b, **options):
     names = [f"c{i}" for i in range(9)]
-    return compose(ENGINE, inlined(sql), DAYS, {"sa": a, "sb": b}, Request("", **options), names)
+    return compose(ENGINE, printed(sql), DAYS, {"sa": a, "sb": b}, Request("", **options), names)
 
 
 A = {"x": (100, 99, 101), "y": (10, 9.9, 10.1)}
@@ -100,21 +100,20 @@ def test_bounds_hold_wherever_the_stages_bounds_do(sql):
         "SELECT k, m FROM a WHERE COLUMNS('m') > 5",
         "SELECT k, m FROM a WHERE COLUMNS('m') IN (SELECT weight FROM days)",
         "SELECT k, m FROM a WHERE greatest(*COLUMNS(lambda c: c <> 'k')) > 5",
-        "SELECT a.k, m FROM a JOIN days ON COLUMNS('m') > weight",
+        "SELECT k, m IN (SELECT weight FROM days) FROM a",
         "SELECT k, m FROM a WHERE a::TEXT > '5'",
         "SELECT k, m FROM a, (SELECT m * 2 AS twice) WHERE twice > 5",
         "SELECT k, m, copy FROM a, unnest([m]) AS copies(copy)",
         "SELECT k, m FROM a, range(m::INTEGER)",
         "SELECT k, m FROM (SELECT k, m, unnest(range(m::INTEGER)) FROM a)",
         "SELECT m, s.* FROM (SELECT m, {'x': m} AS s FROM a)",
-        "SELECT unnest({'x': k, 'y': 0}), m FROM a",
         'SELECT k, (SELECT "a ""b""") FROM a AS z(k, "a ""b""")',
         "SELECT k, ({'x': m}).x FROM a",
     ],
 )
 def test_there_are_none_where_an_estimate_decides_the_rows(sql):
     with pytest.raises(Unbounded):
-        demands_of(ENGINE, inlined(sql), DAYS, {"sa": part({}), "sb": part({})})
+        demands_of(ENGINE, printed(sql), DAYS, {"sa": part({}), "sb": part({})})
 
 
 @pytest.mark.parametrize(
@@ -122,6 +121,8 @@ def test_there_are_none_where_an_estimate_decides_the_rows(sql):
     [
         "SELECT k, m FROM a WHERE EXISTS (SELECT * FROM days WHERE days.k = 'x')",
         "SELECT k, m FROM a WHERE k IN (SELECT COLUMNS('k') FROM days)",
+        "SELECT unnest({'x': k, 'y': 0}), m FROM a",
+        "SELECT k, m FROM a WHERE k IN (SELECT k FROM days)",
         "SELECT k, a.m FROM a, (SELECT max(weight) AS m FROM days)",
         "SELECT k, m FROM a, (SELECT upper(k) AS big) WHERE big = 'X'",
         "SELECT k, m, unnest([1, 2]) FROM a WHERE upper(k) = 'X'",
@@ -207,6 +208,7 @@ def test_a_doubtful_row_is_known_only_by_all_the_keys_of_its_stage(keys, is_read
         "SELECT a.j, a.m / b.m FROM g a, g b WHERE a.j = b.j + 1",
         "SELECT j, m / (SELECT m FROM g WHERE j = 0) FROM g",
         "SELECT j, m / (SELECT max(i) FROM range(9) r(i)) FROM g",
+        "SELECT (SELECT m FROM g WHERE j = 1) / (SELECT m FROM g WHERE j = 0)",
     ],
 )
 def test_groups_that_are_used_again_keep_their_early_answers(sql):
@@ -234,7 +236,7 @@ def test_a_stage_has_the_plan_that_it_would_have_as_a_job():
 
 def test_the_misses_are_shared_among_the_estimates_in_a_value():
     def cells(sql):
-        return demands_of(ENGINE, inlined(sql), DAYS, {"sa": part({}), "sb": part({})}).cells
+        return demands_of(ENGINE, printed(sql), DAYS, {"sa": part({}), "sb": part({})}).cells
 
     assert cells("FROM a UNION ALL FROM b") == 1
     assert cells("SELECT (a.m - b.m) / b.m FROM a JOIN b USING (k)") == 2

@@ -1,6 +1,10 @@
-"""Bounds the items of one SELECT, and refuses one whose rows would turn on an estimate."""
+"""Bounds the items of one SELECT, and refuses one whose rows would turn on an estimate.
 
-from collections.abc import Iterator
+The SELECT is `plan.printer`'s. So a name is always a source's column, and only one source has it.
+"""
+
+import re
+from collections.abc import Iterable, Iterator
 from copy import deepcopy
 from dataclasses import replace
 from functools import cache
@@ -9,7 +13,6 @@ from typing import NamedTuple, Protocol, cast
 import numpy as np
 import pyarrow as pa
 
-from foresum.engine import quote
 from foresum.estimate import ranges
 from foresum.estimate.composing.doubt import Ties
 from foresum.estimate.composing.rows import BoundedRows, Provenance, Unbounded, known
@@ -25,6 +28,8 @@ from foresum.sql.syntax.parse import Node, aggregates, is_table, walk
 _JOINS = {"INNER", "LEFT", "RIGHT", "OUTER", "FULL"}
 _LATERAL = {"SUBQUERY", "TABLE_FUNCTION", "EXPRESSION_LIST", "PIVOT"}
 """The sources that may use the columns of those to their left."""
+_NESTING = {"unnest", "struct_pack"}
+_WORD = re.compile(r"\w+")
 _INTERVALS = Arithmetic(cast(Tally, None), np.empty(0))
 """Ranges that have no slopes never look at a tally."""
 
@@ -47,9 +52,7 @@ class _Leaf(NamedTuple):
     """A relation of estimates that a SELECT reads."""
 
     relation: BoundedRows
-    alias: str
     names: list[str]
-    """These two are in lower case."""
     number: str
     """The SQL of its row's number."""
 
@@ -62,7 +65,7 @@ class BoundedSelect:
     """One SELECT. It is run once, with a column for all else that its bounds need."""
 
     def __init__(self, composer: Subqueries, select: Node) -> None:
-        self._composer, self._drafter, self._written = composer, composer.drafter, select
+        self._composer, self._drafter = composer, composer.drafter
         self._select, self._is_grouped = deepcopy(select), aggregates(select)
         self._leaves: list[_Leaf] = []
         self._scalars: dict[str, _Leaf] = {}
@@ -73,7 +76,12 @@ class BoundedSelect:
             *self._from(self._select["from_table"]),
             clauses(select, "select_list", "modifiers"),
         ]
-        self._items = list(self._read_items())
+        self._estimates = {
+            leaf.names[i]: self._field(leaf, i)
+            for leaf in self._leaves
+            for i in leaf.relation.ranges
+        }
+        self._items = list(map(self._item, self._select["select_list"]))
         self._require_certain(deciding)
         self._ties = Ties(self._select, is_of_stage=is_table(select["from_table"]))
 
@@ -83,8 +91,6 @@ class BoundedSelect:
         extra += [constant.sql for constant in self._constants]
         select["select_list"] += self._drafter.query(f"SELECT {', '.join(extra)}")["select_list"]
         rows = self._drafter.run(select)
-        if rows.num_columns != width + len(extra):  # a struct was unnested
-            raise Unbounded
         self._taken = [Provenance(rows[width + i]) for i in range(len(leaves))]
         self._values, self._size = rows.columns[width + len(leaves) :], len(rows)
 
@@ -121,7 +127,7 @@ class BoundedSelect:
     def _may_outlast(self, leaf: _Leaf) -> bool:
         """Whether a row may stay, with other values, when the leaf's row leaves."""
         is_known = leaf.relation.shows_keys and leaf not in self._scalars.values()
-        return not (is_known and self._ties.leaves_with(leaf.alias, leaf.keys))
+        return not (is_known and self._ties.leaves_with(f"{leaf.number}_leaf", leaf.keys))
 
     def _from(self, source: Node) -> Iterator[Node]:
         """Number the rows of its leaves. Gives what decides how they pair up."""
@@ -130,55 +136,27 @@ class BoundedSelect:
                 raise Unbounded
             yield from self._from(source["left"])
             yield from self._from(source["right"])
-            yield {"on": source["condition"], "column_names": source["using_columns"]}
+            yield {"on": source["condition"]}
         elif self._composer.is_estimate(source):
             relation, whole = self._composer.table(source), self._drafter.query("FROM _0", source)
             query, number = self._composer.numbered(relation.rows, whole)
-            names = [item["alias"].lower() for item in query["select_list"][:-1]]
-            alias = source["alias"] or source.get("table_name") or number
-            self._leaves.append(_Leaf(relation, alias.lower(), names, number))
-            become(source, self._drafter.source(f"_0 AS {quote(alias)}", query))
+            names = [item["alias"] for item in query["select_list"][:-1]]
+            self._leaves.append(_Leaf(relation, names, number))
+            become(source, self._drafter.source(f"_0 AS {number}_leaf", query))
         elif source["type"] in _LATERAL and not self._stands_alone(source):
             yield source
 
     def _stands_alone(self, source: Node) -> bool:
         return self._drafter.binds(self._drafter.query("FROM _0", source))
 
-    def _read_items(self) -> Iterator[Expr | None]:
-        """For each column, None if it rests on no estimate, or else its formula.
+    def _item(self, item: Node) -> Expr | None:
+        """None if it rests on no estimate, or else its formula.
 
-        In a formula, a literal is the number of a constant, and a field a column of a leaf.
+        In a formula, a name is the number of a constant, and a field a column of a leaf.
         """
-        self._aliases: dict[str, Expr] = {}
-        for item, written in zip(
-            *(s["select_list"] for s in (self._select, self._written)), strict=True
-        ):
-            if item["class"] == "STAR":
-                yield from self._star(item, written)
-                continue
-            if any(outermost(item, lambda node: node.get("class") == "WINDOW")):
-                raise Unbounded
-            formula = self._formula(Reader(self._subquery).read(item))
-            if formula and item["alias"]:
-                self._aliases[item["alias"].lower()] = formula
-            yield formula
-
-    def _star(self, star: Node, written: Node) -> Iterator[Expr | None]:
-        if any(star[key] for key in ("columns", "replace_list", "rename_list", "exclude_list")):
+        if any(outermost(item, _is_spread)):
             raise Unbounded
-        relation = star["relation_name"].lower()
-        leaves = [leaf for leaf in self._leaves if relation in ("", leaf.alias)]
-        leaves = [leaf for leaf in leaves if leaf not in self._scalars.values()]
-        if not leaves and relation in self._estimates():  # the fields of a struct
-            raise Unbounded
-        star["exclude_list"] = [leaf.number for leaf in leaves]
-        alone = self._drafter.query("SELECT _0 FROM _1", written, self._written["from_table"])
-        names = [column.name.lower() for column in self._drafter.columns(alone)]
-        estimates = [(leaf, i) for leaf in leaves for i in sorted(leaf.relation.ranges)]
-        wanted = [leaf.names[i] for leaf, i in estimates]
-        if [name for name in names if name in wanted] != wanted or star["qualified_exclude_list"]:
-            raise Unbounded
-        return (self._field(*estimates.pop(0)) if name in wanted else None for name in names)
+        return self._formula(Reader(self._subquery).read(item))
 
     def _subquery(self, query: Node) -> str:
         """A scalar one of estimates is a leaf of one row."""
@@ -190,7 +168,7 @@ class BoundedSelect:
             raise Unbounded
         numbered, number = self._composer.numbered(relation.rows, query)
         sql = f"SELECT {number} FROM {number}"
-        self._leaves.append(leaf := _Leaf(relation, "", [], f"({sql})"))
+        self._leaves.append(leaf := _Leaf(relation, [], f"({sql})"))
         self._scalars[f"(({sql}))"] = leaf
         become(query, numbered | {"select_list": numbered["select_list"][:1]})
         return sql
@@ -198,10 +176,10 @@ class BoundedSelect:
     def _formula(self, x: Expr) -> Expr | None:
         if x.kind == "subquery" and (leaf := self._scalars.get(x.text)):
             return self._field(leaf, 0)
-        if x.kind == "subquery" and (x.args or "_rows" in x.text or self._is_named_in(x.text)):
+        if x.kind == "subquery" and ("_rows" in x.text or self._is_any(_WORD.findall(x.text))):
             raise Unbounded
-        if x.kind == "name" or (x.kind == "field" and x.args[0].kind == "name"):
-            return self._column(x)
+        if x.kind == "name":
+            return self._estimates.get(x.text)
         if x.kind == "aggregate":
             condition, *arguments = map(self._formula, x.args)
             is_sum = x.text == "sum" and x.args[0].kind == "literal" and not condition
@@ -211,27 +189,10 @@ class BoundedSelect:
         formulas = list(map(self._formula, x.args))
         if not any(formulas):
             return None
-        if x.kind == "field" or (x.kind, x.text) == ("call", "unnest"):
+        if x.kind in ("field", "subquery") or (x.kind == "call" and x.text in _NESTING):
             raise Unbounded
         args = (f or self._constant(arg) for f, arg in zip(formulas, x.args, strict=True))
         return replace(x, args=tuple(args))
-
-    def _column(self, x: Expr) -> Expr | None:
-        name, path = x.text.lower(), [arg.text.lower() for arg in x.args]
-        for leaf in self._leaves:
-            if name in leaf.names and path in ([], [leaf.alias]):
-                i = leaf.names.index(name)
-                return self._field(leaf, i) if i in leaf.relation.ranges else None
-        is_row = not path and any(name == leaf.alias for leaf in self._leaves)
-        if is_row or (path and path[0] in self._estimates()):
-            raise Unbounded
-        if path or name not in self._aliases:
-            return None
-        drafter = self._drafter
-        is_column = drafter.binds(
-            drafter.query(f"SELECT {quote(name)} FROM _0", self._written["from_table"])
-        )
-        return None if is_column else self._aliases[name]
 
     def _field(self, leaf: _Leaf, column: int) -> Expr:
         return Expr("field", f"{self._leaves.index(leaf)} {column}")
@@ -239,34 +200,19 @@ class BoundedSelect:
     def _constant(self, x: Expr) -> Expr:
         if x.number is not None and len(x.text) <= 15:
             return x
-        return Expr("name", str(self._constants.setdefault(_quoted(x), len(self._constants))))
+        return Expr("name", str(self._constants.setdefault(x, len(self._constants))))
 
-    def _estimates(self) -> set[str]:
-        """Every name that may stand for an estimate."""
-        own = (leaf.names[i] for leaf in self._leaves if leaf.names for i in leaf.relation.ranges)
-        return {*own, *self._aliases, *(leaf.alias for leaf in self._leaves)} - {""}
-
-    def _is_named_in(self, sql: str) -> bool:
-        return any(quote(name)[1:-1] in sql.lower() for name in self._estimates())
+    def _is_any(self, names: Iterable[str]) -> bool:
+        """Whether one of these is an estimate."""
+        return not self._estimates.keys().isdisjoint(names)
 
     def _require_certain(self, deciding: list[Node]) -> None:
-        aliases = {leaf.alias for leaf in self._leaves}
         for node in (node for each in deciding for node in walk(each)):
-            path = [name.lower() for name in node.get("column_names", ())]
-            path = path[1:] if len(path) > 1 and path[0] in aliases and "class" in node else path
-            path = path or [node.get("relation_name", "").lower()]
             is_of_groups = is_aggregate(node) or node.get("class") == "WINDOW"
-            if is_of_groups or self._estimates().intersection(path):
+            if is_of_groups or self._is_any(node.get("column_names", ())):
                 raise Unbounded
-        stars = (star for each in deciding for star in outermost(each, _is_star))
-        if any(stars) or any(map(self._composer.is_estimate, deciding)):
-            raise Unbounded
-        positions = (
-            each.get("literal", {}).get("text") for each in self._select["group_expressions"]
-        )
-        is_key = [self._items[int(text) - 1] for text in positions if text and text.isdigit()]
         has_bare = self._is_grouped and any(x and _has_bare_field(x) for x in self._items)
-        if any(is_key) or has_bare or not self._leaves:
+        if has_bare or not self._leaves or any(map(self._composer.is_estimate, deciding)):
             raise Unbounded
 
     def _bound(self, x: Expr) -> Range:
@@ -289,12 +235,9 @@ class BoundedSelect:
         return sum(r.cells[i] * (r.arms if self._is_grouped else 1) for r, i in relations)
 
 
-def _is_star(node: Node) -> bool:
-    return node.get("class") == "STAR"
-
-
-def _quoted(x: Expr) -> Expr:
-    return Expr("name", quote(x.text)) if x.kind == "name" else x.map(_quoted)
+def _is_spread(node: Node) -> bool:
+    """Whether it takes in other rows, or stands for several columns."""
+    return node.get("class") in ("WINDOW", "STAR")
 
 
 def _has_bare_field(x: Expr) -> bool:

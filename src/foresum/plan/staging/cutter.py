@@ -30,7 +30,7 @@ from foresum.plan.settling.serial import comes_from, serial_sql, with_ties_broke
 from foresum.plan.sharing import inlined
 from foresum.plan.simplifying import with_conditions_in_joins
 from foresum.plan.staging.constants import Constants
-from foresum.plan.staging.subqueries import as_search, decorrelated
+from foresum.plan.staging.subqueries import as_search, decorrelated, with_first_subquery
 from foresum.plan.staging.unions import by_arm, row_side, with_plain_sums
 from foresum.plan.tree import (
     Aggregate,
@@ -156,6 +156,7 @@ class _Cutter:
     def cut(self, tree: Tree) -> tuple[Tree, bool]:
         """Gives what remains of the tree, and whether that is only its last stage's result."""
         self._tables = dict(tree.tables)
+        tree = tree.rewritten(partial(with_first_subquery, tree))
         tree = trim(tree.rewritten(partial(decorrelated, tree)))
         self._tree = tree = replace(tree, tables=self._tables)
         for number, cte in tree.ctes.items():  # Each stage that copies one must get the same rows.

@@ -32,11 +32,13 @@ from foresum.plan.tree import (
     Sort,
     Subquery,
     Tree,
+    Values,
     adding,
     outer_columns,
 )
 
 _COMPARISONS = ("=", "<>", "<", "<=", ">", ">=", "BETWEEN", "IS NOT DISTINCT FROM")
+_SECOND_ROW = "'More than one row returned by a subquery"
 
 
 class _Tied(NamedTuple):
@@ -192,3 +194,19 @@ def as_search(tree: Tree, rel: Rel) -> Rel:
     times = Filter([Project([rows], {time: call.args[0]})], [not_null(time)])
     first = Limit([Sort([times], (SortKey(time, way),))], 1)
     return Aggregate([first], [], {column: Call("min", (time,), call.type)})
+
+
+def with_first_subquery(tree: Tree, rel: Rel) -> Rel:
+    """The first scalar subquery of a SELECT with no FROM, as a `Subquery` like the others.
+
+    The binder leaves it as an aggregation that checks for a second row, and that has no bounds.
+    """
+    if not (isinstance(rel, Project) and isinstance(check := rel.inputs[0], Aggregate)):
+        return rel
+    match list(rel.items.items()), list(check.calls.values()):
+        case [(column, x)], [Call("first", (value,)), Call("count_star")] if any(
+            part.name == "error" and part.args[0].sql.startswith(_SECOND_ROW) for part in x.walk()
+        ) and not outer_columns(rel):
+            one = Values([], [tree.fresh("BOOLEAN")], [[constant("true", "BOOLEAN")]])
+            return Project([Subquery([one, *check.inputs], column, value)], {column: column})
+    return rel

@@ -30,7 +30,7 @@ KEPT_JOBS = 200
 def keep(entry: CacheEntry, lock: int) -> None:
     """`lock` is the descriptor of the keeper's lock."""
     limits = Limits(kept_jobs=KEPT_JOBS, kept_mb=max(1, entry.most_bytes >> 22))
-    rollups = RollupTuning(total_budget=0)  # a layout would take five times the room
+    rollups = RollupTuning(total_budget=0)  # shards would take five times the room
     tuning = Tuning(PlannerTuning(is_forked=True), rollups=rollups)
     try:
         cluster = LocalCluster(

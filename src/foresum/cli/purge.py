@@ -15,7 +15,7 @@ from foresum.cli.options import Address, with_address
 def purge(address: Address, name: str, status: bool, yes: bool) -> None:
     """Delete all that came from a table's rewritten or removed files.
 
-    That is every job that has read the table, and its samples, rollups and layout. Those are
+    That is every job that has read the table, and its samples, rollups and shards. Those are
     then built again from the files that are there now.
     """
     from rich.filesize import decimal

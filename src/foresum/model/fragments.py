@@ -135,8 +135,3 @@ class FragmentGraph(Struct, frozen=True):
     this order, under other names."""
     time_zone: str = "UTC"
     """Every task runs in this zone, and with `asof_loop_join_threshold = 0`."""
-
-    @property
-    def reads(self) -> tuple[TableRead, ...]:
-        """Every use of a table, large or small."""
-        return tuple(read for each in self.fragments for read in (each.scan, *each.lookups) if read)

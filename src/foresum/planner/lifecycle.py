@@ -50,10 +50,6 @@ class Lifecycle:
         self._count = 0
 
     @property
-    def state(self) -> State:
-        return self._state
-
-    @property
     def age(self) -> float:
         return self._clock() - self.born
 

@@ -82,15 +82,6 @@ def stream_rows(
         yield from engine.stream(_rows_sql(plan, rows.sql), length, **rows.tables, **lookups)
 
 
-def list_table(
-    engine: Engine, plan: Plan, table: pa.Table, lookups: dict[str, pa.Table], length: int
-) -> Iterator[pa.Table]:
-    """The same, of rows that are in memory."""
-    engine.use_time_zone(plan.time_zone)
-    sql = _rows_sql(plan, "_rows_in_memory")
-    return engine.stream(sql, length, _rows_in_memory=table, **lookups)
-
-
 def _rows_sql(plan: Plan, relation: str) -> str:
     """A listing with no order takes a chunk's first rows, and so stops reading at its limit."""
     sql = f"SELECT {_row_sql(plan)} {plan.rows(relation)}"

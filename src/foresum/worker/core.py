@@ -57,9 +57,6 @@ class Core:
         self._time.read_meter(origin)
         return self.tick(now)
 
-    def knows(self, job: str) -> bool:
-        return self._tasks.knows(job)
-
     def add_chore(self, chore: Chore, now: float) -> list[Instruction]:
         self._time.advance(now)
         self._queue.put(chore)

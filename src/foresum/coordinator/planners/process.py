@@ -91,7 +91,7 @@ T = TypeVar("T")
 
 class PlannerProcess:
     def __init__(self, config: Config, executors: Executors) -> None:
-        self._loop, self.config = asyncio.get_running_loop(), config
+        self.config = config
         self._planner = Planner(self, time.monotonic, config.tuning, config.limits)
         self._hub = Hub(self._planner, config)
         self._executors = executors

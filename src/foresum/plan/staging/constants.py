@@ -1,6 +1,6 @@
 """Earlier stages' results are written into a stage as constants, wherever that means the same.
 
-Summaries, rollups, the layout and the kernel all judge a comparison with a constant, and few of
+Summaries, rollups, shards and the kernel all judge a comparison with a constant, and few of
 them one with a lookup. So a scalar subquery becomes its value, a short one after IN a list, and a
 joined result of one row its values.
 """

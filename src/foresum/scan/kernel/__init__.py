@@ -10,8 +10,7 @@ might differ from DuckDB it declines the plan, and DuckDB scans for it.
 """
 
 from foresum.scan.kernel.aggregation import Scattered
-from foresum.scan.kernel.listing import list_batches, list_rows
-from foresum.scan.kernel.rows import batch_of
+from foresum.scan.kernel.listing import list_rows
 from foresum.scan.kernel.run import Kernel, aggregate_chunks, aggregate_table
 
 __all__ = [
@@ -19,7 +18,5 @@ __all__ = [
     "Scattered",
     "aggregate_chunks",
     "aggregate_table",
-    "batch_of",
-    "list_batches",
     "list_rows",
 ]

@@ -8,20 +8,17 @@ A key with few values that is not an integer comes with a dictionary. A chunk is
 row groups, each given whole or not at all, so that DuckDB can go on from where the kernel declines.
 """
 
-from collections.abc import Callable, Generator, Iterable, Iterator
+from collections.abc import Generator, Iterable, Iterator
 from contextlib import suppress
-from itertools import chain, islice
 
 import numpy as np
 import pyarrow as pa
 
-from foresum import native
 from foresum.engine import Engine
 from foresum.model.plan import Plan
 from foresum.model.table import Chunk, Layout
 from foresum.scan import decode
 from foresum.scan.decode import Numbering, ParquetChunk, Texts, Unsupported, Vector, to_arrow
-from foresum.scan.decode.file import BATCH_ROWS
 from foresum.scan.decode.vector import counting, take
 from foresum.scan.kernel.aggregation import Aggregation, key_fields
 from foresum.scan.kernel.program import SCANS_OFF, Field, Program, programs_of
@@ -54,26 +51,6 @@ def list_rows(
         return None
     program.scans_off = SCANS_OFF
     return done
-
-
-def list_batches(
-    engine: Engine, plan: Plan, layout: Layout, read: Callable[[Texts], Iterator[Batch]]
-) -> Iterator[pa.Table] | None:
-    """None if it is for DuckDB, as it will be next time if the pieces raise `Unsupported`."""
-    cache = programs_of(engine)
-    if not (native.is_ready() and (program := cache.find([plan], layout)[0])):
-        return None
-
-    def pieces(batches: Iterator[Batch]) -> Iterator[pa.Table]:
-        try:
-            for first in batches:
-                span = chain([first], islice(batches, SPAN_ROWS // BATCH_ROWS))
-                yield from _pieces(program, span, cache.texts)
-        except Unsupported:
-            program.scans_off = SCANS_OFF
-            raise
-
-    return pieces(read(cache.texts))
 
 
 def _spans(file: ParquetChunk) -> Iterator[list[list[int]]]:

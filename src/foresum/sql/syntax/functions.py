@@ -1,9 +1,5 @@
 """The functions that a query may call. Each depends on its arguments and the time zone alone."""
 
-from foresum.model.macros import (
-    CALLER_WORDS,
-)
-
 
 def _names(text: str) -> frozenset[str]:
     return frozenset(text.split())
@@ -90,7 +86,6 @@ WINDOWS = _names("""
     rank_dense row_number
 """)
 
-USERS = frozenset(CALLER_WORDS)
 CLOCKS = {
     **dict.fromkeys(
         _names("now current_timestamp get_current_timestamp transaction_timestamp"), "TIMESTAMPTZ"

@@ -1,6 +1,6 @@
 """Taking from a synopsis the SQL of jobs that are gone.
 
-A rollup's measures are the only text that a table learns from its jobs. Layouts and excerpts learn
+A rollup's measures are the only text that a table learns from its jobs. Shards and excerpts learn
 which columns to keep, and take every value from the table's own rows.
 """
 

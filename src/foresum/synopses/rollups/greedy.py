@@ -48,7 +48,6 @@ class Prices(NamedTuple):
 
 @dataclass
 class _Candidate:
-    ratio: float
     jobs: npt.NDArray[np.intp]
     """The places of the demands that it could serve. The next two go with them."""
     costs: Floats
@@ -169,7 +168,7 @@ class Chooser:
         work = fixed + left + fixed * (left > 0) + (shares - left) * read
         base = overhead + ratio * (ROW_BYTES + KEY_BYTES * len(shape.keys))
         need = need_of[self._aggregates_of[jobs]]
-        return _Candidate(ratio, jobs, np.sqrt(work), need, needs, sizes, base)
+        return _Candidate(jobs, np.sqrt(work), need, needs, sizes, base)
 
 
 def _need(

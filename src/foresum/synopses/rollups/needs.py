@@ -94,16 +94,6 @@ def needs_of(engine: Engine, plan: Plan, layout: Layout, ranged: Collection[str]
     return Needs(frozenset(keys), finder.terms, options)
 
 
-def terms_by_column(
-    engine: Engine, plan: Plan, layout: Layout, ranged: Collection[str]
-) -> dict[str, list[Term]]:
-    """For those of these columns that the whole plan reads only through terms."""
-    texts = [text for each in plan.aggregates for text in (each.argument, each.filter)]
-    finders = (_Finder(engine, plan, layout, [name]) for name in ranged)
-    able = (finder for finder in finders if finder.note_terms([*finder.row_texts, *texts]))
-    return {name: terms for finder in able for name, terms in finder.terms.items()}
-
-
 class _Finder:
     def __init__(self, engine: Engine, plan: Plan, layout: Layout, ranged: Collection[str]) -> None:
         self._engine, self._plan, self._ranged = engine, plan, ranged
@@ -129,9 +119,9 @@ class _Finder:
         keys = tuple(sorted(names.difference(self._ranged)))
         if not all(can_be_key(self._columns[name]) for name in keys):
             return None
-        return keys if self.note_terms(texts) else None
+        return keys if self._note_terms(texts) else None
 
-    def note_terms(self, texts: list[str | None]) -> bool:
+    def _note_terms(self, texts: list[str | None]) -> bool:
         """False if these read a ranged column in some other way."""
         found: list[tuple[str, list[Term]]] = []
         for text in filter(None, texts):

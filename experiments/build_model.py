@@ -1,10 +1,11 @@
 """A whole build on a large pool whose workers only sleep. The coordinator's side is the real one.
 
-    python -m experiments.build_model DATA WORKERS
+    python -m experiments.build_model DATA WORKERS [SECOND...]
 
 DATA has a few neighbouring chunks of the ad log. They are really built first, and the workers of
 the model then answer as if each had 20 more like them. It logs each step, and prints the wall time,
-the share of the pool that was busy, the coordinator's CPU and each worker's peers.
+the share of the pool that was busy, the coordinator's CPU and each worker's peers. A worker is lost
+at each SECOND.
 """
 
 import asyncio
@@ -28,6 +29,7 @@ from foresum.coordinator.catalog.sampling import build_synopsis
 from foresum.coordinator.workers import Workers
 from foresum.engine import Engine
 from foresum.model.codec import decode, encode
+from foresum.model.errors import Unavailable
 from foresum.model.excerpt import KeySample
 from foresum.model.machine import CLASSES, Hello
 from foresum.model.rollup import Rollup
@@ -38,6 +40,7 @@ from foresum.synopses.lifecycle import Wanted
 from foresum.synopses.local import build_here
 from foresum.synopses.samples import PackStore, calls, draw, layers
 from foresum.synopses.shards.building import calls as shard_calls
+from foresum.system import Background
 from foresum.tables import survey_here
 from foresum.worker.builds import Builds
 
@@ -46,6 +49,8 @@ NS_A_PACKED_ROW, NS_A_MERGED_ROW, NS_A_DRAWN_ROW = 500, 700, 1500
 NS_A_FETCHED_BYTE, MOST_SPEED = 18, 0.87
 """Fetching takes a machine's one core too, of which its host takes some."""
 SLICE_SECONDS, LAG_SECONDS = 0.5, 0.01
+NOTICED_SECONDS, GIVEN_UP_SECONDS = 12, 45
+"""The coordinator, and a worker that fetches, find after so long that a worker is lost."""
 
 
 def template(data):
@@ -75,7 +80,11 @@ WORKERS = int(sys.argv[2])
 ROWS, SIZE = built.summaries["rows"][0].as_py(), small.chunks[0].size
 summaries, spent, traffic = over_a_month(built.summaries, 20 * WORKERS), Counter(), Counter()
 view_rows, FACTS = {}, built.shards.by_shard()[0]
-chance = np.random.default_rng(1)
+chance, lost = np.random.default_rng(1), set()
+
+
+class Unreached(Exception):
+    pass
 
 
 def counts_of(views):
@@ -83,7 +92,8 @@ def counts_of(views):
 
 
 class Machine:
-    def __init__(self, kind):
+    def __init__(self, name, kind):
+        self.name = name
         self.kind, self.closed = kind, asyncio.get_running_loop().create_future()
         self.turn, self.disk, self.peers = asyncio.Lock(), {""}, {""}
         self.slowness = chance.choice([1, 1, 1, 1, 1, 1, 1, 0.9, 1.1, 1.1, 1.2, 1.3] * 3 + [2])
@@ -98,9 +108,23 @@ class Machine:
         traffic["calls"] += 1
         traffic["bytes out"] += len(encode(message))
         serve = getattr(self, f"on_{type(message).__name__.lower()}", None)
-        data = encode(serve and await serve(message))
+        try:
+            data = encode(serve and await serve(message))
+        except Unreached as error:
+            data = encode(
+                reply(is_refused=True) if serve == self.on_relay else reply(failed=error.args[0])
+            )
+        if self.name in lost:
+            await asyncio.shield(self.closed)
+            raise Unavailable("it is lost")
         traffic["bytes in"] += len(data)
         return decode(data, reply)
+
+    async def die(self, seconds):
+        await asyncio.sleep(seconds)
+        lost.add(self.name)
+        await asyncio.sleep(NOTICED_SECONDS)
+        self.closed.set_result(None)
 
     async def chore(self, name, ns, reads=0):
         spent[name] += (seconds := ns / 1e9)
@@ -118,6 +142,9 @@ class Machine:
             await asyncio.sleep(self.free_at - now)
 
     async def fetch(self, peers, size):
+        if silent := [name for name in peers if name in lost]:
+            await asyncio.sleep(GIVEN_UP_SECONDS)
+            raise Unreached(silent)
         self.peers.update(peers)
         traffic["fetches"] += len(peers)
         await self.compute(size * NS_A_FETCHED_BYTE / 1e9 + 0.001 * len(peers))
@@ -166,7 +193,8 @@ class Machine:
         return calls.Written(rows, size)
 
     async def on_mergepacks(self, call):
-        await self.fetch([part.holders[0] for part in call.parts], sum(p.size for p in call.parts))
+        holders = [next(n for n in part.holders if n not in lost) for part in call.parts]
+        await self.fetch(holders, sum(part.size for part in call.parts))
         await self.chore("merge", NS_A_MERGED_ROW * sum(part.rows for part in call.parts))
         rows = int(view_rows[call.view][0] * sum(len(span) ** 0.6 for span in call.order.spans))
         self.disk.add(call.order.id)
@@ -201,7 +229,9 @@ class Machine:
         return shard_calls.Written(facts, peaks=built.shards.spans[0].peaks)
 
     async def on_copy(self, call):
-        await self.fetch([min(holders) for holders in call.segments.values()], call.size)
+        if lost.intersection(holders := [min(names) for names in call.segments.values()]):
+            return []
+        await self.fetch(holders, call.size)
         self.disk.update(call.segments)
         return list(call.segments)
 
@@ -218,9 +248,12 @@ async def main():
     ]
     footers, workers = over_a_month(small.summaries, len(chunks)), Workers()
     table = replace(small, chunks=chunks, summaries=footers, next_id=len(chunks))
-    machines = [Machine(CLASSES[placing.class_of(n)]) for n in range(WORKERS)]
+    machines = [Machine(str(n), CLASSES[placing.class_of(n)]) for n in range(WORKERS)]
     for n, machine in enumerate(machines):
         workers.join(machine, Hello(str(n), str(n), machine.kind))
+    dying = Background()
+    for seconds in sys.argv[3:]:
+        dying.start(machines[chance.integers(WORKERS)].die(float(seconds)))
     began, cpu = time.monotonic(), time.process_time()
     await build_synopsis(workers, table, Wanted(1), None, commit=commit, conclude=commit)
     seconds, cores = time.monotonic() - began, sum(min(m.kind.cpu, MOST_SPEED) for m in machines)

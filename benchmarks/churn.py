@@ -36,13 +36,13 @@ from foresum.bench.drilldowns import Drilldowns
 from foresum.bench.oracle import Oracle, is_same
 from foresum.bench.trial import run_trial
 from foresum.model.machine import CLASSES
-from foresum.model.tuning import GroupTuning, Tuning
+from foresum.model.tuning import GroupTuning, RollupTuning, Tuning
 
 QUESTIONS, USERS, PATIENCE = 40, 16, 120
 ROUND, BUSY_JOBS = 3 * QUESTIONS, 2
 """A busy pool has so many jobs open for each worker of its full size."""
 NOTICE_SECONDS, WAVE_SHARE, SETTLING_SECONDS = 30, 0.3, 20
-SETTLED = "from foresum.coordinator.catalog import traffic; traffic.LEAST_NEW = 10**9"
+SETTLED = RollupTuning(follows_traffic=False)
 """A large table's synopses rest for hours between two choices. This one's are made to do so."""
 
 
@@ -60,9 +60,6 @@ class Bench:
             with ProcessPoolExecutor(options.cores) as processes:
                 list(processes.map(partial(log.write, draft), range(options.chunks)))
             draft.rename(self.files)
-        (self.folder / "sitecustomize.py").write_text(SETTLED)
-        paths = [str(self.folder), *filter(None, [os.environ.get("PYTHONPATH")])]
-        os.environ["PYTHONPATH"] = os.pathsep.join(paths)
         asked = Drilldowns(0, None).questions(random.Random(3))
         self.questions = list(islice((sql for kind, sql in asked if kind != "wide"), QUESTIONS))
         oracle = Oracle(self.files, threads=options.cores)
@@ -71,7 +68,7 @@ class Bench:
     @contextmanager
     def pool(self, size):
         shutil.rmtree(home := self.folder / "cluster", ignore_errors=True)
-        tuning = Tuning(groups=GroupTuning(self.options.cell_size))
+        tuning = Tuning(groups=GroupTuning(self.options.cell_size), rollups=SETTLED)
         with foresum.LocalCluster(
             home, self.options.coordinators, 0, tuning=tuning
         ) as self.cluster:

@@ -349,6 +349,9 @@ class RollupTuning(Section, frozen=True):
     total_budget: float = 1.0
     """The most that all of a table's synopses may take, as a share of its bytes. Two copies of its
     shards have what the others leave."""
+    follows_traffic: bool = True
+    """If this is off, recent jobs change the rollups and shards only when someone waits for the
+    table. An operator can then keep that work to quiet hours."""
     thin_budget: float = 0.3
     """The most that thin shards may take, as a share of that budget."""
     shard_rows: int = 6_000_000

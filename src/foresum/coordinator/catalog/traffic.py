@@ -68,7 +68,8 @@ class Traffic:
             return True
         is_awaited = self._insisted.get(entry.name.lower(), 0.0) > entry.reviewed
         is_settled = time.time() < entry.settled_until <= time.time() + LONGEST_REST_SECONDS
-        return is_awaited or (not is_settled and self._has_grown(entry, LEAST_NEW, NEW_SHARE))
+        is_free = self.tuning.follows_traffic and not is_settled
+        return is_awaited or (is_free and self._has_grown(entry, LEAST_NEW, NEW_SHARE))
 
     def insist(self, entry: Entry) -> float:
         """Make a choice due if it might differ. Gives the time that `reviewed` will then reach."""

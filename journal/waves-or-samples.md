@@ -78,3 +78,19 @@ Significance was measured again on ten throttled workers and 32 shards, with fiv
 and random order in 0.39 s for 242 µ$. To be exact cost 1,720 and 1,659. So it still buys time and not money, unless a shard is swollen.
 
 The cells of an hourly distinct count share their frequent users, and so part of their error. One such job held 91.7% of its 720 bounds. Over 120 seeds the mean was 95.6%.
+
+## Five of the week's queries had lost their early answers
+
+The new front end was suspected, and was not the cause. All five compile to one stage, as they did. The week's queries ran twice on 0.3.0 and on this code, with 24 chunks
+and four throttled workers of a busy machine. Times are seconds, from one of those runs.
+
+| Query | 0.3.0: ready, exact | Then | Cause |
+| --- | --- | --- | --- |
+| An A/B split by `user_id % 2` | 0.07, 0.97 | Exact in 0.41 | A key that is no bare column was taken to have eight values, by Zipf's law. The smallest headline group then seemed a ninth of its true size, and too small for the samples. |
+| Spend by a lookup's age band | 1.2, 6.0 | Exact in 2.4 | The same guess, for four even groups. |
+| The first and last time | 0.47, 1.1 | Exact in 0.18 | A rollup answers it. |
+| The largest publisher's month | 0.13, 0.32 | Exact in 0.23 | A rollup answers it. |
+| Rows of the users in a segment | Ready early in one run of three | Exact in 3.0, against 3.5 | The samples leave it 2.3 times too wide. On 0.3.0 it could be ready only with about 19 of the 24 chunks. |
+
+A remainder now has as many even groups as its divisor, and a condition has two. A lookup's column has the shares that it has in the lookup's first 500 rows. The first two queries
+are ready from the samples again. To try the samples for every unknown key was not built: most such keys are the buckets of a histogram, whose small groups would pay for a round in vain.

@@ -24,7 +24,7 @@ from foresum.model.shards import Facts, Sharding, Shards, Span, tabulate
 from foresum.model.snapshot import Run
 from foresum.model.units import units_of
 from foresum.plan import compile_query
-from foresum.planner.shard_routes import spread_of
+from foresum.planner.shard_routes import shares_in_lookups, spread_of
 from foresum.scan.source import ChunkSource
 from foresum.synopses.shards import dealing, peaks
 from foresum.tables import survey_here
@@ -145,10 +145,11 @@ def test_only_what_a_sample_of_keys_can_bound_has_waves(bench, select, targets, 
     assert can_estimate(plan, request, bench.dealt("shards").synopsis.shards.sharding) == expected
 
 
-def prospect_of(bench, rest):
+def prospect_of(bench, rest, **lookups):
     dealt, request = bench.dealt("shards"), Request(f"SELECT count(*) FROM events {rest}", 0.1)
-    plan = compile_query(Engine(), request, "events", bench.table.layout, {}, 0.0)
+    plan = compile_query(Engine(), request, "events", bench.table.layout, lookups, 0.0)
     spread = spread_of(bench.table, dealt.synopsis.summaries, plan, dealt.catalog.chunks)
+    spread = spread._replace(shares=shares_in_lookups(plan, lookups))
     return Prospector(plan, dealt.catalog, dealt.catalog.chunks, spread).prospect(request)
 
 
@@ -156,6 +157,16 @@ def test_a_prospect_follows_the_filter_and_the_groups(bench):
     rests = "", "GROUP BY team", "WHERE won GROUP BY team", "WHERE site_id = 900 GROUP BY team"
     rows = [prospect_of(bench, rest).rows for rest in rests]
     assert rows == sorted(set(rows), reverse=True) and 50_000 < rows[1] < 100_000
+
+
+@pytest.mark.parametrize(
+    ("key", "groups"), [("user_id % 2", 2), ("hash(user_id) % 10", 10), ("band", 4)]
+)
+def test_a_prospect_knows_the_groups_of_a_remainder_and_of_a_lookup(bench, key, groups):
+    bands = pa.table({"team": range(12), "band": list("abcd") * 3})
+    found = prospect_of(bench, f"JOIN bands USING (team) GROUP BY {key}", bands=bands)
+    assert found.groups == groups
+    assert found.rows == pytest.approx(prospect_of(bench, "").rows / groups)
 
 
 @pytest.mark.parametrize("end", ["7", "NULL", "1.5"])

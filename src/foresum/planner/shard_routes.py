@@ -5,18 +5,24 @@ whose exact answer is quick, goes straight to that. One with a few large groups 
 samples, and a top N of very many groups is scouted. Any other has waves.
 """
 
+import re
+from collections import Counter
+from collections.abc import Mapping
 from math import inf
 from typing import Literal, NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
+from foresum.engine import quote
+from foresum.estimate.gamma import Floats
 from foresum.estimate.shards import (
     Prospect,
     Prospector,
 )
 from foresum.estimate.shards.digests import ranks_by_total
 from foresum.estimate.shards.prospects import (
+    FEW_GROUPS,
     MANY_GROUPS,
     SMALL_WAVE,
     Spread,
@@ -25,7 +31,7 @@ from foresum.estimate.shards.prospects import (
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
 from foresum.model.table import Table
-from foresum.model.types import is_moment
+from foresum.model.types import INTEGERS, is_moment
 from foresum.planner.context import Context
 from foresum.planner.graphs import most_values
 from foresum.planner.shards import ShardReads
@@ -51,13 +57,14 @@ RARE_HITS = 0.02
 """A total to which under this share of the rows add is read from few leaves."""
 TINY_WAVE = 1 / 40
 """This share of the shards costs no more than samples, and takes one round where they take two."""
-SOME_CHUNKS = 64
-"""A column's values are guessed from the summaries of so many chunks."""
+SOME_CHUNKS, SOME_ROWS = 64, 500
+"""A column's values are guessed from the summaries of so many chunks, or so many lookup rows."""
 MOST_PROSPECT = 0.75
 """Waves hold back the other shards if they are guessed to need at most this share."""
 SOME_WORKERS = 32
 """A pool of more is large, and its pace is judged from about so many."""
 QUICK = "the exact answer costs little more than an estimate"
+_LOOKED_UP, _LABELS = re.compile(r'(l\d+)\."c(\d+)"'), {"VARCHAR", "BOOLEAN", *INTEGERS}
 
 
 class Route(NamedTuple):
@@ -172,6 +179,7 @@ class ShardRoutes:
     def _prospect(self) -> Prospect:
         source, plan, chunks = self._context.source, self._context.plan, self._shards.chunks
         spread = spread_of(source.table, (source.synopsis or source.table).summaries, plan, chunks)
+        spread = spread._replace(shares=shares_in_lookups(plan, source.lookups))
         return Prospector(plan, self._shards.catalog, chunks, spread).prospect(self._request)
 
 
@@ -186,3 +194,19 @@ def spread_of(table: Table, summaries: pa.Table, plan: Plan, chunks: ChunkSet) -
         if is_moment(newest.types[name])
     }
     return Spread({name: most_values(newest, name) for name in plan.columns}, seconds)
+
+
+def shares_in_lookups(plan: Plan, lookups: Mapping[str, pa.Table]) -> dict[str, Floats]:
+    """Gives `Spread.shares` for the keys that are a lookup's column with a few values."""
+    shares = {}
+    for key in plan.keys:
+        if not ((found := _LOOKED_UP.fullmatch(key.sql)) and key.type in _LABELS):
+            continue
+        for name, rows in lookups.items():
+            is_its = f"{quote(name)} AS {found[1]}(" in plan.joins
+            if is_its and len(rows) and int(found[2]) < rows.num_columns:
+                some = rows.column(int(found[2]))[:SOME_ROWS].to_pylist()
+                counts = np.sort([*Counter(some).values()])[::-1]
+                if len(counts) <= FEW_GROUPS:
+                    shares[key.sql] = counts / len(some)
+    return shares

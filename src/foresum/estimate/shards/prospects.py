@@ -5,7 +5,7 @@ the planner's own process, so it matches the plan's canonical text and parses no
 """
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from functools import reduce
 from math import inf, log, prod
 from typing import NamedTuple
@@ -22,7 +22,7 @@ from foresum.fold.answer import MOST_HEADLINES, MOST_POINTS
 from foresum.model.codec import ChunkSet
 from foresum.model.excerpt import KEYS, KeySample
 from foresum.model.job import Request
-from foresum.model.plan import Aggregate, Plan
+from foresum.model.plan import Aggregate, Key, Plan
 from foresum.model.shards import Sharding, Shards
 from foresum.model.synopsis import Synopsis
 from foresum.model.types import is_numeric
@@ -51,6 +51,7 @@ _ITEMS = rf"(?:{_ITEM.pattern})(?:, (?:{_ITEM.pattern})){{0,999}}+"
 _LISTING = re.compile(rf"\({_NAME} (?:= |IN \()({_ITEMS})\)")
 _COMPARISON = re.compile(rf"\({_NAME} [<>]=? -?\d")
 _UNIT = re.compile(r"date_trunc\('(\w+)|AS (DATE)\)$")
+_REMAINDER = re.compile(r"\(.* % ([1-9]\d{0,8})\)")
 _SECONDS = {"second": 1, "minute": 60, "hour": 3_600, "day": 86_400, "DATE": 86_400}
 
 
@@ -116,11 +117,13 @@ class Prospect(NamedTuple):
 
 
 class Spread(NamedTuple):
-    """What the summaries tell of a job's columns, by name."""
+    """What the summaries and lookups tell of a job's columns, by name."""
 
     values: dict[str, float | None]
     seconds: dict[str, float]
     """From a time's least value to its greatest."""
+    shares: Mapping[str, Floats] = {}
+    """By the SQL of a lookup's column, the share of its rows that has each value, largest first."""
 
 
 class _Part(NamedTuple):
@@ -152,8 +155,7 @@ class Prospector:
         stored = sum(len(span.chunks) for span in self._spans)
         window = min((chunks.max() - chunks.min() + 1) / stored, 1)
         kept = dict(self._conditions())
-        free = [key.sql for key in plan.keys if key.sql not in kept]
-        parts = [self._key(sql, window) for sql in free]
+        parts = [self._key(key, window) for key in plan.keys if key.sql not in kept]
         for sql, part in kept.items():
             is_key = any(key.sql == sql for key in plan.keys)
             parts.append(part if is_key else _single(part.rows.sum(), part.peak.sum()))
@@ -209,8 +211,14 @@ class Prospector:
         """The largest keys' rows are taken for a sample. The least peak is mostly chance."""
         return _Part((own - 0.95 * known.min() ** 2 / own) / self._largest, own / self._largest)
 
-    def _key(self, sql: str, window: float) -> _Part:
-        """Values follow Zipf's law unless the peaks tell more, and periods are all alike."""
+    def _key(self, key: Key, window: float) -> _Part:
+        """Values follow Zipf's law unless more is known. Periods are alike, as are remainders."""
+        sql = key.sql
+        if (shares := self._spread.shares.get(sql)) is not None:
+            return _Part(shares, np.ones(len(shares)), len(shares))
+        if remainder := _REMAINDER.fullmatch(sql):
+            rows = np.full(min(arms := int(remainder[1]), MOST_POINTS), 1 / arms)
+            return _Part(rows, np.ones(len(rows)), arms)
         name, unit = "".join(re.findall(_NAME, sql)[:1]), _UNIT.search(sql)
         if unit and (seconds := self._spread.seconds.get(name, inf)) < inf:
             count = max(seconds / _SECONDS.get(unit[1] or unit[2], seconds / USUAL_VALUES + 1), 1)
@@ -218,6 +226,7 @@ class Prospector:
             return _Part(rows, 2 * window * rows + self._small / max(self._largest, 1), count)
         is_bare = sql == column("t", name).sql
         count = (self._spread.values.get(name) if is_bare else None) or USUAL_VALUES
+        count = 2 if key.type == "BOOLEAN" and not is_bare else count
         if is_bare and self._tells and (known := self._peaks(name, ROWS))[0] < inf:
             listed = np.append(-np.sort(-known[known > known.min()]), [known.min()] * MOST_POINTS)
             return self._told(listed[: int(min(count, MOST_POINTS))], known)._replace(groups=count)

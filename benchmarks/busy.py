@@ -70,7 +70,7 @@ def main():
             if run == "idle":
                 jobs = list(one_at_a_time(cluster.url, traffic))
             else:
-                jobs = run_load(cluster.url, traffic, clients=2)
+                jobs = run_load(cluster.url, traffic, 2)
             lines = (json.dumps(job) + "\n" for job in jobs)
             (options.folder / f"{run}.jsonl").write_text("".join(lines))
             idle = map(json.loads, (options.folder / "idle.jsonl").read_text().splitlines())

@@ -57,7 +57,7 @@ def play(url, run, arrivals, flood):
     has_begun.wait()
     (timer := threading.Timer(arrivals[-1].at + LINGER, must_stop.set)).start()
     try:
-        return run_load(url, arrivals, clients=2), ended.value
+        return run_load(url, arrivals, 2), ended.value
     finally:
         timer.cancel()
         must_stop.set()

@@ -20,7 +20,8 @@ from foresum.engine import Engine
 from foresum.estimate import choice, gamma
 from foresum.model.job import Request
 from foresum.scan.source import ChunkSource
-from foresum.synopses.samples import PackStore, build_here
+from foresum.synopses.local import build_here
+from foresum.synopses.samples import PackStore
 from foresum.tables import survey_here
 
 NORMAL = {

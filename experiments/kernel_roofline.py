@@ -64,7 +64,8 @@ def decode_column(name, only_inflate):
         for groups in file.batches():
             for number in groups if only_inflate else ():
                 part = file._groups[number].column(file._columns[name].leaf)
-                decode.inflate.inflate(file._file, [part], [file.rows[number]])
+                is_optional = file._columns[name].is_optional
+                decode.inflate.inflate(file._file, [part], [file.rows[number]], is_optional)
             if not only_inflate:
                 file.read(name, groups)
 

@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from foresum.native import word as plain_word
-from foresum.scan.decode import inflate, pages
+from foresum.scan.decode import headers, inflate
 
 word = numba.njit(inline="always", _nrt=False)(plain_word)
 
@@ -88,8 +88,8 @@ with pa.OSFile(sys.argv[1]) as file:
         found = []
         for group in map(footer.row_group, range(footer.num_row_groups)):
             part = group.column(footer.schema.names.index(name))
-            stored, table = inflate._read(file.fileno(), part, group.num_rows)
-            start, end, size = table[0, [pages.START, pages.STORED, pages.SIZE]].tolist()
+            stored, table = inflate._read(file.fileno(), part, group.num_rows, True)
+            start, end, size = table[0, [headers.START, headers.STORED, headers.SIZE]].tolist()
             data = np.zeros(end + size + 128, np.uint8)
             data[:end] = stored[start : start + end]
             found.append((data, end, size))

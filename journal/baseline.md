@@ -489,7 +489,7 @@ the machines and not with the data. On 3,000 machines it triples, which three co
 would not carry in a crowd: that needs a faster network, or reports relayed through one link to each
 coordinator. Chunks of 2 GB ease it, since an exact job then takes ten times as long for the same
 messages, and they do not change what a broad query reads to be ready. Exact answers are then bound
-by the workers, at about 0.05 a second [in simulation](../docs/simulation.md).
+by the workers, at about 0.05 a second [in simulation](../docs/testing.md).
 
 ## Against `03ea322`
 

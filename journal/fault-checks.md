@@ -937,7 +937,7 @@ reads only blocks, so a planner that misroutes chunks now and then would pass.
 
 ## Statements, cancels, purges, restores, a lone coordinator and 136 workers
 
-[The manual](../docs/promises.md#results) has the five clean runs. There were three more, besides the short test:
+[Another entry](component-figures.md#runs-of-the-fault-harness) has the five clean runs. There were three more, besides the short test:
 
 | Run | Outcome |
 | --- | --- |

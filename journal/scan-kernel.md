@@ -36,7 +36,7 @@ translate a new plan, which two chunks do not hide.
 
 ## What each part gains
 
-From `experiments/kernel_speed.py`, over 100 drill-downs. The [manual](../docs/scans.md#speed) has the
+From `experiments/kernel_speed.py`, over 100 drill-downs. [Another entry](component-figures.md#the-scan-kernel) has the
 result beside DuckDB and ClickHouse.
 
 | | Ad log | Parcels |

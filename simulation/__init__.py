@@ -1,4 +1,4 @@
-"""Planners, workers and the ledger in one process, on virtual time. See docs/simulation.md."""
+"""Planners, workers and the ledger in one process, on virtual time. See docs/testing.md."""
 
 import os
 

@@ -1,4 +1,4 @@
-"""The front end. See docs/plans.md.
+"""The front end. See docs/architecture.md.
 
 `reading` has DuckDB bind a query, and reads its plan into a `tree`. `leaf` makes a `Plan` of a tree
 that aggregates one large table, and `staging` cuts a tree of several such leaves apart. Any other

@@ -2,6 +2,8 @@
 
     python -m experiments.cover_gains DATA WARM TEST FOLDER [PART PARTS [unlisted]]
 
+It runs on commit 46e8dcd8, before `synopses.access` chose a job's covers.
+
 WARM and TEST have a JSON line with `sql` for each job on the table `events`. Rollups are chosen for
 WARM and built in FOLDER, unless they are there. Each job of TEST that has a cover is then played in
 this process up to its first ready snapshot, once for each variant. A line gives the chunks scanned

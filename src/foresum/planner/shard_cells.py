@@ -9,7 +9,7 @@ To weigh thousands of holders would take longer than to read their shards. So a 
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain
 from math import inf
 from weakref import WeakKeyDictionary
@@ -33,10 +33,42 @@ LEAST_STANDING = 512
 STEP_SHARDS = 512
 """One step sends about so many, or plans four times as many."""
 PLAN_SECONDS, PLANS_KEPT, CELLS_HELPED = 30.0, 16, 2
+RELAY_SHARE = 0.6
+"""Of its speed, that a plan counts on in a relay. In a crowd, relaying takes the rest."""
 
 Shares = dict[str, list[int]]
-_plans = WeakKeyDictionary[Pool, LRUCache[object, tuple[float, object, Shares]]]()
-"""Each standing plan, after the time until which it stands and the holders that it is for."""
+
+
+class _StandingPlan:
+    def __init__(
+        self, holders: Sequence[tuple[str, ...]], pool: Pool, is_thrifty: bool, now: float
+    ) -> None:
+        self.holders, self.until = holders, now + PLAN_SECONDS
+        self.shares: Shares = {}
+        steps = defaultdict[str, float](lambda: inf)
+        for name, machine in pool.usable(now).items():
+            kind = machine.hello.machine
+            steps[name] = (kind.price / kind.cpu if is_thrifty and kind.price else 1.0) / kind.cpu
+        for name in [name for name, cell in pool.cells.items() if cell.riders]:
+            steps[name] /= RELAY_SHARE
+        self.making: Steps[None] | None = self._make(steps)
+
+    def _make(self, steps: defaultdict[str, float]) -> Steps[None]:
+        """`steps` has what one more shard adds to each worker's end."""
+        ends, owners = steps.copy(), [""] * len(self.holders)
+        for shard, names in chain(enumerate(self.holders), enumerate(self.holders)):
+            if not shard % (4 * STEP_SHARDS):
+                yield
+            if steps[owners[shard]] < inf:  # the second pass knows the later shards
+                ends[owners[shard]] -= steps[owners[shard]]
+            owner = owners[shard] = min(names, key=ends.__getitem__, default="")
+            ends[owner] += steps[owner]
+        yield
+        for shard, owner in enumerate(owners):
+            self.shares.setdefault(owner, []).append(shard)
+
+
+_plans = WeakKeyDictionary[Pool, LRUCache[object, _StandingPlan]]()
 
 
 class CellShardReads(ShardReads):
@@ -86,34 +118,16 @@ class CellShardReads(ShardReads):
                 yield
 
     def _standing_plan(self) -> Steps[Shares]:
-        pool, holders, now = (
-            self.dispatcher.pool,
-            self.catalog.holders,
-            self._context.shared.clock(),
-        )
-        plans = _plans.setdefault(pool, LRUCache(PLANS_KEPT))
+        """The jobs that want it before it is made take turns at making it."""
+        pool, holders = self.dispatcher.pool, self.catalog.holders
+        plans, now = _plans.setdefault(pool, LRUCache(PLANS_KEPT)), self._context.shared.clock()
         key = self.path.read.generation, (is_thrifty := not self.dispatcher.is_urgent)
-        if key in plans and now < plans[key][0] and plans[key][1] == holders:
-            return plans[key][2]
-        steps = defaultdict[str, float](lambda: inf)
-        for name, machine in pool.usable(now).items():
-            kind = machine.hello.machine
-            steps[name] = (kind.price / kind.cpu if is_thrifty and kind.price else 1.0) / kind.cpu
-        ends, owners = steps.copy(), [""] * len(holders)
-        for shard, names in chain(enumerate(holders), enumerate(holders)):
-            if not shard % (4 * STEP_SHARDS):
-                yield
-            if steps[owners[shard]] < inf:  # the second pass knows the later shards
-                ends[owners[shard]] -= steps[owners[shard]]
-            owner = owners[shard] = min(names, key=ends.__getitem__, default="")
-            ends[owner] += steps[owner]
-        yield
-        plan: Shares = {}
-        for shard, owner in enumerate(owners):
-            plan.setdefault(owner, []).append(shard)
-        plans[key] = now + PLAN_SECONDS, holders, plan
-        yield
-        return plan
+        if not ((plan := plans.get(key)) and now < plan.until and plan.holders == holders):
+            plan = plans[key] = _StandingPlan(holders, pool, is_thrifty, now)
+        while plan.making:
+            plan.making = step_on(plan.making)
+            yield
+        return plan.shares
 
     def _is_fresh(self, shard: int) -> bool:
         is_tried = shard in self._members or shard in self._histories or shard in self._doubled

@@ -95,6 +95,43 @@ async def test_messages_of_every_size_arrive_whole_and_in_order(hub):
     assert got == sent
 
 
+async def test_each_series_keeps_its_order_whatever_its_sizes(hub):
+    dice, got = random.Random(0), []
+    await hub.listen({Data: lambda _, data: got.append(data.number)})
+    [link] = await hub.call()
+    for number in range(600):
+        size = dice.choice([0, 0, 100, MOST_SHARE // 2, MOST_SHARE + 1, MB])
+        link.gather_in(str(number % 20), Data(number, bytes(size)))
+        if dice.random() < 0.3:
+            link.flush()
+            await asyncio.sleep(0)
+    link.flush()
+    await until(lambda: len(got) == 600)
+    assert sorted(got, key=lambda n: n % 20) == sorted(range(600), key=lambda n: n % 20)
+
+
+async def test_a_small_message_passes_the_large_ones_of_other_series(hub):
+    got = []
+    await hub.listen({Data: lambda _, data: got.append(data.number)})
+    [link] = await hub.call()
+    link.send(Data(0, bytes(MB)))
+    link.gather_in("a", Data(1, bytes(MB)))
+    link.gather_in("a", Data(2))
+    link.gather_in("b", Data(3))
+    link.flush()
+    await until(lambda: len(got) == 4)
+    assert got == [3, 0, 1, 2]
+
+
+async def test_a_trunk_has_the_most_credit_among_many_links(hub):
+    await hub.listen({})
+    *_, trunk, plain = await hub.call(100)
+    hub.links[-2].make_trunk()
+    await trunk.call(Ping(), type(None))
+    assert trunk.credit > MOST_SHARE / 2 > plain.credit
+    assert trunk.share == MOST_SHARE > 2 * plain.share
+
+
 async def test_a_slow_handler_holds_its_senders_back_but_not_their_beats(hub):
     got, beats, cleared, go = [], [], [], asyncio.Event()
 

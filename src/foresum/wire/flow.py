@@ -5,6 +5,9 @@
     arrivals          large messages, until handled        32 MB for each class of message
     replies           those being made, or not yet sent    32 MB for each class of call
 
+A relay's links to the planners are *trunks*. Each carries a whole cell, and has the most standing
+credit that any link can have.
+
 None of these grows with the number of peers. A window is a few milliseconds of a network's time,
 so that is the longest queue in which a beat or the ledger can find itself, whatever the network's
 speed. Classes have separate room because the handler of one may wait for another to arrive.

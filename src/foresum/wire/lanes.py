@@ -12,7 +12,7 @@ this, with several pieces under way at a time:
 
 import asyncio
 import struct
-from collections import deque
+from collections import Counter, deque
 from dataclasses import dataclass
 from math import inf
 from typing import Protocol
@@ -33,6 +33,7 @@ class Parcel:
     body: bytes
     hold: Hold | None = None
     """What accounts for its memory, until it has left."""
+    series: str = ""
 
 
 class Carrier(Protocol):
@@ -72,6 +73,8 @@ class Outgoing(_Lane):
         super().__init__(carrier, lane)
         self.queue: deque[Parcel] = deque()
         self.size = 0
+        self.series = Counter[str]()
+        """How many parcels of each are in the queue."""
         self._rest: memoryview | None = None
         """Of the first parcel, once that is offered."""
 
@@ -83,6 +86,7 @@ class Outgoing(_Lane):
             self._moved = self._now()
         self.queue.append(parcel)
         self.size += len(parcel.body)
+        self.series[parcel.series] += 1
         self.advance()
 
     def withdraw(self, number: int) -> None:
@@ -133,6 +137,9 @@ class Outgoing(_Lane):
     def _remove(self, parcel: Parcel) -> None:
         self.queue.remove(parcel)
         self.size -= len(parcel.body)
+        self.series[parcel.series] -= 1
+        if not self.series[parcel.series]:
+            del self.series[parcel.series]
         if parcel.hold:
             parcel.hold.release()
         if not self.queue:

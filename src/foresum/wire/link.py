@@ -3,7 +3,7 @@
 A message goes as the name of its class and a MessagePack body. Either end may `send` a message or
 `call` with it. The receiver decodes only classes that it has a handler for. A handler's result,
 awaited if it must be, is the reply to a call, and a `foresum.Error` that it raises is raised in the
-caller. Sends and calls arrive in order. Replies, pings and beats may pass them.
+caller. Sends and calls arrive in order. Replies, pings, beats and a series may pass them.
 
 The receiver decides when a message may come: see `flow.py`. A large one is counted against it until
 its handler returns, so a slow handler slows its senders. A call waits for its turn while the
@@ -29,7 +29,7 @@ from foresum.wire.accepting import accept
 from foresum.wire.allowance import Hold, rank_of
 from foresum.wire.flow import ROOM, Flow
 from foresum.wire.lanes import Parcel
-from foresum.wire.stream import LARGE_REPLIES, REQUESTS, SMALL_REPLIES, Ping, Stream
+from foresum.wire.stream import LARGE_REPLIES, REQUESTS, SMALL, Ping, Stream
 
 T = TypeVar("T")
 Handler = Callable[["Link", Any], Any]
@@ -90,6 +90,17 @@ class Link(Stream):
     def gather(self, message: object) -> None:
         """Send with the next write."""
         self._request(0, message)
+
+    def gather_in(self, series: str, message: object) -> None:
+        """As `gather`, but it keeps its order only within its series. A small one passes the
+        large messages of others, each of which takes several round trips."""
+        name, body = type(message).__name__.encode(), encode(message)
+        lanes = [lane for lane in (SMALL, REQUESTS) if series in self._outgoing[lane].series]
+        lane = lanes[0] if lanes else REQUESTS if len(body) > self.share else SMALL
+        if self._can_go(lane, len(body)):
+            self._gather_whole(name, 0, body)
+        elif not self.closed.done():
+            self._outgoing[lane].add(Parcel(name, 0, body, series=series))
 
     def beat(self, message: object) -> None:
         """Send a small message now, ahead of any that wait for credit."""
@@ -192,7 +203,7 @@ class Link(Stream):
     def _drop(self, number: int) -> None:
         self._wanted.pop(number, None)
         _release(*self._turns.pop(number, ()))
-        for lane in (SMALL_REPLIES, LARGE_REPLIES):
+        for lane in (SMALL, LARGE_REPLIES):
             self._outgoing[lane].withdraw(number)
 
     def _take_reply(self, name: bytes, number: int, body: memoryview) -> None:
@@ -244,11 +255,11 @@ class Link(Stream):
 
     def _reply(self, call: bytes, name: bytes, number: int, reply: object) -> None:
         body = encode(reply)
-        if (size := len(body)) <= TINY or self._can_go(SMALL_REPLIES, size):
+        if (size := len(body)) <= TINY or self._can_go(SMALL, size):
             self._gather_whole(name, number, body)
             self.flush_soon()
         elif not self.closed.done():
-            lane = self._outgoing[LARGE_REPLIES if size > self.share else SMALL_REPLIES]
+            lane = self._outgoing[LARGE_REPLIES if size > self.share else SMALL]
             room, self.allowances.last_reply[call] = self.allowances.replies[call], size
             hold = room.take(Hold(room, size, lane.stuck_since, self.close))
             lane.add(Parcel(name, number, body, hold))

@@ -37,7 +37,8 @@ HEADER = struct.Struct("<BII")
 CREDIT, LINKS = b"+", struct.Struct("<I")
 """Its number is the bytes that are added, and its body how many links the receiver has."""
 OWN_FRAMES = frozenset([OFFER, GRANT, PART, RECEIPT, CREDIT])
-REQUESTS, SMALL_REPLIES, LARGE_REPLIES = LANES = range(3)
+REQUESTS, SMALL, LARGE_REPLIES = LANES = range(3)
+"""The second is for small replies, and for small messages that may pass the requests."""
 MIN_RTT = struct.Struct("=148xI")
 """From Linux's `tcp_info`, in microseconds."""
 FAR_BYTES_S = 60e6
@@ -57,7 +58,7 @@ class Stream(asyncio.Protocol):
         self._is_dialled, self.flow = is_dialled, flow or this_flow()
         self.allowances = self.flow.network
         self.credit = self.share = self._their_credit = FIRST_SHARE
-        self._low_credit = 0
+        self._low_credit, self._is_trunk = 0, False
         self.their_links = 1
         """How many the other end has, as far as is known."""
         self._outgoing = [Outgoing(self, lane) for lane in LANES]
@@ -92,6 +93,12 @@ class Stream(asyncio.Protocol):
     def incoming(self) -> int:
         """The bytes that the other end has offered, and this one has yet to take."""
         return sum(lane.lacking for lane in self._incoming)
+
+    def make_trunk(self) -> None:
+        """The other end speaks for many, so it gets the most credit, however many links this
+        process has. Only a number of links that the configuration bounds may be trunks."""
+        self._is_trunk = True
+        self._top_up()
 
     def flush(self) -> None:
         frames, self._gathered, self._owes_flush = self._gathered, [], False
@@ -226,14 +233,14 @@ class Stream(asyncio.Protocol):
             self.credit += number
             (self.their_links,) = LINKS.unpack(body)
             self.share = share_among(self.their_links)
-            for lane in (SMALL_REPLIES, REQUESTS, LARGE_REPLIES):
+            for lane in (SMALL, REQUESTS, LARGE_REPLIES):
                 self._outgoing[lane].advance()
 
     def _top_up(self) -> None:
-        share = share_among(self.flow.links)
+        share = share_among(links := 1 if self._is_trunk else self.flow.links)
         added, self._low_credit = max(0, share - self._their_credit), share // 2
         self._their_credit += added
-        self.emit(CREDIT, added, LINKS.pack(self.flow.links))
+        self.emit(CREDIT, added, LINKS.pack(links))
 
     def _take_greeting(self, name: bytes, body: memoryview) -> bool:
         theirs = (decode(body, Ping) if name == b"Ping" else Ping()).protocol

@@ -55,7 +55,7 @@ class Post:
         if not self._links:
             asyncio.get_running_loop().call_soon(self._flush)
         self._links[link] = None
-        link.gather(parcel)
+        link.gather_in(parcel.peer, parcel)
 
     def refuse(self, link: Link, parcel: Parcel) -> None:
         if parcel.kind != CLOSED:

@@ -140,6 +140,7 @@ class Relay:
             is_due = outcomes or planner.riders or client.jobs or client.spent
             return self._scheduler.report(client, outcomes) if is_due else None
 
+        link.make_trunk()
         link.send(OpenCell(self._name))
         reporter = Reporter(link, report, lambda: True, self._tuning.groups.beat)
         client: Client = Client(reporter.add)

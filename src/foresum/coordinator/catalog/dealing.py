@@ -18,7 +18,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import accumulate, pairwise
 from math import isqrt
-from typing import Any, NamedTuple, TypeGuard
+from typing import Any, Literal, NamedTuple, TypeGuard
 
 import numpy as np
 from msgspec.structs import replace
@@ -47,9 +47,10 @@ class Incomplete(Exception):
     """A span cannot be made of just the chunks that it must have."""
 
 
-def lane_for(crew: Crew, span: Span, *, is_dealing: bool = False) -> Lane:
-    """All dealing goes first, as the views wait for it. Then the newest span does."""
-    return crew.shard_lane.at(not is_dealing, -max(span.chunks, default=0))
+def lane_for(crew: Crew, span: Span, step: Literal["deal", "relay", "write"]) -> Lane:
+    """All dealing goes first, as the views wait for it. Relaying is next, as a span's writes wait
+    for the last of it. Within each step, the newest span goes first."""
+    return crew.shard_lane.at(step != "deal", step == "write", -max(span.chunks, default=0))
 
 
 _Holders = list[tuple[Worker, Iterable[str]]]
@@ -185,7 +186,7 @@ class Exchange:
         crew, table, bundler = self._crew, self._table, Bundler(self._table)
         shards = np.concatenate(self._batches).astype(np.uint16).tobytes()
         runs = bundler.with_runs(table, PARCEL_ROWS)
-        lane = lane_for(crew, self.span, is_dealing=True)
+        lane = lane_for(crew, self.span, "deal")
         kind = bundler.__contains__
         await crew.for_bundles(runs, chunks, kind, ask, calls.Parcels, collect, lane)
         errors = await singly()
@@ -246,7 +247,7 @@ class Exchange:
                 seconds = CHUNK_SECONDS + self._share(relay.parts, size) / RELAYED_BYTES_S
                 make = partial(run, team, relay, size)
                 errands.append(Errand(make, (), relay.best, seconds, "relaying shards"))
-        await crew.assign(errands, lane=lane_for(crew, self.span))
+        await crew.assign(errands, lane=lane_for(crew, self.span, "relay"))
 
     def _share(self, parts: Parts, size: int) -> int:
         return size * (parts.end - parts.first) // self._starts[-1]

@@ -58,6 +58,8 @@ BEAT_SECONDS = 1.0
 STALE_SECONDS, MOST_STALE = 5.0, 6
 """A beat may stand still for so long, and as long again for each minute of its build, up to so many
 times in all."""
+STALE_SECONDS_EACH = 1e-3
+"""It may for so much longer for each chunk, as some steps of a build keep its coordinator busy."""
 SWEEP_SECONDS = 5.0
 GRACE_SECONDS = 15.0
 """How long samples may be missing before they are rebuilt. It doubles while that does not help."""
@@ -298,7 +300,10 @@ class Upkeep:
                 watch.beat = other.revision, time.monotonic()
             if other is None:
                 watch.claimed_since = None
-            elif time.monotonic() < watch.beat[1] + watch.patience():
+            elif (
+                time.monotonic()
+                < watch.beat[1] + watch.patience() + STALE_SECONDS_EACH * entry.chunks
+            ):
                 return
             seen = {beat: other.revision if other else 0}
             if (claim := await self._ledger.commit(seen, {key: b"1", beat: b"1"})) is None:

@@ -123,6 +123,8 @@ async def test_writers_still_ask_only_relays_once_a_dealer_is_lost(pool, step):
         if len(pool.up()) == 4:
             dealers = (h for h in pool.up() if any(type(c) is calls.Deal for c in h.served))
             await next(dealers).die()
+        while len(pool.workers.live) == 4:
+            await asyncio.sleep(0.01)
 
     for host in pool.hosts.values():
         host.before[step] = lose_a_dealer

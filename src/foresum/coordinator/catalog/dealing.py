@@ -35,8 +35,8 @@ from foresum.synopses.bundles import Bundler
 from foresum.synopses.shards.building import calls
 from foresum.synopses.shards.building.dealer import PARCEL_ROWS
 
-DEALS = 3
-"""So many times, the chunks of dealers that were lost meanwhile are dealt again at once."""
+TRIES = 4
+"""So many times, a step that met a lost worker is taken again before its round has ended."""
 RELAYED_BYTES_S = 50e6
 LEAST_SPARE = 0.2
 """A worker relays in proportion to this and the part of its core that its class leaves unused."""
@@ -92,12 +92,12 @@ class _Team:
         for relay in self.relays:
             relay.worker = None if relay.worker is None or is_lost(relay.worker) else relay.worker
 
-    def holders(self, parts: Parts) -> _Holders | None:
-        """Gives None if some chunks must first be dealt again."""
+    def holders(self, parts: Parts, is_mending: bool) -> _Holders | None:
+        """Gives None if some chunks must first be dealt again, or are about to be relayed."""
         for relay in self.relays:
             if relay.parts.first <= parts.first < relay.parts.end and _is_up(relay.worker):
                 return [(relay.worker, relay.ids)]
-        return self.dealers if self.is_whole() else None
+        return self.dealers if self.is_whole() and not (is_mending and self.relays) else None
 
     def is_whole(self) -> bool:
         return all(_is_up(each.worker) for each in self.dealt) and not self.lacking
@@ -125,13 +125,14 @@ class Exchange:
         self._batches, self._most_direct = batches, most_direct
         self._starts = list(accumulate(map(len, batches), initial=0))
         self._teams = [_Team(span.chunks)]
+        self._mending: asyncio.Task[None] | None = None
         self._stored = defaultdict[str, list[str]](list)
         """By worker, the ids of all the parcels that it has made."""
 
     async def begin(self, may_shrink: bool) -> None:
         """Deals all the chunks. Raises `Incomplete`."""
         (whole,) = self._teams
-        await self._replenish(whole)
+        await self._replenish(whole, lane_for(self._crew, self.span, "deal"))
         if not _size(whole.dealt) or (whole.lacking and not may_shrink):
             raise Incomplete
         whole.chunks = whole.chunks - whole.lacking
@@ -139,24 +140,35 @@ class Exchange:
         self.rows, self._size = sum(each.parcels.rows for each in whole.dealt), _size(whole.dealt)
         if len(self._stored) > self._most_direct:
             self._teams = list(self._teams_of(whole.dealt))
-        await self._relay()
+        await self._relay(lane_for(self._crew, self.span, "relay"))
 
-    async def mend(self) -> None:
-        """Makes again what lost workers had. Raises `Incomplete`."""
-        await asyncio.gather(*map(self._replenish, self._teams))
-        if any(team.lacking for team in self._teams):
-            raise Incomplete
-        await self._relay()
+    def mend(self) -> asyncio.Task[None]:
+        """Makes again what lost workers had. It raises `Incomplete`, and from then on always does.
 
-    async def _replenish(self, team: _Team) -> None:
-        for _ in range(DEALS):
+        It is outside the lane, as the writes that wait for it may have filled that.
+        """
+
+        async def run() -> None:
+            if not all(await asyncio.gather(*(self._replenish(t, None) for t in self._teams))):
+                raise Incomplete
+            await self._relay(None)
+
+        if (last := self._mending) is None or (last.done() and not last.exception()):
+            last = self._mending = asyncio.create_task(run())
+        return last
+
+    async def _replenish(self, team: _Team, lane: Lane | None) -> bool:
+        """Says whether all its chunks could be read."""
+        is_read = True
+        for _ in range(TRIES):
             team.strike(lambda worker: not _is_up(worker))
             if lacking := team.lacking - self.refused:
-                await self._deal([self._table.by_id[id] for id in lacking], team)
+                is_read = await self._deal([self._table.by_id[id] for id in lacking], team, lane)
             if all(_is_up(each.worker) for each in team.dealt):
-                return
+                break
+        return is_read and not team.chunks.intersect(self.refused)
 
-    async def _deal(self, chunks: list[Chunk], team: _Team) -> None:
+    async def _deal(self, chunks: list[Chunk], team: _Team, lane: Lane | None) -> bool:
         def ask(some: list[Chunk]) -> calls.Deal:
             is_bundle = len(some) > 1 and some[0] in bundler
             build, columns = self._crew.build, self.span.columns
@@ -186,7 +198,6 @@ class Exchange:
         crew, table, bundler = self._crew, self._table, Bundler(self._table)
         shards = np.concatenate(self._batches).astype(np.uint16).tobytes()
         runs = bundler.with_runs(table, PARCEL_ROWS)
-        lane = lane_for(crew, self.span, "deal")
         kind = bundler.__contains__
         await crew.for_bundles(runs, chunks, kind, ask, calls.Parcels, collect, lane)
         errors = await singly()
@@ -198,6 +209,7 @@ class Exchange:
         full = [error for _, error in errors if isinstance(error, DiskFull)]
         if full and not any(each.dealt for each in self._teams):
             raise full[0]
+        return not errors
 
     def _teams_of(self, dealt: list[_Dealt]) -> Iterator[_Team]:
         """Forms teams that are alike in speed, and gives each member a stretch to relay.
@@ -221,7 +233,7 @@ class Exchange:
             ]
             yield _Team(ChunkSet(id for each in own for id in each.chunks), own, relays)
 
-    async def _relay(self) -> None:
+    async def _relay(self, lane: Lane | None) -> None:
         """Makes the relays that are lacking, as far as their dealers last."""
 
         async def run(team: _Team, relay: _Relay, size: int, worker: Worker) -> None:
@@ -247,7 +259,7 @@ class Exchange:
                 seconds = CHUNK_SECONDS + self._share(relay.parts, size) / RELAYED_BYTES_S
                 make = partial(run, team, relay, size)
                 errands.append(Errand(make, (), relay.best, seconds, "relaying shards"))
-        await crew.assign(errands, lane=lane_for(crew, self.span, "relay"))
+        await crew.assign(errands, lane=lane)
 
     def _share(self, parts: Parts, size: int) -> int:
         return size * (parts.end - parts.first) // self._starts[-1]
@@ -260,27 +272,30 @@ class Exchange:
         return calls.Sources(parts, parcels, self._share(parts, size))
 
     async def write(self, batch: int, worker: Worker) -> calls.Written:
-        """If some parcels cannot be had, nothing is written, and they are left for `mend`."""
-        parts, holders = Parts(*self._starts[batch : batch + 2]), _Holders()
-        for team in self._teams:
-            if (own := team.holders(parts)) is None:
-                return calls.Written()
-            holders += own
-        sources = self._sources(holders, parts, self._size)
-        shards, crew = self._batches[batch], self._crew
-        call = calls.Write(crew.build, self._sharding, self.span, shards, sources)
-        if failed := set((reply := await crew.call(worker, call, calls.Written)).failed):
-            log.warning("%d workers gave no parcels for some shards", len(failed))
-            names = {each.hello.address: name for name, each in crew.workers.live.items()}
-            asked, silent = (
-                {names[a] for a in names.keys() & s} for s in (sources.parcels, failed)
-            )
-            crew.blame(worker, asked, silent)
-            for team in self._teams:
-                team.strike(lambda each: each.hello.address in failed)
-        return reply
+        """It waits for what lost workers had. If other parcels cannot be had, it writes nothing."""
+        parts, crew = Parts(*self._starts[batch : batch + 2]), self._crew
+        for _ in range(TRIES):
+            is_mending = bool(self._mending and not self._mending.done())
+            if None in (found := [team.holders(parts, is_mending) for team in self._teams]):
+                await asyncio.wait([self.mend()])
+                continue
+            holders = [pair for own in found for pair in own or ()]
+            sources = self._sources(holders, parts, self._size)
+            call = calls.Write(crew.build, self._sharding, self.span, self._batches[batch], sources)
+            if not (reply := await crew.call(worker, call, calls.Written)).failed:
+                return reply
+            log.warning("%d workers gave no parcels for some shards", len(reply.failed))
+            live = {each.hello.address: each.hello.name for each, _ in holders if _is_up(each)}
+            if silent := live.keys() & reply.failed:
+                crew.blame(worker, set(live.values()), {live[address] for address in silent})
+                for team in self._teams:
+                    team.strike(lambda each: each.hello.address in silent)
+                break
+        return calls.Written()
 
     async def release(self) -> None:
+        if self._mending:
+            self._mending.cancel()
         lease = Lease("build", self._crew.build)
         await self._crew.tell({name: Release(lease, ids) for name, ids in self._stored.items()})
 

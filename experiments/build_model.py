@@ -213,8 +213,7 @@ class Machine:
 
     async def on_relay(self, call):
         await self.fetch(call.sources.parcels, size := call.sources.size)
-        async with self.writing:
-            await self.chore("relay", NS["relay"] * size / 24)
+        await self.chore("relay", NS["relay"] * size / 24)
         return shard_calls.Parcels({uuid4().hex[:12]: size})
 
     async def on_write(self, call):

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from foresum.coordinator.repair.reckoning import Pool, reckon
 from foresum.model.entry import Entry, Places
 from foresum.model.placement import Site
-from foresum.tables.replicas import with_chunks
+from foresum.tables.replicas import piece_of, with_chunks
 from simulation.cluster import table_of
 
 
@@ -52,3 +52,17 @@ def test_new_workers_get_their_share_and_give_it_up_as_the_pool_grows_again():
 def test_a_small_table_stays_where_it_is():
     table, stocks = on_four_workers(1 << 20)
     assert settle(table, stocks | {f"new{n}": set() for n in range(4)})[1] == 0
+
+
+def test_only_a_replica_that_someone_may_wait_for_must_be_named_at_once():
+    def is_urgent(sites):
+        stocks = {name: set() for name in sites} | {"old2": {piece_of("t", table.chunks[0])}}
+        found = reckon(entry, table, Places(), pool := Pool(sites, stocks), set(), set())
+        assert "old2" in found.changed[0].replicas
+        return found.is_urgent(table, pool)
+
+    table, _ = on_four_workers(1 << 20)
+    entry = Entry(name="t", samples=False, sampled=False, lineage="0", table="t")
+    sites = {name: Site(name) for name in ("old2", "old3")}
+    assert is_urgent(sites) and not is_urgent(sites | {"old1": Site("old1")})
+    assert is_urgent(sites | {"old1": Site("old1", is_leaving=True)})

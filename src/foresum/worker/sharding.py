@@ -131,7 +131,8 @@ class ShardBuilder:
     def __init__(self, host: WorkerHost, builds: Builds) -> None:
         self._host, self._builds, self._store = host, builds, host.packs
         self._turn = asyncio.Lock()
-        """Calls compute one after another, so that the older one ends first."""
+        """Calls compute one after another, so that the older one ends first. A relay takes no
+        turn, as it is short and other workers wait for it."""
         self.handlers: Handlers = {
             calls.Choose: self._choose,
             calls.Deal: builds.pressing(self._deal),
@@ -175,25 +176,32 @@ class ShardBuilder:
         return calls.Parcels(dict(made), is_refused=not made)
 
     async def _write(self, link: Link, call: calls.Write) -> calls.Written:
-        written, facts = self._builds.join(link, call.build), list[Facts]()
-        ids = [call.sharding.segment_id(call.span.name, shard) for shard in call.shards]
+        written = self._builds.join(link, call.build)
         async with self._fetched(call.build, written, call.sources) as (fetched, failed):
             if failed:
                 return calls.Written(failed=failed)
-            parts, count = _interleaved(fetched, call.sources.parts.first), len(fetched)
-            staging = self._builds.staging
-            step = max(1, CHORE_BYTES * len(ids) // (parts.size + 1))
-            for start in range(0, len(ids), step):
-                some = {
-                    self._store.path(id): parts.select(Parts(slot * count, (slot + 1) * count))
-                    for slot, id in enumerate(ids[start : start + step], start)
-                }
-                await self._builds.give_way()
-                with self._builds.adding(call.build, written, *(path.stem for path in some)):
-                    facts += await self._host.background(_write, staging, call, some)
-                    for path in some:
-                        self._store.register(path.stem)
+            async with self._turn:
+                facts = await self._write_fetched(call, written, fetched)
         return await asyncio.to_thread(_written, dict(zip(call.shards, facts, strict=True)))
+
+    async def _write_fetched(
+        self, call: calls.Write, written: set[str], fetched: list[LocalPiece]
+    ) -> list[Facts]:
+        ids = [call.sharding.segment_id(call.span.name, shard) for shard in call.shards]
+        parts, count = _interleaved(fetched, call.sources.parts.first), len(fetched)
+        staging, facts = self._builds.staging, list[Facts]()
+        step = max(1, CHORE_BYTES * len(ids) // (parts.size + 1))
+        for start in range(0, len(ids), step):
+            some = {
+                self._store.path(id): parts.select(Parts(slot * count, (slot + 1) * count))
+                for slot, id in enumerate(ids[start : start + step], start)
+            }
+            await self._builds.give_way()
+            with self._builds.adding(call.build, written, *(path.stem for path in some)):
+                facts += await self._host.background(_write, staging, call, some)
+                for path in some:
+                    self._store.register(path.stem)
+        return facts
 
     @asynccontextmanager
     async def _fetched(
@@ -218,8 +226,7 @@ class ShardBuilder:
             yield [], sorted({homes[id] for id in missing.ids})
         else:
             found = await spool.finish()
-            async with self._turn:
-                yield [found[id] for id in homes], []
+            yield [found[id] for id in homes], []
         finally:
             spool.path.unlink(missing_ok=True)
 

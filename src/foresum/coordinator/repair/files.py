@@ -51,6 +51,9 @@ STOCK_SECONDS, REST_SECONDS = 60.0, 10.0
 """Every worker is asked for its replicas so often. One that has failed a copy rests for so long."""
 PUT_OFF_SECONDS = 20.0
 """A commit would spoil a survey that is under way, and waits so long for it."""
+GATHER_SECONDS_EACH = 3e-3
+"""A commit waits for the copies that are still to come, for up to so long for each of the table's
+chunks. Every planner must load the new version before its next job."""
 CALL_SECONDS, SLOWEST_BYTES_S = 30.0, 1e6
 QUEUED_BYTES, QUEUED_FILES = 256 << 20, 64
 """A worker is given no more to copy while it has so much still to receive."""
@@ -143,7 +146,8 @@ class FileRepair:
             with suppress(NotFound):  # it has just been dropped, or is damaged
                 found = await self._reckon(entry, pool)
                 short, extra = short + found.short, extra or found.extra
-                is_recorded &= await self._record(entry, found)
+                is_copying = not is_idle or any(self._can_copy(n, pool) for n, _ in found.short)
+                is_recorded &= await self._record(entry, found, pool, is_copying)
         self._begin_copies(short, pool)
         if is_idle and is_recorded and not any(member.queued for member in members.values()):
             self._begin_extra(extra)
@@ -210,8 +214,8 @@ class FileRepair:
             last = self._reckoned[entry.lineage] = facts, found
         return last[1]
 
-    async def _record(self, entry: Entry, found: Reckoning) -> bool:
-        """False if a survey came first, so that the table has yet to name some of its replicas."""
+    async def _record(self, entry: Entry, found: Reckoning, pool: Pool, is_copying: bool) -> bool:
+        """False if the table has yet to name some of its replicas, as when a survey came first."""
         refresher = self._catalog.refresher
         if found.spare:
             await strays.release(self._workers, found.spare)
@@ -219,11 +223,14 @@ class FileRepair:
         if not found.changed:
             return True
         now = time.monotonic()
-        is_due = self._put_off.setdefault(entry.lineage, now) < now - PUT_OFF_SECONDS
-        if refresher.is_surveying(entry.name) and not is_due:
+        waited = now - self._put_off.setdefault(entry.lineage, now)
+        table, places = await refresher.table(entry), await refresher.places(entry)
+        may_gather = is_copying and waited < GATHER_SECONDS_EACH * entry.chunks
+        if (may_gather and not found.is_urgent(table, pool)) or (
+            refresher.is_surveying(entry.name) and waited <= PUT_OFF_SECONDS
+        ):
             return False
         self._put_off.pop(entry.lineage, None)
-        table, places = await refresher.table(entry), await refresher.places(entry)
         lost = defaultdict[str, dict[str, str]](dict)
         for chunk in found.lost:
             for holder in chunk.holders:

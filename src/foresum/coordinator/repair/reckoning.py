@@ -54,6 +54,15 @@ class Reckoning:
     spare: dict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
     """By worker, the replicas that the table does not name and does not need."""
 
+    def is_urgent(self, table: Table, pool: Pool) -> bool:
+        """Whether a job or a draining worker may be waiting for these changes."""
+        if self.lost or self.regained or any(site.is_leaving for site in pool.sites.values()):
+            return True
+        return not all(
+            staying(set(table.by_id[id].holders).intersection(new.holders), pool.sites)
+            for id, new in self.changed.items()
+        )
+
 
 def reckon(
     entry: Entry, table: Table, places: Places, pool: Pool, settled: Set[str], failing: Set[str]

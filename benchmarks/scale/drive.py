@@ -150,7 +150,7 @@ def await_samples(db):
 
 def time_scans(db):
     table = db.add_table("bare", SOURCE, samples=False, replace=True)
-    for _ in range(4):  # the first also reads the files from disk
+    for _ in range(8):  # the first reads the files from disk, and each planner loads the table
         began, job = time.monotonic(), db.submit(PLAIN.format("bare"), reuse=False)
         *_, last = job.snapshots()
         rate = len(last.chunks.scanned) / (time.monotonic() - began)

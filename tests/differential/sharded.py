@@ -2,7 +2,8 @@
 
 The other tests' tables are too small for scouts, waves, slices and cells. Here two logs have 32
 shards each, and thin shards. Halfway through a round, one of their files goes and another comes.
-Every exact answer must be DuckDB's. Some snapshots, early or exact, are also verified.
+Every exact answer must be DuckDB's, and lie within each earlier snapshot's bounds. Some snapshots,
+early or exact, are also verified.
 """
 
 import math
@@ -18,6 +19,7 @@ import click
 import duckdb
 
 import foresum
+from foresum.bench.oracle import coverage
 from foresum.engine import literal
 from foresum.model.config import Limits
 from foresum.model.tuning import GroupTuning, PlannerTuning, RollupTuning, Tuning
@@ -27,8 +29,10 @@ from tests.differential.queries import Query
 from tests.sql.messy import difference
 
 FILES, AT_ONCE = 8, 3
-ERRORS = 0.02, 0.1, 0.3, 0.7
+ERRORS = 0.02, 0.3, 0.7, 0.9
 VERIFIED = 0.1
+CONFIDENCE = 1 - 1e-9
+"""So high that a bound which misses is a fault, and no accident."""
 ROUTES = {
     "scouted": "scouting the shards",
     "narrowed": "groups that can make the limit",
@@ -59,15 +63,21 @@ def _judge(db, duck, query: Query, error: float, verifies: bool) -> tuple[list[s
         cursor.execute(f"SET TimeZone = {literal(query.time_zone)}")
         truth = cursor.sql(query.sql).to_arrow_table()
     try:
-        job = db.submit(query.sql, error=error, time_zone=query.time_zone)
+        job = db.submit(query.sql, error=error, confidence=CONFIDENCE, time_zone=query.time_zone)
+        estimates = [each for each in job.snapshots(timeout=SECONDS) if not each.exact]
         ready, complaint = job.wait_ready(SECONDS), difference(job.result(SECONDS), truth, True)
+        for each in estimates:
+            held, bounds = coverage(each.values, each.low, each.high, truth)
+            if held < bounds and not complaint:
+                complaint = f"only {held} of version {each.version}'s {bounds} bounds hold"
         log = " ".join(event.text for event in job.log())
         if verifies and not complaint:
             complaint = "; ".join(map(str, job.verify(ready.version)))
     except foresum.Error as failure:
         return [], repr(failure)
     routes = [name for name, words in ROUTES.items() if words in log]
-    return routes + ["early"] * (not ready.exact) + ["verified"] * verifies, complaint
+    routes += ["estimated"] * bool(estimates) + ["early"] * (not ready.exact)
+    return routes + ["verified"] * verifies, complaint
 
 
 def run_round(seed: int, queries: int, kinds: tuple[str, ...] = KINDS) -> tuple[Counter, list[str]]:

@@ -156,7 +156,8 @@ class Aggregates:
         variance += CANCELLATION * size**2 * self._tally.covariance(t, t) / count.value**2
         errors = gamma.allowance(variance, np.array([down, up]), self._math.z)
         errors += sum(abs(slope) * self._tally.slack(s) for s, slope in x.slopes.items())
-        stretched: Floats = errors * count.value / count.low + CANCELLATION * abs(size)
+        fewest = np.where(count.low > 0, count.low, 0)  # slack may take the limit below zero
+        stretched: Floats = errors * count.value / fewest + CANCELLATION * abs(size)
         return stretched
 
     def _quantile(self, i: int) -> Range:

@@ -38,7 +38,13 @@ def lower(total: Floats, variance: Floats, z: Floats, was_found: bool) -> Floats
 
 @np.errstate(invalid="ignore")
 def upper(total: Floats, variance: Floats, tau: Floats | float, z: Floats) -> Floats:
-    return np.where(tau == np.inf, np.inf, _quantile(total + tau, variance + tau**2, z))
+    """A variance that was raised for caution may be many times the total's square. The cube would
+    then fall as that grows, so it stops at its peak, and the normal limit takes over."""
+    mean, variance = total + tau, variance + tau**2
+    peak = np.maximum(1.5 * z, 1) ** 2 * mean**2
+    limit = _quantile(mean, np.minimum(variance, peak), z)
+    normal = np.where(variance > mean**2, mean + z * np.sqrt(variance), -np.inf)
+    return np.where(tau == np.inf, np.inf, np.maximum(limit, normal))
 
 
 def allowance(variance: Floats, tau: Floats, z: Floats) -> Floats:

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from foresum.engine import Engine
 from foresum.estimate.shards.digests import totals_digest
 from foresum.estimate.shards.estimator import ShardEstimator
+from foresum.estimate.tally import floats
 from foresum.fold import empty
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
@@ -58,7 +59,8 @@ def estimate_slices(
 
     So many keys are `unread`, in any range.
     """
-    table, catalog = _stand_ins(outer, ends, bits)
+    heavy = [each.rows.rename_columns(outer.names) for each in slices if each.has_heavy]
+    table, catalog = _stand_ins(outer, ends, bits, heavy)
     digests, first = [], ChunkSet()
     for ranges, rows, has_heavy in slices:
         named = rows.rename_columns(outer.names)
@@ -84,12 +86,28 @@ def _shards(ranges: ChunkSet, batches: Iterable[int]) -> list[int]:
     return [number * BATCHES + batch for batch in batches for number in ranges]
 
 
-def _stand_ins(outer: Outer, ends: dict[str, Ends], bits: int) -> tuple[Table, Shards]:
+@np.errstate(all="ignore")
+def _extent(outer: Outer, i: int, heavy: list[pa.Table]) -> tuple[float, float]:
+    """Gives a range for the argument of aggregate i. The plan's is only for light keys, so it is
+    widened to take in the means of the heavy ones, which are all that the totals tell of those."""
+    function, values = (
+        outer.plan.aggregates[i].function,
+        np.array(outer.amounts[f"x{i}"][:2], float),
+    )
+    for rows in heavy if function != "count" else ():
+        counts = floats(rows[f"n{i}"], 0) if function == "sum" else 1
+        values = np.append(values, floats(rows[f"a{i}"], np.nan) / counts)
+    return np.nanmin(values), np.nanmax(values)
+
+
+def _stand_ins(
+    outer: Outer, ends: dict[str, Ends], bits: int, heavy: list[pa.Table]
+) -> tuple[Table, Shards]:
     columns = tuple(Column(n, "DOUBLE" if n[0] == "x" else "BOOLEAN") for n in outer.amounts)
     summaries: dict[str, object] = {"rows": pa.nulls(1, pa.int64())}
-    for i, (name, (low, high, _)) in enumerate(outer.amounts.items()):
-        if name[0] == "x":
-            summaries |= {f"min{i}": [float(low)], f"max{i}": [float(high)], f"nan{i}": [False]}
+    for i in range(len(outer.plan.aggregates)):
+        low, high = _extent(outer, i, heavy)
+        summaries |= {f"min{i}": [low], f"max{i}": [high], f"nan{i}": [False]}
     for i, (name, own) in enumerate(ends.items(), len(columns)):
         columns += (Column(name, own.type),)
         summaries[f"nulls{i}"] = pa.array([None if own.has_nulls else 0], pa.int64())

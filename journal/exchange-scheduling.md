@@ -96,6 +96,26 @@ A row that wins among all the right rows wins in any share that has it. So share
 keep only their winners. The unchanged fragment then reads those. To merge the shares' results instead would need a number on each
 left row. A key that is large on both sides is still named.
 
+## A hot key under an aggregation by that key
+
+On 100 machines, the exact retention table failed: the zero id had 7 GB of rows on the side of its join that did not exclude it. Such a join can share its rows out, but the distinct count of
+users above it ran in the same tasks, and needs each user whole. The first fix carried a `<>` or a `NOT IN` across the join.
+
+Sixteen ways of writing the query were then planned. Six were safe. Nine would still have been refused: with no filter,
+`IS NOT NULL`, `NOT LIKE`, `nullif`, `IS DISTINCT FROM`, a join on null ids, a count of rows beside the users, a cohort of buyers, or a row for each user.
+
+| Option | Outcome |
+| --- | --- |
+| Carry every condition on the key across the join. | Not built. It does nothing for a query with no filter. |
+| Always aggregate in two steps, as above a `LEFT JOIN`. | Not built. Every light key would pay for one more exchange. |
+| Keep one row for each distinct value that is used. | Not built. It cannot serve a count or a sum. |
+| Each share of the hot key runs the join and the aggregation's first half. One task then runs the rest. | Chosen. It costs nothing where no key is hot. |
+
+The cohorts' side can be hot too, since a partial aggregation that removes few rows is skipped, and its zero id then moves row by row. So partial groups are merged in shares first.
+
+With 192 chunks, the zero id has 187 MB. With `one_node_bytes` at 100 MB, the forms with no filter, `NOT LIKE`, null ids, both counts, buyers and a row for each user gave DuckDB's answers.
+`min(ts) OVER (PARTITION BY user_id)` still needs the whole key in one task, and past the limit it is refused with the key's name.
+
 ## Not done
 
 A key that is small on both sides but makes very many pairs is not seen as hot.

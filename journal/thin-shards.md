@@ -68,7 +68,8 @@ from the one stored part, and the first two queries read all of it.
 ## On 100 machines
 
 With 2,000 chunks of impressions, the funnel, retention and the click rate were ready at ±2% in 0.8 to 1.8 s. The funnel and the click rate were exact in 79 and 54 s. Retention's exact run
-failed: the zero id had 7 GB of rows on the join's unfiltered side, though the other side excludes it.
+failed: the zero id had 7 GB of rows on the join's unfiltered side, though the other side excludes it. Such a filter now crosses the join, and
+[a hot key is aggregated in shares](exchange-scheduling.md#a-hot-key-under-an-aggregation-by-that-key).
 
 ## A purge missed the shared lists
 

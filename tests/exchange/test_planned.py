@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from foresum import native, tables
 from foresum.engine import Engine
+from foresum.model.digests import digest_sql, digested
 from foresum.model.job import Request
 from foresum.model.table import Column
 from foresum.plan import TableFacts, plan_query
@@ -32,9 +33,9 @@ def logs(tmp_path_factory):
 
 @pytest.fixture
 def rig(logs, tmp_path):
-    def make(sql, tuning=SMALL, **options):
+    def make(sql, tuning=SMALL, change=lambda same: same, **options):
         facts = {name: TableFacts(ROW, s.rows, is_large=True) for name, s in logs.scans.items()}
-        graph = plan_query(Request(sql), facts, 0.0, small_bytes=0)
+        graph = change(plan_query(Request(sql), facts, 0.0, small_bytes=0))
         scans = {each.id: logs.scans[each.scan.table] for each in graph.fragments if each.scan}
         return Rig(Engine(), tmp_path, Job(graph, scans, **options), tuning, workers=2)
 
@@ -47,6 +48,36 @@ def test_a_hot_key_on_the_right_of_an_asof_join_is_split(logs, rig, kind, operat
         ASOF {kind} JOIN bots b ON r.id = b.id AND r.n {operator} b.n ORDER BY ALL"""
     played = rig(sql, replace(SMALL, one_node_bytes=300_000))
     assert rows_of(played.result()) == logs.rows(sql)
+    assert max(sum(source.size for source in sources_of(t)) for _, t in played.ran) < 300_000
+
+
+_FIRSTS = "(SELECT id, min(n) AS first FROM {0} {1} GROUP BY id) f"
+_RETENTION = f"""SELECT (b.n - first) // 9000, {{2}} FROM {{0}} b
+    JOIN {_FIRSTS} ON b.id {{3}} f.id GROUP BY 1 ORDER BY 1"""
+
+
+@pytest.mark.parametrize("is_verified", [False, True])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        _RETENTION.format("bots", "", "count(DISTINCT b.id)", "="),
+        _RETENTION.format("bots", "WHERE id::TEXT NOT LIKE '7'", "count(DISTINCT b.id)", "="),
+        _RETENTION.format("bots", "", "count(DISTINCT b.id), count(*), max(note)", "="),
+        _RETENTION.format("nulls", "", "count(DISTINCT b.id)", "="),
+        f"""SELECT sum(rows), sum(late) FROM (SELECT count(*) AS rows, max(n - first) AS late
+            FROM nulls b JOIN {_FIRSTS.format("nulls", "")} ON b.id IS NOT DISTINCT FROM f.id
+            GROUP BY b.id)""",
+        f"""SELECT id, sum(n * 0.5), arg_max(note, n) FROM bots JOIN {_FIRSTS.format("views", "")}
+            USING (id) WHERE n > first GROUP BY id""",
+    ],
+)
+def test_a_hot_key_is_aggregated_in_shares(logs, rig, sql, is_verified):
+    tuning = replace(SMALL, one_node_bytes=300_000)
+    played = rig(sql, tuning, change=digested if is_verified else lambda same: same)
+    truth = logs.duck.sql(sql).to_arrow_table()
+    if is_verified:
+        truth = Engine().query(digest_sql("truth", truth.num_columns), truth=truth)
+    assert sorted(rows_of(played.result())) == sorted(rows_of(truth))
     assert max(sum(source.size for source in sources_of(t)) for _, t in played.ran) < 300_000
 
 

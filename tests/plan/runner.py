@@ -2,8 +2,8 @@
 
 It takes, at random, every liberty that `model.fragments` allows a scheduler: it shares chunks and
 partitions among tasks in any way, shuffles each input, spreads nulls, applies key filters, splits
-inputs, and skips partial aggregations. So an answer that changes with its seed shows a broken
-promise.
+and thins inputs, and skips partial aggregations. So an answer that changes with its seed shows a
+broken promise.
 """
 
 import random
@@ -41,9 +41,7 @@ class Runner:
         self.engine.use_time_zone(graph.time_zone)
         run = _Run(self, graph, partitions, random.Random(seed))
         for fragment in graph.fragments:
-            tasks = run.tasks(fragment)
-            texts = fragment.sql, fragment.passing_sql or fragment.sql
-            made = [self.engine.query(run.rng.choice(texts), **relations) for relations in tasks]
+            made = [run.made(fragment, relations) for relations in run.tasks(fragment)]
             run.outputs.append(pa.concat_tables(made))
         return run.outputs[-1].rename_columns([column.name for column in graph.columns])
 
@@ -53,6 +51,21 @@ class _Run:
         self.runner, self.graph, self.partitions, self.rng = runner, graph, partitions, rng
         self.salt = rng.getrandbits(32)
         self.outputs: list[pa.Table] = []
+
+    def made(self, fragment: Fragment, relations: dict[str, pa.Table]) -> pa.Table:
+        query = self.runner.engine.query
+        thinnable = (each for each in fragment.inputs if each.thinning and self.rng.random() < 0.3)
+        for each in sorted(thinnable, key=lambda each: not each.thinning.is_alone):
+            name, way, rows = each.relation, each.thinning, relations[each.relation]
+            others = {} if way.is_alone else relations
+            shares = rows[: len(rows) // 2], rows[len(rows) // 2 :]
+            thinned = pa.concat_tables(query(way.sql, **others | {name: x}) for x in shares)
+            assert thinned.column_names == [column.name for column in way.columns]
+            relations = relations | {name: thinned}
+            if way.then_sql:
+                return query(way.then_sql, **relations)
+        sql = self.rng.choice((fragment.sql, fragment.passing_sql or fragment.sql))
+        return query(sql, **relations)
 
     def tasks(self, fragment: Fragment) -> list[dict[str, pa.Table]]:
         """The relations of each task."""

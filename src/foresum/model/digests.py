@@ -34,7 +34,17 @@ def digested(graph: FragmentGraph) -> FragmentGraph:
     """The graph whose answer is `digest_sql` of this one's."""
     *earlier, last = graph.fragments
     columns = tuple(Column(f"d{i}", "VARCHAR") for i in range(len(last.columns) + 2))
-    last = replace(last, sql=digest_sql(f"({last.sql})", len(last.columns)), columns=columns)
+    width = len(last.columns)
+
+    def checked(read: Input) -> Input:
+        if not (read.thinning and (sql := read.thinning.then_sql)):
+            return read
+        return replace(
+            read, thinning=replace(read.thinning, then_sql=digest_sql(f"({sql})", width))
+        )
+
+    own = tuple(map(checked, last.inputs))
+    last = replace(last, sql=digest_sql(f"({last.sql})", width), columns=columns, inputs=own)
     sql = f"SELECT {_totals([column.name for column in columns])} FROM _digests"
     inputs = (Input("_digests", (last.id,), is_whole=True),)
     total = Fragment(last.id + 1, sql, columns, Partitioning("gather"), inputs=inputs)

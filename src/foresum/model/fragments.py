@@ -33,6 +33,18 @@ class TableRead(Struct, frozen=True):
     do not meet it, so a reader may drop any of them sooner."""
 
 
+class Thinning(Struct, frozen=True):
+    """How tasks may each shrink any share of an input's partition, as they do for a hot key."""
+
+    sql: str
+    """It is run in place of the fragment's SQL. The fragment then reads what the shares gave."""
+    columns: tuple[Column, ...]
+    is_alone: bool = False
+    """Whether it reads nothing else. Otherwise each share reads the partition's other inputs."""
+    then_sql: str | None = None
+    """If those are no longer the input's columns, the fragment runs this in place of its own."""
+
+
 class Input(Struct, frozen=True):
     """The output of earlier fragments, as a later one reads it."""
 
@@ -47,9 +59,7 @@ class Input(Struct, frozen=True):
     """Whether this input's rows may be shared among tasks in any way, as for a hot key. Each task
     must then read the other inputs' rows of its keys, and may read more of them, or all. Only one
     input may be split in any one partition."""
-    thinning_sql: str | None = None
-    """Run in place of the fragment's SQL, over any share of a partition of this input, it gives the
-    rows of that share that can matter. The fragment may then read those alone."""
+    thinning: Thinning | None = None
 
 
 class KeyFilter(Struct, frozen=True):

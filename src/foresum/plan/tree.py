@@ -65,6 +65,11 @@ class Rel:
         """With the rule applied to each operator, from the leaves up."""
         return rule(self.over(*(each.rewritten(rule) for each in self.inputs)))
 
+    def replacing(self, old: "Rel", new: "Rel") -> "Rel":
+        if self is old:
+            return new
+        return self.over(*(each.replacing(old, new) for each in self.inputs))
+
 
 @dataclass(eq=False)
 class Scan(Rel):
@@ -350,11 +355,8 @@ class Tree:
         return replace(self, root=root, ctes=dict(reversed(ctes.items())))
 
     def replacing(self, old: Rel, new: Rel) -> "Tree":
-        def within(rel: Rel) -> Rel:
-            return new if rel is old else rel.over(*map(within, rel.inputs))
-
-        ctes = {number: within(rel) for number, rel in self.ctes.items()}
-        return replace(self, ctes=ctes, root=within(self.root))
+        ctes = {number: rel.replacing(old, new) for number, rel in self.ctes.items()}
+        return replace(self, ctes=ctes, root=self.root.replacing(old, new))
 
     @property
     def measures(self) -> list[int]:

@@ -2,7 +2,14 @@
 
 from msgspec.structs import replace
 
-from foresum.model.fragments import Fragment, FragmentGraph, Input, KeyFilter, Partitioning
+from foresum.model.fragments import (
+    Fragment,
+    FragmentGraph,
+    Input,
+    KeyFilter,
+    Partitioning,
+    Thinning,
+)
 from foresum.model.table import Column
 from foresum.model.types import INTEGERS, is_moment
 from foresum.plan.carrying import carrier
@@ -12,7 +19,7 @@ from foresum.plan.cutting.partials import row_by_row
 from foresum.plan.cutting.placing import Placer
 from foresum.plan.cutting.reads import origin_of, splittable, table_reads
 from foresum.plan.cutting.sizes import Sizes
-from foresum.plan.cutting.thinning import thinning_sql
+from foresum.plan.cutting.thinning import thinned
 from foresum.plan.expressions import (
     Expr,
     columns_in,
@@ -46,6 +53,7 @@ from foresum.plan.tree import (
     Window,
 )
 from foresum.plan.trimming import trim
+from foresum.sql.syntax.mistake import Mistake
 
 SMALL_BYTES = 2 << 20
 _HASHED_AS_THEY_ARE = (INTEGERS - {"HUGEINT", "UHUGEINT"}) | {"BOOLEAN", "VARCHAR", "BLOB"}
@@ -77,14 +85,24 @@ class _Writer:
         rel, passing = Project([rows], items), row_by_row(rows)
         received = {each.relation: each for each in rel.walk() if isinstance(each, Received)}
         free, reads = splittable(rel), table_reads(self._tree, rel)
+
+        def printed(whole: Rel) -> str:
+            merged = whole.over(whole.inputs[0].rewritten(with_filters_merged))
+            return to_sql(merged, lambda table: reads[table].relation)
+
+        def thinning(each: Received) -> Thinning | None:
+            senders = self._exchanges[each.exchange].branches
+            if not (found := thinned(rel, each, senders, self._tree.fresh)):
+                return None
+            try:
+                share = Project([found.share], _carried(found.share))
+            except Mistake:  # it has a value that cannot pass between tasks
+                return None
+            then = printed(found.then) if found.then else None
+            return Thinning(printed(share), _described(share), found.is_alone, then)
+
         inputs = tuple(
-            Input(
-                name,
-                self._sent(each.exchange),
-                each.is_whole,
-                name in free,
-                thinning_sql(rel, each, self._tree.fresh),
-            )
+            Input(name, self._sent(each.exchange), each.is_whole, name in free, thinning(each))
             for name, each in received.items()
         )
         large = [read for read in reads.values() if self._tree.tables[read.table].is_large]
@@ -95,16 +113,11 @@ class _Writer:
             origins = tuple(origin_of(rows, key, large[0].table) for key in keys)
             output = replace(output, origins=origins)
 
-        def sql_of(rows: Rel) -> str:
-            return to_sql(
-                rel.over(rows.rewritten(with_filters_merged)), lambda table: reads[table].relation
-            )
-
         fragment = Fragment(
             id=len(self.fragments),
-            sql=sql_of(rows),
-            passing_sql=sql_of(passing) if passing and output.kind == "hash" else None,
-            columns=tuple(Column(column.sql, column.type) for column in rel.columns),
+            sql=printed(rel),
+            passing_sql=printed(rel.over(passing)) if passing and output.kind == "hash" else None,
+            columns=_described(rel),
             output=output,
             scan=large[0] if large else None,
             lookups=tuple(read for read in reads.values() if read not in large),
@@ -120,10 +133,7 @@ class _Writer:
         """The fragments that send to an exchange."""
         if number not in self._senders:
             exchange, fresh = self._exchanges[number], self._tree.fresh
-            items = {
-                Expr(c.form, carrier(c.type), name="column"): _exactly(c, carrier(c.type))
-                for c in exchange.branches[0].columns
-            }
+            items = _carried(exchange.branches[0])
             values = [_hashable(x) for x in exchange.keys]
             keys = [x if x.is_column else fresh(x.type) for x in values]
             items |= {key: _exactly(x, x.type) for key, x in zip(keys, values, strict=True)}
@@ -145,6 +155,18 @@ class _Writer:
             return None
         senders = self._sent(by)
         return KeyFilter(keys, senders, self.fragments[senders[0]].output.keys)
+
+
+def _carried(rel: Rel) -> dict[Expr, Expr]:
+    """Its columns, in the types in which they pass between tasks."""
+    return {
+        Expr(c.form, carrier(c.type), name="column"): _exactly(c, carrier(c.type))
+        for c in rel.columns
+    }
+
+
+def _described(rel: Rel) -> tuple[Column, ...]:
+    return tuple(Column(column.sql, column.type) for column in rel.columns)
 
 
 def _may_add_rows(rel: Rel) -> bool:

@@ -1,19 +1,82 @@
-"""Keep only the right rows of an ASOF join that some left row takes, so a hot key can be split.
+"""Ways for tasks to each shrink a share of a hot key's rows, where one task must then see them all.
 
-A row that wins among all the right rows also wins in any share of them that has it. So tasks may
-each thin a share, and the join then reads only their winners.
+- Partial groups can be merged further.
+- An aggregation by the key can run its first half in each share, with any joins beneath it.
+- A right row of an ASOF join that wins among all also wins in any share that has it.
 """
 
+from collections.abc import Sequence
+from typing import NamedTuple
+
 from foresum.plan.carrying import carrier
-from foresum.plan.expressions import Expr, Namer, columns_in, compared
-from foresum.plan.printer import to_sql
-from foresum.plan.tree import Filter, Join, Project, Received, Rel, Window, is_first
+from foresum.plan.cutting.partials import halves, is_mergeable
+from foresum.plan.cutting.reads import splittable
+from foresum.plan.expressions import Expr, Namer, columns_in
+from foresum.plan.tree import (
+    NULL_SAFE,
+    Aggregate,
+    Filter,
+    Join,
+    Pair,
+    Project,
+    Received,
+    Rel,
+    Window,
+    is_first,
+)
 
 
-def thinning_sql(fragment: Rel, rows: Received, fresh: Namer) -> str | None:
-    """Gives `Input.thinning_sql`, if only the right side of an ASOF join reads those rows."""
+class Thinned(NamedTuple):
+    """The parts of a `Thinning`, as trees."""
+
+    share: Rel
+    is_alone: bool = False
+    then: Rel | None = None
+
+
+def thinned(fragment: Rel, rows: Received, senders: Sequence[Rel], fresh: Namer) -> Thinned | None:
+    """`senders` are what the fragments that make those rows give."""
     uses = sum(isinstance(r, Received) and r.exchange == rows.exchange for r in fragment.walk())
-    for join in fragment.walk() if uses == 1 and not rows.is_whole else ():
+    if uses > 1 or rows.is_whole or rows.relation in splittable(fragment):
+        return None
+    return (
+        _merged(rows, senders, fresh)
+        or _winners(fragment, rows, fresh)
+        or _halved(fragment, rows, fresh)
+    )
+
+
+def _merged(rows: Received, senders: Sequence[Rel], fresh: Namer) -> Thinned | None:
+    groups = [each for each in senders if isinstance(each, Aggregate) and each.is_partial]
+    if len(groups) < len(senders) or any(each.calls != groups[0].calls for each in groups):
+        return None
+    calls = groups[0].calls
+    partial, final, values = halves(calls, fresh)
+    own = {call: column for column, call in calls.items()}
+    names = {column: own[call] for column, call in partial.items()}
+    keys = [column for column in rows.columns if column not in calls]
+    merged = Aggregate([rows], keys, {column: call.given(names) for column, call in final.items()})
+    return Thinned(Project([merged], {c: values.get(c, c) for c in rows.columns}), is_alone=True)
+
+
+def _halved(fragment: Rel, rows: Received, fresh: Namer) -> Thinned | None:
+    for rel in fragment.walk():
+        if not (isinstance(rel, Aggregate) and rel.keys) or rel.is_partial or rel.sets:
+            continue
+        can_merge = all(is_mergeable(x) and not x.is_distinct for x in rel.calls.values())
+        if can_merge and not rel.groupings and rows.relation in splittable(rel.inputs[0]):
+            partial, final, values = halves(rel.calls, fresh)
+            share = Aggregate(rel.inputs, rel.keys, partial, is_partial=True)
+            merged = Aggregate([Received([], rows.exchange, share.columns, False)], rel.keys, final)
+            whole = Project(
+                [merged], {column: values.get(column, column) for column in rel.columns}
+            )
+            return Thinned(share, then=fragment.replacing(rel, whole))
+    return None
+
+
+def _winners(fragment: Rel, rows: Received, fresh: Namer) -> Thinned | None:
+    for join in fragment.walk():
         if not (isinstance(join, Join) and join.is_asof):
             continue
         keys = _keys_in(rows, join.inputs[1], [pair.right for pair in join.pairs])
@@ -21,8 +84,8 @@ def thinning_sql(fragment: Rel, rows: Received, fresh: Namer) -> str | None:
             pairs = [pair._replace(right=x) for pair, x in zip(join.pairs, keys, strict=True)]
             matched = Join([join.inputs[0], rows], "INNER", pairs, [], is_asof=True)
             winners = Project([matched], {fresh(x.type): x for x in keys})
-            tests = (compared(c, "IS NOT DISTINCT FROM", x).sql for c, x in winners.items.items())
-            return f"FROM {rows.relation} SEMI JOIN ({to_sql(winners)}) ON {' AND '.join(tests)}"
+            tests = [Pair(x, NULL_SAFE, column) for column, x in winners.items.items()]
+            return Thinned(Join([rows, winners], "SEMI", tests, []))
     return None
 
 

@@ -14,6 +14,7 @@ from foresum.model.exchange import (
 from foresum.model.fragments import Fragment, FragmentGraph, Input, TableRead
 from foresum.scheduler.fragments.datasets import Read, ShardedChunks
 from foresum.scheduler.fragments.forecast import TableScan
+from foresum.scheduler.fragments.shuffling import Thinner
 from foresum.scheduler.fragments.stage import Program
 
 
@@ -68,16 +69,20 @@ def program_of(
     )
 
 
-def thinners_of(work: Work, fragment: Fragment, reads: list[Read]) -> dict[str, Program]:
-    """By the name of each input that has a `thinning_sql`, the program that runs it."""
-    found = {}
+def thinners_of(work: Work, fragment: Fragment, reads: list[Read]) -> dict[str, Thinner]:
+    """By the name of each input that has a `thinning`, the programs that run it."""
+    found, plain = {}, structs.replace(fragment, passing_sql=None)
     for read in fragment.inputs:
-        if read.thinning_sql:
-            columns = work.graph.fragments[read.fragments[0]].columns
-            own = structs.replace(
-                fragment, sql=read.thinning_sql, columns=columns, passing_sql=None
+        if way := read.thinning:
+            share = structs.replace(plain, sql=way.sql, columns=way.columns)
+            if way.is_alone:
+                share = structs.replace(share, inputs=(read,), lookups=())
+            then = structs.replace(plain, sql=way.then_sql) if way.then_sql else None
+            found[name_of(fragment, read.relation)] = Thinner(
+                program_of(work, share, [] if way.is_alone else reads, {}),
+                way.is_alone,
+                program_of(work, then, reads, {}) if then else None,
             )
-            found[name_of(fragment, read.relation)] = program_of(work, own, reads, {})
     return found
 
 

@@ -49,6 +49,7 @@ from foresum.scheduler.fragments.shuffling import (
     Consumer,
     Relays,
     Shuffle,
+    Thinner,
     in_mb,
     measured,
     samples_for,
@@ -83,8 +84,8 @@ class Pipeline:
     key: str = ""
     staying: Mapping[str, Program] = field(default_factory=dict)
     """By the name of a side, what makes the rows that it lacks, as they have stayed in shards."""
-    thinners: Mapping[str, Program] = field(default_factory=dict)
-    """By the name of a side, what keeps only its rows that can matter."""
+    thinners: Mapping[str, Thinner] = field(default_factory=dict)
+    """By the name of a side, what shrinks a share of its hot key."""
     unmatched: "Pipeline | None" = None
     """A scan that gives the rest of its rows: those of a join's side that were left behind."""
 
@@ -231,10 +232,17 @@ class Shaper:
         """The fragment, run in the tasks of its large side. Each reads `size` more bytes."""
         reads = yield from self._wholes(fragment, wholes, self._tasks(below, size))
 
+        def after(inner: Program) -> Program:
+            return program_of(self._work, fragment, [*reads], {large.relation: inner})
+
         def fused(part: Pipeline) -> Pipeline:
-            program = program_of(self._work, fragment, [*reads], {large.relation: part.program})
+            thinners = {
+                name: each._replace(then=each.then and after(each.then))
+                for name, each in part.thinners.items()
+            }
+            unmatched = part.unmatched and fused(part.unmatched)
             return replace(
-                part, program=program, unmatched=part.unmatched and fused(part.unmatched)
+                part, program=after(part.program), thinners=thinners, unmatched=unmatched
             )
 
         return fused(below)

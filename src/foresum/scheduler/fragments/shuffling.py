@@ -9,8 +9,8 @@ need more:
 - **A partition that is too large** is cut finer in the same way. A sort always begins as one
   partition, and its relays cut it at keys that its outputs have sampled.
 - **A hot key** cannot be cut by its hash. If the fragment allows, its large side is shared out by
-  source, and each share reads the other sides' partition whole. The right side of an ASOF join
-  is thinned in such shares first. Otherwise the key is named.
+  source, and each share reads the other sides' partition whole. If one task must see the whole
+  key, as for an aggregation by it, such shares thin its rows first. Otherwise the key is named.
 """
 
 from bisect import bisect_left
@@ -20,11 +20,13 @@ from dataclasses import dataclass
 from functools import cached_property
 from itertools import accumulate
 from math import ceil, isqrt, log2
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from foresum.model.errors import QueryError
 from foresum.model.exchange import ByHash, ByRange, HotKey, Together
+from foresum.model.table import Column
 from foresum.model.tuning import ExchangeTuning
 from foresum.scheduler.fragments.datasets import MOST_SAMPLES, Dataset, Order, Read, Relation
 from foresum.scheduler.fragments.stage import Program, Stage
@@ -61,13 +63,14 @@ class Relays:
     new_stage: Callable[[Program], Stage]
 
     def __post_init__(self) -> None:
-        self._stages: dict[str, Stage] = {}
+        self._stages: dict[tuple[str, tuple[Column, ...]], Stage] = {}
 
     def stage(self, relation: Relation) -> Stage:
-        if relation.name not in self._stages:
+        """A relation that has been thinned keeps its name, but may have other columns."""
+        if (key := (relation.name, relation.columns)) not in self._stages:
             program = Program(self.fragment, f"FROM {relation.name}", relation.columns)
-            self._stages[relation.name] = self.new_stage(program)
-        return self._stages[relation.name]
+            self._stages[key] = self.new_stage(program)
+        return self._stages[key]
 
     def merged(self, relation: Relation, most: int) -> Planning[Relation]:
         """The same rows in at most so many outputs, by a tree of relays."""
@@ -84,6 +87,14 @@ class Relays:
         return relation
 
 
+class Thinner(NamedTuple):
+    """The programs of a `Thinning`."""
+
+    share: Program
+    is_alone: bool
+    then: Program | None
+
+
 @dataclass(frozen=True)
 class Consumer:
     """The stage that reads an exchange, with all that dividing its work needs."""
@@ -93,7 +104,7 @@ class Consumer:
     task_size: float
     splittable: frozenset[str]
     """The relations whose rows may be shared out in any way."""
-    thinners: Mapping[str, Program]
+    thinners: Mapping[str, Thinner]
     key: str
     """What to call the exchange's keys in a message."""
     relays: Relays
@@ -144,14 +155,15 @@ class Shuffle:
         return len(set(holders)) > most / 2
 
     def _add_splits(self, first: int, end: int, size: int, hot: HotKey | None) -> Planning[None]:
-        consumer, order = self._consumer, (*self._order, first)
-        reads = [side.partitions(first, end) for side in self._sides]
-        most = max(reads, key=lambda read: read.size)
-        is_lopsided = most.size > 2 * max(2 * self._target, size - most.size)
-        if is_lopsided and most.relation.name in consumer.thinners:
+        order, reads = (*self._order, first), [side.partitions(first, end) for side in self._sides]
+        if self._to_thin(reads, hot):
             self._open_bands += 1
-            consumer.spawn(self._thin(order, most, [r for r in reads if r is not most], hot))
-            return
+            self._consumer.spawn(self._thin(order, reads, hot))
+        else:
+            yield from self._assign(order, reads, hot)
+
+    def _assign(self, order: Order, reads: list[Read], hot: HotKey | None) -> Planning[None]:
+        consumer, size = self._consumer, sum(read.size for read in reads)
         *others, large = sorted(
             reads, key=lambda r: (r.relation.name in consumer.splittable, r.size)
         )
@@ -181,19 +193,39 @@ class Shuffle:
             stage.add_split(into, (*order, start), own + rest, share, skew=skew)
             yield MOVE
 
-    def _thin(
-        self, order: Order, large: Read, others: list[Read], hot: HotKey | None
-    ) -> Planning[None]:
-        consumer, side, into = self._consumer, large.relation, Dataset(Together())
-        stage = consumer.relays.new_stage(consumer.thinners[side.name])
-        yield from self._share(stage, into, order, large, others, hot)
-        into.is_closed = True
-        yield from measured(into)
-        thinned = yield from Relation.of(side.name, side.columns, [into])
-        thinned = yield from consumer.relays.merged(thinned, self._tuning.most_sources)
-        reads = [thinned.whole(), *others]
-        size = sum(read.size for read in reads)
-        consumer.stage.add_split(consumer.into, order, size, reads, skew=self._judge(size, hot))
+    def _to_thin(self, reads: list[Read], hot: HotKey | None) -> Read | None:
+        """Gives the side to thin next. Those that need no other come first."""
+        thinners, size = self._consumer.thinners, sum(read.size for read in reads)
+        if not hot and size <= self._tuning.task_bytes:
+            return None
+
+        def pays(read: Read) -> bool:
+            if read.relation not in self._sides or read.relation.name not in thinners:
+                return False
+            rest = 0 if thinners[read.relation.name].is_alone else size - read.size
+            return read.size > 2 * max(self._target, rest)
+
+        return max(
+            filter(pays, reads), key=lambda r: thinners[r.relation.name].is_alone, default=None
+        )
+
+    def _thin(self, order: Order, reads: list[Read], hot: HotKey | None) -> Planning[None]:
+        consumer, then = self._consumer, None
+        while not then and (large := self._to_thin(reads, hot)):
+            name, into = large.relation.name, Dataset(Together())
+            program, is_alone, then = consumer.thinners[name]
+            stage, reads = consumer.relays.new_stage(program), [r for r in reads if r is not large]
+            yield from self._share(stage, into, order, large, [] if is_alone else reads, hot)
+            into.is_closed = True
+            yield from measured(into)
+            thinned = yield from Relation.of(name, program.columns, [into])
+            thinned = yield from consumer.relays.merged(thinned, self._tuning.most_sources)
+            reads = [thinned.whole(), *reads]
+        if then:
+            size, stage = sum(read.size for read in reads), consumer.relays.new_stage(then)
+            stage.add_split(consumer.into, order, size, reads, skew=self._judge(size, hot))
+        else:
+            yield from self._assign(order, reads, hot)
         self._open_bands -= 1
 
     def _judge(self, size: int, hot: HotKey | None) -> str:

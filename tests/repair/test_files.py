@@ -259,7 +259,7 @@ def test_an_absent_workers_disk_is_not_said_to_have_been_checked(pool):
     assert last.checked < left
 
 
-def test_a_job_that_moves_to_a_replica_keeps_what_it_has_counted(pool):
+def test_a_job_that_moves_to_a_replica_keeps_what_it_has_counted(pool, recwarn):
     for number in range(6):
         pool.put([3], f"{number}.parquet", x=np.arange(1000))
     pool.put([0], "away.parquet", x=np.arange(1000))
@@ -273,3 +273,4 @@ def test_a_job_that_moves_to_a_replica_keeps_what_it_has_counted(pool):
     pool.path(1, ".draft").rename(pool.path(1, "away.parquet"))
     last = job.wait_exact(60)
     assert (last.moves, last.values[0][0].as_py()) == (1, 7 * 499_500)
+    assert not [each for each in recwarn if "void" in str(each.message)]

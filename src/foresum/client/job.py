@@ -239,7 +239,8 @@ class Job:
                 raise Error(f"snapshot {manifest.version} of job {self.id} is refused: {fault}")
             self._newest = later
         has_moved = manifest.moves > newest.moves
-        for sentence in [MOVED] * has_moved + [*manifest.stale] * (is_first or has_moved):
+        is_void = manifest.moves - manifest.rehomed > newest.moves
+        for sentence in [MOVED] * is_void + [*manifest.stale] * (is_first or has_moved):
             # It names the job, as Python shows each text only once.
             warnings.warn(harmless(f"job {self.id}: {sentence}"), stacklevel=2)
         self._store.paths(manifest, self._near)  # from a coordinator that has just answered

@@ -150,6 +150,8 @@ class Manifest(Struct, frozen=True):
     """How many it was run as, if it joins or numbers rows. Its `stages` are then its scans."""
     shards: ShardList | None = None
     """Set if the answer rests on any shard."""
+    rehomed: int = 0
+    """So many of the last `moves` changed only the chunks' holders, and voided nothing."""
 
     @property
     def chunks(self) -> ChunkStates:

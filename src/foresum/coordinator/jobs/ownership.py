@@ -170,9 +170,8 @@ class Ownership:
         tenure = self._tenure(order.manifest.job, order.epoch)
         async with tenure.turn:
             job, epoch = tenure.job, tenure.epoch  # only now is it sure to say what it reads
-            manifest = replace(
-                order.manifest, stale=job.stale, checked=job.checked, moves=len(job.left)
-            )
+            manifest = replace(order.manifest, stale=job.stale, checked=job.checked)
+            manifest = replace(manifest, moves=len(job.left), rehomed=job.rehomed)
             if self.moves and manifest.version == 1:
                 await self._move(
                     tenure, self.moves.before_first(job, epoch, tenure.began, manifest)

@@ -289,6 +289,7 @@ def _view(manifest: Manifest, cells: pa.Table, offset: int, total: int) -> dict[
         "version": manifest.version,
         "table_version": manifest.table,
         "moves": manifest.moves,
+        "rehomed": manifest.rehomed,
         "grade": manifest.grade,
         "ready": manifest.grade != "estimate",
         "exact": manifest.exact,

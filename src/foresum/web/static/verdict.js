@@ -64,7 +64,7 @@ export function showFreshness(job, snapshot, tables) {
   const isBehind = own?.length && snapshot.table_version && !own.some(isCounted);
   const changed = [...(isBehind ? ["The table"] : []), ...(job.changed ?? []).map(visible)];
   const notes = [
-    snapshot?.moves &&
+    snapshot?.moves > snapshot?.rehomed &&
       "It started again on its table's new version, so its earlier bounds are void.",
     ...changed.map((name) => `${name} has changed since this answer.`),
     changed.length && "Run it again to see.",

@@ -23,7 +23,7 @@ from faults.__main__ import _judge
 from faults.cluster import TABLES, wait_until
 from faults.inject import paused
 from faults.load import Load
-from faults.queries import QUERIES
+from faults.queries import QUERIES, USUAL
 from faults.raw import Access
 from faults.record import Fault, Record
 
@@ -111,7 +111,7 @@ def pool_round(cluster, load, dice, trace):
 
 
 def crowd_round(cluster, load, dice, trace):
-    light = [name for name, query in QUERIES.items() if query.kind not in ("wide", "distinct")]
+    light = [name for name, query in USUAL.items() if query.kind not in ("wide", "distinct")]
 
     def submit(number, query, table, gate):
         seed = next(load._seeds)

@@ -1,7 +1,6 @@
 """The commands. Those that check print a verdict, and exit with 1 if a promise was broken."""
 
 import contextlib
-import dataclasses
 import json
 import os
 import statistics
@@ -13,33 +12,27 @@ from pathlib import Path
 
 import click
 
-from faults import changes, overload, peak, phases, sandbox, slow, timing
+from faults import bills, builds, changes, overload, peak, phases, sandbox, slow, timing
 from faults.backups import Backups
 from faults.beside import PATIENCE, beside
-from faults.check import check
 from faults.cluster import TABLES, Cluster, wait_until
 from faults.copies import Copier
 from faults.inject import Scene
 from faults.lakes import LAKES, Editor
 from faults.load import Load
-from faults.oracle import Oracle
 from faults.others import chosen_queries, other_clients
 from faults.purges import Purger
 from faults.queries import QUERIES
 from faults.raw import Access
 from faults.record import Mishap, Record
+from faults.recounts import recount_some
 from faults.schedule import KINDS, play, possible_kinds
+from faults.settings import CELLS, EXCHANGE, HELD, SHARDS, WAVES, no_lookup, tuned
 from faults.statements import Definer
-from foresum.model.config import Limits
+from faults.verdicts import judge
 
 PLANTS = ["double_count", "stale_read", "early_ack", "late_write", "departed_rows", "blind"]
 CLASSES = ["slow", "slow", "cheap", "cheap", "cheap"]
-SHARDS = ["rollups.least_layout_rows = 0", "rollups.total_budget = 10"]
-WAVES = ["planner.quick_scan = 0", "rollups.key_budget = 0"]
-CELLS = ["groups.size = 3", "groups.least_groups = 2"]
-EXCHANGE = ["exchange.task_bytes = 1000000", "exchange.most_sources = 8"]
-HELD = ["planner.sent_rows = 20000", "planner.kept_rows = 2000", "planner.planner_rows = 1000"]
-HELD += ["state.sent_pairs = 2000", "state.task_bytes = 500000", "state.thinned_rows = 1000"]
 FOLDER = click.Path(file_okay=False, resolve_path=True, path_type=Path)
 data_option = click.option(
     "--data", type=FOLDER, required=True, help="Chunks from `foresum generate`, for the oracle."
@@ -93,7 +86,7 @@ def watch(
         click.echo("The load is running.", err=True)
         with contextlib.suppress(KeyboardInterrupt):
             time.sleep(seconds)
-    _judge(out, data)
+    judge(out, data)
 
 
 @main.command()
@@ -105,7 +98,9 @@ def watch(
 @click.option("--only", type=click.Choice(list(KINDS)), multiple=True, help="Just these kinds.")
 @click.option("--plant", type=click.Choice(PLANTS), help="Give the nodes a bug, to see it caught.")
 @click.option("--shards", is_flag=True, help="Give the tables shards, however small they are.")
-@click.option("--waves", is_flag=True, help="Have those shards give early answers too.")
+@click.option(
+    "--waves", is_flag=True, help="Have those shards give early answers, and scout top Ns."
+)
 @click.option("--cells", is_flag=True, help="Form cells of three, given six workers or more.")
 @click.option("--held", is_flag=True, help="Hold and reduce state on workers, though it is small.")
 @click.option("--others", is_flag=True, help="Add row queries, lookup joins and a Postgres client.")
@@ -114,6 +109,7 @@ def watch(
 @click.option("--purges", is_flag=True, help="Keep planting a value in a table, and purging it.")
 @click.option("--lakes", is_flag=True, help="Delete and update rows of lakes, and rename columns.")
 @click.option("--copies", is_flag=True, help="Keep writing results by COPY TO.")
+@click.option("--builds", "rebuilds", is_flag=True, help="Keep building a table, and check repair.")
 @click.option("--restores", default=0, help="Keep taking backups, and restore so many in the end.")
 @jobs_option
 @seed_option
@@ -135,6 +131,7 @@ def run(
     purges: bool,
     lakes: bool,
     copies: bool,
+    rebuilds: bool,
     restores: int,
     jobs: int,
     seed: int,
@@ -156,21 +153,26 @@ def run(
         [CLASSES[number % len(CLASSES)] for number in range(workers)],
         sandboxed=sandboxed,
         settings=f"planners = {1 + seed % 2}\naudit.batch = 100\noutputs = ['{out}/copies']\n"
-        + _no_lookup(data) * joins
-        + _tuned(HELD * held + SHARDS * shards + WAVES * waves + CELLS * cells + EXCHANGE * joins),
+        + no_lookup(data) * joins
+        + tuned(HELD * held + SHARDS * shards + WAVES * waves + CELLS * cells + EXCHANGE * joins),
         environment={"PYTHONPATH": path, "FORESUM_PLANT": plant} if plant else {},
     )
     record = Record(out)
     record.begin()
     with cluster.running(record):
+        if joins and waves:
+            bills.write(data, record.bills)
+            with cluster.access.connect() as db:
+                db.add_table(bills.TABLE, record.bills, seed=1).wait()
         cluster.add_tables(data)
+        tables = [*TABLES, builds.lay_out_copied(cluster, data)] if rebuilds else TABLES
         bases = {changes.OWN: cluster.copy_path(cluster.workers[0], "").parent}
         changers = [
             changes.Changer(cluster.access, record, data, seed, table, bases.get(table, out))
             for table in changes.TABLES
         ]
-        load = Load(cluster.access, record, TABLES, seed, out / "written", changers)
-        load.errors += [0.3, 0.3] * waves
+        load = Load(cluster.access, record, tables, seed, out / "written", changers)
+        load.widen(waves, joins)
         scene, backups = Scene(cluster, load), Backups(cluster, record, restores, seed)
         definers = [Definer(cluster.access, record, data, n, seed) for n in range(4 * statements)]
         clients = {name: client for each in definers for name, client in each.clients().items()}
@@ -179,19 +181,25 @@ def run(
         clients |= {"the taker of backups": backups.keep_taking} if restores else {}
         for mode in LAKES if lakes else ():
             clients[f"the editor of {mode}"] = Editor(cluster, record, mode, seed).keep_editing
-        copier = Copier(cluster.access, record, data, TABLES, out / "copies", seed)
+        builder = builds.Builder(cluster.access, record, load, str(data), seed)
+        clients |= {"the builder": builder.keep_building} if rebuilds else {}
+        copier = Copier(cluster.access, record, data, tables, out / "copies", seed)
         clients |= {"the copier": copier.keep_copying} if copies else {}
         queries = chosen_queries(others, joins)
-        asking = other_clients(cluster.access, record, data, TABLES, seed, queries)
+        asking = other_clients(cluster.access, record, data, tables, seed, queries)
         with asking if queries else contextlib.nullcontext(), load.running(jobs):
             with beside(record, clients):
                 wait_until(lambda: len(load.open_jobs) >= jobs - 1, 30)
                 play(scene, record, kinds, seed, faults)
             _read_back(definers)
         copier.check_leavings()
+        if rebuilds:
+            builds.check_repair(cluster.access, record)
+        if waves:
+            recount_some(cluster.access, record, tables, seed)
         for _ in backups.restore_each(scene):
             _read_back([*definers, load])
-    _judge(out, data)
+    judge(out, data)
 
 
 @main.command("peak")
@@ -211,7 +219,7 @@ def at_peak(data: Path, out: Path, jobs: int, seed: int) -> None:
             wait_until(lambda: len(load.open_jobs) >= jobs - 1, 30)
             for line in peak.strike_all(cluster, record, seed):
                 click.echo(line, err=True)
-    _judge(out, data)
+    judge(out, data)
 
 
 @main.command("phases")
@@ -223,7 +231,7 @@ def at_peak(data: Path, out: Path, jobs: int, seed: int) -> None:
 def in_each_phase(data: Path, out: Path, victim: tuple[str, ...], cells: bool, seed: int) -> None:
     """Kill nodes as shards are built, read, merged and repaired, and in an exchange."""
     settings = "planners = 1\ngateways = 1\nlimits.lookup_mb = 1\n"
-    settings += _tuned(HELD + SHARDS + EXCHANGE + CELLS * cells)
+    settings += tuned(HELD + SHARDS + EXCHANGE + CELLS * cells)
     classes = ["standard"] * (9 if cells else 4)
     cluster = Cluster(out, 3, classes, sandboxed=sandbox.enter(), settings=settings)
     record = Record(out)
@@ -231,7 +239,7 @@ def in_each_phase(data: Path, out: Path, victim: tuple[str, ...], cells: bool, s
     with cluster.running(record), cluster.access.connect() as db:
         for each in victim or phases.VICTIMS:
             phases.Trial(cluster, record, db, each, seed).run(data)
-    _judge(out, data)
+    judge(out, data)
 
 
 @main.command("overload")
@@ -259,7 +267,7 @@ def overloaded(data: Path, out: Path, workers: int, mbit: int, seed: int) -> Non
     click.echo(json.dumps({"usual": round(usual, 2), "rate": round(rate, 1), **figures}), err=True)
     for sign in overload.signs_of_collapse(figures):
         record.add(Mishap("collapsed", sign, time.monotonic()))
-    _judge(out, data)
+    judge(out, data)
 
 
 @main.command()
@@ -315,7 +323,7 @@ def slow_coordinator(
             time.sleep(1)
         for line in slow.slow_each(cluster, record, traffic, slow.HARMS[harm], seconds):
             click.echo(line, err=True)
-    _judge(out, data)
+    judge(out, data)
 
 
 @main.command("check")
@@ -323,32 +331,13 @@ def slow_coordinator(
 @data_option
 def check_again(out: Path, data: Path) -> None:
     """Check the record that an earlier command left in OUT."""
-    _judge(out, data)
-
-
-def _no_lookup(data: Path) -> str:
-    """A limit that the table exceeds, since a join of a lookup runs whole and needs no exchange."""
-    half_mb = sum(file.stat().st_size for file in data.glob("*.parquet")) >> 21
-    return f"limits.lookup_mb = {min(max(1, half_mb), Limits().lookup_mb)}\n"
-
-
-def _tuned(settings: list[str]) -> str:
-    return "\n".join(f"tuning.{setting}" for setting in settings)
+    judge(out, data)
 
 
 def _read_back(readers: Sequence[Definer | Load]) -> None:
     deadline = time.monotonic() + PATIENCE
     for reader in readers:
         reader.read_back(deadline)
-
-
-def _judge(out: Path, data: Path) -> None:
-    verdict = dataclasses.asdict(check(Record(out), Oracle(data)))
-    (out / "verdict.json").write_text(json.dumps(verdict, indent=2))
-    broken = verdict.pop("broken")
-    verdict["broken"] = {f"{name} ({len(found)})": found[:5] for name, found in broken.items()}
-    click.echo(json.dumps(verdict, indent=2))
-    sys.exit(1 if broken else 0)
 
 
 if __name__ == "__main__":

@@ -18,7 +18,7 @@ from typing import Any
 from faults import backups, changes, purges, statements
 from faults.auditing import unrecorded
 from faults.oracle import Oracle
-from faults.queries import LEARNT, QUERIES
+from faults.queries import LEARNT, QUERIES, SLICED
 from faults.record import (
     EXCUSED,
     Asked,
@@ -316,6 +316,10 @@ class _Contents:
         values = [f"values.{column}" for column in (*query.keys, *query.measures)]
         bounds = [f"{side}.{column}" for side in ("low", "high") for column in query.measures]
         subtotals = [f"subtotal.{column}" for column in query.sums]
+        if exact and name in SLICED and rows.column_names == [*values, "headline"]:
+            for bound in bounds:  # a join that has no slices gives its one answer with no bounds
+                cells = rows[f"values.{bound.partition('.')[2]}"]
+                rows = rows.add_column(rows.num_columns - 1, bound, cells)
         if rows.column_names != [*values, *bounds, *subtotals, "headline"]:
             yield "counted_once", f"its columns, bounds and subtotals are {rows.column_names}"
             return
@@ -346,7 +350,9 @@ class _Changing:
         self._jobs = [job for job in jobs if job.changing == table]
         self._record, self._is_pinned = record, table == changes.PINNED
         self._editions = changes.Editions(record, [e for e in editions if e.table == table])
-        self._contents = lru_cache(8)(lambda n: _Contents(record, Oracle(record.edition(table, n))))
+        self._contents = lru_cache(8)(
+            lambda n: _Contents(record, Oracle(record.edition(table, n), record.bills))
+        )
 
     def audit(self, job: _Job, met: Counter[str]) -> list[Finding]:
         wholes, editions, parts = job.wholes(self._record), self._editions, job.parts(self._record)

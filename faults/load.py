@@ -23,13 +23,14 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import foresum
 from faults import auditing, changes
 from faults.beside import PATIENCE
-from faults.queries import LIGHT, QUERIES
+from faults.queries import LIGHT, QUERIES, SCOUTED, SLICED, USUAL
 from faults.raw import Access, Coordinator, Failure
 from faults.record import EXCUSED, GLANCE_ROWS, STEPS, Call, Record
 from faults.writers import WRITERS, Writer
@@ -54,6 +55,7 @@ class Load:
         """The query of each job that an analyst is following."""
         self.errors = [0.005, 0.02, 0.1]
         """Each job's target is one of these."""
+        self.queries = list(USUAL)
         self._access, self._record, self._changers, self._seed = access, record, changers, seed
         self._tables = [*tables, changes.PINNED] if changers else tables
         self._coordinators = access.coordinators()
@@ -65,6 +67,12 @@ class Load:
         self._ending = threading.Event()
         self._over = threading.Event()
 
+    def widen(self, waves: bool, joins: bool) -> None:
+        """Adds the jobs that have early answers or scouts, if the shards are set to give waves."""
+        if waves:
+            self.errors += [0.3, 0.3]
+            self.queries += 2 * [*SCOUTED, *(SLICED if joins else ())]
+
     @contextmanager
     def running(self, jobs: int) -> Iterator[None]:
         """The faults belong inside the block. Leaving it finishes the jobs and reads them back."""
@@ -72,7 +80,7 @@ class Load:
             jobs + BROWSERS + 2 * len(self._coordinators) + 2 * WRITERS + len(self._changers) + 3
         )
         with ThreadPoolExecutor(threads) as pool:
-            analysts = [pool.submit(self._analyse, number, list(QUERIES)) for number in range(jobs)]
+            analysts = [pool.submit(self._analyse, number, self.queries) for number in range(jobs)]
             analysts += [pool.submit(self._analyse, jobs + n, LIGHT, 1.5) for n in range(BROWSERS)]
             probers = [pool.submit(self._probe, *p) for p in enumerate(2 * self._coordinators)]
             analysts += [pool.submit(writer.write, self._ending) for writer in self._writers]
@@ -126,12 +134,15 @@ class Load:
                     self._run_python(name, query, options, db)
 
     def _change(self, changer: changes.Changer) -> None:
-        def ask(query: str) -> None:
-            self._run_python("changer", query, self._options(query, changer.table, dice), db)
-
         dice = random.Random(self._seed)
         with self._access.connect() as db:
-            changer.change(db, ask, self._ending)
+            changer.change(db, partial(self.ask, "changer", db, dice, changer.table), self._ending)
+
+    def ask(
+        self, client: str, db: foresum.Connection, dice: random.Random, table: str, query: str
+    ) -> None:
+        """Runs one job to its end."""
+        self._run_python(client, query, self._options(query, table, dice), db)
 
     def _ask_followed(self) -> None:
         """The same few questions again and again, so that reuse meets the changes too."""

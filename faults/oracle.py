@@ -12,6 +12,7 @@ from typing import Any
 import duckdb
 import pyarrow as pa
 
+from faults import bills
 from faults.queries import QUERIES
 
 FAR = 4
@@ -19,16 +20,22 @@ FAR = 4
 
 
 class Oracle:
-    def __init__(self, data: Path) -> None:
+    def __init__(self, data: Path, billed: Path | None = None) -> None:
+        """`billed` is the folder of `faults.bills`, if the load had that table."""
         files = sorted(data.glob("*.parquet"))
         self.chunks = [file.name for file in files]
         self._db = duckdb.connect(config={"threads": 2})
         self._db.read_parquet([str(file) for file in files], filename=True).create_view("events")
+        self._bills = sorted(billed.glob("*.parquet")) if billed else []
+        if self._bills:
+            self._db.read_parquet(list(map(str, self._bills))).create_view(bills.TABLE)
         self._prepared: set[str] = set()
 
     def audit_chunks(self, name: str, lists: dict[str, list[str]], exact: bool) -> Iterator[str]:
         self._prepare(name)
-        if sorted(_names([path for paths in lists.values() for path in paths])) != self.chunks:
+        joined = [file.name for file in self._bills if bills.TABLE in QUERIES[name].source]
+        listed = _names([path for paths in lists.values() for path in paths])
+        if sorted(listed) != sorted(self.chunks + joined):
             yield "its lists do not name each of the table's chunks once"
         if exact and (lists["sampled"] or lists["unread"]):
             yield "it is exact, but has not scanned every chunk"
@@ -48,7 +55,7 @@ class Oracle:
         ]
         self._db.execute(
             f"""CREATE OR REPLACE TEMP TABLE expected AS
-            SELECT {", ".join([*query.keys, *sums])} FROM parts_{name}
+            SELECT {", ".join([*query.keys, *sums]) or "count(*)"} FROM parts_{name}
             WHERE list_contains(?, chunk) GROUP BY ALL""",
             [_names(scanned)],
         )
@@ -156,7 +163,7 @@ class Oracle:
         self._db.execute(
             f"""CREATE TABLE parts_{name} AS
             SELECT parse_filename(filename) AS chunk, {", ".join(columns)}
-            FROM events WHERE {query.where} GROUP BY ALL"""
+            FROM {query.source} WHERE {query.where} GROUP BY ALL"""
         )
 
 

@@ -15,6 +15,8 @@ class Query:
     others: dict[str, str]
     where: str = "true"
     tail: str = ""
+    source: str = "events"
+    """A join or a window keeps the columns of `events`."""
 
     @property
     def measures(self) -> dict[str, str]:
@@ -23,8 +25,8 @@ class Query:
     def sql(self, table: str) -> str:
         columns = [*self.keys, *(f"{sql} AS {name}" for name, sql in self.measures.items())]
         group = f"GROUP BY {', '.join(self.keys)}" if self.keys else ""
-        sql = f"SELECT {', '.join(columns)} FROM events WHERE {self.where} {group} {self.tail}"
-        return sql.replace("FROM events", f"FROM {table}")
+        sql = f"SELECT {', '.join(columns)} FROM {self.source} WHERE {self.where} {group} "
+        return (sql + self.tail).replace("FROM events", f"FROM {table}")
 
 
 SPEND = {"spend": "sum(price_micros)", "n": "count(*)"}
@@ -37,7 +39,7 @@ SHARE = {"share": "sum(bid_cpm) / (SELECT sum(bid_cpm) FROM events WHERE won)"}
 LEARNT = "waits"
 """Its measure is no column, so only a rollup that was chosen from the traffic can serve it."""
 
-QUERIES = {
+USUAL = {
     "total": Query("broad", (), SPEND, {"worst": "max(latency_ms)"}),
     "countries": Query("broad", ("country",), SPEND, {}, tail="ORDER BY country"),
     "devices": Query("broad", ("device", "format"), SPEND, {"latency": "avg(latency_ms)"}, "won"),
@@ -61,4 +63,21 @@ QUERIES = {
     "bids": Query("float", ("country",), BIDS, {"mean": "avg(bid_cpm)"}),
     "margins": Query("float", ("campaign_id",), {"margin": "sum(bid_cpm - latency_ms / 9)"}, {}),
 }
+PAIR, TOP = ("publisher_id", "campaign_id"), "ORDER BY 3 DESC, 1, 2 LIMIT 10"
+SCOUTED = {
+    "top_bids": Query("top", PAIR, {}, {"most": "max(bid_cpm)"}, tail=TOP),
+    "top_prices": Query(
+        "top", PAIR, {}, {"most": "max(price_micros)", "mean": "avg(latency_ms)"}, "won", TOP
+    ),
+}
+"""Given shards, scouts look for the winners of these first."""
+BILLED = "events LEFT JOIN bills USING (auction_id)"
+GAPS = "(SELECT *, ts - lag(ts) OVER (PARTITION BY user_id ORDER BY ts) AS gap FROM events)"
+SLICED = {
+    "billed": Query("join", ("device",), {}, {"rate": "count(bill_ts) / count(*)"}, source=BILLED),
+    "bill_waits": Query("join", (), {}, {"wait": "avg(bill_latency_ms)"}, source=BILLED),
+    "returners": Query("window", ("region",), {}, USERS, "gap > INTERVAL 1 DAY", source=GAPS),
+}
+"""Given shards, these have early answers from slices of their keys. See `faults.bills`."""
+QUERIES = USUAL | SCOUTED | SLICED
 LIGHT = ["total", "countries", "devices", "fraud", "one_week", "sales", "bids", LEARNT]

@@ -30,6 +30,9 @@ STEPS = {
     "asked for a wave of shards": r"asking \d+ workers for \d+ of \d+ shards",
     "met a missing or damaged shard": "shards are missing or damaged",
     "left its shards for the files": "chunks from their files, as",
+    "scouted a top N": "scouting the shards",
+    "counted only a top N's winners": "groups that can make the limit",
+    "counted a slice of its keys": "ranges of the key",
 }
 """What a job's log says of each."""
 EXCUSED = {"Silence", "Unavailable", "Refused", "Overloaded"}
@@ -255,6 +258,8 @@ class Record:
 
     def __init__(self, folder: Path) -> None:
         self.path = folder / "record.jsonl"
+        self.bills = folder / "bills"
+        """The files of `faults.bills`, if the load has that table."""
         self._contents = folder / "contents"
         self._kept: set[str] = set()
         self._lock = threading.Lock()

@@ -22,6 +22,7 @@ from dataclasses import dataclass
 from math import inf
 from operator import methodcaller
 from pathlib import Path
+from typing import Any
 
 import duckdb
 import pyarrow as pa
@@ -51,7 +52,17 @@ OVERTAKEN = "was written by someone else"
 
 
 class Definer:
-    def __init__(self, access: Access, record: Record, data: Path, number: int, seed: int) -> None:
+    def __init__(
+        self,
+        access: Access,
+        record: Record,
+        data: Path,
+        number: int,
+        seed: int,
+        allow_stale: bool = False,
+    ) -> None:
+        """`allow_stale` is for outages so long that no worker can list the files in time."""
+        self._options: dict[str, Any] = {"reuse": False, "allow_stale": allow_stale}
         self._kind, self._is_raw = list(STEPS)[number % 2], number // 2 % 2 == 0
         self._name = f"defined_{self._kind}_{number}"
         self._access, self._record, self._nodes = access, record, access.coordinators()
@@ -97,10 +108,10 @@ class Definer:
             sql = f"DROP {self._kind} IF EXISTS {self._name}"
         zone = "Europe/Berlim" if write.then == "refuse" else "UTC"
         if not self._is_raw:
-            write.job = db.submit(sql, reuse=False, time_zone=zone).id
+            write.job = db.submit(sql, time_zone=zone, **self._options).id
             return
         since = str(self._insist(methodcaller("call", "GET", "/v1/revision", None, timeout)))
-        write.job, body = secrets.token_hex(8), {"sql": sql, "reuse": False, "time_zone": zone}
+        write.job, body = secrets.token_hex(8), {"sql": sql, "time_zone": zone} | self._options
         path, headers = f"/v1/jobs/{write.job}", {"Foresum-Since": since}
         self._attempts.append(methodcaller("call", "PUT", path, body, timeout, headers))
         self._insist(self._attempts[-1])
@@ -121,7 +132,8 @@ class Definer:
         elif write.then != "go on" and self._await(write.job, inf) == "exact" and write.rows:
             self._longest = time.monotonic() - write.received
             with suppress(foresum.Unavailable, foresum.Refused):
-                answer = db.submit(f"SELECT count(*), sum(spend) FROM {self._name}").result()
+                job = db.submit(f"SELECT count(*), sum(spend) FROM {self._name}")
+                answer = job.result(allow_stale=self._options["allow_stale"])
                 found = tuple(answer.to_pylist()[0].values())
                 outcome = "right" if found == (write.rows, self._spend) else "wrong"
                 self._record.add(Asked("Python", f"a made {self._kind}", outcome, str(found)))

@@ -25,13 +25,14 @@ def main() -> None:
 @click.option("--first", default=0, help="The first seed.")
 @click.option("--processes", default=1)
 @click.option("--grouped", is_flag=True, help="On pools that have cells.")
+@click.option("--sharded", is_flag=True, help="On tables that have shards.")
 @click.option("--repairs", is_flag=True, help="Of the repair of shards, in place of jobs.")
-def run(seeds: int, first: int, processes: int, grouped: bool, repairs: bool) -> None:
+def run(seeds: int, first: int, processes: int, repairs: bool, **kinds: bool) -> None:
     """Play schedules, and list those that break an invariant."""
     began, seen, steps, broken = time.monotonic(), Counter[str](), 0, 0
     with multiprocessing.get_context("spawn").Pool(processes) as pool:
         for outcome in pool.imap(
-            play_repairs if repairs else partial(play, grouped=grouped),
+            play_repairs if repairs else partial(play, **kinds),
             range(first, first + seeds),
             chunksize=50,
         ):
@@ -49,10 +50,12 @@ def run(seeds: int, first: int, processes: int, grouped: bool, repairs: bool) ->
 @main.command()
 @click.argument("seed", type=int)
 @click.option("--grouped", is_flag=True)
+@click.option("--sharded", is_flag=True)
 @click.option("--repairs", is_flag=True)
-def trace(seed: int, grouped: bool, repairs: bool) -> None:
+def trace(seed: int, grouped: bool, sharded: bool, repairs: bool) -> None:
     """Print every message and fault of one schedule."""
-    outcome = (play_repairs if repairs else partial(play, grouped=grouped))(seed, traced=True)
+    jobs = partial(play, grouped=grouped, sharded=sharded)
+    outcome = (play_repairs if repairs else jobs)(seed, traced=True)
     click.echo("\n".join([*outcome.trace, outcome.problem or "No invariant was broken."]))
 
 

@@ -302,7 +302,11 @@ class Counting:
         return self.query(routes._context.plan).is_scouted
 
     def _narrowed(self, *args: Any) -> tuple[bytes, int]:
-        *_, reports, _ = args
+        _, plan, _, reports, others = args
+        assert self.synopsis and self.synopsis.shards
+        known = self.synopsis.shards.chunks.union(*(run.chunks for run in others))
+        missing = self.table.everything[self.query(plan).pruned :] - known
+        require(not missing, "the winners were chosen without {}", missing)
         shards = sorted(shard for each in reports for shard in shards_in(each.chunks))
         require(shards == list(range(self._shard_count)), "the scouts reported {}", shards)
         return b"", 1

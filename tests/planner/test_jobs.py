@@ -102,6 +102,15 @@ def test_a_deadline_that_cannot_be_met_stops_the_job_with_its_ready_snapshot():
     assert "deadline of 0.5 s" in history.progress.message
 
 
+def test_a_job_warns_of_a_deadline_long_before_it_is_missed():
+    def look(cluster: Cluster) -> None:
+        cluster.world.run(PlannerTuning().progress_gap)
+        [history] = cluster.checker.jobs.values()
+        assert history.progress.message == "it is not expected to meet its deadline of 5 s"
+
+    assert run(Query(cpu=0.2, share=0.0, needs=None), look, deadline=5).progress.state == "stopped"
+
+
 def test_a_job_keeps_to_a_cost_that_only_cheaper_classes_can_meet():
     most = 0.8 * last(run()).cost
     history = run(max_cost=most)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from foresum.planner.scouting import Scouting
 from foresum.planner.shards import ShardReads
 from simulation.plants import Plant
 from simulation.schedule import play
@@ -11,6 +12,9 @@ PLANTS = {
         ShardReads, "_reported", "not isinstance(outcome, ShardsCounted)", "True"
     ),
     "some shards pass for whole chunks": Plant(ShardReads, "fold", "self.is_done", "self.done"),
+    "winners are chosen before the other chunks are in": Plant(
+        Scouting, "step", ">= self._chunks_wanted()", ">= 0"
+    ),
 }
 
 

@@ -1,0 +1,40 @@
+"""Has early snapshots computed again from the files, once the faults are over.
+
+Subtotals say nothing of the part of a value that samples, shards or slices gave. A unit of those
+that a fault had dropped or counted twice shows only here, unless the error was gross.
+"""
+
+import random
+from collections import defaultdict
+from collections.abc import Sequence
+
+from faults.raw import Access
+from faults.record import Asked, Call, Record
+
+EACH = 2
+"""So many snapshots are drawn for each query."""
+
+
+def recount_some(access: Access, record: Record, tables: Sequence[str], seed: int) -> None:
+    """`tables` are those whose files have not changed."""
+    calls = [event for event in record.events() if isinstance(event, Call)]
+    queries = {
+        call.job: call.request["query"]
+        for call in calls
+        if call.op == "submit" and any(f"FROM {t} " in call.request["sql"] for t in tables)
+    }
+    early = defaultdict(set)
+    for call in calls:
+        if call.whole and call.job in queries and not record.content(call.whole)["exact"]:
+            early[queries[call.job]].add((call.job, call.version))
+    dice = random.Random(f"{seed} recounts")
+    with access.connect() as db:
+        for snapshots in early.values():
+            for job, version in dice.sample(sorted(snapshots), min(EACH, len(snapshots))):
+                try:
+                    faults = db.job(job).verify(version)
+                    outcome = "wrong" if faults else "right"
+                except Exception as error:
+                    outcome, faults = "failed", [repr(error)]
+                detail = f"version {version} of job {job} ({queries[job]}): {faults}"
+                record.add(Asked("Python", "a recount of an estimate", outcome, detail))

@@ -10,7 +10,7 @@ import duckdb
 
 from tests.differential.queries import Query
 
-KINDS = ("top", "top", "totals", "by_key", "by_key", "joined", "joined")
+KINDS = ("top", "top", "totals", "totals", "staged", "by_key", "by_key", "joined", "joined")
 ROWS = 40_000
 """In a file of `shown`. The clicks have a third as many."""
 _SHOWN = """
@@ -100,13 +100,41 @@ class Asker:
     def _totals(self) -> str:
         """Waves of shards estimate these, and are then part of the exact answer."""
         users = ["count(DISTINCT user_id)", "count(DISTINCT user_id) FILTER (won)"]
-        calls = [self.pick(*users, "median(delay)", "stddev(bid)", "count(DISTINCT item)", "1")]
-        calls += self.rng.sample(_MEASURES, self.pick(1, 2))
+        calls = [*users, "median(delay)", "quantile_cont(bid, 0.9)", "stddev(bid)", "avg(price)"]
+        calls += ["count(DISTINCT item)", "corr(delay, bid)", "count_if(won) / count(*)"]
+        calls += ["sum(cash) - sum(price)", f"count(*) / {users[0]}", "sum(9 - delay)"]
+        calls += ["count(*) / sum(count(*)) OVER ()"]
+        calls = [self.pick(*calls), *self.rng.sample(_MEASURES, self.pick(0, 1, 2))]
         key = self.pick("0", "0", "device", "won", "ts::DATE", "shop", "delay // 50", "hour(ts)")
+        key = self.pick(*[key] * 5, "site, device", "item")
+        level, groups = self.pick(*[("0", key)] * 5, (f"grouping({key})", f"ROLLUP ({key})"))
+        having = self.pick(*[""] * 5, "HAVING count(*) > 300", "HAVING avg(delay) > 99")
+        rest = f"GROUP BY {groups} {having}" if key != "0" else ""
         return (
-            f"SELECT {key} AS k, {', '.join(calls)} FROM shown WHERE {self._filter()} "
-            f"GROUP BY {self.pick('k', 'k', 'k', 'ROLLUP (k)')} ORDER BY ALL"
+            f"SELECT {key}, {level if rest else 0} AS level, {', '.join(calls)} FROM shown "
+            f"WHERE {self._filter()} {rest} ORDER BY ALL"
         )
+
+    def _staged(self) -> str:
+        """Several scans, of which one may wait for another, or list rows."""
+        key, call = self.pick("device", "shop", "ts::DATE"), self.pick("count(*)", "sum(bid)")
+        call = self.pick(call, "sum(price)", "avg(price)", "count(DISTINCT user_id)")
+        rows = [f"FROM {name} WHERE {self._where()}" for name in ("shown", self.pick(*TABLES))]
+        one, other = (f"(SELECT {key} AS k, {call} AS m {each} GROUP BY k)" for each in rows)
+        id, most = self.pick("user_id", "shop"), self.pick(5, 300, 30_000)
+        test = self.pick(
+            f"{id} IN (SELECT {id} {rows[1]} ORDER BY ts DESC, row_id LIMIT {most})",
+            f"{id} IN (SELECT {id} {rows[1]} GROUP BY 1 ORDER BY max(bid) DESC, 1 LIMIT {most})",
+            f"bid > (SELECT {self.pick('median(bid)', 'max(bid) / 9')} {rows[1]})",
+        )
+        sql = self.pick(
+            *[f"SELECT {key} AS k, {call} {rows[0]} AND {test} GROUP BY k"] * 3,
+            f"SELECT k, a.m - b.m FROM {one} a {self.pick('', 'LEFT')} JOIN {other} b USING (k)",
+            f"SELECT 1 AS arm, * FROM {one} UNION ALL SELECT 2, * FROM {other}",
+            f"SELECT k, m / (SELECT count(*) + 1 {rows[1]}) FROM {one}",
+            f"SELECT row_id, bid {rows[0]} AND {test} ORDER BY bid DESC, row_id LIMIT 7",
+        )
+        return f"FROM ({sql}) ORDER BY ALL"
 
     def _rows(self, table: str, key: str) -> str:
         """Some of a table's rows, or one for each key. The columns are the same either way."""

@@ -3,7 +3,8 @@
 The other tests' tables are too small for scouts, waves, slices and cells. Here two logs have 32
 shards each, and thin shards. Halfway through a round, one of their files goes and another comes.
 Every exact answer must be DuckDB's, and lie within each earlier snapshot's bounds. Some snapshots,
-early or exact, are also verified.
+early or exact, are also verified. Some jobs copy another, which is cancelled at its first snapshot,
+so that they must resume from there as after a failover.
 """
 
 import math
@@ -30,7 +31,7 @@ from tests.sql.messy import difference
 
 FILES, AT_ONCE = 8, 3
 ERRORS = 0.02, 0.3, 0.7, 0.9
-VERIFIED = 0.1
+VERIFIED, RESUMED = 0.1, 0.3
 CONFIDENCE = 1 - 1e-9
 """So high that a bound which misses is a fault, and no accident."""
 ROUTES = {
@@ -40,6 +41,7 @@ ROUTES = {
     "slices": "ranges of the key",
     "heavy keys": "the heavy keys and",
     "cells": "cells",
+    "resumed": "resumed from",
 }
 """The words by which a job's log shows each."""
 
@@ -57,13 +59,19 @@ def _cluster(has_cells: bool) -> foresum.LocalCluster:
     )
 
 
-def _judge(db, duck, query: Query, error: float, verifies: bool) -> tuple[list[str], str]:
+def _judge(db, duck, query: Query, error: float, chance: float) -> tuple[list[str], str]:
     """Gives the routes that it took, and any complaint."""
     with duck.cursor() as cursor:
         cursor.execute(f"SET TimeZone = {literal(query.time_zone)}")
         truth = cursor.sql(query.sql).to_arrow_table()
+    options = {"error": error, "confidence": CONFIDENCE, "time_zone": query.time_zone}
+    verifies = chance < VERIFIED
     try:
-        job = db.submit(query.sql, error=error, confidence=CONFIDENCE, time_zone=query.time_zone)
+        job = db.submit(query.sql, **options)
+        if chance > 1 - RESUMED:
+            first, job = job, db.submit(query.sql, **options)
+            next(job.snapshots(timeout=SECONDS))
+            first.cancel()
         estimates = [each for each in job.snapshots(timeout=SECONDS) if not each.exact]
         ready, complaint = job.wait_ready(SECONDS), difference(job.result(SECONDS), truth, True)
         for each in estimates:
@@ -88,9 +96,7 @@ def run_round(seed: int, queries: int, kinds: tuple[str, ...] = KINDS) -> tuple[
     def check(count: int) -> None:
         for name in TABLES:
             duck.execute(f"CREATE OR REPLACE TABLE {name} AS FROM '{folder}/{name}/*.parquet'")
-        cases = [
-            (asker.query(), dice.choice(ERRORS), dice.random() < VERIFIED) for _ in range(count)
-        ]
+        cases = [(asker.query(), dice.choice(ERRORS), dice.random()) for _ in range(count)]
         verdicts = threads.map(lambda case: _judge(db, duck, *case), cases)
         for (query, error, _), (routes, complaint) in zip(cases, verdicts, strict=True):
             counts.update(["asked", *routes, *["wrong"] * bool(complaint)])

@@ -11,10 +11,7 @@ from foresum.planner.lineup import Lineup
 from foresum.planner.listing import Waves
 
 
-@pytest.mark.parametrize(
-    ("most", "first_wave", "counted"), [(10, 1, {0, 2, 5, 9}), (None, 8, {*range(8), 9})]
-)
-def test_it_counts_all_that_was_listed_as_scanned_though_fewer_would_do(most, first_wave, counted):
+def scanned_and_wanted(most, first_wave, sharded=(), loses_shards=False):
     """Chunk 0 outranks the rest, and 9 could be pruned."""
 
     def judge(_, __, ___, take, ____):
@@ -26,10 +23,25 @@ def test_it_counts_all_that_was_listed_as_scanned_though_fewer_would_do(most, fi
     context.plan.listing.most, context.shared.limits.result_mb = most, 1
     context.compute.call = judge
     lineup, floor = Lineup(list(range(8)), first_wave), ChunkSet([2, 5, 9])
-    waves = Waves(context, runs, scans, Mock(), lineup, floor, ChunkSet())
-    for _ in range(20):
+    waves = Waves(context, runs, scans, Mock(), lineup, floor, ChunkSet(sharded))
+    for turn in range(20):
+        scans.add(sharded if loses_shards and turn == 8 else ())
         wanted = waves.review()
         if scans.waiting:
             runs.counted.add(chunk := scans.waiting.min())
             scans.waiting.remove(chunk)
-    assert set(wanted) == set(runs.counted) == counted
+    return set(runs.counted), set(wanted)
+
+
+@pytest.mark.parametrize(
+    ("most", "first_wave", "counted"), [(10, 1, {0, 2, 5, 9}), (None, 8, {*range(8), 9})]
+)
+def test_it_counts_all_that_was_listed_as_scanned_though_fewer_would_do(most, first_wave, counted):
+    assert scanned_and_wanted(most, first_wave) == (counted, counted)
+
+
+@pytest.mark.parametrize("loses_shards", [False, True])
+def test_it_scans_the_chunks_of_its_shards_only_if_those_are_lost(loses_shards):
+    scanned, wanted = scanned_and_wanted(10, 1, {2, 3}, loses_shards)
+    assert wanted == {0, 2, 3, 5, 9}
+    assert scanned == (wanted if loses_shards else {0, 5, 9})

@@ -40,10 +40,11 @@ class Waves:
         """
         self._context, self._accumulator, self._scans = context, accumulator, scans
         self._lineup, self._sweep = lineup, sweep
-        self._wanted, self._unwanted = BitMap(floor), BitMap(lineup.chunks) - floor - sharded
-        self._floor, self._sharded = floor, sharded
-        self._first_wave = len(floor | ChunkSet(lineup.chunks[: lineup.first_wave]))
-        scans.add(floor)
+        self._floor, self._sharded = floor | sharded, sharded
+        """The first are never outranked, even if the shards are lost and their files scanned."""
+        self._wanted, self._unwanted = BitMap(floor - sharded), BitMap(lineup.chunks) - self._floor
+        self._first_wave = len(self._wanted | BitMap(lineup.chunks[: lineup.first_wave]))
+        scans.add(floor - sharded)
         listing = context.plan.listing
         self._most = inf if listing is None or listing.most is None else listing.most
         self._outranked = ChunkSet()

@@ -9,7 +9,9 @@ so that they must resume from there as after a failover.
 
 import math
 import sys
+from bisect import bisect
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 from multiprocessing import get_context
@@ -18,6 +20,7 @@ from tempfile import TemporaryDirectory
 
 import click
 import duckdb
+import pyarrow as pa
 
 import foresum
 from foresum.bench.oracle import coverage
@@ -59,6 +62,18 @@ def _cluster(has_cells: bool) -> foresum.LocalCluster:
     )
 
 
+def _misses(estimates: list[foresum.Snapshot], truth: pa.Table) -> Iterator[str]:
+    for each in estimates:
+
+        def is_held(rows: slice, each=each) -> bool:
+            held, bounds = coverage(each.values[rows], each.low[rows], each.high[rows], truth)
+            return held == bounds
+
+        if not is_held(slice(None)):
+            first = bisect(range(len(each.values)), False, key=lambda n: not is_held(slice(n + 1)))
+            yield f"a bound of version {each.version} misses: {each.to_arrow().to_pylist()[first]}"
+
+
 def _judge(db, duck, query: Query, error: float, chance: float) -> tuple[list[str], str]:
     """Gives the routes that it took, and any complaint."""
     with duck.cursor() as cursor:
@@ -74,10 +89,7 @@ def _judge(db, duck, query: Query, error: float, chance: float) -> tuple[list[st
             first.cancel()
         estimates = [each for each in job.snapshots(timeout=SECONDS) if not each.exact]
         ready, complaint = job.wait_ready(SECONDS), difference(job.result(SECONDS), truth, True)
-        for each in estimates:
-            held, bounds = coverage(each.values, each.low, each.high, truth)
-            if held < bounds and not complaint:
-                complaint = f"only {held} of version {each.version}'s {bounds} bounds hold"
+        complaint = complaint or next(_misses(estimates, truth), "")
         log = " ".join(event.text for event in job.log())
         if verifies and not complaint:
             complaint = "; ".join(map(str, job.verify(ready.version)))

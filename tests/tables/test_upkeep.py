@@ -167,6 +167,21 @@ async def test_a_build_that_cannot_go_on_says_why_and_is_tried_again(scene, monk
     assert (entry.delay, entry.problem) == (None, None)
 
 
+@pytest.mark.parametrize("trouble", ["delay", "problem"])
+async def test_a_failed_repair_that_is_no_longer_needed_leaves_no_trouble(
+    scene, monkeypatch, trouble
+):
+    monkeypatch.setattr(upkeep, "GRACE_SECONDS", 0)
+    scene.builds[0].set_result("first")
+    await scene.look(scene.first, until=lambda entry: entry.sampled)
+    entry, revision = await scene.entries.read("t")
+    assert await scene.entries.write(replace(entry, **{trouble: "no worker"}), revision)
+    async with asyncio.timeout(60):
+        await scene.look(scene.second, until=lambda _: scene.builds[1:])
+    scene.builds[1].set_result("second")
+    await scene.look(scene.second, until=lambda entry: not getattr(entry, trouble))
+
+
 async def test_a_blob_that_is_swept_before_its_entry_is_written_is_stored_again(tmp_path):
     entries = Entries(MemoryLedger(), Blobs(LocalBlobStore(tmp_path), [], None))
     blob = await entries.put(b"rows that a dropped table had too")

@@ -64,7 +64,7 @@ SWEEP_SECONDS = 5.0
 GRACE_SECONDS = 15.0
 """How long samples may be missing before they are rebuilt. It doubles while that does not help."""
 LONGEST_GRACE_SECONDS = 3600.0
-UNREAD = "unread files"
+UNREAD, TROUBLE = "unread files", "a failed build"
 RETRY_SECONDS = 30.0
 """After a failure that waiting is unlikely to cure. After others, the pause rises to this."""
 PATIENCE_SECONDS = 60.0
@@ -118,6 +118,8 @@ class _Watch:
         """The revision of another's beat, and when it was first seen."""
         self.claimed_since: float | None = None
         self.lack = _Lack()
+        self.trouble = _Lack()
+        """Only a build clears a `delay` or a `problem`, so one is due even if nothing lacks now."""
         self.built = 0, -inf
         """The version that was last built, and when that was first seen."""
         self.awaited = 0
@@ -131,6 +133,9 @@ class _Watch:
 
     def is_due(self, entry: Entry, traffic: Traffic, has_news: bool = False) -> bool:
         now = time.monotonic()
+        self.trouble.note({TROUBLE} if entry.sampled and (entry.delay or entry.problem) else set())
+        if entry.sampled and not (entry.delay or entry.problem):
+            self.failing_since = None
         if entry.built != self.built[0]:
             self.built = entry.built, now
         is_resting = now < self.built[1] + REST_SECONDS + REST_SECONDS_EACH * entry.chunks
@@ -138,7 +143,7 @@ class _Watch:
             return False
         if (self.failing_since or entry.table == self.retry[0]) and now < self.retry[1]:
             return False
-        is_lacking = bool(self.lack.due()) or has_news
+        is_lacking = bool(self.lack.due() or self.trouble.due()) or has_news
         return not entry.sampled or is_lacking or traffic.is_due(entry)
 
 
@@ -321,6 +326,7 @@ class Upkeep:
                             said = delay
                 if work.result():
                     watch.lack.note_build(began)
+                    watch.trouble.note_build(began)
             finally:
                 work.cancel()
                 await self._ledger.commit(fence, {}, [key, beat])

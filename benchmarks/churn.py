@@ -36,7 +36,7 @@ from foresum.bench.drilldowns import Drilldowns
 from foresum.bench.oracle import Oracle, is_same
 from foresum.bench.trial import run_trial
 from foresum.model.machine import CLASSES
-from foresum.model.tuning import GroupTuning, RollupTuning, Tuning
+from foresum.model.tuning import CellTuning, RollupTuning, Tuning
 
 QUESTIONS, USERS, PATIENCE = 40, 16, 120
 ROUND, BUSY_JOBS = 3 * QUESTIONS, 2
@@ -68,7 +68,7 @@ class Bench:
     @contextmanager
     def pool(self, size):
         shutil.rmtree(home := self.folder / "cluster", ignore_errors=True)
-        tuning = Tuning(groups=GroupTuning(self.options.cell_size), rollups=SETTLED)
+        tuning = Tuning(cells=CellTuning(self.options.cell_size), rollups=SETTLED)
         with foresum.LocalCluster(
             home, self.options.coordinators, 0, tuning=tuning
         ) as self.cluster:

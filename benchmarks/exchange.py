@@ -30,8 +30,8 @@ from foresum.exchange.running import BATCH_ROWS
 from foresum.exchange.writer import PartitionWriter
 from foresum.executors.sizes import anonymous_bytes
 from foresum.model.config import Limits
-from foresum.model.exchange import ByHash
 from foresum.model.machine import CLASSES
+from foresum.model.messages.exchange import ByHash
 from foresum.model.pieces import job_lease
 from foresum.pieces import PieceStore
 

@@ -139,7 +139,7 @@ def main():
         command("certificates", secrets, "127.0.0.1")
     token = command("token", "root", "--operator", "--certificates", secrets)
     os.environ.update(FORESUM_TOKEN=token, FORESUM_CA=str(secrets / "ca.pem"))
-    small = Tuning(rollups=RollupTuning(least_layout_rows=0, budget=0.1))
+    small = Tuning(rollups=RollupTuning(least_sharded_rows=0, budget=0.1))
     with foresum.LocalCluster(
         options.folder / "cluster",
         3,

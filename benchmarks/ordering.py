@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from foresum.model.costs import SHARD_ROW_CPU
 from foresum.model.job import Request
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.worker.work import Result
 from simulation.cluster import Cluster, table_of
 from simulation.counting import Query
@@ -75,7 +75,7 @@ def main(records: Path, error: float, unevenness: float, workers: int, seed: int
     load.prices = Prices(*[0.0] * len(Prices._fields))
 
     def perform(runner, step):
-        shares = (sizes[int(w.job.brief.plan.filter)] * len(w.task.shards) for w in step.works)
+        shares = (sizes[int(w.job.spec.plan.filter)] * len(w.task.shards) for w in step.works)
         cpu = sum(CALL_CPU + share * rate / count for share in shares)
         cpu *= chance.uniform(0.85, 1.15) / real[runner._node.name]
         return cpu, Result(cpu, 0, [runner._product(work, step) for work in step.works])

@@ -27,7 +27,7 @@ from foresum.bench.drilldowns import Drilldowns
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet, decode, encode
 from foresum.model.job import Request
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.tuning import RollupTuning
 from foresum.scan.source import ChunkSource
 from foresum.sql import prune

@@ -28,8 +28,8 @@ from foresum.bench.parcels import Parcels
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
-from foresum.model.shards import SPREAD, segment_id
-from foresum.model.tasks import Brief, ShardRead
+from foresum.model.messages.tasks import JobSpec, ShardRead
+from foresum.model.synopses.shards import SPREAD, segment_id
 from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.sql.pruning.summary import Summaries
@@ -114,7 +114,7 @@ class Worker:
             may_spare=True,
             program=with_zeros(program, plan, Summaries(layout, self.table.summaries)),
         )
-        return Order("job", Brief("", 0.0, plan, layout, {}, 1), task, Inputs({}, []))
+        return Order("job", JobSpec("", 0.0, plan, layout, {}, 1), task, Inputs({}, []))
 
     def read(self, orders):
         """Gives the CPU milliseconds, the megabytes, and the first order's run."""
@@ -172,7 +172,7 @@ def main():
         shared = sum(worker.read(orders[i : i + size])[1] for i in range(0, len(orders), size))
         print(f"{shared / len(orders):.1f} MB a job if {size} share their reads")
     for order in orders if args.check else ():
-        worker.check(order.brief.plan, worker.read([order])[2])
+        worker.check(order.spec.plan, worker.read([order])[2])
 
 
 if __name__ == "__main__":

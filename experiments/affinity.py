@@ -6,7 +6,7 @@ from statistics import mean
 
 from foresum.model.machine import Hello
 from foresum.model.table import bulk
-from foresum.planner import affinity
+from foresum.planner.scans import affinity
 from foresum.scheduler.placement import assign
 from foresum.scheduler.pool import Machine
 from simulation.scale import Setting

@@ -25,14 +25,14 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from benchmarks.scale import layout as placing
-from foresum.coordinator.catalog.sampling import build_synopsis
+from foresum.coordinator.catalog.builds.sampling import build_synopsis
 from foresum.coordinator.workers import Workers
 from foresum.engine import Engine
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Unavailable
-from foresum.model.excerpt import KeySample
 from foresum.model.machine import CLASSES, Hello
-from foresum.model.rollup import Rollup
+from foresum.model.synopses.excerpt import KeySample
+from foresum.model.synopses.rollup import Rollup
 from foresum.model.tuning import RollupTuning
 from foresum.scan.source import ChunkSource
 from foresum.synopses.kinds import KINDS
@@ -42,7 +42,7 @@ from foresum.synopses.samples import PackStore, calls, draw, layers
 from foresum.synopses.shards.building import calls as shard_calls
 from foresum.system import Background
 from foresum.tables import survey_here
-from foresum.worker.builds import Builds
+from foresum.worker.builds.registry import Builds
 
 NS = {"decode": 120, "sample": 150, "views": 280, "deal": 160, "relay": 40, "write": 590}
 NS_A_PACKED_ROW, NS_A_MERGED_ROW, NS_A_DRAWN_ROW = 500, 700, 1500

@@ -18,12 +18,12 @@ from msgspec.structs import replace
 
 from foresum.model.job import Request
 from foresum.model.machine import STANDARD_POOL
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.tuning import PlannerTuning, Tuning, WorkerTuning
 from foresum.scheduler import placement, tasks
 from foresum.synopses.samples.holders import spread
-from foresum.worker import timeshare
 from foresum.worker.kinds.rollups import RollupKind
+from foresum.worker.queueing import timeshare
 from simulation.cluster import Cluster, layer_of, table_of
 from simulation.counting import Counting, Query
 from simulation.meter import Lenient

@@ -15,7 +15,7 @@ import numpy as np
 from foresum.model.codec import encode
 from foresum.model.costs import machine_seconds
 from foresum.model.job import Request
-from foresum.model.tasks import Scan
+from foresum.model.messages.tasks import Scan
 from simulation.prices import measure_prices
 from simulation.scale import WARM_UP, Setting
 from simulation.world import World

@@ -32,8 +32,8 @@ from foresum.estimate.cells import find_rows
 from foresum.estimate.covers import CoverReads
 from foresum.estimate.measure import key_names
 from foresum.model.codec import ChunkSet
-from foresum.model.tasks import CoverRead, Read
-from foresum.model.types import INTEGERS
+from foresum.model.messages.tasks import CoverRead, Read
+from foresum.model.sql.types import INTEGERS
 from foresum.sql import read_expressions
 from foresum.sql.expressions.expression import conjoin, conjuncts
 from foresum.synopses.access import access_paths, covers_for

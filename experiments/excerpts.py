@@ -22,7 +22,7 @@ from foresum.engine import Engine
 from foresum.estimate import distinct, extremes
 from foresum.model.codec import decode, encode
 from foresum.model.job import Request
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.scan.source import ChunkSource
 from foresum.synopses.local import build_here

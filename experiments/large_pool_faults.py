@@ -32,7 +32,7 @@ TRACER = """
 import os
 from foresum.estimate.estimator import Estimator
 from foresum.scheduler.dispatch import Dispatcher
-from foresum.planner.gathering import Gathering
+from foresum.planner.reduce.gathering import Gathering
 from foresum.scheduler.pool import Pool
 
 def trace(owner, name, describe):

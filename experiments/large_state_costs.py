@@ -19,14 +19,14 @@ from foresum import fold, native
 from foresum.engine import Engine
 from foresum.executors.confinement import cap_memory
 from foresum.model.job import Request
+from foresum.model.messages.tasks import Gather, Reduce
 from foresum.model.pieces import Fetch, RunRows, job_lease
-from foresum.model.tasks import Gather, Reduce
 from foresum.model.tuning import StateTuning
 from foresum.pieces import PieceStore
 from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.tables import survey_here
-from foresum.worker.held import HeldRuns, extents_of
+from foresum.worker.storage.held import HeldRuns, extents_of
 
 TOP = "GROUP BY 1 ORDER BY 2 DESC LIMIT 10"
 QUERIES = {

@@ -19,8 +19,8 @@ from foresum import fold, native
 from foresum.engine import Engine
 from foresum.model.codec import decode, encode
 from foresum.model.job import Request
-from foresum.model.rollup import Rollup
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.rollup import Rollup
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.synopses import kinds

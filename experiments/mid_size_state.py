@@ -25,7 +25,7 @@ from foresum.bench.oracle import Oracle, is_same
 from foresum.cluster import certificates
 from foresum.gateway import tokens
 from foresum.model.config import Limits
-from foresum.worker.links import KEPT_IDLE, PEER_IDLE
+from foresum.worker.network.links import KEPT_IDLE, PEER_IDLE
 
 CHUNKS, ROWS = 1000, 25_000
 VALUES = {"publisher_id": 20_000, "user_id": 10_000_000, "price_micros": 100}

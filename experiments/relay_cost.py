@@ -13,7 +13,7 @@ from statistics import median
 import psutil
 
 import foresum
-from foresum.model.tuning import GroupTuning, RollupTuning, Tuning
+from foresum.model.tuning import CellTuning, RollupTuning, Tuning
 
 SQL = "SELECT device, sum(price_micros) FROM t WHERE price_micros % 7 > 1 GROUP BY 1"
 JOBS = 100
@@ -30,8 +30,8 @@ def ask(db):
 
 
 if __name__ == "__main__":
-    rollups = RollupTuning(least_layout_rows=0, total_budget=1000, least_shards=64)
-    for groups in GroupTuning(), GroupTuning(size=16, least_groups=1):
+    rollups = RollupTuning(least_sharded_rows=0, total_budget=1000, least_shards=64)
+    for groups in CellTuning(), CellTuning(size=16, least_cells=1):
         tuning = Tuning(groups=groups, rollups=rollups)
         with foresum.LocalCluster(workers=32, planners=4, tuning=tuning) as cluster:
             db, workers = foresum.connect(cluster.url), cluster.nodes[1:]

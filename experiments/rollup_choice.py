@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
-from foresum.model.synopsis import Choice, Pack, Synopsis
+from foresum.model.synopses.synopsis import Choice, Pack, Synopsis
 from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.sql import prune

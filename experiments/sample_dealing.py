@@ -9,7 +9,7 @@ import time
 from collections import Counter
 from functools import partial
 
-from foresum.coordinator.catalog.assigning import Errand, assign, speed
+from foresum.coordinator.catalog.builds.assigning import RemoteTask, assign, speed
 from foresum.coordinator.workers import Worker
 from foresum.model.machine import STANDARD_POOL, Hello
 
@@ -24,9 +24,9 @@ async def work(worker):
     await asyncio.sleep(SECONDS / speed(worker))
 
 
-async def deal(errands):
+async def deal(tasks):
     """Gives the most CPU time that the event loop took in one turn."""
-    dealing, longest = asyncio.create_task(assign(errands, partial(dict, pool))), 0.0
+    dealing, longest = asyncio.create_task(assign(tasks, partial(dict, pool))), 0.0
     while not dealing.done():
         began = time.thread_time()
         await asyncio.sleep(0.001)
@@ -50,7 +50,7 @@ for name, holders in {
     )
     fixed = max(count * SECONDS / speed(pool[worker]) for worker, count in shares.items())
     start, cpu = time.monotonic(), time.process_time()
-    longest = asyncio.run(deal([Errand(work, only, seconds=SECONDS) for only in holders]))
+    longest = asyncio.run(deal([RemoteTask(work, only, seconds=SECONDS) for only in holders]))
     took, cpu = time.monotonic() - start, time.process_time() - cpu
     print(f"{name}: fixed shares {fixed:.1f} s; dealt {took:.1f} s, on {cpu:.1f} s of CPU")
     print(f"  the longest turn of the event loop took {longest:.2f} s")

@@ -19,13 +19,13 @@ from msgspec.structs import astuple
 from foresum import fold, native
 from foresum.engine import Engine
 from foresum.model.job import Request
+from foresum.model.messages.tasks import Reduce, Reduced
 from foresum.model.pieces import Fetch, RunRows, job_lease
-from foresum.model.tasks import Reduce, Reduced
 from foresum.pieces import PieceStore
 from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.tables import survey_here
-from foresum.worker.held import HeldRuns
+from foresum.worker.storage.held import HeldRuns
 
 HOLDERS, PARTITIONS, TASKS = 16, 256, 32
 REACH, TOP = "count(DISTINCT user_id)", "GROUP BY ALL ORDER BY n DESC, 1, 2 LIMIT 25"

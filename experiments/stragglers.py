@@ -10,9 +10,9 @@ from contextlib import contextmanager, nullcontext
 import numpy as np
 
 from foresum.model.job import Request
-from foresum.model.synopsis import Synopsis
-from foresum.planner.scans import Scans
-from foresum.planner.stealing import Stealing
+from foresum.model.synopses.synopsis import Synopsis
+from foresum.planner.scans.stealing import Stealing
+from foresum.planner.scans.tasks import Scans
 from foresum.synopses.samples.holders import spread
 from simulation.cluster import Cluster, layer_of, table_of
 from simulation.counting import Counting, Query

@@ -9,7 +9,7 @@ import sys
 from contextlib import nullcontext
 from itertools import islice
 
-from foresum.worker import batching
+from foresum.worker.queueing import batching
 from simulation.patching import patched
 from simulation.prices import measure_prices
 from simulation.scale import Setting, run_at_scale

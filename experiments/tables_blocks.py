@@ -13,7 +13,7 @@ from pathlib import Path
 import pyarrow.parquet as pq
 
 from foresum.engine import Engine
-from foresum.tables.parquet import row_starts
+from foresum.tables.parquet.footers import row_starts
 
 with tempfile.TemporaryDirectory() as folder:
     path, engine = Path(folder) / "many.parquet", Engine()

@@ -12,7 +12,7 @@ import timeit
 from functools import partial
 from pathlib import Path
 
-from foresum.tables.storage import fingerprint
+from foresum.tables.stores.storage import fingerprint
 
 WAYS = {
     "size and mtime": lambda path: ((status := path.stat()).st_size, status.st_mtime_ns),

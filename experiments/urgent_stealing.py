@@ -11,7 +11,7 @@ from statistics import mean
 from msgspec.structs import replace
 
 from foresum.model.job import Request
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.synopsis import Synopsis
 from simulation.cluster import Cluster, layer_of, table_of
 from simulation.counting import Counting, Query
 from simulation.meter import Lenient

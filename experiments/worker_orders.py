@@ -10,7 +10,7 @@ from unittest.mock import patch
 import numpy as np
 
 from foresum.model.machine import CLASSES
-from foresum.worker import queue
+from foresum.worker.queueing import queue
 from tests.worker.rig import Rig, read, scan
 
 JOBS = 600
@@ -43,8 +43,8 @@ def play(neighbour: str) -> str:
     return "  ".join(f"{name} p95 {seconds:7.3f} s" for name, seconds in p95.items())
 
 
-def rank(account, burden):
-    return np.log2(burden + 1e-4) + account.at / 60
+def rank(account, usage):
+    return np.log2(usage + 1e-4) + account.at / 60
 
 
 def oldest_first(account, item):
@@ -59,7 +59,7 @@ def smallest_first(account, item):
     return item.demand.size_class, 0, *item.order
 
 
-RULES = {"least burden": queue._place} | {
+RULES = {"least usage": queue._place} | {
     rule.__name__.replace("_", " "): rule
     for rule in (oldest_first, least_served_user, smallest_first)
 }

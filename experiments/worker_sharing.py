@@ -15,12 +15,12 @@ from foresum.engine import Engine
 from foresum.model.config import Config, Member
 from foresum.model.job import Request
 from foresum.model.machine import UNTHROTTLED
-from foresum.model.tasks import Assign, Brief, Scan
+from foresum.model.messages.tasks import Assign, JobSpec, Scan
 from foresum.plan import compile_query
 from foresum.sql import prune
 from foresum.tables import survey_here
-from foresum.worker import batching
 from foresum.worker.node import Worker
+from foresum.worker.queueing import batching
 from foresum.worker.running import start_executors
 
 folder, jobs, most = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
@@ -34,8 +34,8 @@ for number, arrival in enumerate(Traffic(jobs, rate=None, wide_share=0).arrivals
     plan = compile_query(engine, Request(arrival.sql), "events", table.layout, {}, 0.0)
     pruned = prune(engine, plan, table.layout, table.summaries)
     chunks = [chunk for chunk, is_out in zip(table.chunks, pruned, strict=True) if not is_out]
-    brief = Brief(arrival.user, number, plan, table.layout, {}, 64)
-    orders.append(Assign(str(number), 0, "sweep", Scan(chunks, 1e9, 100_000), brief))
+    spec = JobSpec(arrival.user, number, plan, table.layout, {}, 64)
+    orders.append(Assign(str(number), 0, "sweep", Scan(chunks, 1e9, 100_000), spec))
 
 
 async def main():

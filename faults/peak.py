@@ -26,7 +26,7 @@ from faults.cluster import Cluster, Node, send, wait_until
 from faults.inject import isolated, killed, paused
 from faults.record import Fault, Record
 
-SETTINGS = "planners = 1\ngateways = 2\n[tuning.groups]\nsize = 3\nleast_groups = 2"
+SETTINGS = "planners = 1\ngateways = 2\n[tuning.cells]\nsize = 3\nleast_cells = 2"
 CLASSES = 3 * ["standard", "slow", "slow"]
 SQL = "SELECT device, max(latency_ms * bid_cpm) FROM plain GROUP BY 1"
 CANARIES, SECONDS, SETTLING, SLOW = 3, 6.0, 3.0, 3.0

@@ -25,7 +25,7 @@ from faults.raw import Failure
 STEPS = {
     "reduced on workers": r"rows in \d+ parts",
     "shrunk on workers": "shrinking the state",
-    "granted through cells": r"granted through \d+ cells",
+    "assigned through cells": r"assigned through \d+ cells",
     "read shards through cells": "reading shards through cells",
     "asked for a wave of shards": r"asking \d+ workers for \d+ of \d+ shards",
     "met a missing or damaged shard": "shards are missing or damaged",

@@ -4,9 +4,9 @@ from pathlib import Path
 
 from foresum.model.config import Limits
 
-SHARDS = ["rollups.least_layout_rows = 0", "rollups.total_budget = 10"]
+SHARDS = ["rollups.least_sharded_rows = 0", "rollups.total_budget = 10"]
 WAVES = ["planner.quick_scan = 0", "rollups.key_budget = 0"]
-CELLS = ["groups.size = 3", "groups.least_groups = 2", "rollups.most_direct = 1"]
+CELLS = ["cells.size = 3", "cells.least_cells = 2", "rollups.most_direct = 1"]
 EXCHANGE = ["exchange.task_bytes = 1000000", "exchange.most_sources = 8"]
 HELD = ["planner.sent_rows = 20000", "planner.kept_rows = 2000", "planner.planner_rows = 1000"]
 HELD += ["state.sent_pairs = 2000", "state.task_bytes = 500000", "state.thinned_rows = 1000"]

@@ -12,16 +12,16 @@ from pyroaring import BitMap
 
 from foresum.coordinator.jobs import rules
 from foresum.ledger import Record, Update
-from foresum.model.cells import CellReport
 from foresum.model.codec import decode
-from foresum.model.control import Conclude, Publish
 from foresum.model.job import Job, Progress
+from foresum.model.messages.cells import CellReport
+from foresum.model.messages.control import Conclude, Publish
+from foresum.model.messages.tasks import Failed, Gathered, Holding, Released, Report, Scanned
 from foresum.model.snapshot import Manifest
-from foresum.model.tasks import Failed, Gathered, Holding, Released, Report, Scanned
 from foresum.model.units import units_of
 from foresum.planner import Planner
 from foresum.planner.job import AggregateJob
-from foresum.planner.scans import Scans
+from foresum.planner.scans.tasks import Scans
 from foresum.planner.stage import RunningStage
 from foresum.scheduler import Attempt, Dispatcher, TaskSet
 from simulation.patching import patched
@@ -209,10 +209,10 @@ def _inspect_stage(stage: RunningStage, key: str) -> None:
     require(not runs.intersect(scans.waiting), "counted chunks of {} are waiting", key)
     runs = runs - units_of(stage.shards.wanted) | stage.shards.chunks
     runs |= scans.waiting | stage.rollups.awaited
-    for grant in scans.grants.values():
-        if grant.is_trusted:
-            runs |= grant.left
-    require(runs == stage.wanted, "some chunks of {} are neither waiting nor granted", key)
+    for task in scans.tasks.values():
+        if task.is_trusted:
+            runs |= task.left
+    require(runs == stage.wanted, "some chunks of {} are neither waiting nor assigned", key)
     if stage.shards.chunks:
         _inspect_task_set(stage.shards, key)
     finishing = stage.finishing

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from foresum.model.codec import ChunkSet
 from foresum.model.config import Config, Member
 from foresum.model.job import EDITION, Job, Request
-from foresum.model.synopsis import Pack
+from foresum.model.synopses.synopsis import Pack
 from foresum.model.table import Chunk, Layout, Table
 from simulation.checker import Checker, History
 from simulation.network import Network

@@ -21,15 +21,10 @@ from foresum import fold, scan
 from foresum.estimate import Estimate, Ranking
 from foresum.estimate.shards import Forecast
 from foresum.model.codec import ChunkSet
-from foresum.model.plan import Output, Plan
-from foresum.model.rollup import Rollup
-from foresum.model.snapshot import Answer, Manifest, Run
-from foresum.model.synopsis import Pack, Synopsis
-from foresum.model.table import Chunk, Table
-from foresum.model.tasks import (
-    Brief,
+from foresum.model.messages.tasks import (
     Gather,
     Held,
+    JobSpec,
     Merge,
     Probe,
     Read,
@@ -39,9 +34,15 @@ from foresum.model.tasks import (
     ShardRead,
     Stage,
 )
+from foresum.model.plan import Output, Plan
+from foresum.model.snapshot import Answer, Manifest, Run
+from foresum.model.synopses.rollup import Rollup
+from foresum.model.synopses.synopsis import Pack, Synopsis
+from foresum.model.table import Chunk, Table
 from foresum.model.units import shards_in, units_of
-from foresum.planner import checkpoint, computations, shard_waves
-from foresum.planner.shard_routes import ShardRoutes
+from foresum.planner.compute import checkpoint, computations
+from foresum.planner.shards import waves as shard_waves
+from foresum.planner.shards.routes import ShardRoutes
 from foresum.synopses.access import Paths
 from foresum.synopses.bids import Inquiry
 from foresum.synopses.shards import access, scouting
@@ -221,7 +222,7 @@ class Counting:
         self._require_tiling(digests)
         return Answer(Cells(digests), [], True)
 
-    def hold(self, brief: Brief, run: Run, worker: str) -> Held:
+    def hold(self, spec: JobSpec, run: Run, worker: str) -> Held:
         id = f"run-{len(self._held)}"
         self._held[id] = run.state
         return Held(id, worker, run.chunks, len(run.state), run.state.nbytes)
@@ -231,24 +232,24 @@ class Counting:
         self._tables[id] = table
         return Held(id, worker, ChunkSet(), len(table), table.nbytes)
 
-    def combine(self, brief: Brief, task: Merge) -> Run | Moments:
+    def combine(self, spec: JobSpec, task: Merge) -> Run | Moments:
         if task.like is None:
             held = [Run(run.chunks, self._held[run.id]) for run in task.held]
-            return self.merge(None, brief.plan, [*task.runs, *held])
+            return self.merge(None, spec.plan, [*task.runs, *held])
         tables = [*task.tables, *(self._tables[run.id] for run in task.held)]
         return Moments([name for table in tables for name in table.names], len(tables[0]))
 
-    def gather(self, brief: Brief, task: Gather, worker: str) -> Run | Held | dict[str, State]:
-        state = self._fold(brief, task, [self._held[run.id] for run in task.held])
+    def gather(self, spec: JobSpec, task: Gather, worker: str) -> Run | Held | dict[str, State]:
+        state = self._fold(spec, task, [self._held[run.id] for run in task.held])
         if task.sketch_rows:
             return {"values": state}
         if task.brackets:
             state = replace(state, rows=state.rows // 100 + 1)
         run = Run(ChunkSet.union(ChunkSet(), *(run.chunks for run in task.held)), state)
-        return run if len(state) <= task.inline_rows else self.hold(brief, run, worker)
+        return run if len(state) <= task.inline_rows else self.hold(spec, run, worker)
 
-    def reduce(self, brief: Brief, task: Reduce, worker: str) -> fold.Partition:
-        stages, self._partitions = self.query(brief.plan).stages, brief.partitions
+    def reduce(self, spec: JobSpec, task: Reduce, worker: str) -> fold.Partition:
+        stages, self._partitions = self.query(spec.plan).stages, spec.partitions
         states = [*(self._held[run.id] for run in task.held), *task.inline.values()]
         done = stages.index(task.stage)
         require({state.stages for state in states} == {done}, "stages were mixed or skipped")
@@ -257,11 +258,11 @@ class Counting:
             require(len({tuple(sorted(s.counted)) for s in states}) == 1, "partitions differ")
             states = [State(states[0].counted, sum(map(len, states)))]
         wanted = range(task.partition, task.partition + task.span)
-        state = replace(self._fold(brief, task, states), partitions=wanted, stages=done + 1)
+        state = replace(self._fold(spec, task, states), partitions=wanted, stages=done + 1)
         digest = replace(state, rows=1)
         if task.stage == stages[-1]:
             return fold.Partition(digest, [], stage=task.stage)
-        held = self.hold(brief, Run(ChunkSet(), state), worker)
+        held = self.hold(spec, Run(ChunkSet(), state), worker)
         is_small = len(state) <= task.inline_rows
         return fold.Partition(digest if is_small else None, [], held, stage=task.stage)
 
@@ -269,15 +270,15 @@ class Counting:
         counted = tuple(chain.from_iterable(state.counted for state in states))
         return State(counted, min(sum(map(len, states)), self.query(plan).groups))
 
-    def _fold(self, brief: Brief, task: Gather | Reduce, states: list[State]) -> State:
+    def _fold(self, spec: JobSpec, task: Gather | Reduce, states: list[State]) -> State:
         """The task's partitions of them all."""
         wanted, wholes = range(task.partition, task.partition + task.span), []
         for state in states:
-            has = state.partitions or range(brief.partitions)
+            has = state.partitions or range(spec.partitions)
             require(wanted[0] in has and wanted[-1] in has, "a run lacks partitions {}", wanted)
-            wholes.append(replace(state, rows=state.rows * brief.partitions // len(has)))
-        whole = self._merged(brief.plan, wholes)
-        rows, is_all = whole.rows * task.span // brief.partitions, task.span == brief.partitions
+            wholes.append(replace(state, rows=state.rows * spec.partitions // len(has)))
+        whole = self._merged(spec.plan, wholes)
+        rows, is_all = whole.rows * task.span // spec.partitions, task.span == spec.partitions
         return State(whole.counted, rows, None if is_all else wanted)
 
     def _require_tiling(self, states: list[State]) -> None:

@@ -22,13 +22,17 @@ import pyarrow as pa
 
 from foresum.model.codec import encode
 from foresum.model.costs import FETCH_BYTE_SECONDS, FETCH_SECONDS
-from foresum.model.exchange import ByHash, CopyOutput, RunFragment, Source, TaskOutput, ToAnswer
 from foresum.model.fragments import Fragment, FragmentGraph, Input, Partitioning, TableRead
 from foresum.model.machine import UNTHROTTLED, Hello
-from foresum.model.pieces import REPLY_BYTES
-from foresum.model.snapshot import Answer
-from foresum.model.table import Chunk, Column, Layout
-from foresum.model.tasks import (
+from foresum.model.messages.exchange import (
+    ByHash,
+    CopyOutput,
+    RunFragment,
+    Source,
+    TaskOutput,
+    ToAnswer,
+)
+from foresum.model.messages.tasks import (
     Assign,
     Failed,
     Outcome,
@@ -36,8 +40,11 @@ from foresum.model.tasks import (
     Recall,
     Reduced,
     Report,
-    fragment_brief,
+    fragment_spec,
 )
+from foresum.model.pieces import REPLY_BYTES
+from foresum.model.snapshot import Answer
+from foresum.model.table import Chunk, Column, Layout
 from foresum.model.tuning import Tuning
 from foresum.scheduler import Dispatcher, Pool
 from foresum.scheduler.fragments import FragmentExecution, TableScan
@@ -144,9 +151,9 @@ class Play:
                 self._begin(worker)
 
     def _own(self, *, is_resumed: bool) -> None:
-        job, brief = self.job, fragment_brief("ann", 0.0, self.job.graph.time_zone)
+        job, spec = self.job, fragment_spec("ann", 0.0, self.job.graph.time_zone)
         self._key = f"job/{next(self._serial)}"
-        self._dispatcher = Dispatcher(self._key, brief, self._pool, self, self._tuning)
+        self._dispatcher = Dispatcher(self._key, spec, self._pool, self, self._tuning)
         finish = partial(setattr, self, "answer")
         with self._timed():
             self.execution = FragmentExecution(

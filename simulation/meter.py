@@ -12,11 +12,11 @@ from functools import partial
 from typing import Any
 
 from foresum.estimate import Estimate, Ranking
-from foresum.model.cells import CellReport
 from foresum.model.codec import ChunkSet
+from foresum.model.messages.cells import CellReport
+from foresum.model.messages.tasks import Measured, Report, Scanned, ShardRead, ShardsCounted
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Run
-from foresum.model.tasks import Measured, Report, Scanned, ShardRead, ShardsCounted
 from foresum.model.units import units_of
 from foresum.planner import Planner
 from foresum.wire.tunnel import Parcel

@@ -18,7 +18,8 @@ from foresum.coordinator.planners import process, supervisor
 from foresum.ledger import batcher
 from foresum.pieces import retrying
 from foresum.wire import link, tunnel
-from foresum.worker import node, pieces
+from foresum.worker import node
+from foresum.worker.storage import pieces
 from simulation import checker, network, planners, workers
 from simulation.patching import patched
 from simulation.world import Node, Violation

@@ -19,11 +19,11 @@ from foresum.coordinator.jobs.store import COMMIT_SECONDS, JobStore
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.workers import Workers
 from foresum.ledger import Change, MemoryLedger, Mirror, Update
-from foresum.model import control
 from foresum.model.config import Config, Member
 from foresum.model.errors import Error, Unavailable
 from foresum.model.job import Job
 from foresum.model.machine import Hello
+from foresum.model.messages import control
 from foresum.model.snapshot import Manifest
 from foresum.tables.replicas import HandOver
 from foresum.wire import Handlers, Link, listen

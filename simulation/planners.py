@@ -10,12 +10,12 @@ from msgspec import json
 
 from foresum.coordinator.planners import sending
 from foresum.coordinator.planners.process import PlannerProcess
-from foresum.model.cells import CellReport
 from foresum.model.config import Config, Member
-from foresum.model.control import Conclude, Publish
 from foresum.model.errors import Fenced
 from foresum.model.job import Job
-from foresum.model.tasks import Report
+from foresum.model.messages.cells import CellReport
+from foresum.model.messages.control import Conclude, Publish
+from foresum.model.messages.tasks import Report
 from foresum.planner import Source
 from foresum.system import TICK
 from foresum.wire import Link

@@ -13,10 +13,10 @@ from foresum.coordinator.catalog import receipts
 from foresum.coordinator.jobs import rules
 from foresum.pieces.leases import JobLeases
 from foresum.planner.accumulator import Accumulator
-from foresum.planner.finishing import Finishing
-from foresum.planner.gathering import Gathering
 from foresum.planner.publisher import Publisher
-from foresum.planner.reduction import Reduction
+from foresum.planner.reduce.finishing import Finishing
+from foresum.planner.reduce.gathering import Gathering
+from foresum.planner.reduce.reduction import Reduction
 from foresum.scheduler import TaskSet
 from foresum.scheduler.dispatch import Dispatcher
 from simulation.patching import patched

@@ -22,8 +22,8 @@ from foresum.bench.calibration_job import Rehearsal
 from foresum.cluster import certificates
 from foresum.model.codec import ChunkSet
 from foresum.model.machine import UNTHROTTLED, Hello
+from foresum.model.messages.tasks import Forget, Report, Scanned
 from foresum.model.snapshot import Run
-from foresum.model.tasks import Forget, Report, Scanned
 from foresum.model.tuning import PlannerTuning
 from foresum.scheduler.pool import Pool
 from foresum.wire import Link, dial, listen

@@ -23,10 +23,10 @@ from foresum.engine import Engine
 from foresum.estimate.combining import combine
 from foresum.model.codec import ChunkSet, table_from_bytes
 from foresum.model.job import Request
+from foresum.model.messages.tasks import ALL_ROWS, Gather, Held, JobSpec, Merge, Probe, Read, Reduce
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Manifest, Run
 from foresum.model.table import Chunk
-from foresum.model.tasks import ALL_ROWS, Brief, Gather, Held, Merge, Probe, Read, Reduce
 from foresum.scan.source import ChunkSource
 from foresum.synopses.local import build_here
 from foresum.synopses.samples import PackStore, Sizes
@@ -107,35 +107,35 @@ class Real:
             task = replace(task, chunks=[self._files.table.by_id[c.id] for c in task.chunks])
         return self._files.rehearsals[plan].moments(task)
 
-    def hold(self, brief: Brief, run: Run, worker: str) -> Held:
-        return self._keep(self._shuffle(brief, worker).hold(run))
+    def hold(self, spec: JobSpec, run: Run, worker: str) -> Held:
+        return self._keep(self._shuffle(spec, worker).hold(run))
 
     def hold_table(self, table: pa.Table, worker: str) -> Held:
         id = f"table-{len(self._tables)}"
         self._tables[id] = table
         return Held(id, worker, ChunkSet(), len(table), table.nbytes)
 
-    def combine(self, brief: Brief, task: Merge) -> Run | pa.Table:
+    def combine(self, spec: JobSpec, task: Merge) -> Run | pa.Table:
         if task.like is not None:
             tables = [*task.tables, *(self._tables[run.id] for run in task.held)]
-            return combine(self.engine, brief.plan, task.like, tables)
+            return combine(self.engine, spec.plan, task.like, tables)
         whole, runs = replace(task, inline_rows=ALL_ROWS), list(task.runs)
         if task.held:
-            gathered = self._shuffle(brief, "").gather(whole, self._extents(task))
+            gathered = self._shuffle(spec, "").gather(whole, self._extents(task))
             runs.append(cast(Run, gathered))
-        return fold.merge(self.engine, brief.plan, runs)
+        return fold.merge(self.engine, spec.plan, runs)
 
-    def gather(self, brief: Brief, task: Gather, worker: str) -> Run | Held | dict[str, Any]:
+    def gather(self, spec: JobSpec, task: Gather, worker: str) -> Run | Held | dict[str, Any]:
         task = replace(task, inline_rows=int(min(task.inline_rows, self.most_inline)))
-        made = self._shuffle(brief, worker).gather(task, self._extents(task))
+        made = self._shuffle(spec, worker).gather(task, self._extents(task))
         return self._keep(made) if isinstance(made, Held) else made
 
-    def reduce(self, brief: Brief, task: Reduce, worker: str) -> fold.Partition:
-        made = self._shuffle(brief, worker).reduce(task, self._extents(task), {})
+    def reduce(self, spec: JobSpec, task: Reduce, worker: str) -> fold.Partition:
+        made = self._shuffle(spec, worker).reduce(task, self._extents(task), {})
         return made._replace(held=made.held and self._keep(made.held))
 
-    def _shuffle(self, brief: Brief, worker: str) -> fold.Shuffle:
-        return fold.Shuffle(self.engine, brief.plan, self._spill, brief.partitions, worker)
+    def _shuffle(self, spec: JobSpec, worker: str) -> fold.Shuffle:
+        return fold.Shuffle(self.engine, spec.plan, self._spill, spec.partitions, worker)
 
     def _keep(self, run: Held) -> Held:
         """Under an id that depends only on the schedule."""

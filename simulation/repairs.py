@@ -17,16 +17,16 @@ from typing import Any, cast
 from msgspec import Struct
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.holding import follow_stock
+from foresum.coordinator.catalog.builds.holding import follow_stock
 from foresum.coordinator.repair.shards import ShardRepair
 from foresum.coordinator.workers import Workers
+from foresum.model.catalog.entry import TABLES, Entry
 from foresum.model.codec import ChunkSet, encode
-from foresum.model.entry import TABLES, Entry
 from foresum.model.errors import DiskFull, Error
 from foresum.model.machine import STANDARD_POOL, Hello, MachineClass
-from foresum.model.placement import Site, place_shards
-from foresum.model.shards import Facts, Sharding, Shards, Span, tabulate
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.placement import Site, place_shards
+from foresum.model.synopses.shards import Facts, Sharding, Shards, Span, tabulate
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.synopses.samples.calls import EndBuild, Keep, Remove, Stock, TakeStock
 from foresum.synopses.shards.building.calls import Copy
 from foresum.tables.replicas import HandOver

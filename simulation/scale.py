@@ -16,11 +16,11 @@ from foresum.bench.traffic import RECENT_SHARE, SPAN_SHARE, Traffic
 from foresum.model.costs import FETCH_BYTE_SECONDS
 from foresum.model.job import Request
 from foresum.model.machine import STANDARD_POOL
-from foresum.model.placement import Site, place_shards
-from foresum.model.shards import Facts, Sharding, Shards, Span, tabulate
-from foresum.model.synopsis import Synopsis
+from foresum.model.messages.tasks import Gather, Reduce
+from foresum.model.synopses.placement import Site, place_shards
+from foresum.model.synopses.shards import Facts, Sharding, Shards, Span, tabulate
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.model.tasks import Gather, Reduce
 from foresum.synopses.samples.holders import spread
 from foresum.worker.work import Inputs, Work
 from simulation.cluster import Cluster, layer_of, table_of
@@ -148,7 +148,7 @@ def run_at_scale(setting: Setting, prices: Prices, seconds: float) -> Iterator[s
 
 async def _wait(_: Transfers, work: Work) -> Inputs:
     if isinstance(task := work.task, Gather | Reduce):
-        rows = sum(run.rows for run in task.held) * min(task.span / work.job.brief.partitions, 1)
+        rows = sum(run.rows for run in task.held) * min(task.span / work.job.spec.partitions, 1)
         await asyncio.sleep(rows * ROW_BYTES * FETCH_BYTE_SECONDS)
     return Inputs({}, [])
 

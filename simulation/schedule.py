@@ -15,9 +15,9 @@ from msgspec.structs import replace
 
 from foresum.model.job import Request
 from foresum.model.machine import CLASSES
-from foresum.model.synopsis import Synopsis
-from foresum.model.tasks import Stage
-from foresum.model.tuning import GroupTuning, PlannerTuning, StateTuning, Tuning
+from foresum.model.messages.tasks import Stage
+from foresum.model.synopses.synopsis import Synopsis
+from foresum.model.tuning import CellTuning, PlannerTuning, StateTuning, Tuning
 from simulation.cluster import Cluster, layer_of, table_of
 from simulation.counting import Counting, Query
 from simulation.faults import FAULTS, GROUP_FAULTS, kill_worker, lose_shard
@@ -140,9 +140,9 @@ def _add_rollup(load: Counting, chance: random.Random, names: list[str]) -> None
 def _with_groups(tuning: Tuning, chance: random.Random) -> Tuning:
     """Results are sent or held, and merged in one step or in several."""
     rows, size = chance.choice([0, 400_000]), chance.choice([100, 16 << 20])
-    groups = GroupTuning(size=3, least_groups=2, member_rows=chance.choice([0, 4_000]))
+    cells = CellTuning(size=3, least_cells=2, member_rows=chance.choice([0, 4_000]))
     planner = PlannerTuning(few_senders=2, job_rows=rows or 30, merge_bytes=size)
-    return replace(tuning, planner=planner, groups=groups)
+    return replace(tuning, planner=planner, cells=cells)
 
 
 def _workload(

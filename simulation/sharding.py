@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Iterable
 
 from foresum.model.codec import ChunkSet
-from foresum.model.shards import Facts, Sharding, Shards, Span, tabulate
+from foresum.model.synopses.shards import Facts, Sharding, Shards, Span, tabulate
 from foresum.model.table import Table
 
 CHUNK_ROWS = 1_500_000

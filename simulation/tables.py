@@ -14,10 +14,10 @@ from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.entries import key_of
 from foresum.coordinator.catalog.receipts import Call, Receipt
 from foresum.ledger import Change, MemoryLedger, Record, revision_of
-from foresum.model.api import Failure
+from foresum.model.catalog.entry import Entry
 from foresum.model.codec import decode, encode
-from foresum.model.entry import Entry
 from foresum.model.errors import Fenced, Refused
+from foresum.model.messages.api import Failure
 from simulation.world import Routine, World, require
 
 KINDS = ("add", "replace", "upload", "refresh", "drop")

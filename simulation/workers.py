@@ -11,14 +11,12 @@ from foresum import fold
 from foresum.model import pieces
 from foresum.model.codec import encode
 from foresum.model.config import Config
-from foresum.model.custody import CopyRuns
 from foresum.model.errors import ChunkError, Unavailable
-from foresum.model.exchange import FragmentTask
-from foresum.model.labels import RunLabel
 from foresum.model.machine import MachineClass
-from foresum.model.pieces import Fetch, Lease, Piece, PiecesMissing, RunRows, job_lease
-from foresum.model.snapshot import Page, Run
-from foresum.model.tasks import (
+from foresum.model.messages.custody import CopyRuns
+from foresum.model.messages.exchange import FragmentTask
+from foresum.model.messages.labels import RunLabel
+from foresum.model.messages.tasks import (
     Gather,
     Held,
     Merge,
@@ -30,9 +28,12 @@ from foresum.model.tasks import (
     ShardRead,
     weight,
 )
+from foresum.model.pieces import Fetch, Lease, Piece, PiecesMissing, RunRows, job_lease
+from foresum.model.snapshot import Page, Run
 from foresum.pieces.fetching import Caller, Wanted
-from foresum.worker import costs, custody, node
-from foresum.worker.transfers import caller_of
+from foresum.worker import costs, node
+from foresum.worker.storage import custody
+from foresum.worker.storage.transfers import caller_of
 from foresum.worker.work import (
     Abort,
     Inputs,
@@ -177,7 +178,7 @@ class Transfers:
 
         if holder == self._node.name:
             return [run.id for run in held if run.id not in self._node.held]
-        part = min(task.span / work.job.brief.partitions, 1.0)
+        part = min(task.span / work.job.spec.partitions, 1.0)
         size = int(part * ROW_BYTES * sum(run.rows for run in held))
         held = [run for run in held if run.id not in self._node.held]
         wanted = [Wanted(r.id, [*filter(None, (holder, r.spare))], size // len(held)) for r in held]
@@ -239,7 +240,7 @@ class Runner:
         """How long the step runs for, and its result."""
         work, machine = step.works[0], self._node.machine
         if isinstance(work.task, Scan):
-            cpu, size = self._load.cost([w.job.brief.plan for w in step.works], step.chunks)
+            cpu, size = self._load.cost([w.job.spec.plan for w in step.works], step.chunks)
         else:
             cpu, size = costs.predict(machine.kind, work) * machine.kind.cpu, 0
         cpu *= self._node.world.random.uniform(0.8, 1.2)
@@ -256,29 +257,29 @@ class Runner:
         return cpu, Result(cpu, size, products, error)
 
     def _product(self, work: Work, step: Slice) -> Product:
-        task, brief, load = work.task, work.job.brief, self._load
+        task, spec, load = work.task, work.job.spec, self._load
         if isinstance(task, Reduce):
-            partition = load.reduce(brief, task, self._node.name)
+            partition = load.reduce(spec, task, self._node.name)
             self._keep(work, partition.held)
             return partition
         if isinstance(task, ShardRead):
             return self._count_shards(work, task)
         if isinstance(task, Read | Probe):
-            made = self._send_or_hold(work, load.measure(brief.plan, task))
+            made = self._send_or_hold(work, load.measure(spec.plan, task))
         elif isinstance(task, RollupRead):
             ids = [id for pack in task.packs for id in pack.chunks & task.chunks]
             made = self._send_or_hold(
-                work, load.scan(brief.plan, [load.table.by_id[i] for i in ids])
+                work, load.scan(spec.plan, [load.table.by_id[i] for i in ids])
             )
         elif isinstance(task, Merge):
-            made = self._send_or_hold(work, load.combine(brief, task))
+            made = self._send_or_hold(work, load.combine(spec, task))
         elif isinstance(task, Gather):
-            made = load.gather(brief, task, self._node.name)
+            made = load.gather(spec, task, self._node.name)
         else:
             assert isinstance(task, Scan)
-            made = load.scan(brief.plan, step.chunks)
+            made = load.scan(spec.plan, step.chunks)
             if work.run is not None:
-                made = fold.merge(load.engine, brief.plan, [work.run, made])
+                made = fold.merge(load.engine, spec.plan, [work.run, made])
             if len(made.state) > min(0 if work.is_reporting else task.kept_rows, load.most_inline):
                 made = self._send_or_hold(work, made)
         self._keep(work, made)
@@ -291,7 +292,7 @@ class Runner:
             self._node.world.note("a shard was lacking")
         if not shards:
             return ShardRuns([], [], [])
-        run = load.count_shards(work.job.brief.plan, task, shards)
+        run = load.count_shards(work.job.spec.plan, task, shards)
         made, digests = self._send_or_hold(work, run), [run] if task.digest or task.scouts else []
         self._keep(work, made)
         if isinstance(made, Held):
@@ -304,10 +305,10 @@ class Runner:
         if not isinstance(made, Run):
             return made if weight(made) <= most else load.hold_table(made, self._node.name)
         is_small = weight(made.state) <= most and len(made.state) <= load.most_inline
-        return made if is_small else load.hold(work.job.brief, made, self._node.name)
+        return made if is_small else load.hold(work.job.spec, made, self._node.name)
 
     def _keep(self, work: Work, made: object) -> None:
         if isinstance(made, Held):
             self._node.held[made.id] = work.job.name
             is_counted = isinstance(work.task, Scan | ShardRead)
-            self._node.labels[made.id] = RunLabel(made, work.job.brief.lineage * is_counted)
+            self._node.labels[made.id] = RunLabel(made, work.job.spec.lineage * is_counted)

@@ -4,11 +4,11 @@ from contextlib import AbstractContextManager
 from typing import Any, Protocol
 
 from foresum.fold import Partition
+from foresum.model.messages.tasks import Gather, Held, JobSpec, Merge, Probe, Read, Reduce
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Manifest, Run
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Chunk, Table
-from foresum.model.tasks import Brief, Gather, Held, Merge, Probe, Read, Reduce
 
 
 class Workload(Protocol):
@@ -28,17 +28,17 @@ class Workload(Protocol):
 
     def measure(self, plan: Plan, task: Read | Probe) -> Any: ...
 
-    def hold(self, brief: Brief, run: Run, worker: str) -> Held:
+    def hold(self, spec: JobSpec, run: Run, worker: str) -> Held:
         """It keeps every run for good. The simulated workers know which of them can be had."""
 
-    def gather(self, brief: Brief, task: Gather, worker: str) -> Run | Held | dict[str, Any]: ...
+    def gather(self, spec: JobSpec, task: Gather, worker: str) -> Run | Held | dict[str, Any]: ...
 
     def hold_table(self, table: Any, worker: str) -> Held: ...
 
-    def combine(self, brief: Brief, task: Merge) -> Any:
+    def combine(self, spec: JobSpec, task: Merge) -> Any:
         """The run or table that a merge makes, before it is sent or held."""
 
-    def reduce(self, brief: Brief, task: Reduce, worker: str) -> Partition: ...
+    def reduce(self, spec: JobSpec, task: Reduce, worker: str) -> Partition: ...
 
     def verify(self, sql: str, manifest: Manifest) -> None:
         """Raises `Violation` unless it rests on just the chunks that it lists, each once."""

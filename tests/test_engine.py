@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 
 from foresum.engine import Engine, literal
-from foresum.model.crossing import STORED
+from foresum.model.arrow.crossing import STORED
 from foresum.model.errors import QueryError
 
 

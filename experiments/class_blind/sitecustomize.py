@@ -11,9 +11,9 @@ os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
 
 from msgspec.structs import replace
 
-from foresum.planner.allotment import Allotment
-from foresum.planner.scans import Scans
-from foresum.planner.stealing import Stealing
+from foresum.planner.budgets.allotment import Allotment
+from foresum.planner.scans.stealing import Stealing
+from foresum.planner.scans.tasks import Scans
 from foresum.scheduler.pool import Machine
 from foresum.worker import node
 

@@ -12,7 +12,7 @@ import random
 os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
 
 from foresum.pieces import fetching
-from foresum.worker import links
+from foresum.worker.network import links
 
 PULLS = 32
 dial_peer = links.Links._dial_peer
@@ -35,7 +35,7 @@ def pull_from_each(self, stocks, *_):
 if os.environ.get("FORESUM_SLOW_DIALS") == "1":
     links.Links._dial_peer = dial_slowly
 if way := os.environ.get("FORESUM_WAY"):
-    from foresum.planner import gathering
+    from foresum.planner.reduce import gathering
 
     if way == "pull":
         gathering.Gathering._merging, gathering.GATHER_SLACK = pull_from_each, 1e9

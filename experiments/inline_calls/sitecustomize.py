@@ -11,7 +11,7 @@ os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
 
 from foresum.coordinator.planners.calls import CallQueue
 from foresum.engine import Engine
-from foresum.planner import checkpoint, computations
+from foresum.planner.compute import checkpoint, computations
 
 engine = cache(Engine)
 

@@ -21,8 +21,8 @@ from foresum import fold
 from foresum.engine import Engine
 from foresum.model import costs, table
 from foresum.model.codec import ChunkSet
+from foresum.model.messages.tasks import Read
 from foresum.model.snapshot import Run
-from foresum.model.tasks import Read
 from foresum.synopses.samples import executor, holders
 from foresum.worker.core import Core
 from foresum.worker.running import Runner
@@ -49,7 +49,7 @@ def mime(self, step):
     if not step.chunks or step.works[0].is_early:
         return start(self, step)
     ids = ChunkSet(chunk.id for chunk in step.chunks)
-    runs = [Run(ids | w.run.chunks if w.run else ids, state(w.job.brief.plan)) for w in step.works]
+    runs = [Run(ids | w.run.chunks if w.run else ids, state(w.job.spec.plan)) for w in step.works]
     return asyncio.get_running_loop().call_soon(self._finished, step, Result(0.0, 0, runs))
 
 

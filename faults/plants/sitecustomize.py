@@ -91,7 +91,7 @@ def departed_rows():
 
 def blind():
     """A table's new files are taken only along with a loss, yet it says it was just checked."""
-    from foresum.coordinator.catalog.follower import Follower
+    from foresum.coordinator.catalog.sources.follower import Follower
 
     is_news = Follower._is_news
 

@@ -23,9 +23,9 @@ import duckdb.func
 import pyarrow as pa
 from duckdb._sources import ArrowScanSource
 
-from foresum.model import macros, moments
-from foresum.model.crossing import Crossing, stored_types, with_variants
+from foresum.model.arrow.crossing import Crossing, stored_types, with_variants
 from foresum.model.errors import OutOfMemory, QueryError, Unavailable
+from foresum.model.sql import macros, moments
 from foresum.model.table import Column
 
 T = TypeVar("T")
@@ -213,7 +213,7 @@ class Engine:
             self.use_time_zone(before)
 
     def query(self, sql: str, /, **tables: pa.Table) -> pa.Table:
-        """Run `sql`, in which each of `tables` goes by its keyword. See `model.crossing`."""
+        """Run `sql`, in which each of `tables` goes by its keyword. See `model.arrow.crossing`."""
         return self._query(sql, tables, may_be_text=False)
 
     def query_whole(self, sql: str, /, **tables: pa.Table) -> pa.Table:

@@ -16,7 +16,7 @@ import foresum
 from foresum.coordinator.catalog.columns import censored
 from foresum.engine import Engine
 from foresum.gateway.http import jobs, snapshots, tables
-from foresum.model.access import WITHHELD
+from foresum.model.catalog.access import WITHHELD
 from foresum.sql.syntax.reads import columns_read
 from tests.tables.rig import write
 from tests.waiting import eventually

@@ -10,9 +10,9 @@ from foresum.coordinator import reach
 from foresum.coordinator.access import Access
 from foresum.coordinator.guards import left_behind
 from foresum.ledger import Record
-from foresum.model.access import Caller, Guard
+from foresum.model.catalog.access import Caller, Guard
+from foresum.model.catalog.entry import Entry, key_of
 from foresum.model.codec import encode
-from foresum.model.entry import Entry, key_of
 from foresum.model.errors import Denied, NotFound, TableError
 from foresum.model.job import Job, Request
 

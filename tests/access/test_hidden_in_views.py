@@ -9,8 +9,8 @@ import pytest
 
 import foresum
 from foresum.engine import Engine
+from foresum.model.catalog.withholding import HIDDEN_VIEW, without_views
 from foresum.model.errors import Denied, JobStopped, QueryError
-from foresum.model.withholding import HIDDEN_VIEW, without_views
 from foresum.sql.syntax.hiding import HIDDEN_IN_VIEW, spell_out_granted
 from foresum.sql.syntax.reads import columns_read
 

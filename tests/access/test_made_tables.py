@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 import foresum
 from foresum.coordinator.jobs.ownership import Ownership
-from foresum.model.control import Publish
 from foresum.model.job import Job, Request
+from foresum.model.messages.control import Publish
 from foresum.model.snapshot import Manifest
 
 

@@ -17,9 +17,9 @@ import foresum
 from foresum.cluster import operate
 from foresum.coordinator.jobs.rules import JOB
 from foresum.ledger import SqliteLedger
-from foresum.model.access import Guard
+from foresum.model.catalog.access import Guard
+from foresum.model.catalog.entry import TABLES, TOMBSTONES, Entry
 from foresum.model.codec import decode, encode
-from foresum.model.entry import TABLES, TOMBSTONES, Entry
 from foresum.model.job import Job
 from tests.postgres.test_portals import Wire, fetch
 

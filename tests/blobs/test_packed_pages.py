@@ -5,8 +5,8 @@ import pytest
 
 from foresum.coordinator.jobs.pages import PageCount
 from foresum.model.codec import packed_page, table_from_bytes, table_to_bytes
-from foresum.model.control import PagePlace, PutPage
 from foresum.model.errors import QueryError
+from foresum.model.messages.control import PagePlace, PutPage
 
 NUMBERS = pa.array(range(100_000))
 ROWS = pa.table(

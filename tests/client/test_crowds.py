@@ -8,7 +8,7 @@ import pytest
 
 import foresum
 from foresum.client import crowds, transport
-from foresum.model.api import ChunkList, Health
+from foresum.model.messages.api import ChunkList, Health
 from tests.client.test_failover import JOB, connect
 
 

@@ -8,8 +8,8 @@ import pytest
 import foresum
 from foresum.client import race, transport
 from foresum.cluster import ports
-from foresum.model.api import Failure, Health, JobInfo
 from foresum.model.job import Progress, Request
+from foresum.model.messages.api import Failure, Health, JobInfo
 from tests.waiting import eventually
 
 JOB = 200, msgspec.json.encode(JobInfo("j", "ann", 0.0, Request("SELECT 1"), Progress("c")))

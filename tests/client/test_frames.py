@@ -10,7 +10,7 @@ import sqlalchemy
 import urllib3
 
 from foresum import dbapi
-from foresum.coordinator.catalog.retyping import readable
+from foresum.coordinator.catalog.uploads.retyping import readable
 
 BIG = 2**53 + 1
 

@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.client import present
-from foresum.model.export import Exporter, distinct
+from foresum.model.arrow.export import Exporter, distinct
 
 
 @pytest.mark.parametrize(

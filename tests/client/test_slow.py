@@ -5,7 +5,7 @@ import time
 import msgspec
 
 from foresum.client import slow
-from foresum.model.api import Health
+from foresum.model.messages.api import Health
 from tests.client.test_failover import JOB, NO_QUORUM, connect
 from tests.waiting import eventually
 

@@ -5,9 +5,9 @@ import pyarrow as pa
 import pytest
 
 import foresum
-from foresum.model.api import ChunkList, JobInfo, Update
 from foresum.model.codec import ChunkSet, encode, table_to_bytes
 from foresum.model.job import Progress, Request
+from foresum.model.messages.api import ChunkList, JobInfo, Update
 from foresum.model.snapshot import Answer, Page
 
 PAGE = pa.table({"v0": ["c", "d"], "v1": [3, 4]})

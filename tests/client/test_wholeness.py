@@ -16,9 +16,9 @@ import foresum
 from foresum.client import present
 from foresum.client.transport import Transport
 from foresum.gateway.queries import RECHECK_SECONDS
-from foresum.model.api import JobInfo
 from foresum.model.codec import encode
 from foresum.model.job import Progress, Request
+from foresum.model.messages.api import JobInfo
 from foresum.model.snapshot import Answer
 from tests.waiting import ESTIMATE_FIRST
 

@@ -204,7 +204,7 @@ def with_shards(tuning=None):
     """Gives even a tiny table four shards."""
     from foresum.model.tuning import RollupTuning, Tuning
 
-    rollups = RollupTuning(total_budget=1000, least_layout_rows=0, least_shards=4)
+    rollups = RollupTuning(total_budget=1000, least_sharded_rows=0, least_shards=4)
     return replace(tuning or Tuning(), rollups=rollups)
 
 

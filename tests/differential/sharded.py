@@ -26,7 +26,7 @@ import foresum
 from foresum.bench.oracle import coverage
 from foresum.engine import literal
 from foresum.model.config import Limits
-from foresum.model.tuning import GroupTuning, PlannerTuning, RollupTuning, Tuning
+from foresum.model.tuning import CellTuning, PlannerTuning, RollupTuning, Tuning
 from tests.differential.compare import SECONDS
 from tests.differential.logs import KINDS, TABLES, Asker, write_file
 from tests.differential.queries import Query
@@ -53,8 +53,8 @@ def _cluster(has_cells: bool) -> foresum.LocalCluster:
     """No job counts as quick, and rollups answer none."""
     tuning = Tuning(
         PlannerTuning(quick_scan=0, scouting_bar=0, few_senders=2 if has_cells else 8),
-        rollups=RollupTuning(least_layout_rows=0, total_budget=1000, budget=0, key_budget=0),
-        groups=GroupTuning(2, 2, member_rows=500) if has_cells else GroupTuning(),
+        rollups=RollupTuning(least_sharded_rows=0, total_budget=1000, budget=0, key_budget=0),
+        cells=CellTuning(2, 2, member_rows=500) if has_cells else CellTuning(),
     )
     workers = 5 if has_cells else 2
     return foresum.LocalCluster(

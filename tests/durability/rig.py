@@ -20,13 +20,13 @@ from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.retention import Retention
 from foresum.coordinator.workers import Workers
 from foresum.ledger import MemoryLedger, Mirror
-from foresum.model.access import Caller
+from foresum.model.catalog.access import Caller
+from foresum.model.catalog.entry import Entry
 from foresum.model.codec import ChunkSet, decode
 from foresum.model.config import Config, Limits, Member
-from foresum.model.control import Publish, Start, Stop
-from foresum.model.entry import Entry
 from foresum.model.errors import QueryError, Unavailable
 from foresum.model.job import Request
+from foresum.model.messages.control import Publish, Start, Stop
 from foresum.model.snapshot import Answer, Manifest, Page
 
 ANN, BOB = (Caller(user, False, False) for user in ("ann", "bob"))

@@ -3,8 +3,8 @@
 import pytest
 
 from foresum.coordinator import retention
-from foresum.model.control import PutPage
 from foresum.model.job import Request
+from foresum.model.messages.control import PutPage
 from tests.durability.rig import ANN, COUNT
 
 

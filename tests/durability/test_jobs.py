@@ -7,9 +7,9 @@ import pytest
 
 from foresum.coordinator.jobs import ownership, rules, submitting
 from foresum.ledger import mirror
-from foresum.model.control import PagePlace, PutPage, Stop
 from foresum.model.errors import Fenced, NotFound, QueryError, Refused, Unavailable
 from foresum.model.job import Request
+from foresum.model.messages.control import PagePlace, PutPage, Stop
 from tests.durability.rig import ANN, BOB, COUNT, PlannerLink, until, value_of
 
 ALONE = Request(COUNT.sql, reuse=False)

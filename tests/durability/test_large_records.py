@@ -11,11 +11,11 @@ from msgspec.structs import replace
 import foresum
 from foresum.cluster import operate
 from foresum.ledger.base import MOST_RESTORED_MB
-from foresum.model.backup import Dumped, LoadRecords
+from foresum.model.catalog.entry import Entry, View, key_of
 from foresum.model.codec import decode, encode
-from foresum.model.entry import Entry, View, key_of
 from foresum.model.errors import Refused
 from foresum.model.job import Job
+from foresum.model.messages.backup import Dumped, LoadRecords
 
 WIDE = pa.table({f"c{n}{'x' * 50_000}": [n] for n in range(36)})
 

@@ -8,9 +8,9 @@ import pytest
 import foresum
 from foresum.cluster import operate
 from foresum.ledger.sqlite import SqliteLedger
+from foresum.model.catalog.entry import Entry, key_of
+from foresum.model.catalog.versions import Root
 from foresum.model.codec import decode
-from foresum.model.entry import Entry, key_of
-from foresum.model.versions import Root
 from tests.purge.test_leftovers import purge
 from tests.tables.rig import write
 

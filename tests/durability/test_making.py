@@ -9,12 +9,12 @@ from msgspec.structs import replace
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.changing import assume_waiting, record_old_intents
-from foresum.model.access import Caller
-from foresum.model.api import Outline
+from foresum.model.catalog.access import Caller
 from foresum.model.codec import encode
 from foresum.model.errors import Fenced, TableError
 from foresum.model.job import Request
-from foresum.model.service import Sent
+from foresum.model.messages.api import Outline
+from foresum.model.messages.service import Sent
 from tests.durability.rig import ANN, until
 
 MAKE, DROP = Request("CREATE TABLE made AS SELECT count(*) FROM events"), Request("DROP TABLE made")

@@ -1,7 +1,7 @@
 """Which tables planners are told to load before their first job."""
 
 from foresum.coordinator.planners.supervisor import PRELOADED
-from foresum.model.control import Preload
+from foresum.model.messages.control import Preload
 from tests.durability.rig import PlannerLink
 
 

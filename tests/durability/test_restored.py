@@ -14,11 +14,11 @@ from foresum.coordinator import backup as backups
 from foresum.coordinator.naming import Binding
 from foresum.coordinator.workers import NAMES
 from foresum.ledger import SqliteLedger
-from foresum.model.backup import Dump
+from foresum.model.catalog.entry import Entry, key_of
+from foresum.model.catalog.purge import Purge, Removed, purge_key
 from foresum.model.codec import decode, encode
 from foresum.model.config import Limits
-from foresum.model.entry import Entry, key_of
-from foresum.model.purge import Purge, Removed, purge_key
+from foresum.model.messages.backup import Dump
 from tests.durability.rig import Node, until
 from tests.durability.test_restoring import ONE, patient, started
 from tests.waiting import eventually

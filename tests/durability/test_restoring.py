@@ -19,10 +19,10 @@ from foresum.coordinator import backup as backups
 from foresum.coordinator.audit.archive import Segment
 from foresum.coordinator.restoring import RESTORED, era, own_revision
 from foresum.ledger import Record
-from foresum.model.audit import AuditRecord
-from foresum.model.backup import Dumped, EndRestore
+from foresum.model.catalog.audit import AuditRecord
 from foresum.model.codec import decode, encode
 from foresum.model.job import Job
+from foresum.model.messages.backup import Dumped, EndRestore
 
 MAKE = "CREATE OR REPLACE TABLE {} AS SELECT sum(x) AS x FROM logs"
 ONE = pa.table({"x": [1]})

@@ -6,12 +6,12 @@ import pytest
 
 from foresum.coordinator import retention
 from foresum.coordinator.backup import Backups
-from foresum.model.backup import LoadRecords
+from foresum.model.catalog.entry import Entry
 from foresum.model.codec import encode
-from foresum.model.control import PutPage
-from foresum.model.entry import Entry
 from foresum.model.errors import Fenced, NotFound, Refused
 from foresum.model.job import Request
+from foresum.model.messages.backup import LoadRecords
+from foresum.model.messages.control import PutPage
 from tests.durability.rig import ANN, COUNT, until
 
 

@@ -3,8 +3,8 @@
 import pytest
 
 from foresum.model.codec import decode
-from foresum.model.control import Conclude, PutPage
 from foresum.model.job import Request
+from foresum.model.messages.control import Conclude, PutPage
 from foresum.model.snapshot import Manifest
 from tests.durability.rig import ANN, BOB, COUNT, until, value_of
 

@@ -7,8 +7,8 @@ import pytest
 from foresum.coordinator.jobs.store import Status
 from foresum.coordinator.jobs.stories import Stories
 from foresum.model.config import Config
-from foresum.model.control import Event, Story
 from foresum.model.job import Job, Progress, Request
+from foresum.model.messages.control import Event, Story
 
 
 @pytest.mark.parametrize(("submitted", "is_told"), [(1.0, True), (2.0, False)])

@@ -8,10 +8,10 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from foresum.coordinator import gateways
-from foresum.coordinator.catalog.follower import Follower
+from foresum.coordinator.catalog.sources.follower import Follower
 from foresum.coordinator.planners.supervisor import Planners
+from foresum.model.catalog.entry import Entry
 from foresum.model.config import Config, Member
-from foresum.model.entry import Entry
 from foresum.model.table import NO_TABLE
 
 

@@ -6,8 +6,8 @@ import pytest
 
 from foresum.coordinator.jobs.stories import Stories
 from foresum.model.config import Config
-from foresum.model.control import Story
 from foresum.model.job import Progress
+from foresum.model.messages.control import Story
 
 
 @pytest.mark.parametrize(

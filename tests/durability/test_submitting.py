@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from foresum.model.control import Stop
 from foresum.model.errors import NotFound, QueryError, Refused, Unavailable
 from foresum.model.job import Request
+from foresum.model.messages.control import Stop
 from tests.durability.rig import ANN, BOB, COUNT
 
 

@@ -9,13 +9,13 @@ import pytest
 from foresum.cluster import operate
 from foresum.coordinator import retention
 from foresum.coordinator.backup import Backups
-from foresum.model.backup import Dump, Dumped
+from foresum.model.catalog.entry import Entry, key_of
+from foresum.model.catalog.versions import ROOT, Root
 from foresum.model.codec import encode
 from foresum.model.config import Config, Limits, Member
-from foresum.model.control import GetBlob
-from foresum.model.entry import Entry, key_of
 from foresum.model.errors import NotFound, Unavailable
-from foresum.model.versions import ROOT, Root
+from foresum.model.messages.backup import Dump, Dumped
+from foresum.model.messages.control import GetBlob
 from foresum.wire import listen
 from tests.durability.rig import Node
 

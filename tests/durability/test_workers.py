@@ -4,8 +4,8 @@ import asyncio
 from collections import Counter
 
 from foresum.coordinator import workers
-from foresum.model.control import Census
 from foresum.model.machine import UNTHROTTLED, Hello
+from foresum.model.messages.control import Census
 from foresum.synopses.samples.calls import TakeStock
 from foresum.wire import dial, listen
 from tests.durability.rig import until

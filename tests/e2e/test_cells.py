@@ -7,13 +7,13 @@ import pytest
 
 import foresum
 from foresum.bench.oracle import is_same
-from foresum.model.tuning import GroupTuning, PlannerTuning, RollupTuning, Tuning
+from foresum.model.tuning import CellTuning, PlannerTuning, RollupTuning, Tuning
 from tests.waiting import eventually
 
 TUNING = Tuning(
     PlannerTuning(few_senders=2, job_rows=2000),
-    groups=GroupTuning(3, 2, member_rows=50),
-    rollups=RollupTuning(least_layout_rows=0, total_budget=1000, least_shards=32),
+    cells=CellTuning(3, 2, member_rows=50),
+    rollups=RollupTuning(least_sharded_rows=0, total_budget=1000, least_shards=32),
 )
 QUERIES = [
     "SELECT device, count(*), sum(price_micros) FROM {} WHERE latency_ms % 7 > 1 GROUP BY 1",

@@ -10,7 +10,7 @@ from foresum.model.tuning import PlannerTuning, RollupTuning, Tuning
 
 TUNING = Tuning(
     planner=PlannerTuning(quick_scan=0),
-    rollups=RollupTuning(least_layout_rows=0, total_budget=1000, least_shards=64, key_budget=0),
+    rollups=RollupTuning(least_sharded_rows=0, total_budget=1000, least_shards=64, key_budget=0),
 )
 JOURNEYS = {case.name: case.sql for case in SUITES["journeys"].cases}
 USERS = "SELECT count(DISTINCT user_id) FROM events"

@@ -11,11 +11,11 @@ from foresum.blobs.local import blob_id
 from foresum.coordinator.spreading import CHILDREN, Spreading
 from foresum.model.codec import table_to_bytes
 from foresum.model.config import Limits
-from foresum.model.control import GetBlob
 from foresum.model.errors import Unavailable
+from foresum.model.messages.control import GetBlob
 from foresum.wire import Ping
-from foresum.worker.lookups import WorkerLookups
-from foresum.worker.pieces import WorkerPieces
+from foresum.worker.storage.lookups import WorkerLookups
+from foresum.worker.storage.pieces import WorkerPieces
 
 BY_SEGMENT = """SELECT segment, count(*) AS n FROM users JOIN events ON id = user_id % 3000000
     GROUP BY 1 ORDER BY 1"""

@@ -5,9 +5,9 @@ from msgspec.structs import replace
 
 import foresum
 from foresum.client.verification import Verification
-from foresum.model.api import Compiled
 from foresum.model.codec import ChunkSet
 from foresum.model.config import Limits
+from foresum.model.messages.api import Compiled
 from foresum.model.tuning import PlannerTuning, Tuning
 
 NEWEST = "FROM events ORDER BY ts DESC, auction_id LIMIT 10"

@@ -17,7 +17,7 @@ TOP = """SELECT publisher_id, max(bid_cpm), sum(latency_ms) FROM {} WHERE latenc
 
 @pytest.fixture(scope="module")
 def db():
-    rollups = RollupTuning(least_layout_rows=0, total_budget=1000, key_budget=0)
+    rollups = RollupTuning(least_sharded_rows=0, total_budget=1000, key_budget=0)
     tuning = Tuning(PlannerTuning(quick_scan=0, sent_rows=1_000_000), rollups=rollups)
     cluster = foresum.LocalCluster(workers=2, planners=1, tuning=tuning)
     with cluster, foresum.connect(cluster.url) as db:

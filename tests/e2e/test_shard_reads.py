@@ -9,7 +9,7 @@ from foresum.bench.adlog import AdLog
 from foresum.client.transport import route
 from foresum.client.verification import Verification
 from foresum.model.codec import ChunkSet, encode
-from foresum.model.tasks import ShardRecount
+from foresum.model.messages.tasks import ShardRecount
 from foresum.model.tuning import PlannerTuning, RollupTuning, StateTuning, Tuning
 
 LOG = AdLog(chunks=8, rows=40_000, users=20_000)
@@ -30,7 +30,7 @@ def db(tmp_path_factory):
     folder = tmp_path_factory.mktemp("log")
     for number in range(LOG.chunks):
         LOG.write(folder, number)
-    rollups = RollupTuning(least_layout_rows=0, total_budget=100, key_budget=0)
+    rollups = RollupTuning(least_sharded_rows=0, total_budget=100, key_budget=0)
     planner = PlannerTuning(quick_scan=0, sent_rows=100_000)  # so that even this table is estimated
     tuning = Tuning(planner, rollups=rollups, state=StateTuning(sent_pairs=1000))
     with foresum.LocalCluster(workers=3, planners=1, tuning=tuning) as cluster:

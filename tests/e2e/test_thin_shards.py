@@ -10,12 +10,12 @@ import foresum
 from foresum.bench.calibration import Bench, misses_too_often
 from foresum.bench.calibration_cases import SUITES
 from foresum.model.config import Limits
-from foresum.model.shards import heavy_list
+from foresum.model.synopses.shards import heavy_list
 from foresum.model.tuning import PlannerTuning, RollupTuning, Tuning
 from foresum.synopses.shards import dealing
 
 TUNING = Tuning(
-    planner=PlannerTuning(quick_scan=0), rollups=RollupTuning(least_layout_rows=0, total_budget=9)
+    planner=PlannerTuning(quick_scan=0), rollups=RollupTuning(least_sharded_rows=0, total_budget=9)
 )
 TABLES = {
     "shown": "SELECT * EXCLUDE value, (hash(auction_id) % 90000)::INT AS user_id "

@@ -8,11 +8,11 @@ from msgspec.structs import replace
 import foresum
 from foresum.bench.adlog import AdLog
 from foresum.client.verification import Verification
-from foresum.model.api import Compiled
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.job import EDITION
+from foresum.model.messages.api import Compiled
+from foresum.model.messages.tasks import Read, Scan
 from foresum.model.table import Chunk
-from foresum.model.tasks import Read, Scan
 
 SPEND = "SELECT region, sum(price_micros) AS spend, avg(bid_cpm) FROM events GROUP BY region"
 

@@ -13,7 +13,7 @@ import pytest
 from foresum.bench.calibration_job import Rehearsal
 from foresum.engine import Engine, literal
 from foresum.model.job import Request
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.scan.source import ChunkSource
 from foresum.synopses.local import build_here

@@ -4,7 +4,7 @@ import pytest
 
 from foresum.bench.calibration_job import Rehearsal
 from foresum.estimate.combining import combine
-from foresum.planner.reads import items_of, part_of
+from foresum.planner.packs.reads import items_of, part_of
 from tests.excerpts.conftest import site  # noqa: F401
 
 SALES = [

@@ -1,7 +1,7 @@
 """How deep a job reads."""
 
 from foresum.estimate import depth
-from foresum.model.tasks import Read
+from foresum.model.messages.tasks import Read
 
 
 def test_a_quantile_of_many_groups_reads_no_more_bins_than_a_sum_may_read_groups(shop, monkeypatch):

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from foresum.estimate import choose_blocks, depth
 from foresum.model.codec import ChunkSet
-from foresum.model.tasks import Probe
+from foresum.model.messages.tasks import Probe
 from foresum.synopses.local import build_here
 
 TOTAL = "SELECT sum(price + 0) FROM sales"

@@ -20,11 +20,11 @@ from foresum.estimate.shards.tally import ShardTally
 from foresum.model.codec import ChunkSet, decode, encode
 from foresum.model.errors import QueryError
 from foresum.model.job import Request, Tolerance
-from foresum.model.shards import Facts, Sharding, Shards, Span, tabulate
 from foresum.model.snapshot import Run
+from foresum.model.synopses.shards import Facts, Sharding, Shards, Span, tabulate
 from foresum.model.units import units_of
 from foresum.plan import compile_query
-from foresum.planner.shard_routes import shares_in_lookups, spread_of
+from foresum.planner.shards.routes import shares_in_lookups, spread_of
 from foresum.scan.source import ChunkSource
 from foresum.synopses.shards import dealing, peaks
 from foresum.tables import survey_here

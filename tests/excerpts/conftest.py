@@ -7,9 +7,9 @@ import pytest
 
 from foresum.bench.calibration_job import Rehearsal
 from foresum.engine import Engine, literal
-from foresum.model.excerpt import Use
 from foresum.model.job import Request
-from foresum.model.rollup import Demand
+from foresum.model.synopses.excerpt import Use
+from foresum.model.synopses.rollup import Demand
 from foresum.model.tuning import RollupTuning
 from foresum.scan.source import ChunkSource
 from foresum.synopses.lifecycle import Wanted

@@ -10,9 +10,9 @@ from foresum.bench.calibration import Bench, misses_too_often
 from foresum.bench.calibration_cases import SUITES
 from foresum.estimate import binomial
 from foresum.model.codec import ChunkSet
-from foresum.model.excerpt import KeySample, Use
 from foresum.model.job import Tolerance
-from foresum.model.tasks import KeyProbe, KeyRead
+from foresum.model.messages.tasks import KeyProbe, KeyRead
+from foresum.model.synopses.excerpt import KeySample, Use
 from foresum.synopses.excerpts.keys import keyed_sql
 from foresum.synopses.excerpts.rounding import is_only_compared, rounded
 from tests.excerpts.conftest import chunk

@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
-from foresum.model.excerpt import Extremes
-from foresum.model.tasks import ExtremesRead
+from foresum.model.messages.tasks import ExtremesRead
+from foresum.model.synopses.excerpt import Extremes
 from tests.excerpts.conftest import CHUNKS, RANKED
 
 ARGUMENTS = [

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.engine import Engine
-from foresum.model.excerpt import KEY, KEYS, Hashing, KeySample
+from foresum.model.synopses.excerpt import KEY, KEYS, Hashing, KeySample
 from foresum.synopses.excerpts.keys import hash_check, keyed_sql
 
 TEXT = "printf('shop%04d-cus%04d', n // 400, n % 400)"

@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from foresum.model.excerpt import Use
+from foresum.model.synopses.excerpt import Use
 from tests.excerpts.conftest import Site
 
 LATEST = 1_700_000_000_000_000_000 - 3

@@ -13,7 +13,7 @@ from foresum.model.fragments import (
 from foresum.model.table import Chunk, Column, Layout, Shape
 from foresum.model.tuning import ExchangeTuning
 from foresum.scheduler.fragments import TableScan
-from foresum.tables.storage import fingerprint
+from foresum.tables.stores.storage import fingerprint
 from simulation.exchanges import Job
 
 SMALL = ExchangeTuning(task_bytes=40_000, grain_bytes=4_000, most_partitions=32)

@@ -8,11 +8,11 @@ import pyarrow as pa
 from foresum import exchange
 from foresum.model.codec import decode, encode, table_from_bytes
 from foresum.model.errors import QueryError
-from foresum.model.exchange import RunFragment, TaskOutput
+from foresum.model.messages.exchange import RunFragment, TaskOutput
+from foresum.model.messages.tasks import Failed, Produced, Reduced
 from foresum.model.pieces import Parts, PiecesMissing, job_lease
 from foresum.model.sealing import read_sealed
 from foresum.model.snapshot import Page
-from foresum.model.tasks import Failed, Produced, Reduced
 from foresum.model.tuning import Tuning
 from foresum.pieces import PieceStore
 from foresum.scan.source import ChunkSource

@@ -5,9 +5,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from foresum.model.codec import ChunkSet
-from foresum.model.exchange import ShardRows
+from foresum.model.messages.exchange import ShardRows
 from foresum.model.plan import Plan
-from foresum.model.shards import SPREAD, Sharding
+from foresum.model.synopses.shards import SPREAD, Sharding
 from foresum.scan.pieces import Entries
 from foresum.scheduler.fragments import ShardedChunks
 from foresum.synopses.shards import dealing, segments

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.errors import QueryError
-from foresum.model.exchange import ByHash
 from foresum.model.fragments import Input
+from foresum.model.messages.exchange import ByHash
 from foresum.model.tuning import Tuning
 from simulation.exchanges import Play, keep_every_byte, sessions, sources_of
 from tests.exchange.graphs import (

@@ -5,9 +5,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from foresum.model.exchange import ExchangeRead, RunFragment, Source, Together
-from foresum.worker.pieces import WorkerPieces
-from foresum.worker.transfers import Transfers
+from foresum.model.messages.exchange import ExchangeRead, RunFragment, Source, Together
+from foresum.worker.storage.pieces import WorkerPieces
+from foresum.worker.storage.transfers import Transfers
 
 
 @pytest.mark.parametrize("job_is_over", [True, False])

@@ -4,8 +4,8 @@ from msgspec.structs import replace
 
 from foresum.model.pieces import Locate
 from foresum.wire import dial, listen
-from foresum.worker.neighbours import Neighbours, location_of
-from foresum.worker.pieces import WorkerPieces
+from foresum.worker.network.neighbours import Neighbours, location_of
+from foresum.worker.storage.pieces import WorkerPieces
 
 
 async def test_only_a_live_peer_whose_own_folder_is_in_sight_is_a_neighbour(tmp_path):

@@ -13,7 +13,7 @@ import pytest
 from foresum.engine import Engine
 from foresum.exchange import Workspace, bloom, run_fragment
 from foresum.exchange.encoding import from_frames, to_frame
-from foresum.model.exchange import ByHash, ExchangeRead, RunFragment, Source, ToAnswer
+from foresum.model.messages.exchange import ByHash, ExchangeRead, RunFragment, Source, ToAnswer
 from foresum.model.pieces import job_lease
 from foresum.model.table import Column
 from foresum.pieces import PieceStore

@@ -14,7 +14,7 @@ from foresum.model.digests import digest_sql, digested
 from foresum.model.job import Request
 from foresum.model.table import Column
 from foresum.plan import TableFacts, plan_query
-from foresum.planner.graphs import PinnedTable, _facts
+from foresum.planner.composite.graphs import PinnedTable, _facts
 from foresum.scan import decode
 from simulation.exchanges import Job, sources_of
 from tests.exchange.graphs import ROW, SMALL, Logs, rows_of, table_scan

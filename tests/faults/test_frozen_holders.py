@@ -12,7 +12,7 @@ SQL = """SELECT device, count(DISTINCT publisher_id), sum(price_micros) FROM eve
 
 @pytest.mark.parametrize(("frozen", "path"), [(1, "layout"), (2, "scan")])
 def test_the_other_copy_or_the_files_stand_in(ad_log, true_answer, frozen, path):
-    tuning = Tuning(rollups=RollupTuning(least_layout_rows=0, total_budget=10))
+    tuning = Tuning(rollups=RollupTuning(least_sharded_rows=0, total_budget=10))
     with (
         foresum.LocalCluster(workers=3, planners=1, gateways=1, tuning=tuning) as cluster,
         foresum.connect(cluster.url) as db,

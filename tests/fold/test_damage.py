@@ -16,7 +16,7 @@ from foresum.model.sealing import read_sealed
 from foresum.pieces import PieceStore
 from foresum.synopses.samples import candidates
 from foresum.synopses.samples.staging import Staging
-from foresum.worker.held import HeldRuns
+from foresum.worker.storage.held import HeldRuns
 
 NUMBERS = np.arange(1, 6001)
 TEXTS = pa.array([f"text {n}" if n % 7 else None for n in NUMBERS])

@@ -5,7 +5,7 @@ import pytest
 from foresum import fold
 from foresum.fold import leaders
 from foresum.model.codec import decode, encode
-from foresum.model.tasks import Gathered
+from foresum.model.messages.tasks import Gathered
 from tests.fold.rig import PARTITIONS, Rig, assert_same
 
 ROWS = """

@@ -3,7 +3,7 @@
 import pytest
 
 from foresum import fold
-from foresum.model.tasks import Gather
+from foresum.model.messages.tasks import Gather
 from tests.fold.rig import PARTITIONS, Rig, assert_same
 
 ROWS = """

@@ -19,7 +19,8 @@ from foresum.engine import Engine, literal, quote
 from foresum.model.errors import QueryError, TableError
 from foresum.scan import decode
 from foresum.scan.source import ChunkSource
-from foresum.tables import storage, survey_here
+from foresum.tables import survey_here
+from foresum.tables.stores import storage
 from tests.fuzz.damage import damaged, original
 
 SOURCE = ChunkSource(Path())

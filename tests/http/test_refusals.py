@@ -7,7 +7,7 @@ import pyarrow as pa
 from aiohttp.test_utils import make_mocked_request
 
 from foresum.gateway.http.calls import CALLER, SlowCalls
-from foresum.model.access import Caller
+from foresum.model.catalog.access import Caller
 from foresum.model.errors import TableError
 
 

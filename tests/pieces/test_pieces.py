@@ -26,7 +26,7 @@ from foresum.pieces.fetching import Caller, Wanted
 from foresum.pieces.sinks import Spool
 from foresum.system import files_under
 from foresum.wire import dial, listen
-from foresum.worker.pieces import WorkerPieces
+from foresum.worker.storage.pieces import WorkerPieces
 from tests.durability.rig import until
 
 JOB, TABLE = job_lease("job/1"), Lease("table", "lineage")

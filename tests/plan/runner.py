@@ -15,7 +15,7 @@ import pyarrow as pa
 from foresum.engine import Engine
 from foresum.model.fragments import Fragment, FragmentGraph, Input, TableRead
 from foresum.model.job import Request
-from foresum.model.parameters import portable
+from foresum.model.sql.parameters import portable
 from foresum.plan import lookup_facts, plan_query
 from tests.sql.messy import NOW
 

@@ -11,8 +11,8 @@ from foresum import fold
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
-from foresum.model.shards import Sharding
-from foresum.model.slices import KeySlice
+from foresum.model.synopses.shards import Sharding
+from foresum.model.synopses.slices import KeySlice
 from foresum.model.table import Column
 from foresum.plan import Binder, cut, lookup_facts, tree_sql
 from foresum.plan.slicing import Amount, KeyFacts, NoSlice, cut_by_key, slice_tree

@@ -2,12 +2,21 @@
 
 from foresum.model.codec import ChunkSet
 from foresum.model.config import Limits
-from foresum.model.control import Conclude, Publish
-from foresum.model.custody import FindRuns
 from foresum.model.job import EDITION, Job, Request
 from foresum.model.machine import CLASSES, Hello
+from foresum.model.messages.control import Conclude, Publish
+from foresum.model.messages.custody import FindRuns
+from foresum.model.messages.tasks import (
+    Assign,
+    Failed,
+    Holding,
+    Recall,
+    Released,
+    Report,
+    Scan,
+    Scanned,
+)
 from foresum.model.snapshot import Manifest
-from foresum.model.tasks import Assign, Failed, Holding, Recall, Released, Report, Scan, Scanned
 from foresum.model.tuning import Tuning
 from foresum.planner import Computation, Inputs, Planner, prepare
 from simulation.cluster import table_of
@@ -100,10 +109,10 @@ class Rig:
     def recalls(self, name: str) -> list[int]:
         return [order.count for to, order in self.sent if to == name and isinstance(order, Recall)]
 
-    def scanned(self, name: str, chunks: list[int], grant: int = -1) -> None:
+    def scanned(self, name: str, chunks: list[int], task: int = -1) -> None:
         plan = self.load.compile(None, Request("q"), "t")
         run = self.load.scan(plan, [self.load.table.by_id[chunk] for chunk in chunks])
-        self.report(name, Scanned(run, job=KEY, number=self.scans(name)[grant].number))
+        self.report(name, Scanned(run, job=KEY, number=self.scans(name)[task].number))
 
     def released(self, name: str, chunks: list[int]) -> None:
         self.report(name, Released(ChunkSet(chunks), job=KEY, number=self.scans(name)[-1].number))

@@ -5,7 +5,7 @@ import pytest
 
 from foresum.model.machine import CLASSES, Hello
 from foresum.model.tuning import StateTuning
-from foresum.planner.apportioning import Load, level_shares
+from foresum.planner.reduce.apportioning import Load, level_shares
 from foresum.scheduler.pacing import at_once
 from foresum.scheduler.pool import Machine
 

@@ -9,18 +9,18 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.coordinator.cells import relays_of
-from foresum.model.cells import CellReport
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
 from foresum.model.machine import CLASSES, Hello
-from foresum.model.placement import host_of
-from foresum.model.synopsis import Synopsis
-from foresum.model.tasks import Held, Report
-from foresum.model.tuning import GroupTuning, Tuning
-from foresum.planner import shard_cells
-from foresum.planner.collecting import RunCollector
-from foresum.planner.merging import MergeTree
-from foresum.planner.scheduler import CellJob
+from foresum.model.messages.cells import CellReport
+from foresum.model.messages.tasks import Held, Report
+from foresum.model.synopses.placement import host_of
+from foresum.model.synopses.synopsis import Synopsis
+from foresum.model.tuning import CellTuning, Tuning
+from foresum.planner.cells.scheduler import CellJob
+from foresum.planner.packs.collecting import RunCollector
+from foresum.planner.packs.merging import MergeTree
+from foresum.planner.shards import cells as shard_cells
 from foresum.synopses.samples.holders import spread
 from foresum.wire import Link
 from simulation import faults
@@ -81,7 +81,7 @@ class Watched(Cluster):
 def pool(request):
     def start(workers=32, copies=0, size=8, shards=0):
         machines = [Machine(f"w{n:02}", CLASSES["standard"]) for n in range(workers)]
-        names, world = [m.name for m in machines], World(1, Tuning(groups=GroupTuning(size)))
+        names, world = [m.name for m in machines], World(1, Tuning(cells=CellTuning(size)))
         table = table_of([64_000_000] * 384, lambda: tuple(world.random.sample(names, copies)))
         packs = [*layer_of(table, 0, 2, 50_000), *layer_of(table, 1, 64, 300_000)]
         synopsis = Synopsis(table.summaries, None, spread(packs, dict.fromkeys(names, 1.0)))
@@ -147,7 +147,7 @@ def test_the_other_holders_stand_in_for_a_member_that_does_not_read_its_shards(p
     assert last.shards and last.elapsed < 4 * calm.elapsed and 0 < cluster.node.told["Assign"] <= 8
 
 
-def test_a_job_with_a_budget_is_granted_to_single_workers(pool):
+def test_a_job_with_a_budget_is_assigned_to_single_workers(pool):
     cluster = pool()
     assert cluster.finish("scan", deadline=100).exact
     assert cluster.node.told["Assign"] >= 32
@@ -193,7 +193,7 @@ def test_a_lost_relay_takes_no_task_of_its_members_with_it(pool, fault):
     assert troubles and all(old.relay in text for text in troubles)
 
 
-def test_work_that_is_delegated_to_a_paused_relay_is_soon_granted_anew(pool):
+def test_work_that_is_delegated_to_a_paused_relay_is_soon_assigned_anew(pool):
     cluster = pool()
     cluster.world.nodes[(old := cluster.cells[0]).relay].pause(60)
     job = cluster.submit(Request("scan"))
@@ -260,7 +260,7 @@ def test_a_bug_in_a_scheduler_costs_time_and_not_the_job(pool, monkeypatch):
 
     cluster, step, logged = pool(), CellJob.step, []
     monkeypatch.setattr(CellJob, "step", fail_once)
-    monkeypatch.setattr("foresum.worker.relay.log.exception", logged.append)
+    monkeypatch.setattr("foresum.worker.network.relay.log.exception", logged.append)
     assert cluster.finish("scan").exact and logged
 
 

@@ -4,7 +4,7 @@ import pytest
 
 from foresum.model.job import Request
 from foresum.model.machine import CLASSES
-from foresum.worker.timeshare import Timeshare
+from foresum.worker.queueing.timeshare import Timeshare
 from simulation.cluster import Cluster, table_of
 from simulation.counting import Counting, Query
 from simulation.workers import Machine

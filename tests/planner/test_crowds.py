@@ -4,8 +4,8 @@ from msgspec.structs import replace
 
 from foresum.model.job import Request
 from foresum.model.machine import CLASSES, STANDARD_POOL
-from foresum.model.synopsis import Synopsis
-from foresum.model.tasks import Read, RollupRead
+from foresum.model.messages.tasks import Read, RollupRead
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.scheduler.dispatch import Dispatcher
 from simulation.cluster import Cluster, layer_of, table_of
 from simulation.counting import Counting, Query

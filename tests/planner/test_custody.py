@@ -6,8 +6,8 @@ import pytest
 
 from foresum.model.job import Request
 from foresum.model.machine import CLASSES
-from foresum.model.tasks import Reduce, Scan
-from foresum.model.tuning import GroupTuning, StateTuning, Tuning
+from foresum.model.messages.tasks import Reduce, Scan
+from foresum.model.tuning import CellTuning, StateTuning, Tuning
 from simulation.cluster import Cluster, table_of
 from simulation.counting import Counting, Query
 from simulation.workers import Machine, Runner
@@ -29,7 +29,7 @@ class Play:
         self.work, usual = Counter(), Runner._perform
         monkeypatch.setattr(Runner, "_perform", perform)
         state = StateTuning(most_partitions=PARTITIONS, task_bytes=1 << 30)
-        self.world = World(1, Tuning(groups=GroupTuning(group, 2), state=state))
+        self.world = World(1, Tuning(cells=CellTuning(group, 2), state=state))
         machines = [Machine(f"w{n}", CLASSES["slow"]) for n in range(12)]
         self.cluster = Cluster(self.world, load, machines, 1, 2)
         self.job = self.cluster.submit(Request("q"), after=1.0)

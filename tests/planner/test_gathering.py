@@ -4,9 +4,9 @@ import pytest
 
 from foresum.model.job import Request
 from foresum.model.machine import CLASSES
-from foresum.model.tasks import Gather, Reduce
+from foresum.model.messages.tasks import Gather, Reduce
 from foresum.model.tuning import PlannerTuning, StateTuning, Tuning
-from foresum.planner.gathering import groups_of, holders_of
+from foresum.planner.reduce.gathering import groups_of, holders_of
 from foresum.scheduler.dispatch import Dispatcher
 from simulation.cluster import Cluster, table_of
 from simulation.counting import Counting, Query

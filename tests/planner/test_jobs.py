@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from foresum.model.job import Request
 from foresum.model.machine import STANDARD_POOL
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.tuning import PlannerTuning, Tuning
 from simulation.checker import History
 from simulation.cluster import Cluster, layer_of, table_of

@@ -9,10 +9,10 @@ import pytest
 from foresum.blobs.local import RESERVE, SMALL, LocalBlobStore, blob_id
 from foresum.blobs.pages import PageWriter
 from foresum.model.config import Limits
-from foresum.model.control import PutPage
 from foresum.model.errors import QueryError, Unavailable
 from foresum.model.job import Request
-from foresum.model.tasks import Reduce
+from foresum.model.messages.control import PutPage
+from foresum.model.messages.tasks import Reduce
 from simulation.counting import Query
 from tests.blobs.test_blobs import three  # noqa: F401
 from tests.durability.conftest import ledger  # noqa: F401

@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from foresum.model.control import Conclude, Publish
 from foresum.model.errors import Crashed, Error
 from foresum.model.job import Request
-from foresum.model.tasks import Assign, Forget, Measured, Probe
+from foresum.model.messages.control import Conclude, Publish
+from foresum.model.messages.tasks import Assign, Forget, Measured, Probe
 from foresum.planner.lifecycle import FIRST_EVENTS, LAST_EVENTS, Lifecycle
 from simulation.counting import Query
 from tests.planner.rig import KEY, Rig
@@ -34,8 +34,8 @@ def test_an_ended_jobs_story_tells_its_states_and_troubles():
     rig = Rig(4, a="fast", b="fast").start()
     rig.planner.leave("b")
     rig.wait()
-    for grant, chunks in enumerate(rig.assignments("a")):
-        rig.scanned("a", chunks, grant)
+    for task, chunks in enumerate(rig.assignments("a")):
+        rig.scanned("a", chunks, task)
     rig.wait()
     events = rig.planner.story("j").events
     states = list(dict.fromkeys(event.state for event in events))
@@ -123,7 +123,7 @@ def test_an_estimate_that_came_too_soon_is_published_if_the_scans_then_stall():
         wait(0.01)
     wait(0.05)
     chunk = rig.assignments("a")[0][0]
-    rig.scanned("a", [chunk], grant=0)
+    rig.scanned("a", [chunk], task=0)
     wait(0.1)
     assert not rig.last.scanned and rig.planner.jobs[KEY].publisher.is_withholding
     wait(2.0)

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from pytest import approx
 
 from foresum.model.codec import ChunkSet
-from foresum.model.placement import Site, place_shards
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.placement import Site, place_shards
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.scheduler.placement import Taker, balance, usual
 from simulation.cluster import layer_of
 from simulation.counting import Query

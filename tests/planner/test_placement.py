@@ -3,9 +3,9 @@ from collections import Counter
 import pytest
 
 from foresum.model.machine import CLASSES, Hello
-from foresum.model.tasks import Report
+from foresum.model.messages.tasks import Report
 from foresum.model.tuning import PlannerTuning
-from foresum.planner.affinity import Affinity
+from foresum.planner.scans.affinity import Affinity
 from foresum.scheduler.placement import assign
 from foresum.scheduler.pool import Pool
 from simulation.cluster import table_of

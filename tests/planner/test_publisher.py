@@ -1,5 +1,5 @@
 from foresum.model.codec import ChunkSet
-from foresum.model.control import Conclude, Publish
+from foresum.model.messages.control import Conclude, Publish
 from foresum.model.snapshot import Answer, Manifest
 from foresum.model.tuning import PlannerTuning
 from foresum.planner.publisher import Publisher

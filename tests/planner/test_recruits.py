@@ -2,10 +2,10 @@
 
 from foresum.model.codec import ChunkSet
 from foresum.model.machine import UNTHROTTLED, Hello
-from foresum.model.rollup import Rollup
-from foresum.model.synopsis import Pack
-from foresum.model.tasks import Prefetch, RollupRead
-from foresum.planner.reads import Reads
+from foresum.model.messages.tasks import Prefetch, RollupRead
+from foresum.model.synopses.rollup import Rollup
+from foresum.model.synopses.synopsis import Pack
+from foresum.planner.packs.reads import Reads
 from foresum.scheduler.pool import Machine
 from foresum.scheduler.recruits import KEPT_SECONDS, Recruits
 from foresum.synopses.samples import holders

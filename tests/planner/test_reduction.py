@@ -9,9 +9,9 @@ from foresum import fold
 from foresum.model.disks import OutOfDisk
 from foresum.model.job import Request
 from foresum.model.machine import CLASSES
+from foresum.model.messages.tasks import Failed, Gather, Reduce, Scan
 from foresum.model.plan import Listing
-from foresum.model.tasks import Failed, Gather, Reduce, Scan
-from foresum.planner.reduction import ReduceStage, Reduction
+from foresum.planner.reduce.reduction import ReduceStage, Reduction
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.worker.work import Result
 from simulation.cluster import Cluster, table_of

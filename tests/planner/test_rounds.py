@@ -4,11 +4,11 @@ from unittest.mock import Mock
 
 from foresum.model.codec import ChunkSet
 from foresum.model.machine import UNTHROTTLED, Hello
-from foresum.model.synopsis import Pack
-from foresum.model.tasks import Failed, Read
+from foresum.model.messages.tasks import Failed, Read
+from foresum.model.synopses.synopsis import Pack
 from foresum.model.tuning import Tuning
-from foresum.planner.computations import Progress
-from foresum.planner.rounds import EstimationRounds
+from foresum.planner.compute.computations import Progress
+from foresum.planner.packs.rounds import EstimationRounds
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.pool import Pool
 

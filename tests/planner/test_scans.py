@@ -5,16 +5,16 @@ import pytest
 
 from foresum.estimate import Ranking
 from foresum.model.codec import ChunkSet
-from foresum.model.control import Conclude, Loss
 from foresum.model.machine import CLASSES, Hello
-from foresum.model.tasks import Failed, Held, Scanned
-from foresum.planner.sweep import Sweep
+from foresum.model.messages.control import Conclude, Loss
+from foresum.model.messages.tasks import Failed, Held, Scanned
+from foresum.planner.scans.sweep import Sweep
 from simulation.counting import Query
 from tests.planner.rig import KEY, Rig
 
 
 @pytest.mark.parametrize("exact_work", [0.0, 60.0])
-def test_a_worker_with_no_urgent_work_gets_the_unstarted_half_of_a_late_ones_grant(exact_work):
+def test_a_worker_with_no_urgent_work_gets_the_unstarted_half_of_a_late_ones_task(exact_work):
     rig = Rig(16, a="fast", b="fast").start()
     rig.exact_work = exact_work
     [mine], [theirs] = rig.assignments("a"), rig.assignments("b")

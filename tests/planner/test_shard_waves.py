@@ -8,10 +8,12 @@ from msgspec.structs import replace
 
 from foresum.estimate import Estimate
 from foresum.estimate.shards import Forecast, Prospect
-from foresum.model.shards import Facts, tabulate
+from foresum.model.messages.tasks import ShardsCounted
 from foresum.model.snapshot import Answer, Run
-from foresum.model.tasks import ShardsCounted
-from foresum.planner import computations, shard_routes, shard_waves
+from foresum.model.synopses.shards import Facts, tabulate
+from foresum.planner.compute import computations
+from foresum.planner.shards import routes as shard_routes
+from foresum.planner.shards import waves as shard_waves
 from tests.planner.rig import KEY
 from tests.planner.test_shards import ShardRig
 

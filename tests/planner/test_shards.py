@@ -7,11 +7,11 @@ from msgspec.structs import replace
 
 from foresum.estimate import Estimate
 from foresum.model.codec import ChunkSet
-from foresum.model.control import Conclude
-from foresum.model.shards import Facts, Sharding, Shards, Span, tabulate
+from foresum.model.messages.control import Conclude
+from foresum.model.messages.tasks import Assign, Failed, Measured, ShardRead, ShardsCounted
 from foresum.model.snapshot import Answer
-from foresum.model.synopsis import Synopsis
-from foresum.model.tasks import Assign, Failed, Measured, ShardRead, ShardsCounted
+from foresum.model.synopses.shards import Facts, Sharding, Shards, Span, tabulate
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.units import units_of
 from simulation.cluster import layer_of
 from simulation.counting import Cells, Query
@@ -49,8 +49,8 @@ class ShardRig(Rig):
 
     def scan_all(self):
         for name in self.planner.pool.machines:
-            for grant, chunks in enumerate(self.assignments(name)):
-                self.scanned(name, chunks, grant)
+            for task, chunks in enumerate(self.assignments(name)):
+                self.scanned(name, chunks, task)
 
     def require_exact(self):
         self.wait()

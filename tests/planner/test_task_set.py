@@ -6,7 +6,7 @@ import pytest
 
 from foresum.model.errors import ChunkError, QueryError
 from foresum.model.machine import CLASSES, Hello
-from foresum.model.tasks import Failed, Outcome, Report
+from foresum.model.messages.tasks import Failed, Outcome, Report
 from foresum.model.tuning import Tuning
 from foresum.scheduler import Dispatcher, Policy, Pool, TaskSet
 

@@ -7,8 +7,8 @@ import pytest
 from pyroaring import BitMap
 
 from foresum.model.codec import ChunkSet
-from foresum.planner.lineup import Lineup
-from foresum.planner.listing import Waves
+from foresum.planner.scans.lineup import Lineup
+from foresum.planner.scans.listing import Waves
 
 
 def scanned_and_wanted(most, first_wave, sharded=(), loses_shards=False):

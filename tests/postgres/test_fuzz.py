@@ -12,8 +12,8 @@ import foresum
 from foresum.gateway.postgres import types
 from foresum.gateway.postgres.messages import message
 from foresum.model.codec import encode
-from foresum.model.lexing import spell, statements
-from foresum.model.parameters import portable
+from foresum.model.sql.lexing import spell, statements
+from foresum.model.sql.parameters import portable
 
 SCALE = int(os.environ.get("FORESUM_FUZZ", "1"))
 OPENING = b"\0\3\0\0user\0ann\0options\0-c foresum.error=0.5\0\0"

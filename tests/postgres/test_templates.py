@@ -7,7 +7,7 @@ import pytest
 from psycopg import errors
 
 from foresum.gateway.postgres.templates import respelled
-from foresum.model.lexing import spell, statements
+from foresum.model.sql.lexing import spell, statements
 
 
 def test_a_time_range_gives_the_rows_of_its_literals_and_prunes_as_they_do(pg, db, true_answer):

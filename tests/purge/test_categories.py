@@ -6,13 +6,13 @@ import pytest
 
 import foresum
 from faults.decoding import files_with
-from foresum.coordinator.catalog import categories
-from foresum.coordinator.catalog.retyping import renewed
+from foresum.coordinator.catalog.uploads import categories
+from foresum.coordinator.catalog.uploads.retyping import renewed
 from foresum.engine import Engine
-from foresum.model.api import JobInfo
+from foresum.model.arrow.crossing import stored_types
 from foresum.model.codec import table_from_bytes, table_to_bytes
 from foresum.model.config import Limits
-from foresum.model.crossing import stored_types
+from foresum.model.messages.api import JobInfo
 
 ERASED = "z@erased.org"
 TIERS = ["low", ERASED, "mid", "high"]

@@ -13,12 +13,12 @@ from foresum.coordinator.jobs.repinning import Repinning
 from foresum.coordinator.purging.beginning import Beginning
 from foresum.coordinator.purging.clearing import blank_receipts
 from foresum.ledger import Record
-from foresum.model.access import Caller, Guard
+from foresum.model.catalog.access import Caller, Guard
+from foresum.model.catalog.entry import Entry, View, key_of
+from foresum.model.catalog.purge import PURGE_BEGUN, Purge, Removed, purge_key
 from foresum.model.codec import encode
-from foresum.model.entry import Entry, View, key_of
 from foresum.model.errors import Fenced, NotFound
 from foresum.model.job import Job, Progress, Request
-from foresum.model.purge import PURGE_BEGUN, Purge, Removed, purge_key
 
 
 @pytest.mark.parametrize(

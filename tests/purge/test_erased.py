@@ -12,9 +12,9 @@ import foresum
 from faults.decoding import files_with
 from foresum.coordinator.catalog.history import Histories
 from foresum.coordinator.purging import erasing
+from foresum.model.catalog.entry import Places
+from foresum.model.catalog.purge import History, Purge, Removed
 from foresum.model.codec import decode, encode
-from foresum.model.entry import Places
-from foresum.model.purge import History, Purge, Removed
 from foresum.tables import Findings, Listed
 from foresum.tables.erased import Screen, digests_of, folder_bar
 from foresum.tables.inspection import Group

@@ -9,13 +9,13 @@ from itertools import product
 import pyarrow as pa
 import pytest
 
-from foresum.coordinator.catalog.retyping import readable
+from foresum.coordinator.catalog.uploads.retyping import readable
 from foresum.coordinator.purging.rewriting import rewritten
 from foresum.engine import Engine
+from foresum.model.arrow.intervals import with_intervals
+from foresum.model.arrow.spelling import to_python
 from foresum.model.codec import table_from_bytes, table_to_bytes
 from foresum.model.errors import TableError
-from foresum.model.intervals import with_intervals
-from foresum.model.spelling import to_python
 
 ERASED = "erased-and-too-long-to-be-inline"
 WORDS = pa.array(["a", ERASED, None, "d" * 20])

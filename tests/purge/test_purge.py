@@ -148,7 +148,7 @@ def test_three_coordinators_under_load_with_one_of_them_and_a_worker_down(tmp_pa
 
 @pytest.fixture(scope="module")
 def lone():
-    tuning = Tuning(rollups=RollupTuning(least_layout_rows=1, total_budget=2))
+    tuning = Tuning(rollups=RollupTuning(least_sharded_rows=1, total_budget=2))
     with foresum.LocalCluster(workers=2, planners=1, tuning=tuning) as cluster:
         yield cluster
 

@@ -8,7 +8,7 @@ import foresum
 from foresum.cluster import operate
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.purging.cleaning import TICK
-from foresum.model.backup import LoadRecords
+from foresum.model.messages.backup import LoadRecords
 from tests.durability.test_restoring import patient, started
 from tests.purge.test_leftovers import ERASED, is_over, purge, put, stop
 from tests.waiting import eventually

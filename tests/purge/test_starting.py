@@ -6,9 +6,9 @@ import foresum
 from faults.decoding import files_with
 from foresum.coordinator.purging.clearing import strike_off
 from foresum.ledger import BARRIERS, Record
+from foresum.model.catalog.purge import Purge, Removed
+from foresum.model.catalog.versions import is_root
 from foresum.model.codec import decode, encode
-from foresum.model.purge import Purge, Removed
-from foresum.model.versions import is_root
 from tests.durability.test_cluster import paused
 from tests.purge.test_leftovers import ERASED, is_over, purge, put
 from tests.waiting import eventually

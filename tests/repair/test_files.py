@@ -14,7 +14,7 @@ import pytest
 import foresum
 from faults.decoding import files_with
 from foresum.model.errors import Unavailable
-from foresum.worker.replicas import hand_over
+from foresum.worker.sources.replicas import hand_over
 from tests.tables.rig import PLAIN, write
 from tests.waiting import eventually
 

@@ -4,7 +4,7 @@ from collections import Counter
 import pytest
 
 from foresum.model.machine import STANDARD_POOL
-from foresum.model.placement import Site, place_shards
+from foresum.model.synopses.placement import Site, place_shards
 
 
 def mixed(count, each_host=1):

@@ -8,11 +8,11 @@ import pytest
 from foresum.coordinator.catalog.health import count_short_shards
 from foresum.coordinator.repair import resharding, rounds
 from foresum.coordinator.repair.shards import ShardRepair
-from foresum.model.entry import Entry
+from foresum.model.catalog.entry import Entry
 from foresum.model.errors import DiskFull
 from foresum.model.pieces import FetchBackground
-from foresum.model.placement import Site
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.placement import Site
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.pieces import sinks
 from foresum.synopses.samples.calls import EndBuild, Keep
 from foresum.synopses.shards.building import calls

@@ -5,8 +5,8 @@ from collections import Counter
 from msgspec.structs import replace
 
 from foresum.coordinator.repair.reckoning import Pool, reckon
-from foresum.model.entry import Entry, Places
-from foresum.model.placement import Site
+from foresum.model.catalog.entry import Entry, Places
+from foresum.model.synopses.placement import Site
 from foresum.tables.replicas import piece_of, with_chunks
 from simulation.cluster import table_of
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from foresum import fold, scan
 from foresum.engine import quote
 from foresum.model.job import Request
-from foresum.model.rollup import WHOLE, Measure, Rollup
+from foresum.model.synopses.rollup import WHOLE, Measure, Rollup
 from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.synopses import kinds

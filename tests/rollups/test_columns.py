@@ -3,7 +3,7 @@
 import pytest
 
 from foresum.model.codec import ChunkSet
-from foresum.model.synopsis import Pack
+from foresum.model.synopses.synopsis import Pack
 from foresum.synopses import local
 from foresum.synopses.carrying import carry_over
 from foresum.synopses.samples.update import compact

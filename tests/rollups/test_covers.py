@@ -11,9 +11,9 @@ from foresum.bench.calibration_job import Rehearsal
 from foresum.bench.oracle import is_same
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Job, Request
-from foresum.model.tasks import CoverRead
+from foresum.model.messages.tasks import CoverRead
 from foresum.model.tuning import PlannerTuning, Tuning
-from foresum.planner import checkpoint
+from foresum.planner.compute import checkpoint
 from foresum.planner.inputs import Source
 
 SEASON = f"SELECT sum(price) AS s FROM events WHERE shop = {shops.SEASONAL} AND score > 0.1"

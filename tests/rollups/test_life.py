@@ -2,7 +2,7 @@
 
 import pytest
 
-from foresum.model.rollup import Measure, Rollup
+from foresum.model.synopses.rollup import Measure, Rollup
 from foresum.synopses import kinds
 from foresum.synopses.rollups.spans import packs_by_rollup
 from tests.rollups.rig import COLUMNS, ROWS

@@ -2,7 +2,7 @@
 
 from unittest.mock import Mock
 
-from foresum.model.rollup import Measure
+from foresum.model.synopses.rollup import Measure
 from foresum.synopses.rollups.survey import Survey
 from tests.rollups.rig import MEASURES
 

@@ -4,7 +4,7 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from foresum.model.shards import Sharding, Shards, Span
+from foresum.model.synopses.shards import Sharding, Shards, Span
 from foresum.synopses.bids import Inquiry
 from foresum.synopses.shards.access import undercut
 from tests.rollups.rig import Rig

@@ -5,7 +5,7 @@ from pathlib import Path
 import pyarrow as pa
 
 from foresum.engine import Engine, literal
-from foresum.model.synopsis import Pack, Synopsis
+from foresum.model.synopses.synopsis import Pack, Synopsis
 from foresum.model.table import Table
 from foresum.scan.source import ChunkSource
 from foresum.synopses.local import build_here

@@ -6,10 +6,10 @@ from msgspec.structs import replace
 
 from foresum.model import shortcuts
 from foresum.model.codec import ChunkSet
-from foresum.model.excerpt import KEYS, Extremes, Hashing, KeySample
 from foresum.model.plan import Aggregate
-from foresum.model.rollup import WHOLE, Rollup
-from foresum.model.synopsis import Recipe
+from foresum.model.synopses.excerpt import KEYS, Extremes, Hashing, KeySample
+from foresum.model.synopses.rollup import WHOLE, Rollup
+from foresum.model.synopses.synopsis import Recipe
 from foresum.scan.source import ChunkSource
 from foresum.synopses import bundles, kinds
 from foresum.synopses.excerpts.keys import hash_check

@@ -3,8 +3,8 @@
 import pytest
 
 from foresum import native
-from foresum.model.excerpt import EDGE, KEY, KEYS, Extremes, Hashing, KeySample
-from foresum.model.synopsis import Pack
+from foresum.model.synopses.excerpt import EDGE, KEY, KEYS, Extremes, Hashing, KeySample
+from foresum.model.synopses.synopsis import Pack
 from foresum.model.tuning import RollupTuning
 from foresum.scan import pieces
 from foresum.scan.source import ChunkSource

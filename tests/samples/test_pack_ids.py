@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Logged
 from foresum.synopses.lifecycle import trusted
 from foresum.synopses.samples.layers import order_of

@@ -12,8 +12,8 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog import assigning, holding
-from foresum.coordinator.catalog import sampling as coordinator
+from foresum.coordinator.catalog.builds import assigning, holding
+from foresum.coordinator.catalog.builds import sampling as coordinator
 from foresum.coordinator.workers import Workers
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
@@ -25,10 +25,10 @@ from foresum.synopses.lifecycle import Wanted
 from foresum.synopses.samples import PackStore, calls, staging
 from foresum.synopses.samples.layers import chunks_of
 from foresum.wire import Ping, dial, listen
-from foresum.worker import building as sampling
-from foresum.worker.builds import Builds
-from foresum.worker.packs import Holder
-from foresum.worker.pieces import WorkerPieces
+from foresum.worker.builds import synopses as sampling
+from foresum.worker.builds.registry import Builds
+from foresum.worker.storage.packs import Holder
+from foresum.worker.storage.pieces import WorkerPieces
 from tests.durability.rig import until
 from tests.samples.lab import SMALL, assert_whole, down_to
 

@@ -9,18 +9,18 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs, LocalBlobStore
-from foresum.coordinator.catalog import upkeep
+from foresum.coordinator.catalog.builds import upkeep
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.repair import packs as repairing
 from foresum.coordinator.repair import rounds
 from foresum.coordinator.repair.rehoming import Pool, moves_for
 from foresum.ledger import MemoryLedger
+from foresum.model.catalog.entry import Entry
 from foresum.model.codec import ChunkSet
-from foresum.model.entry import Entry
 from foresum.model.errors import DiskFull, NotFound
 from foresum.model.pieces import FetchShared
-from foresum.model.placement import Site
-from foresum.model.synopsis import Pack, Synopsis
+from foresum.model.synopses.placement import Site
+from foresum.model.synopses.synopsis import Pack, Synopsis
 from foresum.pieces import sinks
 from foresum.synopses.samples import calls
 from tests.samples.test_pool import pool  # noqa: F401

@@ -9,7 +9,7 @@ from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import NotFound
 from foresum.model.machine import STANDARD_POOL
-from foresum.model.synopsis import Pack
+from foresum.model.synopses.synopsis import Pack
 from foresum.synopses.samples import PackStore, holders
 
 

@@ -9,8 +9,8 @@ from foresum import fold
 from foresum.fold.state import SPARED
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
-from foresum.model.shards import SPREAD, Sharding, segment_id
 from foresum.model.snapshot import Run
+from foresum.model.synopses.shards import SPREAD, Sharding, segment_id
 from foresum.scan.pieces import Entries
 from foresum.synopses.shards import dealing, segments
 from tests.scan.test_kernel import Events

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
-from foresum.model.shards import Extent
+from foresum.model.synopses.shards import Extent
 from foresum.scan.decode import Unsupported
 from foresum.synopses.shards import segments
 from tests.scan.files import random_table

@@ -10,7 +10,7 @@ import pytest
 from foresum import fold
 from foresum.executors import Executors
 from foresum.model.codec import ChunkSet
-from foresum.model.tasks import Brief, Gather, ShardRead
+from foresum.model.messages.tasks import Gather, JobSpec, ShardRead
 from foresum.model.units import units_of
 from foresum.native.library import libraries
 from foresum.synopses.samples.loan import PackLoan
@@ -30,9 +30,9 @@ class Worker(Sharded):
         task = ShardRead(
             "g", self.spans, self.chunks, self.shards, "k", **{"inline_rows": 10**6} | fields
         )
-        brief = Brief("", 0.0, self.plan(SQL), self.table.layout, {}, 1)
+        spec = JobSpec("", 0.0, self.plan(SQL), self.table.layout, {}, 1)
         self.context = Context("w", self.packs.parent, 512, self.source, PackLoan())
-        self.order = Order("job", brief, task, Inputs({}, []))
+        self.order = Order("job", spec, task, Inputs({}, []))
 
     def read(self, **fields):
         self.prepare(**fields)

@@ -5,9 +5,9 @@ from collections import Counter
 import numpy as np
 import pyarrow as pa
 
-from foresum.model.excerpt import Use
-from foresum.model.rollup import Demand
-from foresum.model.shards import SPREAD, Footprint
+from foresum.model.synopses.excerpt import Use
+from foresum.model.synopses.rollup import Demand
+from foresum.model.synopses.shards import SPREAD, Footprint
 from foresum.model.tuning import RollupTuning
 from foresum.scan.pieces import Entries
 from foresum.scan.source import ChunkSource
@@ -28,7 +28,7 @@ VISITS = """n, TIMESTAMP '2026-10-22' + to_seconds(n * 9) AS ts,
     ((hash(n + 3) % 99999) / 100 - 200)::DECIMAL(12, 2) AS price,
     CASE n WHEN 77 THEN 'inf'::DOUBLE WHEN 99 THEN 'nan'
         ELSE hash(n + 4) % 2001 / 7 - 140 END AS score"""
-TUNING = {"least_layout_rows": 0, "least_shards": 8, "total_budget": 100, "budget": 0}
+TUNING = {"least_sharded_rows": 0, "least_shards": 8, "total_budget": 100, "budget": 0}
 
 
 def wanted(jobs=None, **tuning):

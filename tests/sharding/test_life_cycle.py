@@ -73,7 +73,7 @@ def test_other_tables_get_a_key_by_its_values_or_none(tmp_path, columns, key):
 
 def test_there_are_none_without_rollups_or_room_or_rows(rig):
     assert rig.build().shards is None
-    assert rig.update(least_layout_rows=10**6) is None
+    assert rig.update(least_sharded_rows=10**6) is None
     assert rig.update(total_budget=0) is None
 
 

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog import assigning, dealing, holding, sampling, upkeep
+from foresum.coordinator.catalog.builds import assigning, dealing, holding, sampling, upkeep
 from foresum.model.errors import DiskFull, OutOfMemory
 from foresum.model.pieces import FetchBackground
 from foresum.synopses.samples.calls import ReadChunk, Stock, TakeStock
@@ -36,8 +36,8 @@ class Pool(test_pool.Pool):
 async def pool(tmp_path, monkeypatch):
     for module in (assigning, sampling):
         monkeypatch.setattr(module, "NO_WORKER_SECONDS", 0.3)
-    monkeypatch.setattr("foresum.worker.sharding.FETCH_TRIES", 1)
-    monkeypatch.setattr("foresum.worker.sharding.SILENT_SECONDS", 3.0)
+    monkeypatch.setattr("foresum.worker.builds.sharding.FETCH_TRIES", 1)
+    monkeypatch.setattr("foresum.worker.builds.sharding.SILENT_SECONDS", 3.0)
     monkeypatch.setattr(dealing, "PARCEL_ROWS", ROWS)
     pool = Pool(Rig(tmp_path, 4), tmp_path / "pool")
     for name in "abcd":

@@ -8,8 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
-from foresum.model.shards import Sharding, heavy_list, marks_in
-from foresum.model.slices import KeySlice
+from foresum.model.synopses.shards import Sharding, heavy_list, marks_in
+from foresum.model.synopses.slices import KeySlice
 from foresum.model.table import Column
 from foresum.synopses.local import build_here
 from foresum.synopses.shards import census, dealing, segments

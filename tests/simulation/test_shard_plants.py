@@ -2,8 +2,8 @@
 
 import pytest
 
-from foresum.planner.scouting import Scouting
-from foresum.planner.shards import ShardReads
+from foresum.planner.shards.reads import ShardReads
+from foresum.planner.shards.scouting import Scouting
 from simulation.plants import Plant
 from simulation.schedule import play
 

@@ -11,7 +11,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
 from foresum.model.job import Request
 from foresum.plan import compile_query
-from foresum.planner import scripts
+from foresum.planner.composite import scripts
 from foresum.scan.source import ChunkSource
 from foresum.sql import table_names
 from tests.plan.runner import Runner

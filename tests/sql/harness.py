@@ -8,8 +8,8 @@ from foresum import fold, scan, tables
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
-from foresum.model.parameters import portable
 from foresum.model.plan import Plan
+from foresum.model.sql.parameters import portable
 from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.sql import prune

@@ -3,9 +3,9 @@
 import pytest
 
 from foresum.model.job import Request
-from foresum.model.statements import read_statement
+from foresum.model.sql.statements import read_statement
 from foresum.plan.staging.cutter import cut_up
-from foresum.planner import scripts
+from foresum.planner.composite import scripts
 from tests.differential.nested import LARGE, write_tables
 from tests.sql.desk import Desk
 from tests.sql.messy import difference

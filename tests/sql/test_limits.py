@@ -9,7 +9,7 @@ import pytest
 
 from foresum.engine import Engine
 from foresum.model.job import Request
-from foresum.model.synopsis import Recipe
+from foresum.model.synopses.synopsis import Recipe
 from foresum.model.table import Column, Layout
 from foresum.plan import compile_query
 from foresum.sql import Limits, limits, prune

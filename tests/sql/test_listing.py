@@ -7,7 +7,7 @@ import pytest
 from foresum import fold, scan
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
-from foresum.model.tasks import Held
+from foresum.model.messages.tasks import Held
 from foresum.sql.pruning.listing import Contest
 
 SORT_KEYS = ["id", "ts", "tz", "day", "country", "n", "big", "wild", "ratio", "cash", "won", "geo"]

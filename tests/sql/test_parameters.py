@@ -18,7 +18,7 @@ from foresum.cli import main
 from foresum.model.codec import decode, encode
 from foresum.model.errors import QueryError
 from foresum.model.job import Request
-from foresum.model.parameters import Typed, portable
+from foresum.model.sql.parameters import Typed, portable
 
 EAST = dt.timezone(dt.timedelta(hours=5, minutes=30))
 SHOW = "SELECT typeof($1) AS kind, $1::VARCHAR AS text, count(*) FROM events"

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 
 from foresum.model.errors import QueryError
-from foresum.model.synopsis import Recipe
+from foresum.model.synopses.synopsis import Recipe
 from foresum.sql import limits
 from tests.samples.oracle import weight_sql
 from tests.sql.generate import Writer

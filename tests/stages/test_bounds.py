@@ -9,13 +9,13 @@ import pytest
 from msgspec import structs
 
 from foresum.engine import Engine
-from foresum.estimate.composing import Part, Unbounded, compose, demands_of
+from foresum.estimate.composing import StageAnswer, Unbounded, compose, demands_of
 from foresum.model.job import Request
 from foresum.model.snapshot import Answer
 from foresum.model.table import Column, Layout
 from foresum.plan import compile_query
 from foresum.plan.staging.cutter import cut_up
-from foresum.planner import scripts
+from foresum.planner.composite import scripts
 from tests.waiting import eventually
 
 ENGINE = Engine()
@@ -29,7 +29,7 @@ def part(rows, unseen=0.0, headline=None):
         zip(("v1", "lo1", "hi1"), values, strict=True)
     )
     headline = list(range(len(rows))) if headline is None else headline
-    return Part(Answer(pa.table(cells), headline, True, unseen=unseen), [1])
+    return StageAnswer(Answer(pa.table(cells), headline, True, unseen=unseen), [1])
 
 
 def named(sql):
@@ -134,7 +134,7 @@ def test_stars_and_lateral_joins_that_touch_no_estimate_are_ready(sql):
 
 def doubted(rows):
     """Its first row may yet leave."""
-    return Part(structs.replace(part(rows).answer, in_doubt=[0]), [1])
+    return StageAnswer(structs.replace(part(rows).answer, in_doubt=[0]), [1])
 
 
 @pytest.mark.parametrize(
@@ -196,7 +196,7 @@ def test_a_doubtful_row_is_known_only_by_all_the_keys_of_its_stage(keys, is_read
     layout = Layout("parquet", columns)
     question = scripts.Question(Request(sql), 0.0, {"t": layout}, {})
     course = scripts.course_of(ENGINE, question, {})
-    total = Part(Answer(pa.table({"v0": [2.0], "lo0": [2.0], "hi0": [2.0]}), [0], True), [0])
+    total = StageAnswer(Answer(pa.table({"v0": [2.0], "lo0": [2.0], "hi0": [2.0]}), [0], True), [0])
     stages = zip(course.script.stages, course.plans, strict=True)
     parts = {stage.name: doubted({"x": B["x"]}) if plan.keys else total for stage, plan in stages}
     assert scripts.early_answer(ENGINE, question, course, {}, parts).ready == is_ready

@@ -58,6 +58,6 @@ def test_a_held_job_has_a_clock_and_counts_for_its_user(cluster, hold):
 
 
 def test_the_commands_words():
-    now = foresum.model.outlook.Outlook(7.2, 0.000123, 11.5, 6)
+    now = foresum.model.messages.outlook.Outlook(7.2, 0.000123, 11.5, 6)
     assert present.outlook(now) == "7 s so far, about 12 s left, 0.00012 credits, behind 6 jobs"
     assert present.margin(100, 100, 168) == "100 to 168"

@@ -8,7 +8,7 @@ import pytest
 from foresum import tables
 from foresum.engine import Engine
 from foresum.model.job import Request
-from foresum.planner import routing, scripts
+from foresum.planner.composite import routing, scripts
 
 TWICE = "WITH g AS (SELECT {0} AS k, count(*) AS n FROM hits {1} GROUP BY 1 {2}) "
 TWICE += "SELECT count(*) AS n FROM g WHERE n = (SELECT max(n) FROM g)"

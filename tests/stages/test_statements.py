@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 
 from foresum.model.errors import QueryError
-from foresum.model.statements import Change, Statement, read_statement
+from foresum.model.sql.statements import Change, Statement, read_statement
 from foresum.sql import table_names
 
 

@@ -5,7 +5,7 @@ import pytest
 
 import foresum
 from foresum.engine import Engine, literal
-from foresum.model.crossing import as_stored
+from foresum.model.arrow.crossing import as_stored
 from foresum.model.errors import QueryError
 
 VALUES = [

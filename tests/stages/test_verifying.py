@@ -3,7 +3,7 @@
 import pytest
 
 import foresum
-from foresum.planner import scripts
+from foresum.planner.composite import scripts
 
 
 def test_an_earlier_releases_stages_are_not_called_faulty(db, monkeypatch):

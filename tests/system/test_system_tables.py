@@ -13,7 +13,7 @@ import foresum
 from foresum.cli import main
 from foresum.cluster import certificates
 from foresum.gateway import tokens
-from foresum.model.system import SCHEMAS
+from foresum.model.catalog.system import SCHEMAS
 from tests.waiting import eventually
 
 MANUAL = Path(__file__).parents[2] / "docs/system-tables.md"

@@ -1,4 +1,4 @@
-"""Errands on workers that only sleep, through the scheduler of jobs' scans."""
+"""Remote tasks on workers that only sleep, through the scheduler of jobs' scans."""
 
 import asyncio
 from collections import Counter
@@ -6,8 +6,8 @@ from functools import partial
 
 import pytest
 
-from foresum.coordinator.catalog import assigning
-from foresum.coordinator.catalog.assigning import Errand, Lane, assign
+from foresum.coordinator.catalog.builds import assigning
+from foresum.coordinator.catalog.builds.assigning import Lane, RemoteTask, assign
 from foresum.coordinator.workers import Worker
 from foresum.model.errors import ChunkError, Unavailable
 from foresum.model.machine import UNTHROTTLED, Hello
@@ -21,7 +21,7 @@ def pool(monkeypatch):
 
 
 async def play(pool, count, faults={}, **options):  # noqa: B006
-    """A fault is an error to raise, or the seconds to take. Gives the errands, and who did each."""
+    """A fault is an error to raise, or the seconds to take. Gives the tasks, and who did each."""
 
     async def run(number, worker):
         if isinstance(fault := faults.get(worker.hello.name, 0.005), Exception):
@@ -29,16 +29,16 @@ async def play(pool, count, faults={}, **options):  # noqa: B006
         await asyncio.sleep(fault)
         doers.setdefault(number, worker.hello.name)
 
-    doers, errands = {}, [Errand(partial(run, n), seconds=0.005, **options) for n in range(count)]
-    await asyncio.wait_for(assign(errands, lambda: pool), 30)
-    return errands, Counter(doers.values())
+    doers, tasks = {}, [RemoteTask(partial(run, n), seconds=0.005, **options) for n in range(count)]
+    await asyncio.wait_for(assign(tasks, lambda: pool), 30)
+    return tasks, Counter(doers.values())
 
 
 @pytest.mark.parametrize("options", [{}, {"only": "abc"}, {"best": "a"}])
 @pytest.mark.parametrize("fault", [3600, Unavailable("disk full"), ChunkError("bad copy")])
-async def test_one_bad_worker_costs_no_errand(pool, fault, options):
-    errands, done = await play(pool, 40, {"a": fault}, **options)
-    assert done.total() == 40 and "a" not in done and not any(e.error for e in errands)
+async def test_one_bad_worker_costs_no_task(pool, fault, options):
+    tasks, done = await play(pool, 40, {"a": fault}, **options)
+    assert done.total() == 40 and "a" not in done and not any(e.error for e in tasks)
 
 
 async def test_a_slow_worker_does_less(pool):
@@ -46,7 +46,7 @@ async def test_a_slow_worker_does_less(pool):
     assert done.total() == 200 and done["a"] < 20
 
 
-async def test_errands_stay_with_the_worker_that_is_best_for_them(pool, monkeypatch):
+async def test_tasks_stay_with_the_worker_that_is_best_for_them(pool, monkeypatch):
     monkeypatch.setattr(assigning, "STUCK_SECONDS", 60)
     assert (await play(pool, 40, best="b"))[1] == {"b": 40}
 
@@ -60,15 +60,15 @@ async def test_a_worker_that_misses_pings_is_asked_only_what_no_other_can_do(poo
 
 @pytest.mark.parametrize("only", ["", "ab"])
 @pytest.mark.parametrize("error", [Unavailable("storage is down"), ChunkError("damaged")])
-async def test_an_errand_that_fails_everywhere_has_the_error(pool, error, only):
-    errands, _ = await play(pool, 3, dict.fromkeys(pool, error), only=only)
-    assert [errand.error for errand in errands] == [error] * 3
+async def test_a_task_that_fails_everywhere_has_the_error(pool, error, only):
+    tasks, _ = await play(pool, 3, dict.fromkeys(pool, error), only=only)
+    assert [task.error for task in tasks] == [error] * 3
 
 
-async def test_errands_whose_workers_are_gone_are_given_up(pool):
+async def test_tasks_whose_workers_are_gone_are_given_up(pool):
     asyncio.get_running_loop().call_later(0.1, pool.pop, "a")
-    errands, _ = await play(pool, 3, {"a": 3600}, only="a")
-    assert all(isinstance(errand.error, Unavailable) for errand in errands)
+    tasks, _ = await play(pool, 3, {"a": 3600}, only="a")
+    assert all(isinstance(task.error, Unavailable) for task in tasks)
 
 
 async def test_a_worker_takes_two_of_a_lanes_calls_at_once(pool):
@@ -83,18 +83,18 @@ async def test_a_worker_takes_two_of_a_lanes_calls_at_once(pool):
 
     lane, steps, running, most, batches = Lane({}), [], [], [], []
     for step in range(3):
-        errands = [Errand(partial(run, step)) for _ in range(5)]
-        batches.append(assign(errands, lambda: {"a": pool["a"]}, lane=lane.at(0, step)))
+        tasks = [RemoteTask(partial(run, step)) for _ in range(5)]
+        batches.append(assign(tasks, lambda: {"a": pool["a"]}, lane=lane.at(0, step)))
     await asyncio.gather(*batches)
     assert max(most) == 2 and len(steps) == 15
 
 
-async def test_idle_workers_take_over_a_lanes_long_errands(pool, monkeypatch):
+async def test_idle_workers_take_over_a_lanes_long_tasks(pool, monkeypatch):
     async def run(worker):
         await asyncio.sleep(3600 * (worker.hello.name == "a"))
 
     for name, value in ("LONG_SECONDS", 0), ("STUCK_SECONDS", 3600), ("LANE_PATIENCE", 10**6):
         monkeypatch.setattr(assigning, name, value)
-    errands = [Errand(run, best="a", seconds=0.005) for _ in range(6)]
-    await asyncio.wait_for(assign(errands, lambda: pool, lane=Lane({}).at(0)), 30)
-    assert not any(errand.error for errand in errands)
+    tasks = [RemoteTask(run, best="a", seconds=0.005) for _ in range(6)]
+    await asyncio.wait_for(assign(tasks, lambda: pool, lane=Lane({}).at(0)), 30)
+    assert not any(task.error for task in tasks)

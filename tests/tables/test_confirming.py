@@ -6,10 +6,12 @@ from itertools import count
 
 import pytest
 
-from foresum.tables import Listed, listing, storage
-from foresum.tables.confirming import Listings, Stirs, apply
+from foresum.tables import Listed
 from foresum.tables.inspection import CLOCK_TICK
-from foresum.tables.watching import TORN, Watch
+from foresum.tables.sources import listing
+from foresum.tables.sources.confirming import Listings, Stirs, apply
+from foresum.tables.sources.watching import TORN, Watch
+from foresum.tables.stores import storage
 from tests.tables.test_watching import Caller, put
 from tests.waiting import eventually
 

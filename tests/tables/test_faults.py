@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from foresum.model.errors import ChunkError, QueryError, TableError
-from foresum.tables import storage
+from foresum.tables.stores import storage
 from tests.tables.rig import PLAIN, SOURCE, add, ask, flip, write
 
 ROWS = 100_000

@@ -12,8 +12,8 @@ import pytest
 import foresum
 from faults.inject import paused
 from foresum.blobs.local import BlobReader
+from foresum.model.catalog.versions import load
 from foresum.model.table import Table
-from foresum.model.versions import load
 from tests.tables.disks import unmount
 from tests.tables.rig import PLAIN, write
 from tests.tables.test_freshness import answer

@@ -10,8 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.lookups import Lookups
+from foresum.model.catalog.entry import Entry
 from foresum.model.codec import ChunkSet
-from foresum.model.entry import Entry
 from tests.tables.rig import write
 
 

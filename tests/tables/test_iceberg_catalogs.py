@@ -11,8 +11,8 @@ from pyiceberg import catalog as catalogs
 from pyiceberg.io.pyarrow import PyArrowFileIO
 
 from foresum.model.errors import TableError, Unavailable
-from foresum.tables import s3
 from foresum.tables.lakes.iceberg import _catalog
+from foresum.tables.stores import s3
 from tests.tables.rig import add
 from tests.tables.test_lakes import catalog, iceberg, read, rows
 

@@ -13,8 +13,9 @@ import pytest
 from deltalake import write_deltalake
 
 from foresum.model.errors import TableError, Unavailable
-from foresum.tables import list_files, s3
+from foresum.tables import list_files
 from foresum.tables.lakes.finding import Source
+from foresum.tables.stores import s3
 from tests.tables.rig import add, write
 from tests.tables.test_lakes import catalog_in, hinted, iceberg, read, rows
 

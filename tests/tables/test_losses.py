@@ -10,10 +10,10 @@ from pyroaring import BitMap
 import foresum
 from foresum.coordinator.jobs.moving import MOST_MOVES, Moves
 from foresum.model.config import Limits
-from foresum.model.control import Loss
 from foresum.model.job import Job, Request
+from foresum.model.messages.control import Loss
 from foresum.model.table import Chunk
-from foresum.planner.sweep import RACING_MOVES, Sweep
+from foresum.planner.scans.sweep import RACING_MOVES, Sweep
 from tests.tables.rig import write
 from tests.tables.test_moving import ROWS, db, doomed, last_worker_down, name
 from tests.waiting import eventually

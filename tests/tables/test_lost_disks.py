@@ -7,12 +7,13 @@ import psutil
 import pytest
 
 import foresum
-from foresum.coordinator.catalog import losses, surveying
-from foresum.coordinator.catalog.looking import Looker, Looks
-from foresum.model.entry import Places
-from foresum.tables import SHARED, Listed, mounts
-from foresum.tables.mounts import TOP, CheckFolders, FindFilled, check_folders, find_filled
-from foresum.tables.watching import Look, Seen
+from foresum.coordinator.catalog.sources import losses, surveying
+from foresum.coordinator.catalog.sources.looking import Looker, Looks
+from foresum.model.catalog.entry import Places
+from foresum.tables import SHARED, Listed
+from foresum.tables.sources import mounts
+from foresum.tables.sources.mounts import TOP, CheckFolders, FindFilled, check_folders, find_filled
+from foresum.tables.sources.watching import Look, Seen
 from tests.tables.disks import unmount
 from tests.tables.rig import write
 from tests.tables.test_freshness import answer

@@ -12,7 +12,8 @@ from pyiceberg import types
 
 import foresum
 from foresum.model.errors import ChunkError, TableError
-from foresum.tables import list_files, misreading, s3
+from foresum.tables import list_files, misreading
+from foresum.tables.stores import s3
 from tests.tables.rig import add, ask, contents, summary, table_of, write
 from tests.tables.test_lakes import catalog_in, hinted, iceberg, read, rows
 

@@ -20,14 +20,14 @@ import urllib3
 from msgspec.structs import replace
 
 import foresum
-from foresum.coordinator.catalog.following import Following
+from foresum.coordinator.catalog.sources.following import Following
 from foresum.coordinator.jobs.moving import resumable
+from foresum.model.catalog.entry import Entry
 from foresum.model.codec import ChunkSet
-from foresum.model.entry import Entry
 from foresum.model.errors import ChunkError, Unavailable
 from foresum.model.job import Job, Request
 from foresum.model.snapshot import Answer, Manifest, Run
-from foresum.planner.rollups import MOST_CHECKED
+from foresum.planner.packs.rollups import MOST_CHECKED
 from tests.tables.rig import write
 from tests.waiting import eventually
 

@@ -9,14 +9,14 @@ import pyarrow as pa
 import pytest
 
 from foresum.client.uploading import rows_of
-from foresum.coordinator.catalog.follower import Follower
 from foresum.coordinator.catalog.receipts import Call
+from foresum.coordinator.catalog.sources.follower import Follower
 from foresum.coordinator.catalog.upgrading import Upgrades
 from foresum.coordinator.workers import Workers
+from foresum.model.arrow.crossing import as_stored
+from foresum.model.catalog.entry import Entry
 from foresum.model.codec import table_from_bytes, table_to_bytes
-from foresum.model.crossing import as_stored
-from foresum.model.entry import Entry
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.synopsis import Synopsis
 from tests.durability.rig import until
 from tests.tables.rig import add, write
 from tests.tables.test_misreading import as_of_the_last_release

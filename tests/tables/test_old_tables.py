@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 import foresum
-from foresum.tables import listing
+from foresum.tables.sources import listing
 from tests.tables.rig import write
 from tests.tables.test_proving import falsify
 

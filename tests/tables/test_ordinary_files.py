@@ -9,8 +9,9 @@ import pytest
 
 import foresum
 from foresum.model.errors import TableError
-from foresum.tables import Survey, list_files, s3
+from foresum.tables import Survey, list_files
 from foresum.tables.inspection import inspect
+from foresum.tables.stores import s3
 from tests.tables.rig import add, contents, table_of, types, write
 
 

@@ -4,14 +4,14 @@ import asyncio
 import time
 from unittest.mock import AsyncMock, Mock
 
-from foresum.coordinator.catalog import follower, surveying
-from foresum.coordinator.catalog.following import Following
-from foresum.coordinator.catalog.looking import Looker
+from foresum.coordinator.catalog.sources import follower, surveying
+from foresum.coordinator.catalog.sources.following import Following
+from foresum.coordinator.catalog.sources.looking import Looker
 from foresum.coordinator.catalog.upgrading import Upgrades
-from foresum.model.entry import Entry, Places
+from foresum.model.catalog.entry import Entry, Places
 from foresum.tables import SHARED
-from foresum.tables.unfinished import CLOSED_SECONDS
-from foresum.tables.watching import Seen
+from foresum.tables.sources.unfinished import CLOSED_SECONDS
+from foresum.tables.sources.watching import Seen
 
 
 async def test_the_first_job_after_an_outage_has_the_files_checked(monkeypatch):

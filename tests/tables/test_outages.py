@@ -14,7 +14,8 @@ import pytest
 
 import foresum
 from foresum.model.errors import ChunkError, QueryError, TableError, Unavailable
-from foresum.tables import listing, storage
+from foresum.tables.sources import listing
+from foresum.tables.stores import storage
 from tests.tables.rig import SOURCE, add, ask, write
 from tests.waiting import eventually
 
@@ -96,7 +97,7 @@ def test_adding_a_table_waits_out_an_outage(s3):
 
 
 def test_a_download_that_stalls_is_dropped(engine, s3, monkeypatch):
-    monkeypatch.setattr("foresum.tables.s3.STALL_SECONDS", 1.0)
+    monkeypatch.setattr("foresum.tables.stores.s3.STALL_SECONDS", 1.0)
     table = add(engine, URL)
     s3.is_flowing.clear()
     with pytest.raises(Unavailable, match=URL):

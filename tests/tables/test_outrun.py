@@ -8,13 +8,13 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.follower import Follower
-from foresum.coordinator.catalog.looking import Looks, has_overtaken
-from foresum.coordinator.catalog.refreshing import Refresher
-from foresum.model.entry import Entry, Places
+from foresum.coordinator.catalog.sources.follower import Follower
+from foresum.coordinator.catalog.sources.looking import Looks, has_overtaken
+from foresum.coordinator.catalog.sources.refreshing import Refresher
+from foresum.model.catalog.entry import Entry, Places
 from foresum.model.table import Chunk, Layout, Table
 from foresum.tables import SHARED, Listed, summaries
-from foresum.tables.watching import TORN, Seen
+from foresum.tables.sources.watching import TORN, Seen
 
 
 def table_with(paths):

@@ -10,14 +10,16 @@ import pyarrow as pa
 import pytest
 
 import foresum
-from foresum.coordinator.catalog import upkeep
-from foresum.coordinator.catalog.crew import Troubles
+from foresum.coordinator.catalog.builds import upkeep
+from foresum.coordinator.catalog.builds.crew import Troubles
 from foresum.model.errors import ChunkError, JobStopped, TableError, Unavailable
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.synopses import witness
 from foresum.synopses.reading import read_chunk
 from foresum.synopses.samples.calls import Reading
-from foresum.tables import Survey, proving, storage
+from foresum.tables import Survey
+from foresum.tables.parquet import proving
+from foresum.tables.stores import storage
 from tests.tables.rig import PLAIN, SOURCE, add, ask, flip, summary, write
 from tests.tables.test_freshness import answer
 from tests.tables.test_lakes import catalog_in, commit_file, hinted, iceberg, rows

@@ -17,7 +17,7 @@ from benchmarks.seaweed import Proxy, environment, put, seaweed
 from foresum import native
 from foresum.model.errors import ChunkError, TableError
 from foresum.scan import decode
-from foresum.tables import downloads, s3
+from foresum.tables.stores import downloads, s3
 from tests.tables.rig import PLAIN, SOURCE, add, ask, contents, summary
 from tests.waiting import eventually
 

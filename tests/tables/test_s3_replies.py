@@ -18,8 +18,8 @@ from botocore.credentials import Credentials
 
 import foresum
 from foresum.model.errors import ChunkError, TableError, Unavailable
-from foresum.tables import s3
-from foresum.tables.s3_client import signed
+from foresum.tables.stores import s3
+from foresum.tables.stores.s3_client import signed
 from tests.tables.rig import PLAIN, add, ask, write
 
 URL, ROWS = "s3://logs/a.parquet", 60_000

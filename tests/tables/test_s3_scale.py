@@ -8,7 +8,8 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 
 from foresum.model.errors import TableError
-from foresum.tables import list_files, s3
+from foresum.tables import list_files
+from foresum.tables.stores import s3
 from tests.tables.rig import add, write
 from tests.tables.test_lakes import rows
 from tests.tables.test_logs import Bucket, bucket, lister  # noqa: F401 (a fixture)

@@ -12,11 +12,11 @@ from foresum.blobs.versions import Versions
 from foresum.coordinator import retention
 from foresum.executors.known import Known
 from foresum.ledger import MemoryLedger
-from foresum.model import versions
+from foresum.model.catalog import versions
+from foresum.model.catalog.entry import Entry
 from foresum.model.codec import ChunkSet
 from foresum.model.config import Limits
-from foresum.model.entry import Entry
-from foresum.model.synopsis import Pack, Synopsis
+from foresum.model.synopses.synopsis import Pack, Synopsis
 from foresum.model.table import Chunk, Column, Layout, Table
 from foresum.tables import SHARED, Survey, amending, inspect, list_files
 from tests.durability.rig import Node

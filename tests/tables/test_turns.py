@@ -9,18 +9,19 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs, LocalBlobStore
-from foresum.coordinator.catalog import pausing, receipts
+from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.receipts import Call, Receipt
 from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.catalog.sources import pausing
 from foresum.coordinator.jobs.changing import assume_waiting
 from foresum.coordinator.workers import Workers
 from foresum.ledger import Change, Mirror, SqliteLedger
-from foresum.model.access import Caller
-from foresum.model.api import NO_WAIVER, NewTable
+from foresum.model.catalog.access import Caller
+from foresum.model.catalog.entry import Entry, key_of
 from foresum.model.codec import encode
 from foresum.model.config import Config, Member
-from foresum.model.entry import Entry, key_of
 from foresum.model.errors import Fenced
+from foresum.model.messages.api import NO_WAIVER, NewTable
 
 ROOT = Caller("root", True, True)
 CONFIG = Config(coordinators=(Member("c", "127.0.0.1", 1),))

@@ -12,15 +12,17 @@ import pytest
 from msgspec.structs import replace
 
 import foresum
-from foresum.coordinator.catalog import losses, surveying
-from foresum.coordinator.catalog.follower import Follower
-from foresum.coordinator.catalog.looking import Looks
-from foresum.coordinator.catalog.refreshing import Refresher, Unsettled
-from foresum.model.entry import Entry, Places
+from foresum.coordinator.catalog.sources import losses, surveying
+from foresum.coordinator.catalog.sources.follower import Follower
+from foresum.coordinator.catalog.sources.looking import Looks
+from foresum.coordinator.catalog.sources.refreshing import Refresher, Unsettled
+from foresum.model.catalog.entry import Entry, Places
 from foresum.model.errors import ChunkError, TableError
-from foresum.tables import SHARED, inspection, storage, unfinished, watching
-from foresum.tables.listing import list_files
-from foresum.tables.watching import Look, Notifier, Seen, Watch
+from foresum.tables import SHARED, inspection
+from foresum.tables.sources import unfinished, watching
+from foresum.tables.sources.listing import list_files
+from foresum.tables.sources.watching import Look, Notifier, Seen, Watch
+from foresum.tables.stores import storage
 from tests.tables.rig import add, ask, flip
 from tests.waiting import eventually
 

@@ -10,7 +10,9 @@ from msgspec.structs import replace
 
 import foresum
 from foresum.model.errors import ChunkError, TableError
-from foresum.tables import list_files, listing, settle, storage
+from foresum.tables import list_files, settle
+from foresum.tables.sources import listing
+from foresum.tables.stores import storage
 from tests.tables.rig import add, ask, write
 from tests.tables.test_freshness import answer
 from tests.waiting import eventually

@@ -6,17 +6,17 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs, LocalBlobStore
-from foresum.coordinator.catalog import upkeep
+from foresum.coordinator.catalog.builds import upkeep
+from foresum.coordinator.catalog.builds.traffic import Traffic
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.catalog.traffic import Traffic
 from foresum.coordinator.workers import Workers
 from foresum.ledger import MemoryLedger
-from foresum.model.entry import Entry
+from foresum.model.catalog.entry import Entry
+from foresum.model.catalog.purge import PURGE_CLEARED
 from foresum.model.errors import QueryError, Unavailable
 from foresum.model.plan import Aggregate
-from foresum.model.purge import PURGE_CLEARED
-from foresum.model.rollup import WHOLE, Rollup
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.rollup import WHOLE, Rollup
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.tuning import RollupTuning
 from tests.tables.rig import add, write
 

@@ -7,9 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.model.errors import TableError
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.synopses.carrying import carry_over
-from foresum.tables import Inspect, Survey, hash_whole, inspect, list_files, storage
+from foresum.tables import Inspect, Survey, hash_whole, inspect, list_files
+from foresum.tables.stores import storage
 from tests.tables.rig import PLAIN, add, contents, flip, summary, types, write
 
 

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.coordinator.jobs import moving
-from foresum.model.control import Conclude, Loss
+from foresum.model.messages.control import Conclude, Loss
 from tests.durability.conftest import is_inline, ledger, node, start
 from tests.durability.rig import ANN, COUNT, until
 

@@ -9,9 +9,11 @@ from pathlib import Path
 import pytest
 
 from foresum.model.errors import TableError
-from foresum.tables import list_files, listing, storage
-from foresum.tables.watching import Look, Stirred
-from foresum.worker.watches import Watches
+from foresum.tables import list_files
+from foresum.tables.sources import listing
+from foresum.tables.sources.watching import Look, Stirred
+from foresum.tables.stores import storage
+from foresum.worker.sources.watches import Watches
 from tests.durability.rig import until
 
 

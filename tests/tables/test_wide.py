@@ -7,7 +7,8 @@ import pytest
 
 from foresum.engine import Engine
 from foresum.model.errors import TableError
-from foresum.tables import spelling, text
+from foresum.tables.text import inference as text
+from foresum.tables.text import spelling
 from tests.tables.rig import contents, summary, table_of, types
 
 KINDS = ["BIGINT", "DOUBLE", "VARCHAR", "DATE"]

@@ -8,7 +8,7 @@ import pytest
 
 import foresum
 from foresum.model.errors import TableError
-from foresum.tables import maps
+from foresum.tables.parquet import maps
 from tests.tables.rig import add, ask, summary, table_of, types, write
 from tests.tables.test_logs import bucket  # noqa: F401 (a fixture)
 from tests.waiting import eventually

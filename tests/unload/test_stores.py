@@ -15,7 +15,7 @@ from foresum.model.unload import (
     OpenStaging,
     StagedFile,
 )
-from foresum.tables import s3
+from foresum.tables.stores import s3
 from foresum.unload.committing import close_staging, commit_files, open_staging, using
 from tests.unload.test_copy import bucket, place, pytestmark
 

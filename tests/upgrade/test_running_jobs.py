@@ -12,8 +12,8 @@ from foresum.blobs import LocalBlobStore, blob_id
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.coordinator.jobs import rules
 from foresum.ledger.sqlite import SqliteLedger
+from foresum.model.catalog.entry import Entry, key_of
 from foresum.model.codec import decode, encode, table_to_bytes
-from foresum.model.entry import Entry, key_of
 from foresum.model.job import Job, Progress, Request
 from tests.upgrade.make import TOTALS
 

@@ -10,14 +10,10 @@ import pyarrow as pa
 from foresum.fold import Partition
 from foresum.model.codec import ChunkSet
 from foresum.model.machine import UNTHROTTLED, MachineClass
-from foresum.model.plan import Plan
-from foresum.model.snapshot import Run
-from foresum.model.synopsis import Pack
-from foresum.model.table import Chunk, Layout
-from foresum.model.tasks import (
+from foresum.model.messages.tasks import (
     Assign,
-    Brief,
     Held,
+    JobSpec,
     Lane,
     Order,
     Outcome,
@@ -27,6 +23,10 @@ from foresum.model.tasks import (
     ShardRead,
     Task,
 )
+from foresum.model.plan import Plan
+from foresum.model.snapshot import Run
+from foresum.model.synopses.synopsis import Pack
+from foresum.model.table import Chunk, Layout
 from foresum.model.tuning import WorkerTuning
 from foresum.worker.core import Core
 from foresum.worker.work import (
@@ -88,8 +88,8 @@ class Rig:
         need: float = 0.0,
     ) -> int:
         number = next(self._numbers)
-        brief = Brief(user, float(number), plan, Layout("parquet", ()), {}, 2)
-        self.send(Assign(job, number, lane, task, brief, urgent=urgent, need=need), origin)
+        spec = JobSpec(user, float(number), plan, Layout("parquet", ()), {}, 2)
+        self.send(Assign(job, number, lane, task, spec, urgent=urgent, need=need), origin)
         return number
 
     def send(self, order: Order, origin: int = 0) -> None:

@@ -8,8 +8,8 @@ from foresum.model.config import Config, Member
 from foresum.model.errors import OutOfMemory, Unavailable
 from foresum.model.machine import UNTHROTTLED
 from foresum.worker import node
-from foresum.worker.queue import Demand
-from foresum.worker.timeshare import BUILD_SHARE, CHORE_SECONDS
+from foresum.worker.queueing.queue import Demand
+from foresum.worker.queueing.timeshare import BUILD_SHARE, CHORE_SECONDS
 from foresum.worker.work import TABLE_WORK, Chore, Resolve
 from tests.worker.rig import Rig, read, scan
 

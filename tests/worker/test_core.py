@@ -8,7 +8,7 @@ from pytest import approx
 
 from foresum.model.errors import ChunkError, Crashed, OutOfMemory, QueryError
 from foresum.model.machine import CLASSES
-from foresum.model.tasks import (
+from foresum.model.messages.tasks import (
     Failed,
     Forget,
     Gather,
@@ -19,7 +19,7 @@ from foresum.model.tasks import (
     Scanned,
     Urgency,
 )
-from foresum.worker.queue import Demand
+from foresum.worker.queueing.queue import Demand
 from foresum.worker.work import Abort, Chore, Discard, Prepare, Resolve
 from tests.worker.rig import PLAN, Rig, read, scan
 
@@ -252,19 +252,19 @@ def test_every_chunk_is_accounted_for_exactly_once(seed):
             return ChunkError("torn", chance.choice(step.chunks).id)
         return OutOfMemory() if len(step.chunks) > 1 and chance.random() < 0.1 else None
 
-    rig.fault, granted = fault, {}
+    rig.fault, assigned = fault, {}
     for n in range(40):
         ids, user = chance.sample(range(30), chance.randint(1, 30)), chance.choice("abc")
         task = scan(ids, chance.choice([0, 0.2, 100]))
-        granted[f"j{n}"] = rig.assign(f"j{n}", chance.choice(["early", "sweep"]), task, user), ids
+        assigned[f"j{n}"] = rig.assign(f"j{n}", chance.choice(["early", "sweep"]), task, user), ids
         rig.assign(f"r{n}", "early", read(), user)
-        job = chance.choice(list(granted))
-        rig.send(Recall(job, granted[job][0], chance.randint(1, 10)))
-        rig.send(Urgency(chance.choice(list(granted)), chance.random() < 0.5, chance.random()))
+        job = chance.choice(list(assigned))
+        rig.send(Recall(job, assigned[job][0], chance.randint(1, 10)))
+        rig.send(Urgency(chance.choice(list(assigned)), chance.random() < 0.5, chance.random()))
         rig.slow[f"j{n}"] = chance.choice([0.001, 0.025, 0.025, 3.0])
         rig.run(until=rig.now + chance.expovariate(5))
     rig.run()
-    for n, (job, (_, ids)) in enumerate(granted.items()):
+    for n, (job, (_, ids)) in enumerate(assigned.items()):
         heard = [chunk for run in counted(rig, job) for chunk in run]
         heard += [chunk for outcome in rig.outcomes(job, Released) for chunk in outcome.chunks]
         heard += [outcome.chunk for outcome in rig.outcomes(job, Failed)]

@@ -2,7 +2,7 @@ import asyncio
 from pathlib import Path
 
 from foresum.tables import HashWhole, Inspect
-from foresum.worker.files import handlers
+from foresum.worker.sources.files import handlers
 
 
 class Host:

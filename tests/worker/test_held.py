@@ -7,11 +7,11 @@ import pytest
 from foresum.fold import Block
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Unavailable
+from foresum.model.messages.tasks import Held, Reduce
 from foresum.model.pieces import Fetch, PiecesMissing, RunRows, job_lease
-from foresum.model.tasks import Held, Reduce
-from foresum.worker.pieces import WorkerPieces
-from foresum.worker.queue import Demand
-from foresum.worker.transfers import Transfers
+from foresum.worker.queueing.queue import Demand
+from foresum.worker.storage.pieces import WorkerPieces
+from foresum.worker.storage.transfers import Transfers
 
 JOB = "job/1"
 BLOCK = Block("groups", pa.table({"k0": range(1, 7)}), [0, 2, 3, 6])
@@ -60,7 +60,7 @@ def own(tmp_path, peer):
 def fetch(peer, own):
     async def fetch(ids, first, span=1, holder="peer"):
         runs = [Held(id, holder, ChunkSet([n]), 6) for n, id in enumerate(ids)]
-        job = SimpleNamespace(name=JOB, brief=SimpleNamespace(lookups={}), demand=Demand(0.0))
+        job = SimpleNamespace(name=JOB, spec=SimpleNamespace(lookups={}), demand=Demand(0.0))
         task, peers = Reduce(first, runs, span), {"peer": "address"}
         work = SimpleNamespace(
             job=job,
@@ -108,7 +108,7 @@ async def test_a_truncated_run_is_missing_and_not_short(own, kept):
 async def test_a_large_partition_comes_in_several_calls_to_a_file_that_goes_with_its_task(
     peer, own, fetch, monkeypatch, reply_bytes
 ):
-    monkeypatch.setattr("foresum.worker.held.REPLY_BYTES", reply_bytes)
+    monkeypatch.setattr("foresum.worker.storage.held.REPLY_BYTES", reply_bytes)
     inputs = await fetch([hold(peer.held, blocks=2) for _ in range(3)], 2)
     assert keys(inputs) == sorted([4, 5, 6] * 6)
     assert peer.calls > 2

@@ -6,7 +6,7 @@ import pytest
 
 from foresum.model.config import Config, Member
 from foresum.wire import listen
-from foresum.worker import links
+from foresum.worker.network import links
 
 
 @pytest.mark.parametrize(("kept_idle", "left"), [(600.0, 2), (0.05, 0)])

@@ -16,12 +16,12 @@ from foresum.bench.oracle import is_same
 from foresum.engine import Engine
 from foresum.model.codec import table_from_bytes, table_to_bytes
 from foresum.model.config import Config, Limits, Member
-from foresum.model.control import Planners, PutPage
 from foresum.model.errors import Denied
 from foresum.model.job import Request
-from foresum.model.lookups import GetLookup, Located
 from foresum.model.machine import CLASSES, UNTHROTTLED, Hello
-from foresum.model.tasks import Assign, Brief, Forget, Gather, Reduce, Report, Scan
+from foresum.model.messages.control import Planners, PutPage
+from foresum.model.messages.lookups import GetLookup, Located
+from foresum.model.messages.tasks import Assign, Forget, Gather, JobSpec, Reduce, Report, Scan
 from foresum.plan import compile_query
 from foresum.tables import survey_here
 from foresum.wire import listen
@@ -69,9 +69,9 @@ class Boss:
         lookups, layout = lookups or {}, self.table.layout
         plan = compile_query(self.engine, Request(sql), "events", layout, lookups, 0.0)
         self.blobs |= {key: table_to_bytes(rows) for key, rows in lookups.items()}
-        brief = Brief("ann", 0.0, plan, layout, dict(zip(plan.lookups, lookups, strict=True)), 2)
+        spec = JobSpec("ann", 0.0, plan, layout, dict(zip(plan.lookups, lookups, strict=True)), 2)
         number = next(self._numbers)
-        self.links[name].send(Assign(f"{sql}/1", number, "sweep", task, brief, self.addresses))
+        self.links[name].send(Assign(f"{sql}/1", number, "sweep", task, spec, self.addresses))
         return plan
 
     async def answer(self, name, sql, lookups=None):

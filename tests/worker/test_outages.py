@@ -7,10 +7,10 @@ from msgspec.structs import replace
 
 from foresum.coordinator.jobs.pages import PageCount
 from foresum.model.config import Member
-from foresum.model.control import Planners, PutPage
 from foresum.model.errors import Unavailable
 from foresum.model.machine import Hello
-from foresum.model.tasks import Reduce, Reduced, Scan
+from foresum.model.messages.control import Planners, PutPage
+from foresum.model.messages.tasks import Reduce, Reduced, Scan
 from foresum.pieces.store import FOLDERS
 from foresum.wire import listen
 from tests.waiting import eventually

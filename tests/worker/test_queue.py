@@ -7,10 +7,10 @@ from msgspec.structs import replace
 from pytest import approx
 
 from foresum.model.machine import CLASSES
+from foresum.model.messages.tasks import Forget, Reduce, Scanned, Urgency
 from foresum.model.plan import Aggregate
-from foresum.model.tasks import Forget, Reduce, Scanned, Urgency
 from foresum.model.tuning import WorkerTuning
-from foresum.worker.queue import Demand, Item, Queue
+from foresum.worker.queueing.queue import Demand, Item, Queue
 from foresum.worker.work import Abort, Chore, Prepare
 from tests.worker.rig import PLAN, Rig, read, scan
 

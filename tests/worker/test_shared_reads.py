@@ -6,11 +6,19 @@ from msgspec.structs import replace
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
 from foresum.model.machine import CLASSES
+from foresum.model.messages.tasks import (
+    Failed,
+    Forget,
+    Recall,
+    Reduce,
+    RollupRead,
+    ShardRead,
+    ShardsCounted,
+)
 from foresum.model.pieces import FetchHeavy
-from foresum.model.rollup import Rollup
-from foresum.model.tasks import Failed, Forget, Recall, Reduce, RollupRead, ShardRead, ShardsCounted
+from foresum.model.synopses.rollup import Rollup
+from foresum.worker.queueing.yielding import kind_of_fetch
 from foresum.worker.work import Prepare
-from foresum.worker.yielding import kind_of_fetch
 from tests.worker.rig import PLAN, Rig, read, scan
 
 READ = ShardRead("generation", ("span",), ChunkSet([0]), [0], size=5_000_000, rows=100_000)

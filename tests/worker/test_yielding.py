@@ -2,13 +2,13 @@ import asyncio
 
 import pytest
 
+from foresum.model.messages.tasks import Reduce
 from foresum.model.pieces import Fetch, Fetched, FetchExact, FetchHeavy, job_lease
-from foresum.model.tasks import Reduce
 from foresum.wire import dial, listen
-from foresum.worker import yielding
-from foresum.worker.pieces import WorkerPieces
+from foresum.worker.queueing import yielding
+from foresum.worker.queueing.yielding import RightOfWay, kind_of_fetch
+from foresum.worker.storage.pieces import WorkerPieces
 from foresum.worker.work import Prepare
-from foresum.worker.yielding import RightOfWay, kind_of_fetch
 from tests.worker.rig import Rig, read, scan
 
 

@@ -28,7 +28,7 @@ from foresum.bench.calibration_suite import Case
 from foresum.engine import Engine, literal
 from foresum.model.job import Request
 from foresum.model.snapshot import Answer
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.scan.source import ChunkSource
 from foresum.synopses.lifecycle import Wanted

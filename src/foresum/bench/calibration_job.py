@@ -17,12 +17,12 @@ from foresum.engine import Engine
 from foresum.estimate import Estimate, Estimator, choose_blocks, measure
 from foresum.estimate.excerpt_measure import list_keys, read_excerpt
 from foresum.model.codec import ChunkSet
-from foresum.model.excerpt import OWN_COLUMNS
 from foresum.model.job import Request
+from foresum.model.messages.tasks import CoverRead, ExtremesRead, KeyProbe, KeyRead, Probe, Read
 from foresum.model.snapshot import Run
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.excerpt import OWN_COLUMNS
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.model.tasks import CoverRead, ExtremesRead, KeyProbe, KeyRead, Probe, Read
 from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.synopses.rollups import covers

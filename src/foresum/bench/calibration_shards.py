@@ -21,12 +21,12 @@ from foresum.estimate.shards import ShardEstimator, digest, significant
 from foresum.estimate.shards.estimator import FIRST_SHARE, NEW_BATCHES
 from foresum.estimate.shards.tally import FIRST_WAVE
 from foresum.model.codec import ChunkSet
-from foresum.model.shards import SPREAD, Sharding, Shards, Span, tabulate
 from foresum.model.snapshot import Answer, Run
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.shards import SPREAD, Sharding, Shards, Span, tabulate
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.model.units import units_of
-from foresum.planner.shard_waves import FEW_SHARDS
+from foresum.planner.shards.waves import FEW_SHARDS
 from foresum.scan.pieces import Entries
 from foresum.scan.query import raw_sql
 from foresum.synopses.shards import dealing, peaks, segments

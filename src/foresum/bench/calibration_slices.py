@@ -14,13 +14,13 @@ from foresum.bench.calibration_shards import DealtTable
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
-from foresum.model.shards import Shards
 from foresum.model.snapshot import Answer
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.shards import Shards
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.plan import Binder, TableFacts, lookup_facts, tree_sql
-from foresum.planner.slices import Slice, SlicedExecution
-from foresum.planner.slicing import plan_slices
+from foresum.planner.composite.slices import Slice, SlicedExecution
+from foresum.planner.composite.slicing import plan_slices
 from foresum.scheduler import Execution, Host
 from foresum.synopses.shards.census import largest_key
 from foresum.synopses.shards.slices import rows_in

@@ -14,11 +14,11 @@ import pyarrow as pa
 from async_lru import alru_cache
 from cachetools import LRUCache
 
-from foresum.model import versions
+from foresum.model.catalog import versions
+from foresum.model.catalog.versions import Piece, Root, V
 from foresum.model.codec import decode
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import NO_TABLE, Table
-from foresum.model.versions import Piece, Root, V
 
 KEPT_BYTES = 512 << 20
 LEAST_BYTES = 1 << 20

@@ -24,8 +24,8 @@ from rich.text import Text
 from foresum.cli.options import Output
 from foresum.client import Job, Snapshot, present
 from foresum.client.transport import ahead
+from foresum.model.arrow.export import AT_ONCE, Exporter, Format
 from foresum.model.errors import Error
-from foresum.model.export import AT_ONCE, Exporter, Format
 from foresum.system import drafted
 
 STYLES = {"estimate": "bold black on yellow", "ready": "bold black on cyan", "exact": "bold green"}

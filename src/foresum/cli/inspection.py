@@ -37,7 +37,7 @@ def explain(
     from foresum.cli.explanation import show, show_forecast
     from foresum.cli.session import Session
     from foresum.model.forecast import Forecast
-    from foresum.model.statements import read_statement
+    from foresum.model.sql.statements import read_statement
 
     if id is not None and sql is None:
         show(address.connect().job(id), top)

@@ -7,8 +7,8 @@ from rich.filesize import decimal
 
 from foresum.cli.display import listing, say
 from foresum.client import Job, Table
-from foresum.model.access import Grant
-from foresum.model.api import PoolInfo
+from foresum.model.catalog.access import Grant
+from foresum.model.messages.api import PoolInfo
 
 
 def jobs(found: list[Job]) -> None:

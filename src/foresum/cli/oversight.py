@@ -33,7 +33,7 @@ MOMENT = click.DateTime(
 def audit(address: Address, of: str | None, as_json: bool, **wanted: Any) -> None:
     """Show the audit log, newest first."""
     from foresum.cli.display import listing
-    from foresum.model.export import to_json
+    from foresum.model.arrow.export import to_json
 
     records = address.connect().audit(user=of, **wanted).to_pylist()
     if as_json:

@@ -35,7 +35,7 @@ def _double(text: str) -> float:
 
 def _params(*given: Any) -> dict[str, object] | None:
     def entry(key: str, text: str) -> tuple[str, object]:
-        from foresum.model.parameters import Typed
+        from foresum.model.sql.parameters import Typed
 
         name, _, kind = key.partition("::")
         try:

@@ -72,7 +72,7 @@ class Session:
             self._open_own()
 
     def submit(self, sql: str, **options: Any) -> "Job":
-        from foresum.model.statements import read_statement
+        from foresum.model.sql.statements import read_statement
 
         if self._entry and read_statement(sql)[1]:  # what it creates must not outlast it
             self._open_own()
@@ -130,7 +130,7 @@ class Session:
     def _told_apart(self, sql: str) -> str:
         """Tables' names ignore case, and paths do not. So a path's twin is given another name."""
         from foresum.engine import quote
-        from foresum.model.lexing import spell, statements
+        from foresum.model.sql.lexing import spell, statements
 
         if len(found := statements(sql)) != 1:
             return sql
@@ -150,7 +150,7 @@ class Session:
         return sql if tokens == found[0] else spell(tokens)
 
     def _add_files(self, sql: str) -> None:
-        from foresum.model.statements import read_statement
+        from foresum.model.sql.statements import read_statement
 
         names, change = _tables_in(sql), read_statement(sql).change
         waiting, seen = list(names), set[str]()
@@ -173,7 +173,7 @@ class Session:
 
 
 def _tables_in(sql: str) -> list[str]:
-    from foresum.model.statements import read_statement
+    from foresum.model.sql.statements import read_statement
     from foresum.sql import table_names
 
     query = read_statement(sql).query

@@ -4,6 +4,6 @@ from foresum.client.connection import Connection, Table, connect
 from foresum.client.job import Job
 from foresum.client.snapshot import Snapshot
 from foresum.model.job import Tolerance
-from foresum.model.parameters import Typed
+from foresum.model.sql.parameters import Typed
 
 __all__ = ["Connection", "Job", "Snapshot", "Table", "Tolerance", "Typed", "connect"]

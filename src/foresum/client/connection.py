@@ -20,14 +20,14 @@ from foresum.client.present import harmless
 from foresum.client.snapshot import Snapshot, Store
 from foresum.client.transport import Reply, Transport, route
 from foresum.client.uploading import rows_of
-from foresum.model.access import Token
-from foresum.model.api import JobInfo, NewTable, PoolInfo, Sharing, TableInfo, TableOptions
+from foresum.model.arrow.export import MEDIA_TYPES
+from foresum.model.catalog.access import Token
+from foresum.model.catalog.purge import PurgeInfo
 from foresum.model.codec import table_from_bytes, table_to_bytes
 from foresum.model.errors import Error, QueryError, TableError
-from foresum.model.export import MEDIA_TYPES
 from foresum.model.job import SEEDS, Request, Tolerance
-from foresum.model.parameters import portable
-from foresum.model.purge import PurgeInfo
+from foresum.model.messages.api import JobInfo, NewTable, PoolInfo, Sharing, TableInfo, TableOptions
+from foresum.model.sql.parameters import portable
 from foresum.model.strict import whole
 
 T = TypeVar("T")

@@ -7,8 +7,8 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from foresum.model.arrow.spelling import PER_SECOND, has_infinite_moment, parts_of
 from foresum.model.errors import TableError
-from foresum.model.spelling import PER_SECOND, has_infinite_moment, parts_of
 
 
 @contextmanager

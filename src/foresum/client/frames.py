@@ -8,7 +8,7 @@ import pandas as pd
 import pyarrow as pa
 
 from foresum.client.converting import converting
-from foresum.model.export import narrowed
+from foresum.model.arrow.export import narrowed
 
 
 def to_pandas(rows: pa.Table) -> pd.DataFrame:

@@ -20,15 +20,15 @@ from msgspec.structs import replace
 from foresum.client.present import harmless
 from foresum.client.snapshot import Snapshot, Store
 from foresum.client.transport import Reply, route
-from foresum.model.api import Compiled, JobInfo, Update
 from foresum.model.codec import decode
-from foresum.model.control import Event
 from foresum.model.errors import Error, JobStopped, QueryError, Stale, Unavailable
 from foresum.model.job import Progress, Request
-from foresum.model.outlook import Outlook
+from foresum.model.messages.api import Compiled, JobInfo, Update
+from foresum.model.messages.control import Event
+from foresum.model.messages.outlook import Outlook
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Manifest
-from foresum.model.statements import read_statement
+from foresum.model.sql.statements import read_statement
 
 if TYPE_CHECKING:
     import pandas

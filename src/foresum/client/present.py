@@ -13,10 +13,10 @@ from typing import Any
 
 import pyarrow as pa
 
+from foresum.model.arrow.spelling import to_python
 from foresum.model.forecast import COST_UNIT
-from foresum.model.outlook import Outlook, counted_from
+from foresum.model.messages.outlook import Outlook, counted_from
 from foresum.model.snapshot import Manifest
-from foresum.model.spelling import to_python
 
 CONTROLS = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
 LOPSIDED, SMALL_MARGIN = 3, 0.02

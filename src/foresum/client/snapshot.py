@@ -19,10 +19,10 @@ import pyarrow as pa
 from foresum.client import present
 from foresum.client.converting import converting, for_polars
 from foresum.client.transport import Transport, ahead, route
-from foresum.model.api import ChunkList
+from foresum.model.arrow.export import distinct
 from foresum.model.codec import table_from_bytes
 from foresum.model.errors import Error
-from foresum.model.export import distinct
+from foresum.model.messages.api import ChunkList
 from foresum.model.snapshot import Manifest, Page
 
 if TYPE_CHECKING:

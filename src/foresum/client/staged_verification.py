@@ -15,16 +15,16 @@ from foresum.client.snapshot import Snapshot
 from foresum.client.transport import Transport, route
 from foresum.client.verification import MEMORY_MB, Verification, differences
 from foresum.engine import Engine
-from foresum.estimate.composing import Part
-from foresum.model.api import Compiled
+from foresum.estimate.composing import StageAnswer
+from foresum.model.catalog.versions import load
 from foresum.model.codec import table_from_bytes
 from foresum.model.errors import Error, QueryError
 from foresum.model.job import EDITION
+from foresum.model.messages.api import Compiled
 from foresum.model.snapshot import Answer, ChunkStates
 from foresum.model.table import Table
-from foresum.model.versions import load
-from foresum.planner import scripts
-from foresum.planner.scripts import Question
+from foresum.planner.composite import scripts
+from foresum.planner.composite.scripts import Question
 
 
 class StagedVerification:
@@ -42,7 +42,7 @@ class StagedVerification:
             engine.use_time_zone(self._job.request.time_zone)
             yield from graph_faults(self._transport, engine, snapshot)
             return
-        results, parts = dict[str, pa.Table](), dict[str, Part]()
+        results, parts = dict[str, pa.Table](), dict[str, StageAnswer]()
         try:
             course = scripts.course_of(engine, question, results)
         except QueryError:
@@ -62,7 +62,7 @@ class StagedVerification:
             verification = Verification(self._transport, compiled)
             answer, faults = verification.recompute(listed.manifest)
             yield from (f"{listed.name}: {fault}" for fault in faults)
-            parts[stage.name] = Part(answer, listed.manifest.measures, listed.manifest.exact)
+            parts[stage.name] = StageAnswer(answer, listed.manifest.measures, listed.manifest.exact)
             if listed.manifest.exact:
                 results[stage.name] = scripts.result_of(engine, stage, answer.cells)
                 course = scripts.course_of(engine, question, results)

@@ -34,7 +34,8 @@ import urllib3
 from foresum.client import crowds, slow
 from foresum.client.race import race
 from foresum.client.shelter import sheltered
-from foresum.model.api import (
+from foresum.model.errors import Denied, Error, Fenced, Overloaded, Refused, Unavailable, rebuild
+from foresum.model.messages.api import (
     CROWD_KEEPALIVE_SECONDS,
     CROWDED_HEADER,
     KEEPALIVE_SECONDS,
@@ -43,7 +44,6 @@ from foresum.model.api import (
     USER_HEADER,
     Failure,
 )
-from foresum.model.errors import Denied, Error, Fenced, Overloaded, Refused, Unavailable, rebuild
 from foresum.wire.tls import is_loopback
 
 K = TypeVar("K")

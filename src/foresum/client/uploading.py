@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from foresum.model.intervals import with_intervals
+from foresum.model.arrow.intervals import with_intervals
 
 CLOCK_PARTS = "hours", "minutes", "seconds", "milliseconds", "microseconds"
 

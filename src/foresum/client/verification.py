@@ -19,15 +19,15 @@ from foresum.client.transport import Transport, ahead, route
 from foresum.engine import Engine
 from foresum.estimate import Estimator
 from foresum.estimate.shards import ShardBasis, ShardEstimator, digest
-from foresum.model.api import Compiled
+from foresum.model.catalog.versions import load
 from foresum.model.codec import ChunkSet, decode, encode, table_from_bytes
 from foresum.model.job import STAGE_MARK
+from foresum.model.messages.api import Compiled
+from foresum.model.messages.tasks import Probe, Read, Scan, ShardRecount
 from foresum.model.snapshot import Answer, Manifest, Run, ShardList
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Chunk, Table
-from foresum.model.tasks import Probe, Read, Scan, ShardRecount
 from foresum.model.units import units_of
-from foresum.model.versions import load
 from foresum.sql.pruning.listing import Contest
 from foresum.synopses.shards.recounting import states_in
 

@@ -18,10 +18,10 @@ import urllib3
 
 from foresum.cluster import ports, settings
 from foresum.cluster.processes import LOG, Launch, Nursery, kill, live_pids
-from foresum.model.api import Health
 from foresum.model.config import Audit, Config, Limits, Member, Oidc
 from foresum.model.errors import Error, Unavailable
 from foresum.model.machine import STANDARD_POOL, UNTHROTTLED, MachineClass
+from foresum.model.messages.api import Health
 from foresum.model.tuning import Tuning
 from foresum.system import usable_cores
 from foresum.wire.tls import node_context

@@ -24,11 +24,18 @@ from foresum.blobs import blob_id, owner_of
 from foresum.coordinator.backup import loading_order, slimmed
 from foresum.ledger import WriteOff
 from foresum.ledger.base import MOST_RESTORED_MB
-from foresum.model.backup import BeginRestore, Dump, Dumped, EndRestore, LoadBlob, LoadRecords
 from foresum.model.codec import decode, encode
 from foresum.model.config import Config
-from foresum.model.control import GetBlob
 from foresum.model.errors import Error, NotFound, Unavailable
+from foresum.model.messages.backup import (
+    BeginRestore,
+    Dump,
+    Dumped,
+    EndRestore,
+    LoadBlob,
+    LoadRecords,
+)
+from foresum.model.messages.control import GetBlob
 from foresum.system import drafted
 from foresum.wire import Channel, Link, Ping, dial
 from foresum.wire.tls import node_context

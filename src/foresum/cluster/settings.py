@@ -10,11 +10,24 @@ from foresum.model.errors import Error
 from foresum.system import drafted
 from foresum.wire.tls import AUTHORITY, is_private_url
 
+FORMER_NAMES: dict[str, dict[str, str | None]] = {
+    "": {"groups": "cells"},
+    "cells": {"least_groups": "least_cells", "idle_silence": None},
+    "rollups": {
+        "least_layout_rows": "least_sharded_rows",
+        "least_block_rows": None,
+        "cell_rows": None,
+    },
+}
+"""By section of `[tuning]`, what the files of earlier releases may say, and its name now if any."""
+
 
 def load(path: Path) -> Config:
     """Relative paths are taken from the file's own folder."""
     try:
-        config = msgspec.toml.decode(path.read_bytes(), type=Config)
+        fields = msgspec.toml.decode(path.read_bytes())
+        _upgrade(fields.get("tuning"))
+        config = msgspec.convert(fields, Config)
     except (OSError, msgspec.DecodeError) as error:
         raise Error(f"cannot use {path}: {error}") from error
     if config.certificates is not None:
@@ -26,6 +39,18 @@ def load(path: Path) -> Config:
         )
         config = msgspec.structs.replace(config, oidc=oidc)
     return checked(config)
+
+
+def _upgrade(tuning: object) -> None:
+    """A former name beside its new one is left, and so refused."""
+    for name, changes in FORMER_NAMES.items():
+        section = tuning.get(name) if name and isinstance(tuning, dict) else tuning
+        if not isinstance(section, dict):
+            continue
+        for old, new in changes.items():
+            if old in section and new not in section:
+                value = section.pop(old)
+                section |= {new: value} if new else {}
 
 
 def save(config: Config, path: Path) -> None:

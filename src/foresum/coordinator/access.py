@@ -28,14 +28,14 @@ from msgspec.structs import replace
 from foresum.coordinator.reach import tables_of
 from foresum.engine import quote
 from foresum.ledger import View
-from foresum.model.access import EVERYONE, Caller, Grant, Grants, Guard, Seen, Source
+from foresum.model.catalog.access import EVERYONE, Caller, Grant, Grants, Guard, Seen, Source
+from foresum.model.catalog.entry import TABLES, Entry, closed_key, grants_key, key_of
+from foresum.model.catalog.entry import View as StoredView
 from foresum.model.codec import decode
-from foresum.model.entry import TABLES, Entry, closed_key, grants_key, key_of
-from foresum.model.entry import View as StoredView
 from foresum.model.errors import Denied, NotFound
 from foresum.model.job import ColumnsByTable, Job
-from foresum.model.lexing import statements
-from foresum.model.service import JobAction
+from foresum.model.messages.service import JobAction
+from foresum.model.sql.lexing import statements
 from foresum.sql.syntax.parse import GIVEN_SCHEMAS, table_key
 
 TableAction = Literal["read", "refresh", "replace", "drop", "share"]

@@ -33,13 +33,20 @@ from foresum.coordinator.retention import Retention, blobs_named
 from foresum.coordinator.tokens import TOKENS
 from foresum.coordinator.workers import NAMES
 from foresum.ledger import Change, View, revision_of
-from foresum.model.audit import AuditRecord
-from foresum.model.backup import BeginRestore, Dump, Dumped, EndRestore, LoadBlob, LoadRecords
+from foresum.model.catalog.audit import AuditRecord
+from foresum.model.catalog.entry import FENCE, GRANTS, TABLES, TOMBSTONES, Entry
+from foresum.model.catalog.purge import PURGES, UNMOUNTED, Purge
 from foresum.model.codec import decode, encode
-from foresum.model.entry import FENCE, GRANTS, TABLES, TOMBSTONES, Entry
 from foresum.model.errors import Refused, Unavailable
 from foresum.model.job import Job, Progress
-from foresum.model.purge import PURGES, UNMOUNTED, Purge
+from foresum.model.messages.backup import (
+    BeginRestore,
+    Dump,
+    Dumped,
+    EndRestore,
+    LoadBlob,
+    LoadRecords,
+)
 from foresum.wire import Handlers
 
 KEPT = (TOMBSTONES, GRANTS, TABLES, INTENTS, rules.JOB, rules.SNAPSHOT, rules.PROGRESS)

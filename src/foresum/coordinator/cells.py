@@ -12,9 +12,9 @@ from hashlib import blake2b
 
 from foresum.coordinator.workers import Worker, Workers
 from foresum.model.config import Config, Member
-from foresum.model.control import Planners
 from foresum.model.machine import Hello
-from foresum.model.placement import host_of
+from foresum.model.messages.control import Planners
+from foresum.model.synopses.placement import host_of
 
 REVIEW_SECONDS = 0.2
 MOST_MISSED = 3
@@ -58,7 +58,7 @@ def _hash(name: str) -> int:
 
 class CellMap:
     def __init__(self, workers: Workers, config: Config, member: Member) -> None:
-        self._workers, self._tuning = workers, config.tuning.groups
+        self._workers, self._tuning = workers, config.tuning.cells
         self._planners = [member.planner_address(number) for number in range(config.planners)]
         self._has_cells = False
         self._told: dict[Worker, list[str] | None] = {}

@@ -4,9 +4,9 @@ import secrets
 
 from msgspec.structs import replace
 
-from foresum.model.access import Guard
+from foresum.model.catalog.access import Guard
+from foresum.model.catalog.entry import Entry, closed_key
 from foresum.model.codec import encode
-from foresum.model.entry import Entry, closed_key
 
 
 def guard_after(old: Entry | None, new: Entry, user: str, private: bool) -> Guard:

@@ -64,18 +64,18 @@ from foresum.coordinator.tokens import Tokens
 from foresum.coordinator.workers import Workers
 from foresum.folders import with_room
 from foresum.ledger import EtcdMember, Ledger, Mirror, Record, SqliteLedger
-from foresum.model import control
+from foresum.model.catalog.entry import Entry
+from foresum.model.catalog.purge import PURGE_CLEARED, PURGES, Purge
 from foresum.model.codec import decode
 from foresum.model.config import Config
-from foresum.model.entry import Entry
 from foresum.model.errors import Error, Unavailable
-from foresum.model.lookups import GetLookup
 from foresum.model.machine import Hello
-from foresum.model.purge import PURGE_CLEARED, PURGES, Purge
+from foresum.model.messages import control
+from foresum.model.messages.lookups import GetLookup
 from foresum.sql import table_names
 from foresum.system import take_precedence
 from foresum.tables.replicas import HandOver, IsHolder
-from foresum.tables.watching import Stirred
+from foresum.tables.sources.watching import Stirred
 from foresum.wire import Handlers, Link, bulk, listen
 from foresum.wire.tls import node_context, require_tls
 

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from foresum.blobs import Blobs
 from foresum.engine import Engine
-from foresum.model.access import Guard
-from foresum.model.entry import is_name
+from foresum.model.catalog.access import Guard
+from foresum.model.catalog.entry import is_name
 from foresum.model.errors import Error, QueryError
 from foresum.model.job import Job
 from foresum.model.table import Table

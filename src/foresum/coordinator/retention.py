@@ -30,19 +30,19 @@ from functools import partial
 from foresum.blobs import FEW_BLOBS, Blobs, owner_of
 from foresum.coordinator.audit.archive import SEALED, Segment
 from foresum.coordinator.catalog import entries
-from foresum.coordinator.catalog.surveying import in_brief
+from foresum.coordinator.catalog.sources.surveying import in_brief
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.manifests import owner_for
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.restoring import CLOSED, require_open
 from foresum.ledger import Record, revision_of
+from foresum.model.catalog.entry import FENCE, Entry
+from foresum.model.catalog.purge import HISTORIES, History
+from foresum.model.catalog.versions import Root, is_root
 from foresum.model.codec import decode
 from foresum.model.config import Limits
-from foresum.model.entry import FENCE, Entry
 from foresum.model.errors import NotFound, Unavailable
 from foresum.model.job import Job
-from foresum.model.purge import HISTORIES, History
-from foresum.model.versions import Root, is_root
 
 TICK = 1.0
 SWEEP_SECONDS = 30.0

@@ -1,10 +1,10 @@
-"""Tells each worker where to get a lookup: see `model.lookups`."""
+"""Tells each worker where to get a lookup: see `model.messages.lookups`."""
 
 from cachetools import TTLCache
 
 from foresum.blobs import Blobs
 from foresum.coordinator.workers import Workers
-from foresum.model.lookups import GetLookup, Located
+from foresum.model.messages.lookups import GetLookup, Located
 
 CHILDREN = 3
 """Of the coordinator, and of each worker."""

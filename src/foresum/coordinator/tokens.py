@@ -16,7 +16,7 @@ from contextlib import asynccontextmanager
 from msgspec.structs import replace
 
 from foresum.ledger import Change, Mirror, Record
-from foresum.model.access import Caller, Token
+from foresum.model.catalog.access import Caller, Token
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Denied, NotFound
 

@@ -9,7 +9,7 @@ counts needs no sample.
 import numpy as np
 
 from foresum.estimate.gamma import Floats
-from foresum.estimate.reads import Part
+from foresum.estimate.reads import ReadMoments
 from foresum.estimate.study import Study
 from foresum.estimate.tally import floats
 from foresum.sql import read_expressions
@@ -36,7 +36,7 @@ def clues_of(study: Study) -> tuple[str, ...]:
     return left[:MOST_CLUES] if len(conditions) > 1 else ()
 
 
-def guess(study: Study, parts: list[Part]) -> Floats:
+def guess(study: Study, parts: list[ReadMoments]) -> Floats:
     """By chunk, in proportion to its variance, were all its rows to pass the covers."""
     ids, sums = study.table.ids, dict[str, Floats]()
     for moments in (part.moments for part in parts):

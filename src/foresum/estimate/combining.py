@@ -12,8 +12,8 @@ from foresum.engine import Engine
 from foresum.estimate.cells import number_rows
 from foresum.estimate.excerpt_measure import distinct_lists, group_names
 from foresum.estimate.measure import add_moments
+from foresum.model.messages.tasks import KeyProbe, KeyRead, Measure, Probe, Read
 from foresum.model.plan import Plan
-from foresum.model.tasks import KeyProbe, KeyRead, Measure, Probe, Read
 
 
 def combine(engine: Engine, plan: Plan, task: Measure, tables: list[pa.Table]) -> pa.Table:

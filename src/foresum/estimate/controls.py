@@ -19,12 +19,12 @@ from foresum.estimate.evidence import Coverage
 from foresum.estimate.gamma import Floats
 from foresum.estimate.measure import CONTROL_COLUMNS
 from foresum.estimate.reach import Design, summary
-from foresum.estimate.reads import Part
+from foresum.estimate.reads import ReadMoments
 from foresum.estimate.tally import Rest, Tally, floats
 from foresum.estimate.terms import COUNT, terms_of
 from foresum.model.plan import Plan
+from foresum.model.sql.types import INTEGERS
 from foresum.model.table import Column, Layout, Table
-from foresum.model.types import INTEGERS
 from foresum.sql import Expr, Limits, read_expressions
 from foresum.sql.expressions.expression import conjuncts
 
@@ -81,7 +81,12 @@ class Controls:
             self._of[t] = control._replace(total=wholes[self.sql.index(control.sql)])
 
     def rests(
-        self, tally: Tally, table: Table, coverage: Coverage, design: Design, parts: list[Part]
+        self,
+        tally: Tally,
+        table: Table,
+        coverage: Coverage,
+        design: Design,
+        parts: list[ReadMoments],
     ) -> dict[int, Rest]:
         """By term. There are none unless all the parts have measured the controls."""
         moments = _stacked(table, coverage, parts, len(self.sql))
@@ -130,7 +135,9 @@ def may_pay(rests: dict[int, Rest]) -> bool:
     return any(r.trust.any() or r.variance.max() < FEW_UNITS * r.tau**2 for r in rests.values())
 
 
-def _stacked(table: Table, coverage: Coverage, parts: list[Part], controls: int) -> Floats | None:
+def _stacked(
+    table: Table, coverage: Coverage, parts: list[ReadMoments], controls: int
+) -> Floats | None:
     """Control × `CONTROL_COLUMNS` × chunk, if all the parts have them."""
     moments = np.zeros((controls, len(table.ids), len(CONTROL_COLUMNS)))
     for part in parts:

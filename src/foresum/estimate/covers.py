@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from foresum.estimate.evidence import places
 from foresum.estimate.gamma import Floats
 from foresum.model.codec import ChunkSet
+from foresum.model.messages.tasks import CoverRead
 from foresum.model.table import Table
-from foresum.model.tasks import CoverRead
 from foresum.synopses.rollups.covers import Cover
 
 

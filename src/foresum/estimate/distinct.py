@@ -28,9 +28,9 @@ from foresum.estimate.key_depth import chances
 from foresum.estimate.study import Study
 from foresum.estimate.tally import Drawn, Tally
 from foresum.model.codec import ChunkSet
-from foresum.model.excerpt import KEYS, KeySample
-from foresum.model.synopsis import Pack
-from foresum.model.tasks import KeyProbe, KeyRead, KeySpan
+from foresum.model.messages.tasks import KeyProbe, KeyRead, KeySpan
+from foresum.model.synopses.excerpt import KEYS, KeySample
+from foresum.model.synopses.synopsis import Pack
 from foresum.synopses.samples.layers import chunks_of
 
 FIRST_STEP = 2

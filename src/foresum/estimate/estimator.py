@@ -34,13 +34,13 @@ from foresum.estimate.terms import ROWS, aggregates_in
 from foresum.model import costs
 from foresum.model.codec import ChunkSet, decode, encode
 from foresum.model.errors import QueryError
-from foresum.model.excerpt import KeySample
 from foresum.model.job import Request
+from foresum.model.messages.tasks import CoverRead, ExtremesRead, KeyProbe, KeyRead, Probe, Read
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Run
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.excerpt import KeySample
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.model.tasks import CoverRead, ExtremesRead, KeyProbe, KeyRead, Probe, Read
 
 CLEARLY_SHORT = 2
 """If bounds are expected to stay this many times too wide, the ranking sample is read at once."""

@@ -10,7 +10,7 @@ from foresum.estimate.gamma import Flags, Floats, Places
 from foresum.estimate.measure import key_names
 from foresum.estimate.probes import PROBED
 from foresum.estimate.reach import Design
-from foresum.estimate.reads import Part
+from foresum.estimate.reads import ReadMoments
 from foresum.estimate.terms import terms_of
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
@@ -57,10 +57,10 @@ class Stack:
 
     def __init__(self, engine: Engine, plan: Plan, table: Table) -> None:
         self._engine, self._plan, self._table = engine, plan, table
-        self._parts: set[Part] = set()
+        self._parts: set[ReadMoments] = set()
         self._cells: Cells | None = None
 
-    def cells(self, parts: list[Part]) -> Cells | None:
+    def cells(self, parts: list[ReadMoments]) -> Cells | None:
         if set(parts) != self._parts:
             self._parts, self._cells = set(parts), None
             if read := [(part.depth, part.moments) for part in parts if len(part.moments)]:

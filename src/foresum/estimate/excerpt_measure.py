@@ -18,10 +18,10 @@ from foresum.engine import Engine, quote
 from foresum.estimate.binomial import MARKS
 from foresum.estimate.measure import key_names, matching_sql, same_group_sql, state_keys_sql
 from foresum.estimate.terms import terms_of
-from foresum.model.excerpt import EDGE, IS_BOT, KEY
+from foresum.model.messages.tasks import ExtremesRead, KeyRead, KeySpan
 from foresum.model.plan import Plan
 from foresum.model.rows import Rows
-from foresum.model.tasks import ExtremesRead, KeyRead, KeySpan
+from foresum.model.synopses.excerpt import EDGE, IS_BOT, KEY
 from foresum.synopses.excerpts import layout, needs
 from foresum.synopses.excerpts.keys import key_sql, keyed_sql
 from foresum.synopses.samples.loan import PackLoan

@@ -21,9 +21,9 @@ from foresum.estimate.study import Study
 from foresum.estimate.tally import Contest, Tally, floats, is_number
 from foresum.estimate.terms import aggregates_in
 from foresum.model.codec import ChunkSet
-from foresum.model.excerpt import Extremes
 from foresum.model.job import Tolerance
-from foresum.model.tasks import ExtremesRead
+from foresum.model.messages.tasks import ExtremesRead
+from foresum.model.synopses.excerpt import Extremes
 from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.rollups.layout import is_time
 from foresum.synopses.samples.layers import chunks_of

@@ -8,8 +8,8 @@ import numpy as np
 
 from foresum.engine import Engine
 from foresum.model.plan import Plan
+from foresum.model.sql.types import INTEGERS
 from foresum.model.table import Layout
-from foresum.model.types import INTEGERS
 from foresum.sql import Expr, KeyValues, read_expressions
 from foresum.sql.expressions.ends import only_column
 from foresum.sql.expressions.expression import NULL, column

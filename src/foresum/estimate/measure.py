@@ -25,10 +25,10 @@ from msgspec.structs import replace
 from foresum.engine import Engine
 from foresum.estimate.terms import COUNT, SQUARES, SUM, Term, Terms, terms_of
 from foresum.model.errors import OutOfMemory
+from foresum.model.messages.tasks import Probe, Read
 from foresum.model.plan import Plan
 from foresum.model.rows import Rows
 from foresum.model.table import Chunk
-from foresum.model.tasks import Probe, Read
 from foresum.scan import from_state, to_state
 from foresum.scan.columns import filtered
 from foresum.sql import read_expressions

@@ -13,9 +13,9 @@ from foresum.estimate.evidence import places
 from foresum.estimate.reach import summary
 from foresum.model import costs
 from foresum.model.codec import ChunkSet
-from foresum.model.synopsis import Pack
+from foresum.model.messages.tasks import KeyProbe, Probe, Read
+from foresum.model.synopses.synopsis import Pack
 from foresum.model.table import BYTE_SECONDS, OPENING_BYTES
-from foresum.model.tasks import KeyProbe, Probe, Read
 from foresum.synopses.bids import Inquiry
 from foresum.synopses.shards import access as shards
 from foresum.synopses.shards.effort import decoding_cpu

@@ -9,10 +9,10 @@ import pyarrow as pa
 
 from foresum.estimate.gamma import Floats
 from foresum.estimate.measure import COLLAPSED, PROBE_CELLS, PROBE_GROUPS
-from foresum.estimate.reads import Part
+from foresum.estimate.reads import ReadMoments
 from foresum.model.codec import ChunkSet
+from foresum.model.messages.tasks import Probe
 from foresum.model.table import Table
-from foresum.model.tasks import Probe
 
 PROBED = -1
 """The depth of a probed chunk."""
@@ -31,7 +31,7 @@ class Probes:
         self._table, self._unasked, self.seed, self.stride = table, chunks, seed, stride
         self._most_groups = max(MOST_CELLS // max(len(chunks), 1), PROBE_CELLS)
         self._pilot = ChunkSet()
-        self._parts: list[Part] = []
+        self._parts: list[ReadMoments] = []
 
     @classmethod
     def if_they_pay(
@@ -55,7 +55,7 @@ class Probes:
         most = PROBE_GROUPS if pilot else self._most_groups
         return [Probe(chunks, self.seed, self.stride, most)] if chunks else []
 
-    def parts(self, live: ChunkSet) -> list[Part]:
+    def parts(self, live: ChunkSet) -> list[ReadMoments]:
         self._parts = [part for part in self._parts if part.serves(live)]
         return self._parts
 
@@ -63,7 +63,9 @@ class Probes:
         span = ChunkSet(chunk.id for chunk in task.chunks)
         if span <= self._unasked and moments.num_columns:
             by_chunk = not np.any(moments["_chunk"].to_numpy() == COLLAPSED)
-            self._parts.append(Part(PROBED, frozenset(), span, ChunkSet(), by_chunk, moments))
+            self._parts.append(
+                ReadMoments(PROBED, frozenset(), span, ChunkSet(), by_chunk, moments)
+            )
         self._unasked = self._unasked - span if moments.num_columns else ChunkSet()
 
     def lose(self, task: Probe) -> None:

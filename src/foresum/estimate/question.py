@@ -23,7 +23,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 
 MOST_SCANNED = 100_000

@@ -30,10 +30,10 @@ from foresum.estimate.tally import Scanned, Tally
 from foresum.fold.answer import MOST_POINTS
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
+from foresum.model.messages.tasks import Read
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
-from foresum.model.synopsis import Synopsis
-from foresum.model.tasks import Read
+from foresum.model.synopses.synopsis import Synopsis
 
 DUE = 1.0
 """The τ, in allowed widths, of a chunk that must be scanned before the answer can be ready."""

@@ -15,12 +15,12 @@ from msgspec.structs import replace
 
 from foresum.estimate.measure import CONTROL_COLUMNS
 from foresum.model.codec import ChunkSet
-from foresum.model.synopsis import Pack, Sample, Synopsis
-from foresum.model.tasks import Read
+from foresum.model.messages.tasks import Read
+from foresum.model.synopses.synopsis import Pack, Sample, Synopsis
 
 
 @dataclass(frozen=True, eq=False)
-class Part:
+class ReadMoments:
     """The moments of some packs or probed chunks, as one worker gave them."""
 
     depth: int
@@ -50,7 +50,7 @@ class Reads:
         self.depth = 0
         self.usable: list[ChunkSet] = []
         """By depth, the chunks that can be read so deep."""
-        self._parts: list[Part] = []
+        self._parts: list[ReadMoments] = []
         self.regain()
 
     def regain(self) -> None:
@@ -88,7 +88,7 @@ class Reads:
                 reads.append(replace(like, packs=packs, rate=rate, skip=skip, depth=depth))
         return reads
 
-    def parts(self, live: ChunkSet) -> list[Part]:
+    def parts(self, live: ChunkSet) -> list[ReadMoments]:
         needs = self.needs(live, self.depth).items()
         return [part for depth, need in needs for part in self._serving(depth, need)]
 
@@ -100,7 +100,9 @@ class Reads:
             controls = moments.select(["_chunk", *names]).filter(is_control)
             moments = moments.drop_columns(names).filter(pc.invert(is_control))
         skip = task.skip & span
-        self._parts.append(Part(task.depth, packs, span, skip, task.by_chunk, moments, controls))
+        self._parts.append(
+            ReadMoments(task.depth, packs, span, skip, task.by_chunk, moments, controls)
+        )
 
     def lose(self, task: Read) -> None:
         """Fall back to the layers above each pack, or to a depth that has been read before."""
@@ -129,7 +131,7 @@ class Reads:
             for layer in range(len(self.usable))
         ]
 
-    def _serving(self, depth: int, need: ChunkSet) -> list[Part]:
+    def _serving(self, depth: int, need: ChunkSet) -> list[ReadMoments]:
         """The parts that count at a depth, no pack twice. The rest at that depth are dropped."""
         serving, others, have = [], [], set[str]()
         for part in self._parts:

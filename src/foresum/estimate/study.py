@@ -14,10 +14,10 @@ from foresum.estimate.prices import Prices
 from foresum.estimate.question import Question
 from foresum.estimate.reach import Design
 from foresum.estimate.tally import Scanned, Tally
-from foresum.model.excerpt import KeySample
 from foresum.model.job import Request
 from foresum.model.plan import Plan
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.excerpt import KeySample
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.synopses.access import covers_for, excerpts_for
 from foresum.synopses.bids import Inquiry

@@ -11,7 +11,7 @@ from itertools import combinations
 from typing import NamedTuple
 
 from foresum.model.plan import Aggregate, Plan
-from foresum.model.types import is_numeric
+from foresum.model.sql.types import is_numeric
 
 COUNT, SUM, SQUARES = 0, 1, 2
 ROWS = 0

@@ -13,7 +13,7 @@ import pyarrow as pa
 from foresum.engine import Batches, Engine
 from foresum.exchange import bloom
 from foresum.exchange.loops import Words
-from foresum.model.exchange import ChunkRead, KeyTest
+from foresum.model.messages.exchange import ChunkRead, KeyTest
 from foresum.model.table import Column
 from foresum.scan import decode
 from foresum.scan.source import ChunkSource

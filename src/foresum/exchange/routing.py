@@ -17,7 +17,7 @@ from foresum.engine import quote
 from foresum.exchange import loops
 from foresum.fold.cutting import Places
 from foresum.fold.loops import are_worthwhile
-from foresum.model.exchange import POSITIONS, ByHash, ByRange, Partitioner
+from foresum.model.messages.exchange import POSITIONS, ByHash, ByRange, Partitioner
 
 Positions = npt.NDArray[np.uint32]
 

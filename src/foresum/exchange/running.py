@@ -22,7 +22,7 @@ from foresum.fold import Partition
 from foresum.fold.paging import PAGE_BYTES, write_pages
 from foresum.model.codec import decode, encode
 from foresum.model.errors import QueryError
-from foresum.model.exchange import (
+from foresum.model.messages.exchange import (
     OUTPUT_PREFIX,
     ByHash,
     ExchangeRead,
@@ -36,10 +36,10 @@ from foresum.model.exchange import (
     ToFilter,
     over,
 )
-from foresum.model.macros import SUM_PARTS, for_usual_doubles
 from foresum.model.pieces import Parts, PiecesMissing
-from foresum.model.shards import SPREAD, Sharding
-from foresum.model.slices import KeySlice
+from foresum.model.sql.macros import SUM_PARTS, for_usual_doubles
+from foresum.model.synopses.shards import SPREAD, Sharding
+from foresum.model.synopses.slices import KeySlice
 from foresum.model.table import Column
 from foresum.pieces import Draft, LeasedPieces, LocalPiece
 from foresum.scan.decode import Unsupported

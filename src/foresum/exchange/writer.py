@@ -11,7 +11,14 @@ import pyarrow.compute as pc
 from foresum.exchange import routing
 from foresum.exchange.encoding import to_frame
 from foresum.fold.cutting import Places, arrange
-from foresum.model.exchange import ByHash, ByRange, HotKey, Partitioner, TaskOutput, parts_of
+from foresum.model.messages.exchange import (
+    ByHash,
+    ByRange,
+    HotKey,
+    Partitioner,
+    TaskOutput,
+    parts_of,
+)
 from foresum.pieces import Draft
 
 MOST_HOT_KEYS, KEY_TEXT_LENGTH = 8, 60

@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 
 from foresum.engine import Engine
 from foresum.fold.limbs import Floats
-from foresum.model.types import FLOATS
+from foresum.model.sql.types import FLOATS
 from foresum.scan import from_state, to_state
 
 _MOST_PARTS = 32

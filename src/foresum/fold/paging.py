@@ -15,10 +15,10 @@ from foresum.fold.answer import first_rows, headline, most_headlines, size_colum
 from foresum.fold.spill import Spill
 from foresum.model.codec import table_to_bytes
 from foresum.model.job import Request
+from foresum.model.messages.tasks import Reduced
 from foresum.model.plan import Plan
 from foresum.model.sealing import seal
 from foresum.model.snapshot import Answer
-from foresum.model.tasks import Reduced
 from foresum.pieces.room import Room
 
 PAGE_BYTES = 16 << 20

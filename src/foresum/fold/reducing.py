@@ -50,9 +50,9 @@ from foresum.fold.values import groups_of
 from foresum.fold.writing import RunWriter, Written
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
+from foresum.model.messages.tasks import Held, Reduce, Reduced, Stage
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer
-from foresum.model.tasks import Held, Reduce, Reduced, Stage
 from foresum.scan.columns import extreme_types, key_types, value_numbers, value_types
 
 Rows = Callable[[str], Iterator[pa.Table]]

@@ -9,9 +9,9 @@ from foresum.fold import doubles, limbs
 from foresum.fold.limbs import Floats, Integers
 from foresum.fold.state import combine, limb_columns, stack
 from foresum.model.codec import ChunkSet
+from foresum.model.messages.tasks import Held
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
-from foresum.model.tasks import Held
 from foresum.scan import to_state
 from foresum.scan.columns import (
     WEIGHTED,

@@ -8,9 +8,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from foresum.model.codec import encode
-from foresum.model.labels import RunLabel
+from foresum.model.messages.labels import RunLabel
+from foresum.model.messages.tasks import Held
 from foresum.model.pieces import job_lease
-from foresum.model.tasks import Held
 from foresum.pieces import LeasedPieces
 
 MEMORY_SHARE, MOST_MEMORY = 1 / 8, 128 << 20

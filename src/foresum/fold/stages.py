@@ -30,10 +30,10 @@ from foresum.fold.state import stack
 from foresum.fold.thinning import SKETCH_ROWS, brackets, can_thin, sketch, thin
 from foresum.fold.writing import LEAST_GAIN, RunWriter, Written
 from foresum.model.codec import ChunkSet
+from foresum.model.messages.tasks import Gather, Held, Reduce, fits
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
 from foresum.model.table import Chunk, Layout
-from foresum.model.tasks import Gather, Held, Reduce, fits
 from foresum.scan import stream_rows
 from foresum.scan.guard import sparing_excluded_rows
 from foresum.scan.source import ChunkSource

@@ -27,7 +27,7 @@ from foresum.fold import doubles, limbs
 from foresum.fold.compact import narrowed, share_dictionaries
 from foresum.fold.limbs import Integers, Limbs
 from foresum.fold.numbering import Positions, as_integers, has_integers, number_rows
-from foresum.model.types import FLOATS
+from foresum.model.sql.types import FLOATS
 from foresum.scan import from_state, to_state
 
 SPARED = "_spared"

@@ -12,7 +12,7 @@ from foresum.fold.state import integers, read_limbs
 from foresum.fold.variance import covariance, variance
 from foresum.model.plan import Aggregate, Plan
 from foresum.model.snapshot import Run
-from foresum.model.types import decimal_scale
+from foresum.model.sql.types import decimal_scale
 from foresum.scan.columns import QUANTILES, VARIANCES, WEIGHTED, is_inexact
 
 

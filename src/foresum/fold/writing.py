@@ -22,7 +22,7 @@ from foresum.fold.sorting import Sorter
 from foresum.fold.spill import Spill
 from foresum.fold.state import stack
 from foresum.model.codec import ChunkSet
-from foresum.model.tasks import Held
+from foresum.model.messages.tasks import Held
 
 _TRIED_ROWS = 20_000
 _SAMPLED = 64

@@ -11,7 +11,7 @@ from contextlib import closing, suppress
 
 from foresum.gateway.front import Front
 from foresum.model.errors import Unavailable
-from foresum.model.service import AwaitDetour
+from foresum.model.messages.service import AwaitDetour
 from foresum.wire import Ping, dial
 
 REST_SECONDS, SILENT_SECONDS = 0.25, 3.0

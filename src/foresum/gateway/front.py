@@ -14,11 +14,11 @@ from typing import Any, Protocol, TypeVar, cast
 
 from foresum.blobs import BlobReader
 from foresum.blobs.versions import Versions
-from foresum.model import service
-from foresum.model.control import GetBlob
 from foresum.model.errors import NotFound, QueryError, Unavailable
-from foresum.model.service import Ask, IsWaiting, RunRecount, UploadTable, reply_of
-from foresum.model.statements import read_statement
+from foresum.model.messages import service
+from foresum.model.messages.control import GetBlob
+from foresum.model.messages.service import Ask, IsWaiting, RunRecount, UploadTable, reply_of
+from foresum.model.sql.statements import read_statement
 from foresum.wire import Handlers
 
 R = TypeVar("R")

@@ -12,11 +12,11 @@ from contextlib import contextmanager, suppress
 from foresum.gateway import tokens
 from foresum.gateway.front import Front
 from foresum.gateway.oidc import Provider
-from foresum.model.access import Caller
-from foresum.model.audit import NoteStranger
+from foresum.model.catalog.access import Caller
+from foresum.model.catalog.audit import NoteStranger
 from foresum.model.config import Config
 from foresum.model.errors import Denied, Unavailable
-from foresum.model.tokens import WhichRevoked
+from foresum.model.messages.tokens import WhichRevoked
 
 WATCH_SECONDS = 1.0
 

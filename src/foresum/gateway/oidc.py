@@ -17,7 +17,7 @@ from async_lru import alru_cache
 from msgspec import DecodeError, Struct, json
 
 from foresum.gateway import tokens
-from foresum.model.access import Caller
+from foresum.model.catalog.access import Caller
 from foresum.model.config import Oidc
 from foresum.model.errors import Denied, Error, Unavailable
 from foresum.wire.tls import is_private_url

@@ -14,16 +14,16 @@ from async_lru import alru_cache
 from msgspec.structs import replace
 
 from foresum.gateway.front import Front
-from foresum.model import service
-from foresum.model.access import Caller
-from foresum.model.api import KEEPALIVE_SECONDS, ChunkList, JobInfo, Outline
+from foresum.model.arrow.export import to_json
+from foresum.model.catalog.access import Caller
+from foresum.model.catalog.versions import pieces_of
 from foresum.model.codec import decode, table_from_bytes
-from foresum.model.export import to_json
 from foresum.model.job import Progress, Request
-from foresum.model.parameters import portable
+from foresum.model.messages import service
+from foresum.model.messages.api import KEEPALIVE_SECONDS, ChunkList, JobInfo, Outline
 from foresum.model.snapshot import Manifest
+from foresum.model.sql.parameters import portable
 from foresum.model.table import Table
-from foresum.model.versions import pieces_of
 
 WRITE_BYTES, STALL_SECONDS = 1 << 20, 120.0
 """A client of any protocol must take that much in that time."""

@@ -15,7 +15,7 @@ from pathlib import Path
 
 import jwt
 
-from foresum.model.access import Caller, Token
+from foresum.model.catalog.access import Caller, Token
 from foresum.model.errors import Denied, Error, Refused
 from foresum.wire.accounts import is_ours
 

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from foresum.model.job import Job
-from foresum.model.lexing import literal
+from foresum.model.sql.lexing import literal
 
 COST_UNIT = "credits"
 """Of the machine classes' prices. A fast machine costs 8 an hour."""

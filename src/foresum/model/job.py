@@ -5,8 +5,8 @@ from typing import Annotated, Literal, NamedTuple
 from msgspec import Meta, Struct
 from msgspec.structs import asdict, replace
 
-from foresum.model.access import Caller, Guard, Source
-from foresum.model.parameters import Parameters
+from foresum.model.catalog.access import Caller, Guard, Source
+from foresum.model.sql.parameters import Parameters
 from foresum.model.table import Layout
 from foresum.model.unload import Destination
 

@@ -8,11 +8,11 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec import Struct, field
 
+from foresum.model.arrow.export import distinct
+from foresum.model.arrow.scales import unmarked
 from foresum.model.codec import ChunkSet
-from foresum.model.export import distinct
 from foresum.model.job import Request
-from foresum.model.rollup import Demand
-from foresum.model.scales import unmarked
+from foresum.model.synopses.rollup import Demand
 
 
 class Page(Struct, frozen=True, array_like=True):

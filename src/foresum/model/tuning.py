@@ -84,7 +84,7 @@ class PlannerTuning(Section, frozen=True):
     burst: int = 32
     """The most long tasks that a task set sends in one step."""
     placed_chunks: int = 256
-    """About the most chunks that a sweep places or grants in one step."""
+    """About the most chunks that a sweep places or assigns in one step."""
     planning_share: float = 0.2
     """Of the planner's time, that its jobs together may spend on placing and checking work."""
     checking_part: float = 0.15
@@ -202,12 +202,12 @@ class PlannerTuning(Section, frozen=True):
         return self.horizon / 2
 
 
-class GroupTuning(Section, frozen=True):
+class CellTuning(Section, frozen=True):
     """How a large pool is grouped into cells."""
 
     size: int = 32
     """About the workers in a cell. Work for no more workers than this is not delegated."""
-    least_groups: int = 4
+    least_cells: int = 4
     """A pool too small to fill so many cells has none: its planners can hear every worker."""
     member_rows: int = 4_000
     """The most that a member sends its relay's scheduler at once. It holds a larger result."""
@@ -218,8 +218,7 @@ class GroupTuning(Section, frozen=True):
     patience: float = 0.5
     """A member turns to its standby if a ping takes longer than this."""
     silence: float = 1.5
-    idle_silence: float = 3.0
-    """Without a report from a relay that has work, or has none, before a planner gives it up."""
+    """Without a report from a relay that has work, before a planner gives it up."""
     replaced_share: float = 0.25
     replacing_seconds: float = 10.0
     """A planner gives up at most this share of the relays for silence in so long, or two."""
@@ -228,7 +227,7 @@ class GroupTuning(Section, frozen=True):
 
     @property
     def least_pool(self) -> int:
-        return self.least_groups * self.size
+        return self.least_cells * self.size
 
 
 class WorkerTuning(Section, frozen=True):
@@ -242,9 +241,9 @@ class WorkerTuning(Section, frozen=True):
     short_cpu: float = 0.05
     """The top of the smallest size class. A task under it that scans nothing is short."""
     few_things: int = 8
-    """A user who waits for n times as many urgent tasks and jobs as this has n times the burden."""
+    """A user who waits for n times as many urgent tasks and jobs as this has n times the usage."""
     light: float = 1.0
-    """Urgent work whose burden is under this goes ahead of the floor, and counts as backlog."""
+    """Urgent work whose usage is under this goes ahead of the floor, and counts as backlog."""
     floor: float = 0.15
     """The share of the machine that exact work keeps while urgent work waits."""
     floor_under_hog: float = 0.5
@@ -252,7 +251,7 @@ class WorkerTuning(Section, frozen=True):
     floor_delay: float = 2.0
     """Urgent work may have the whole machine for so long before the floor is owed."""
     sharing_factor: float = 4.0
-    """A job may join a scan if its burden is at most so many times that of the scan's leader."""
+    """A job may join a scan if its usage is at most so many times that of the scan's leader."""
 
     # Slices
     slice_cpu: float = 0.1
@@ -359,11 +358,8 @@ class RollupTuning(Section, frozen=True):
     """A table is dealt into the fewest shards, from this many up, that have no more rows each."""
     most_direct: int = 200
     """If more workers than this deal rows to shards, they do so by way of relays."""
-    least_layout_rows: int = 2_000_000
+    least_sharded_rows: int = 2_000_000
     """A smaller table gets no shards, as it is scanned about as soon as they could be read."""
-    least_block_rows: int = 0
-    cell_rows: int = 0
-    """These two do nothing. They are accepted because older settings files may name them."""
     budget: float = 0.045
     """The most that a table's rollups may take, as a share of its bytes."""
     first_share: float = 0.4
@@ -386,5 +382,5 @@ class Tuning(Section, frozen=True):
     worker: WorkerTuning = WorkerTuning()
     state: StateTuning = StateTuning()
     rollups: RollupTuning = RollupTuning()
-    groups: GroupTuning = GroupTuning()
+    cells: CellTuning = CellTuning()
     exchange: ExchangeTuning = ExchangeTuning()

@@ -1,7 +1,7 @@
 """Which expressions can raise an error on some row, as a cast of text or an overflow does."""
 
-from foresum.model.macros import WHOLE_MICROS
-from foresum.model.types import FLOATS, is_moment
+from foresum.model.sql.macros import WHOLE_MICROS
+from foresum.model.sql.types import FLOATS, is_moment
 from foresum.plan.expressions import Expr, columns_in
 
 _FUNCTIONS = f"""

@@ -5,8 +5,8 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import NamedTuple, Self
 
+from foresum.model.sql.types import is_numeric
 from foresum.model.table import Column
-from foresum.model.types import is_numeric
 from foresum.plan.expressions import (
     Call,
     Expr,

@@ -11,12 +11,12 @@ from collections.abc import Callable
 from pyroaring import BitMap
 
 from foresum.model.codec import ChunkSet
+from foresum.model.messages.tasks import USUAL_ROW_BYTES, Held
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
-from foresum.model.tasks import USUAL_ROW_BYTES, Held
 from foresum.model.tuning import PlannerTuning
-from foresum.planner import computations
-from foresum.planner.compute import Compute
+from foresum.planner.compute import computations
+from foresum.planner.compute.calls import Compute
 
 FOLD_RUNS = 256
 FOLD_ROWS = 100_000

@@ -6,11 +6,11 @@ from dataclasses import dataclass
 from foresum.model.config import Limits
 from foresum.model.plan import Plan
 from foresum.model.tuning import Tuning
-from foresum.planner.affinity import Affinity
-from foresum.planner.compute import Compute
+from foresum.planner.compute.calls import Compute
 from foresum.planner.inputs import Source
 from foresum.planner.lifecycle import Lifecycle
 from foresum.planner.outlet import Outlet
+from foresum.planner.scans.affinity import Affinity
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.pool import Pool
 

@@ -4,11 +4,11 @@ from dataclasses import dataclass
 
 import pyarrow as pa
 
+from foresum.model.catalog.versions import reusable
 from foresum.model.job import EDITION, Job
 from foresum.model.snapshot import Manifest, Run
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.model.versions import reusable
 
 
 def resume_of(job: Job, last: Manifest | None) -> Run | None:

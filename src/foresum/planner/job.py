@@ -14,14 +14,14 @@ from msgspec.structs import replace
 
 from foresum.estimate import Estimate
 from foresum.model.codec import ChunkSet
-from foresum.model.control import Conclude, Loss
+from foresum.model.messages.control import Conclude, Loss
+from foresum.model.messages.tasks import JobSpec, Outcome
 from foresum.model.snapshot import Answer, Manifest, Run
-from foresum.model.tasks import Brief, Outcome
 from foresum.model.units import shards_in, units_of
-from foresum.planner.billing import Account
-from foresum.planner.budget import Budget
-from foresum.planner.computations import Prepared
-from foresum.planner.compute import Compute
+from foresum.planner.budgets.billing import Account
+from foresum.planner.budgets.budget import Budget
+from foresum.planner.compute.calls import Compute
+from foresum.planner.compute.computations import Prepared
 from foresum.planner.context import Shared
 from foresum.planner.inputs import Inputs
 from foresum.planner.lifecycle import Lifecycle
@@ -100,12 +100,16 @@ class HostedJob(RunningJob):
     """Also the `Host` of its execution."""
 
     def __init__(
-        self, shared: Shared, inputs: Inputs, brief: Brief | None, make: Callable[[Host], Execution]
+        self,
+        shared: Shared,
+        inputs: Inputs,
+        spec: JobSpec | None,
+        make: Callable[[Host], Execution],
     ) -> None:
         super().__init__(shared, inputs, inputs.job.request.time_zone)
         self.life, self.call = Lifecycle(shared.clock, inputs.age, "sweeping"), self.compute.call
         self.dispatcher = Dispatcher(
-            inputs.key, brief, shared.pool, shared.outlet, shared.tuning, note=self.life.note
+            inputs.key, spec, shared.pool, shared.outlet, shared.tuning, note=self.life.note
         )
         self._checking = Pace(shared, self._tuning.checking_part)
         self._said, self._next_message = "", shared.clock() + self._tuning.progress_gap

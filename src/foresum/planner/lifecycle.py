@@ -12,7 +12,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Literal
 
-from foresum.model.control import Event
+from foresum.model.messages.control import Event
 
 State = Literal[
     "direct", "sampling", "ranked", "queued", "sweeping", "finishing", "stopping", "over"
@@ -27,7 +27,7 @@ MOVES: dict[State, set[State]] = {
     "ranked": {"queued", "finishing", "stopping", "over"},
     # The sweep is next. It waits a moment for a first or ready answer to get out.
     "queued": {"sweeping", "finishing", "stopping", "over"},
-    # Every chunk that is left has been granted, or waits for a worker that can read it.
+    # Every chunk that is left has been assigned, or waits for a worker that can read it.
     "sweeping": {"finishing", "stopping", "over"},
     # The runs are folded into the exact answer. If one is lost, it is made again meanwhile.
     "finishing": {"stopping", "over"},

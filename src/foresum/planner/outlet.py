@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Protocol
 
-from foresum.model.control import Bill, Conclude, Publish
+from foresum.model.messages.control import Bill, Conclude, Publish
 from foresum.scheduler.dispatch import WorkerOrder as WorkerOrder
 from foresum.scheduler.dispatch import WorkerOutlet
 

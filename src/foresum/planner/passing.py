@@ -13,7 +13,7 @@ from collections import Counter
 from foresum.model.codec import ChunkSet
 from foresum.model.config import Config
 from foresum.model.table import BYTE_SECONDS
-from foresum.planner.computations import Prepared, Quick, is_quick
+from foresum.planner.compute.computations import Prepared, Quick, is_quick
 from foresum.planner.inputs import Source
 from foresum.planner.planner import Planner
 from foresum.scheduler.pool import usual_users

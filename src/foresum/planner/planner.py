@@ -13,22 +13,22 @@ from math import inf
 
 from cachetools import LRUCache, TTLCache
 
-from foresum.model.cells import CellReport
 from foresum.model.config import Limits
-from foresum.model.control import Loss, Story
 from foresum.model.errors import ChunkError, Error, NotFound
 from foresum.model.machine import Hello
-from foresum.model.tasks import Brief, Report
+from foresum.model.messages.cells import CellReport
+from foresum.model.messages.control import Loss, Story
+from foresum.model.messages.tasks import JobSpec, Report
 from foresum.model.tuning import Tuning
-from foresum.planner.affinity import Affinity
-from foresum.planner.billing import Account, payer_of
-from foresum.planner.computations import Prepared, Quick
+from foresum.planner.budgets.billing import Account, payer_of
+from foresum.planner.compute.computations import Prepared, Quick
 from foresum.planner.context import Shared
 from foresum.planner.inputs import Inputs
 from foresum.planner.job import AggregateJob, HostedJob, RunningJob
 from foresum.planner.outlet import Computation, Outlet
+from foresum.planner.scans.affinity import Affinity
+from foresum.planner.scans.sweep import quick_bulk
 from foresum.planner.story import Record
-from foresum.planner.sweep import quick_bulk
 from foresum.scheduler import Execution, Host
 from foresum.scheduler.pool import Machine, Pool
 
@@ -73,10 +73,10 @@ class Planner:
             if (payer := payer_of(inputs.job.id)) != inputs.job.id:
                 job.account = self._accounts.setdefault((payer, inputs.epoch), job.account)
 
-    def host(self, inputs: Inputs, brief: Brief | None, make: Callable[[Host], Execution]) -> None:
-        """Start a job that brings its own task sets. Each worker gets `brief` with its first."""
+    def host(self, inputs: Inputs, spec: JobSpec | None, make: Callable[[Host], Execution]) -> None:
+        """Start a job that brings its own task sets. Each worker gets `spec` with its first."""
         if inputs.key not in self.jobs:
-            self.jobs[inputs.key] = HostedJob(self._shared, inputs, brief, make)
+            self.jobs[inputs.key] = HostedJob(self._shared, inputs, spec, make)
 
     def stop(self, job: str, epoch: int, is_over: bool = True) -> None:
         """Drop a job that was cancelled or fenced. Unless it is over, workers keep its runs."""

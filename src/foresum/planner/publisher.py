@@ -8,7 +8,7 @@ takes back what an earlier one said, whichever owner published that.
 from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
-from foresum.model.control import Conclude, Publish
+from foresum.model.messages.control import Conclude, Publish
 from foresum.model.snapshot import Manifest
 from foresum.model.tuning import PlannerTuning
 from foresum.planner.outlet import SnapshotOutlet

@@ -18,31 +18,31 @@ from typing import Protocol
 from foresum.estimate import Estimate, Ranking
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.job import EDITION
+from foresum.model.messages.tasks import Held, JobSpec
 from foresum.model.snapshot import Answer, Run
-from foresum.model.tasks import Brief, Held
 from foresum.model.units import has_shards, shards_in
 from foresum.planner.accumulator import Accumulator
-from foresum.planner.allotment import Allotment
-from foresum.planner.budget import Budget
-from foresum.planner.computations import Prepared, is_quick
-from foresum.planner.compute import Compute
+from foresum.planner.budgets.allotment import Allotment
+from foresum.planner.budgets.budget import Budget
+from foresum.planner.compute.calls import Compute
+from foresum.planner.compute.computations import Prepared, is_quick
 from foresum.planner.context import Context, Shared
-from foresum.planner.custody import Salvage
-from foresum.planner.finishing import Finishing
 from foresum.planner.inputs import Inputs
 from foresum.planner.lifecycle import Lifecycle, State
-from foresum.planner.listing import Waves
-from foresum.planner.priority import PriorityScan
+from foresum.planner.packs.rollups import RollupReads
+from foresum.planner.packs.rounds import EstimationRounds
 from foresum.planner.publisher import Publisher
-from foresum.planner.rollups import RollupReads
-from foresum.planner.rounds import EstimationRounds
-from foresum.planner.scans import Scans
-from foresum.planner.scouting import Scouting
-from foresum.planner.shard_cells import CellShardReads
-from foresum.planner.shard_waves import ShardWaves
+from foresum.planner.reduce.custody import Salvage
+from foresum.planner.reduce.finishing import Finishing
+from foresum.planner.scans.listing import Waves
+from foresum.planner.scans.priority import PriorityScan
+from foresum.planner.scans.stealing import Stealing
+from foresum.planner.scans.sweep import Sweep, quick_bulk, usual_urgent_wait
+from foresum.planner.scans.tasks import Scans
+from foresum.planner.shards.cells import CellShardReads
+from foresum.planner.shards.scouting import Scouting
+from foresum.planner.shards.waves import ShardWaves
 from foresum.planner.status import Status
-from foresum.planner.stealing import Stealing
-from foresum.planner.sweep import Sweep, quick_bulk, usual_urgent_wait
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.pacing import Pace, Steps, step_on
 from foresum.scheduler.pool import Machine
@@ -86,11 +86,11 @@ class RunningStage:
         units = path and (path.read.generation, path.chunks, path.read.sole_key)
         facts = plan, job.table, job.lookups, partitions, EDITION, units
         self._lineage = lineage = sha256(encode(facts)).hexdigest()[:32]
-        brief = Brief(
+        spec = JobSpec(
             job.user, job.submitted, plan, table.layout, job.lookups, partitions, lineage=lineage
         )
         self.dispatcher = Dispatcher(
-            name, brief, shared.pool, shared.outlet, shared.tuning, job.table, life.note
+            name, spec, shared.pool, shared.outlet, shared.tuning, job.table, life.note
         )
         self._context = Context(shared, inputs.source, plan, life, self.dispatcher, owner.compute)
         self._inputs, self._prepared = inputs, prepared
@@ -199,8 +199,8 @@ class RunningStage:
         self.empty |= fresh
         self._prune()
         self.life.note(f"rollups rule out {len(fresh)} more chunks")
-        now, granted = self._shared.clock(), self.scans.uncounted - self.scans.waiting
-        if self.life.is_in("sweeping") and 2 * len(granted & fresh) > len(granted):
+        now, assigned = self._shared.clock(), self.scans.uncounted - self.scans.waiting
+        if self.life.is_in("sweeping") and 2 * len(assigned & fresh) > len(assigned):
             self.scans.recall("sweep")
         if self.life.is_in("sampling") and self._is_quick(now):
             self.life.move("queued", f"the {len(self.scans.waiting)} chunks to scan are quick")
@@ -403,7 +403,7 @@ class RunningStage:
         is_wanted &= not is_futile  # a round would merge the state, and then show or keep none
         if is_futile and life.is_in("sampling", "ranked"):
             life.move("queued", "it can be ready only when it is exact")
-        if is_wanted and rounds.is_due(now, is_enough, is_last=not self.scans.grants):
+        if is_wanted and rounds.is_due(now, is_enough, is_last=not self.scans.tasks):
             rounds.begin(now)
         elif life.age >= self._publisher.due and rounds.is_caught_up:
             self._publisher.release()  # if the scans are stalled, no newer answer will come

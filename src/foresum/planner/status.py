@@ -10,11 +10,11 @@ from pyroaring import AbstractBitMap, BitMap
 
 from foresum.model.units import shards_in
 from foresum.planner.accumulator import Accumulator
-from foresum.planner.allotment import Allotment
+from foresum.planner.budgets.allotment import Allotment
 from foresum.planner.context import Context
-from foresum.planner.finishing import Finishing
-from foresum.planner.scans import Scans
-from foresum.planner.shards import ShardReads
+from foresum.planner.reduce.finishing import Finishing
+from foresum.planner.scans.tasks import Scans
+from foresum.planner.shards.reads import ShardReads
 
 AWAITING_HOLDERS = "waiting for one of"
 

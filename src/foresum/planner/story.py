@@ -8,7 +8,7 @@ import pyarrow as pa
 from pyroaring import AbstractBitMap, BitMap
 
 from foresum.estimate import Ranking
-from foresum.model.control import Event, Story, access_column
+from foresum.model.messages.control import Event, Story, access_column
 from foresum.planner.job import AggregateJob, RunningJob
 
 
@@ -34,11 +34,11 @@ class Record:
             none, ids, submitted = BitMap(), np.empty(0, np.uint32), job.inputs.job.submitted
             return cls(ids, None, [], {}, none, none, none, none, job.life.events(), submitted)
         stage = job.output
-        grants = stage.scans.grants.values()
+        tasks = stage.scans.tasks.values()
         return cls(
             stage.table.ids,
             stage.first_ranking,
-            [(grant.machine.hello.machine.name, grant.left) for grant in grants],
+            [(task.machine.hello.machine.name, task.left) for task in tasks],
             stage.scans.scanners,
             stage.counted,
             stage.pruned,

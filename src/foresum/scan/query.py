@@ -14,8 +14,8 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.plan import Aggregate, Plan
+from foresum.model.sql.types import FLOATS
 from foresum.model.table import Chunk, Layout
-from foresum.model.types import FLOATS
 from foresum.scan.columns import (
     VARIANCES,
     WEIGHTED,

@@ -20,11 +20,13 @@ from foresum.model.errors import QueryError, Unavailable
 from foresum.model.rows import Rows
 from foresum.model.table import Chunk, Layout
 from foresum.pieces import LeasedPieces
-from foresum.tables import copies, parquet, s3, splitting, storage
-from foresum.tables.downloads import Window
 from foresum.tables.lakes.deletes import positions
-from foresum.tables.parquet import Wanted
-from foresum.tables.relation import ROW_NUMBER, Part, hides, relation
+from foresum.tables.parquet import footers, splitting
+from foresum.tables.parquet.footers import Wanted
+from foresum.tables.relation import ROW_NUMBER, LocalChunk, hides, relation
+from foresum.tables.stores import s3, storage
+from foresum.tables.stores.downloads import Window
+from foresum.tables.text import copies
 
 ChooseBlocks = Callable[[Chunk, int], Sequence[int]]
 """Given a chunk and its number of blocks, the blocks to read."""
@@ -71,7 +73,7 @@ class ChunkSource:
         if blocks:
             chunks = [c for c in chunks if _has_row_groups(layout, c) or len(blocks(c, 1))]
         with self._reach(layout, chunks, columns, blocks) as (paths, recheck), ExitStack() as kept:
-            parts: list[Part] = []
+            parts: list[LocalChunk] = []
             wanted = {name.lower() for name in columns}
             types = {c.name.lower(): c.type for c in layout.columns if c.name.lower() in wanted}
             is_copied = cache(lambda n: copies.is_needed(layout.format, layout.shapes[n], types))
@@ -81,14 +83,14 @@ class ChunkSource:
                     chosen = _blocks(path, partial(blocks, chunk), is_divisible) if blocks else None
                     if chosen == {}:
                         continue
-                    part, shape = Part(chunk, path, chosen), layout.shapes[chunk.shape]
+                    part, shape = LocalChunk(chunk, path, chosen), layout.shapes[chunk.shape]
                     if shape.has_deletes and chunk.logged:
                         part = part._replace(deleted=positions(chunk.logged.deletes))
                     if is_copied(chunk.shape) and layout.format == "parquet":
                         part = kept.enter_context(splitting.readable(engine, part, shape, types))
                     elif is_copied(chunk.shape):
                         copy = copies.copied(engine, Path(path), layout.format, shape, types)
-                        part = Part(chunk, str(kept.enter_context(copy)), chosen, True)
+                        part = LocalChunk(chunk, str(kept.enter_context(copy)), chosen, True)
                 parts.append(part)
             engine.allow(part.path for part in parts)
             try:
@@ -135,7 +137,7 @@ class ChunkSource:
                 window.columns = names
             return window.path(chunk, wanted(chunk), verifies)
 
-        paths, stamps = [], list[tuple[Part, int]]()
+        paths, stamps = [], list[tuple[LocalChunk, int]]()
         with Window(_remote(chunks)) as own:
             for chunk in chunks:
                 with storage.blame(chunk.path, chunk.id):
@@ -144,7 +146,7 @@ class ChunkSource:
                     else:
                         path, copy = self._copy_of(chunk)
                         stamp = storage.check(path, copy, wanted(chunk) if verifies else None)
-                        stamps.append((Part(chunk, path), stamp))
+                        stamps.append((LocalChunk(chunk, path), stamp))
                 paths.append(path)
             yield paths, partial(_recheck, stamps)
             _recheck(stamps)
@@ -188,12 +190,12 @@ def _has_row_groups(layout: Layout, chunk: Chunk) -> bool:
 def _blocks(
     path: str, choose: Callable[[int], Sequence[int]], is_divisible: bool
 ) -> dict[int, range | None]:
-    starts = parquet.row_starts(Path(path)) if is_divisible else []
+    starts = footers.row_starts(Path(path)) if is_divisible else []
     groups: list[range | None] = [range(*ends) for ends in pairwise(starts)] or [None]
     return {int(number): groups[number] for number in sorted(choose(len(groups)))}
 
 
-def _recheck(stamps: list[tuple[Part, int]]) -> None:
+def _recheck(stamps: list[tuple[LocalChunk, int]]) -> None:
     for part, stamp in stamps:
         with storage.blame(part.chunk.path, part.chunk.id):
             if os.stat(part.path).st_ctime_ns != stamp:  # noqa: PTH116
@@ -201,7 +203,7 @@ def _recheck(stamps: list[tuple[Part, int]]) -> None:
 
 
 def _find_unreadable(
-    engine: Engine, layout: Layout, parts: list[Part], columns: Sequence[str]
+    engine: Engine, layout: Layout, parts: list[LocalChunk], columns: Sequence[str]
 ) -> None:
     everything = ", ".join(["_chunk", *map(quote, columns)])
     for part in parts:

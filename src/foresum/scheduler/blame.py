@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from math import inf
 
 from foresum.model.errors import ChunkError, Error, QueryError
-from foresum.model.tasks import Failed
+from foresum.model.messages.tasks import Failed
 from foresum.model.tuning import Tuning
 from foresum.scheduler.bars import Bars
 

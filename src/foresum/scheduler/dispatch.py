@@ -1,4 +1,4 @@
-"""A job's one way to the workers and back: who is there, task numbers, briefs and urgency."""
+"""A job's one way to the workers and back: who is there, task numbers, specs and urgency."""
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable
@@ -6,15 +6,13 @@ from itertools import count
 from operator import attrgetter
 from typing import Protocol, TypeVar, cast
 
-from foresum.model.cells import Delegation
-from foresum.model.custody import CustodyOrder
-from foresum.model.synopsis import Pack
-from foresum.model.table import Chunk
-from foresum.model.tasks import (
+from foresum.model.messages.cells import Delegation
+from foresum.model.messages.custody import CustodyOrder
+from foresum.model.messages.tasks import (
     Assign,
-    Brief,
     Failed,
     Forget,
+    JobSpec,
     Lane,
     Order,
     Outcome,
@@ -23,6 +21,8 @@ from foresum.model.tasks import (
     Task,
     Urgency,
 )
+from foresum.model.synopses.synopsis import Pack
+from foresum.model.table import Chunk
 from foresum.model.tuning import Tuning
 from foresum.scheduler.blame import Blame
 from foresum.scheduler.pacing import Steps, step_on
@@ -56,27 +56,27 @@ class Dispatcher:
     def __init__(
         self,
         key: str,
-        brief: Brief | None,
+        spec: JobSpec | None,
         pool: Pool,
         outlet: WorkerOutlet,
         tuning: Tuning,
         table: str = "",
         note: Callable[[str], None] = lambda _: None,
     ) -> None:
-        """Work that is no query's has no `brief`. `table` names the version that is scanned.
+        """Work that is no query's has no `spec`. `table` names the version that is scanned.
 
         `note` takes a line for the job's log.
         """
         self.pool, self.tuning, self.note = pool, tuning, note
-        self.partitions, self.user = (brief.partitions, brief.user) if brief else (1, "")
-        self._key, self._brief, self._outlet = key, brief, outlet
+        self.partitions, self.user = (spec.partitions, spec.user) if spec else (1, "")
+        self._key, self._spec, self._outlet = key, spec, outlet
         self.speculation = Speculation(tuning.planner, self.user)
         self.table, self._numbers = table, count()
         self.addresses: dict[str, str] = {}
         """Of peers that are not in the pool: those in other cells."""
-        self._briefed: set[Machine] = set()
+        self._have_spec: set[Machine] = set()
         self._keepers: set[Machine] = set()
-        """These keep the job's pieces for this planner, though they may have no brief."""
+        """These keep the job's pieces for this planner, though they may have no spec."""
         self.is_urgent, self.need = True, 0.0
         """As in `Urgency`. Every task carries both."""
         self.open: dict[int, Machine] = {}
@@ -116,7 +116,7 @@ class Dispatcher:
 
     def lose(self, machine: Machine, now: float) -> None:
         self.blame.lose(machine.name, now)
-        if isinstance(machine, Cell) and machine in self._briefed:  # the members' runs outlive it
+        if isinstance(machine, Cell) and machine in self._have_spec:  # the members' runs outlive it
             for member in self._linked(filter(None, map(self.machines.get, machine.members))):
                 self._keepers.add(member)
                 self._tell(member, Urgency(self._key, self.is_urgent, self.need))
@@ -133,7 +133,7 @@ class Dispatcher:
 
         A cell's scheduler knows of no bars.
         """
-        if len(shares) <= self.tuning.groups.size or not self.pool.cells or self.bars:
+        if len(shares) <= self.tuning.cells.size or not self.pool.cells or self.bars:
             return shares, {}
         bundles: dict[Cell | None, dict[str, T]] = defaultdict(dict)
         for name, share in shares.items():
@@ -189,7 +189,7 @@ class Dispatcher:
         order = self._assign(cell, lane, task, peers, now)
         delegation = Delegation(cell.relay, order, shares, self.table, pace, files or {})
         self._outlet.to_worker(cell.relay, delegation)
-        cell.take_task(now, self.tuning.groups.silence)
+        cell.take_task(now, self.tuning.cells.silence)
         return order.number
 
     def recall(self, number: int, chunks: int) -> None:
@@ -226,11 +226,11 @@ class Dispatcher:
         """Free every worker that heard of the job. Unless it is over, they keep its pieces."""
         for number in list(self.open):
             self.close(number)
-        machines = sorted(self._briefed | self._keepers, key=attrgetter("hello.name"))
+        machines = sorted(self._have_spec | self._keepers, key=attrgetter("hello.name"))
         if rest := step_on(self._tell_all(machines, Forget(self._key, is_over))):
             self.pool.chores.append(rest)
         self._keepers.clear()
-        self._briefed.clear()
+        self._have_spec.clear()
 
     def _assign(
         self, machine: Machine, lane: Lane, task: Task, peers: Iterable[str], now: float
@@ -238,11 +238,11 @@ class Dispatcher:
         number, addresses = self.enlist(machine), self.addresses_of(peers)
         kind = type(task).__name__ + ("" if self.is_urgent else " after ready")
         self.timings.note_sent(number, kind, machine, now)
-        brief = None if machine in self._briefed else self._brief
-        self._briefed.add(machine)
+        spec = None if machine in self._have_spec else self._spec
+        self._have_spec.add(machine)
         stretch = self.pool.stretch
         return Assign(
-            self._key, number, lane, task, brief, addresses, stretch, self.is_urgent, self.need
+            self._key, number, lane, task, spec, addresses, stretch, self.is_urgent, self.need
         )
 
     def _tell_all(self, machines: list[Machine], order: Order) -> Steps[None]:

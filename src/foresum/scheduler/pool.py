@@ -16,10 +16,10 @@ from typing import Literal
 from cachetools import LRUCache
 from pyroaring import BitMap
 
-from foresum.model.cells import KNOWN_TABLES, MemberLoad
 from foresum.model.costs import machine_seconds
 from foresum.model.machine import Hello, MachineClass
-from foresum.model.tasks import Report
+from foresum.model.messages.cells import KNOWN_TABLES, MemberLoad
+from foresum.model.messages.tasks import Report
 from foresum.model.tuning import PlannerTuning
 from foresum.scheduler.pacing import Steps, step_on
 from foresum.scheduler.recruits import Recruits

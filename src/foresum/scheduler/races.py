@@ -7,7 +7,7 @@ and so could lose by duplicating. So a duplicate's output is set aside until the
 
 from pyroaring import BitMap
 
-from foresum.model.tasks import Failed, Outcome
+from foresum.model.messages.tasks import Failed, Outcome
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.pool import Cell, Machine
 from foresum.scheduler.tasks import Attempt, Policy, TaskSet

@@ -19,7 +19,7 @@ from typing import TYPE_CHECKING
 from cachetools import TTLCache
 
 from foresum.model import costs
-from foresum.model.synopsis import Pack
+from foresum.model.synopses.synopsis import Pack
 
 if TYPE_CHECKING:
     from foresum.scheduler.pool import Machine

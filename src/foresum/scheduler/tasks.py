@@ -17,7 +17,7 @@ from math import inf
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap
 
-from foresum.model.tasks import Failed, Lane, Outcome, Task
+from foresum.model.messages.tasks import Failed, Lane, Outcome, Task
 from foresum.scheduler.blame import History
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.placement import Placement, assign, sample, without

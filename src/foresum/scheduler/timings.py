@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from math import inf
 
-from foresum.model.tasks import Outcome, Released
+from foresum.model.messages.tasks import Outcome, Released
 from foresum.scheduler.pool import Machine
 
 

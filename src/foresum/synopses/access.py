@@ -14,12 +14,12 @@ from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
+from foresum.model.messages.tasks import RollupRead
 from foresum.model.plan import Plan
-from foresum.model.rollup import Demand
-from foresum.model.shards import Footprint
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.rollup import Demand
+from foresum.model.synopses.shards import Footprint
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.model.tasks import RollupRead
 from foresum.model.units import chunk_set
 from foresum.sql import prune
 from foresum.sql.pruning.summary import Summaries

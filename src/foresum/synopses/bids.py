@@ -5,11 +5,11 @@ from typing import NamedTuple
 
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
+from foresum.model.messages.tasks import RollupRead
 from foresum.model.plan import Plan
-from foresum.model.rollup import Demand
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.rollup import Demand
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.model.tasks import RollupRead
 
 
 class Inquiry(NamedTuple):

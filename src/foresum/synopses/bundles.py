@@ -21,7 +21,7 @@ import pyarrow.compute as pc
 
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
-from foresum.model.synopsis import Recipe
+from foresum.model.synopses.synopsis import Recipe
 from foresum.model.table import Chunk, Layout, Table, bulk
 from foresum.scan.pieces import read_bundle
 from foresum.scan.source import ChunkSource
@@ -30,7 +30,7 @@ from foresum.synopses.samples import candidates
 from foresum.synopses.samples.calls import BundleFindings, Reading
 from foresum.synopses.samples.draw import Sieve, refine
 from foresum.synopses.samples.summary import fields_of, summarise_bundle
-from foresum.tables import s3
+from foresum.tables.stores import s3
 
 SMALL_BYTES, LEAST_SMALL = 1 << 20, 64
 """A chunk is bundled if it is no larger, and its table has so many such."""

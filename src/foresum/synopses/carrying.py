@@ -20,8 +20,8 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.engine import Engine
-from foresum.model.shards import Shards
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.shards import Shards
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Column, Table
 from foresum.scan.pieces import is_given_as_text
 from foresum.synopses.kinds import columns_of

@@ -4,8 +4,8 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from foresum.model.codec import ChunkSet
-from foresum.model.rollup import Rollup
-from foresum.model.synopsis import Pack, Synopsis
+from foresum.model.synopses.rollup import Rollup
+from foresum.model.synopses.synopsis import Pack, Synopsis
 from foresum.synopses.samples.draw import SAMPLES
 from foresum.synopses.samples.layers import chunks_of
 
@@ -18,7 +18,7 @@ def kind_of(synopsis: Synopsis, pack: Pack) -> str:
     return "rollups" if isinstance(synopsis.views.get(pack.part), Rollup) else "excerpts"
 
 
-class Part(NamedTuple):
+class KindTotals(NamedTuple):
     """All of one kind."""
 
     packs: int
@@ -27,15 +27,15 @@ class Part(NamedTuple):
     """How many of the table's have any of it."""
 
 
-def census(synopsis: Synopsis) -> dict[str, Part]:
+def census(synopsis: Synopsis) -> dict[str, KindTotals]:
     summaries, by_kind = synopsis.summaries, defaultdict[str, list[Pack]](list)
     read = ChunkSet(
         summaries["id"].drop_null().to_pylist() if "id" in summaries.schema.names else ()
     )
     for pack in synopsis.packs:
         by_kind[kind_of(synopsis, pack)].append(pack)
-    parts = {"summaries": Part(0, summaries.nbytes, len(read))} | {
-        kind: Part(len(packs), sum(pack.size for pack in packs), len(chunks_of(packs) & read))
+    parts = {"summaries": KindTotals(0, summaries.nbytes, len(read))} | {
+        kind: KindTotals(len(packs), sum(pack.size for pack in packs), len(chunks_of(packs) & read))
         for kind, packs in by_kind.items()
     }
     whole = [each for each in synopsis.generations if not each.sharding.thin]
@@ -43,5 +43,5 @@ def census(synopsis: Synopsis) -> dict[str, Part]:
         if own:
             segments = sum(each.sharding.count * len(each.spans) for each in own)
             size = sum(span.size for each in own for span in each.spans)
-            parts[kind] = Part(segments, size, len(own[0].chunks & read))
+            parts[kind] = KindTotals(segments, size, len(own[0].chunks & read))
     return parts

@@ -1,4 +1,4 @@
-"""The kinds of view. A new one is a struct in `model.synopsis.View`, a module, and a line here."""
+"""The kinds of view. A new one is a struct in `View`, a module, and a line here."""
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
@@ -8,9 +8,9 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.engine import Engine
-from foresum.model.excerpt import Extremes, KeySample
-from foresum.model.rollup import Rollup
-from foresum.model.synopsis import Choice, Pack, View
+from foresum.model.synopses.excerpt import Extremes, KeySample
+from foresum.model.synopses.rollup import Rollup
+from foresum.model.synopses.synopsis import Choice, Pack, View
 from foresum.model.table import Chunk, Layout
 from foresum.model.tuning import RollupTuning
 from foresum.scan.pieces import Bundle, Piece

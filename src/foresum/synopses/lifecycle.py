@@ -32,9 +32,9 @@ from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.errors import Unavailable
-from foresum.model.placement import COPIES
-from foresum.model.rollup import Demand, Rollup
-from foresum.model.synopsis import Choice, Pack, Recipe, Synopsis, View
+from foresum.model.synopses.placement import COPIES
+from foresum.model.synopses.rollup import Demand, Rollup
+from foresum.model.synopses.synopsis import Choice, Pack, Recipe, Synopsis, View
 from foresum.model.table import EDITION, Table
 from foresum.model.tuning import RollupTuning
 from foresum.synopses.kinds import KINDS

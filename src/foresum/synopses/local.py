@@ -9,7 +9,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.engine import Engine
-from foresum.model.synopsis import Choice, Pack, Recipe, Synopsis, View
+from foresum.model.synopses.synopsis import Choice, Pack, Recipe, Synopsis, View
 from foresum.model.table import Chunk, Table
 from foresum.scan.source import ChunkSource
 from foresum.synopses import kinds

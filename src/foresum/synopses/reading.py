@@ -10,7 +10,7 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
-from foresum.model.synopsis import Recipe
+from foresum.model.synopses.synopsis import Recipe
 from foresum.model.table import Chunk, Layout
 from foresum.scan.pieces import Reader, read_pieces
 from foresum.scan.source import ChunkSource

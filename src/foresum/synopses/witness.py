@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 from foresum.model.table import Chunk, Layout
 from foresum.scan.pieces import Entries, Piece
 from foresum.scan.source import ChunkSource
-from foresum.tables import parquet, proving
+from foresum.tables.parquet import footers, proving
 
 SMALL_ROWS = 1000
 """Smaller row groups are checked together, as a call for each would cost more than its rows."""
@@ -36,7 +36,7 @@ def claims_of(source: ChunkSource, layout: Layout, chunk: Chunk) -> Claims:
     if layout.format != "parquet" or proving.is_proved(chunk.path, chunk.size):
         return Claims([], {})
     with source.local(layout, chunk, [column.name for column in layout.columns], False) as path:
-        footer = parquet.read_footer(Path(path))
+        footer = footers.read_footer(Path(path))
     groups = [footer.row_group(number) for number in range(footer.num_row_groups)]
     columns = layout.shapes[chunk.shape].columns
     names = dict(zip(layout.shapes[chunk.shape].written or columns, columns, strict=True))

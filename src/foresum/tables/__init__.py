@@ -1,8 +1,9 @@
 """Files become chunks.
 
-A source is listed (`listing`), each file is inspected where it lies (`inspection`), and the
+A source is listed (`sources`), each file is inspected where it lies (`inspection`), and the
 findings are put together as one version of a table (`assembly`). `relation` writes the SQL that
-reads chunks back, and `storage` proves that they are still the files that were inspected.
+reads chunks back, and `stores` proves that they are still the files that were inspected. `parquet`,
+`text` and `lakes` each know their formats.
 """
 
 from foresum.tables.assembly import SHARED, Survey, survey_here
@@ -15,7 +16,7 @@ from foresum.tables.inspection import (
     hash_whole,
     inspect,
 )
-from foresum.tables.listing import ON_WORKERS, Listed, list_files, settle
+from foresum.tables.sources.listing import ON_WORKERS, Listed, list_files, settle
 
 __all__ = [
     "ON_WORKERS",

@@ -11,8 +11,8 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.errors import FarTimes, TableError
+from foresum.model.sql.types import FLOATS, is_moment, is_numeric
 from foresum.model.table import Chunk, Column, Layout, ReaderOptions, Shape
-from foresum.model.types import FLOATS, is_moment, is_numeric
 from foresum.tables.conversion import (
     DOUBLE_WHOLE,
     IN_MICROSECONDS,
@@ -20,9 +20,9 @@ from foresum.tables.conversion import (
     is_far,
     would_round,
 )
-from foresum.tables.dialect import STATE_HEADER
 from foresum.tables.schema import UNTYPED, type_at
-from foresum.tables.totals import counted_twice
+from foresum.tables.text.dialect import STATE_HEADER
+from foresum.tables.text.totals import counted_twice
 
 FIGURES = re.compile(r"\W{0,2}\d[\d\W]*|\d\d?\W[A-Za-z]{3,9}\W\d{2,4}\b.*")
 

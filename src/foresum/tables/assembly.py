@@ -47,11 +47,11 @@ from foresum.tables.inspection import Findings, Hashed, Inspect, inspect
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.lakes.evolution import declared_columns, uncovered, zoneless
 from foresum.tables.lakes.finding import Source
-from foresum.tables.listing import Listed, kind_of, list_files, settle
 from foresum.tables.misreading import was_misread
 from foresum.tables.schema import stated_types, unify
-from foresum.tables.storage import is_conclusive
-from foresum.tables.unfinished import OPEN, UNFINISHED
+from foresum.tables.sources.listing import Listed, kind_of, list_files, settle
+from foresum.tables.sources.unfinished import OPEN, UNFINISHED
+from foresum.tables.stores.storage import is_conclusive
 
 SHARED = ""
 

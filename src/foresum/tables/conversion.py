@@ -9,8 +9,8 @@ from collections.abc import Collection, Iterator
 from functools import lru_cache
 
 from foresum.engine import literal, quote
+from foresum.model.sql.types import FLOATS, INTEGERS, is_numeric
 from foresum.model.table import Column, Quirk
-from foresum.model.types import FLOATS, INTEGERS, is_numeric
 from foresum.tables.schema import UNTYPED, is_instant, is_temporal
 
 GREGORIAN_DAY, STANDARD_TIME_DAY = -141_427, -25_567

@@ -23,9 +23,9 @@ from msgspec.structs import replace
 
 from foresum.model.errors import ChunkError
 from foresum.model.table import Table
-from foresum.tables import s3, storage
 from foresum.tables.inspection import Findings
-from foresum.tables.mounts import folder_of, with_parents
+from foresum.tables.sources.mounts import folder_of, with_parents
+from foresum.tables.stores import s3, storage
 
 Digests = npt.NDArray[np.uint64]
 DIGEST = np.dtype("<u8")

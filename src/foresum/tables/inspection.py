@@ -26,27 +26,20 @@ from foresum.model.table import (
     ReaderOptions,
     Shape,
 )
-from foresum.tables import (
-    delimited,
-    jsonl,
-    maps,
-    parquet,
-    proving,
-    s3,
-    splitting,
-    storage,
-    unfinished,
-)
-from foresum.tables.dialect import compression_of, verify_archive
-from foresum.tables.downloads import Copy, SmallThreads
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.lakes.deletes import positions
 from foresum.tables.lakes.evolution import given_keys, renamed, require_nested_keys
-from foresum.tables.listing import SIDE_FOLDERS, Listed, kind_of, of_status
+from foresum.tables.parquet import footers, maps, proving, splitting
+from foresum.tables.parquet.quirks import OldFields, find_quirks, is_from_spark, with_instants
 from foresum.tables.partitions import partition_keys, quirks_of
-from foresum.tables.quirks import OldFields, find_quirks, is_from_spark, with_instants
 from foresum.tables.relation import ROW_NUMBER, hides, reader
 from foresum.tables.schema import stated_types
+from foresum.tables.sources import unfinished
+from foresum.tables.sources.listing import SIDE_FOLDERS, Listed, kind_of, of_status
+from foresum.tables.stores import s3, storage
+from foresum.tables.stores.downloads import Copy, SmallThreads
+from foresum.tables.text import delimited, jsonl
+from foresum.tables.text.dialect import compression_of, verify_archive
 
 CLOCK_TICK, S3_TICK = 0.02, 1.2
 """Change times advance in ticks. A file is read only once a rewrite would get a later one."""
@@ -208,7 +201,7 @@ def _held_still(
         time.sleep(tick - age)
     if s3.is_url(path):
         with Copy(path) as copy:
-            copy.start(parquet.Wanted(()) if is_parquet else None)
+            copy.start(footers.Wanted(()) if is_parquet else None)
             yield Path(copy.path), file, copy.wait()
     else:
         try:
@@ -263,7 +256,7 @@ def _read_footer(
     order: Inspect,
     listed: str,
 ) -> tuple[Shape, dict[str, Any]]:
-    footer = parquet.read_footer(path)
+    footer = footers.read_footer(path)
     schema = repr(footer.schema).partition("\n")[2]  # the first line is the object's address
     has_instants = " int96 " in schema and is_from_spark(footer)
     schema += "instants" * has_instants
@@ -273,17 +266,17 @@ def _read_footer(
         if has_instants:
             described[schema] = with_instants(engine, path, described[schema])
     columns = described[schema]
-    stored = parquet.stored_columns(footer)
+    stored = footers.stored_columns(footer)
     quirks = find_quirks(old_fields, path, footer, stored, columns)
     if not s3.is_url(listed):  # of an object, only the footer has been fetched
         is_small = proving.is_proved(str(path), path.stat().st_size)
         quirks += tuple(proving.disproved(path, footer, stored, columns, is_small))
     quirks += tuple(maps.with_repeats(listed, path, footer, stored, columns))
     shape = Shape(columns, quirks=tuple(dict.fromkeys(quirks)), has_units=True)
-    far_times = tuple(parquet.far_times(footer, stored, shape))
+    far_times = tuple(footers.far_times(footer, stored, shape))
     is_split = any(map(splitting.is_split, stored))
     shape = replace(shape, dialect=Dialect(is_copied=is_split, far_times=far_times))
-    row = parquet.summarise(footer, stored, shape)
+    row = footers.summarise(footer, stored, shape)
     if hides(columns, ROW_NUMBER):
         row |= {"blocks": 1, "block_rows": row["rows"]}
     if order.declared is None:

@@ -11,10 +11,11 @@ from msgspec.structs import replace
 from foresum.engine import Engine
 from foresum.model.errors import TableError
 from foresum.model.table import EDITION, Layout, Shape, Table
-from foresum.tables import ambiguity, copies, partitions, summaries
+from foresum.tables import ambiguity, partitions, summaries
 from foresum.tables.conversion import FINE_DECIMAL, fitted, may_lose_fractions
-from foresum.tables.listing import set_aside
-from foresum.tables.storage import is_conclusive
+from foresum.tables.sources.listing import set_aside
+from foresum.tables.stores.storage import is_conclusive
+from foresum.tables.text import copies
 
 FITTING = 2
 """The first edition that did not leave bytes, fine times and structs to DuckDB's cast."""

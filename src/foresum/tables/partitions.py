@@ -15,12 +15,12 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.errors import TableError
+from foresum.model.sql.types import INTEGERS, is_moment
 from foresum.model.table import Chunk, Column, Quirk, Shape
-from foresum.model.types import INTEGERS, is_moment
-from foresum.tables import asides
 from foresum.tables.conversion import NULL_WORDS, given_column, has_odd_times
-from foresum.tables.listing import root_of
 from foresum.tables.schema import UNTYPED, is_instant, stays_typed
+from foresum.tables.sources import asides
+from foresum.tables.sources.listing import root_of
 
 HIVE_NULL, FLINK_NULL = "__HIVE_DEFAULT_PARTITION__", "__DEFAULT_PARTITION__"
 PADDED, MOST_PADDED_DIGITS = re.compile(r"0\d+"), 3

@@ -18,11 +18,11 @@ from pyroaring import BitMap
 
 from foresum.engine import literal, quote
 from foresum.model.table import Chunk, Column, Dialect, FileFormat, Layout, Shape
-from foresum.tables import spelling
 from foresum.tables.conversion import converted, given, with_open_gaps
 from foresum.tables.lakes.deletes import is_live
 from foresum.tables.partitions import folders
 from foresum.tables.schema import UNTYPED, is_temporal
+from foresum.tables.text import spelling
 
 FILE_NUMBER, ROW_NUMBER = "file_index", "file_row_number"
 """DuckDB's virtual columns. A stored column of the same name hides them."""
@@ -33,7 +33,7 @@ QUOTES = {
 }
 
 
-class Part(NamedTuple):
+class LocalChunk(NamedTuple):
     """A chunk, or some blocks of it, at a path on this machine."""
 
     chunk: Chunk
@@ -56,7 +56,7 @@ def file_list(paths: Sequence[str]) -> str:
 
 
 def as_copied(shape: Shape) -> Shape:
-    """The shape of a file's plain copy: see `tables.copies` and `tables.splitting`."""
+    """The shape of a file's plain copy: see `tables.text.copies` and `tables.parquet.splitting`."""
     plain = {"separator": ",", "encoding": "utf-8", "skip": 0, "quoting": "double"}
     dialect = replace(shape.dialect, compression="none", has_header=True, **plain)
     return replace(shape, dialect=dialect, written=())
@@ -127,11 +127,11 @@ def _parsed(column: Column, form: FileFormat, dialect: Dialect, kind: str) -> st
     return spelling.parsed(field, spelt)
 
 
-def relation(layout: Layout, parts: Sequence[Part], columns: Sequence[str]) -> str:
+def relation(layout: Layout, parts: Sequence[LocalChunk], columns: Sequence[str]) -> str:
     """The rows of these parts: `columns`, `_chunk` and, for blocks, `_block`."""
     types = {column.name.lower(): column.type for column in layout.columns}
     as_text = {name.lower() for name in layout.stated if types[name.lower()] == "VARCHAR"}
-    batches: dict[object, list[Part]] = {}
+    batches: dict[object, list[LocalChunk]] = {}
     apart = {
         number: shape.has_deletes or hides(shape.columns + shape.written, FILE_NUMBER)
         for number in {part.chunk.shape for part in parts}
@@ -155,7 +155,7 @@ def relation(layout: Layout, parts: Sequence[Part], columns: Sequence[str]) -> s
 
 def _select(
     layout: Layout,
-    batch: list[Part],
+    batch: list[LocalChunk],
     columns: Sequence[str],
     types: dict[str, str],
     as_text: set[str],

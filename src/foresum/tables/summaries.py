@@ -8,8 +8,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from foresum.engine import Engine
+from foresum.model.sql.types import FLOATS
 from foresum.model.table import Column
-from foresum.model.types import FLOATS
 from foresum.tables.conversion import given_column
 from foresum.tables.schema import is_ordered, keeps_order
 

@@ -17,9 +17,9 @@ from foresum.model.unload import (
     OpenStaging,
     Receipt,
 )
-from foresum.tables import s3
-from foresum.tables.listing import ON_WORKERS
-from foresum.tables.s3_client import NoCredentials, Outage
+from foresum.tables.sources.listing import ON_WORKERS
+from foresum.tables.stores import s3
+from foresum.tables.stores.s3_client import NoCredentials, Outage
 from foresum.unload.stores import Store, store_of
 
 

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from foresum.model.errors import Refused
 from foresum.model.unload import Allowance, CommitFiles, Destination
-from foresum.tables import s3
+from foresum.tables.stores import s3
 
 SUCCESS = "_SUCCESS"
 REQUESTS = 16

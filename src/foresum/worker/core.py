@@ -11,17 +11,17 @@ once it has been paid for.
 from functools import partial
 
 from foresum.model.machine import MachineClass
-from foresum.model.snapshot import Page
-from foresum.model.tasks import (
+from foresum.model.messages.tasks import (
     Order,
     Reduced,
 )
+from foresum.model.snapshot import Page
 from foresum.model.tuning import WorkerTuning
 from foresum.worker import costs, failures
-from foresum.worker.batching import next_slice, shared_read
-from foresum.worker.queue import Queue
+from foresum.worker.queueing.batching import next_slice, shared_read
+from foresum.worker.queueing.queue import Queue
+from foresum.worker.queueing.timeshare import BUILD_SHARE, Timeshare
 from foresum.worker.tasks import Tasks, requeue
-from foresum.worker.timeshare import BUILD_SHARE, Timeshare
 from foresum.worker.work import (
     Chore,
     Computing,

@@ -6,8 +6,8 @@ is predicted from their size.
 
 from foresum.model.costs import QUERY_CPU, SHARE_READ, machine_seconds
 from foresum.model.machine import MachineClass
+from foresum.model.messages.tasks import Held, Scan, ShardRead
 from foresum.model.table import Chunk, bulk
-from foresum.model.tasks import Held, Scan, ShardRead
 from foresum.worker.kinds import kind_of
 from foresum.worker.work import Job, Product, Slice, Turn, Work
 

@@ -11,8 +11,8 @@ from functools import partial
 
 from foresum.model.disks import OutOfDisk
 from foresum.model.errors import ChunkError, Crashed, Error, OutOfMemory, QueryError
+from foresum.model.messages.tasks import Failed, Outcome
 from foresum.model.pieces import PiecesMissing
-from foresum.model.tasks import Failed, Outcome
 from foresum.worker.kinds import kind_of
 from foresum.worker.work import Slice, Work
 

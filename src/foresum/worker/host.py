@@ -10,7 +10,7 @@ from foresum.synopses.samples import PackStore
 from foresum.synopses.samples.loan import PackLoan
 from foresum.wire import Link
 from foresum.worker.kinds import Context
-from foresum.worker.pieces import WorkerPieces
+from foresum.worker.storage.pieces import WorkerPieces
 
 T = TypeVar("T")
 

@@ -27,14 +27,14 @@ from foresum.executors import Executors
 from foresum.executors.lookups import LookupCache
 from foresum.executors.pool import CrowdedOut
 from foresum.model.config import Config
-from foresum.model.control import Drain
 from foresum.model.costs import QUERY_CPU, machine_seconds
-from foresum.model.custody import CustodyOrder
 from foresum.model.errors import ChunkError
 from foresum.model.machine import Hello, MachineClass, Tenancy
+from foresum.model.messages.control import Drain
+from foresum.model.messages.custody import CustodyOrder
+from foresum.model.messages.tasks import Assign, Forget, Order, Prefetch, Recount, Report
 from foresum.model.pieces import job_lease
 from foresum.model.table import BYTE_SECONDS
-from foresum.model.tasks import Assign, Forget, Order, Prefetch, Recount, Report
 from foresum.pieces import PieceStore
 from foresum.scan.source import ChunkSource
 from foresum.synopses.samples import PackStore
@@ -44,23 +44,25 @@ from foresum.tables.replicas import LEASE
 from foresum.wire import Handlers, Link, listen
 from foresum.wire.tls import node_context, require_tls
 from foresum.wire.tunnel import Line, Tunnel
-from foresum.worker import building, files, inventory, replicas
+from foresum.worker.builds import synopses as building
 from foresum.worker.core import Core
-from foresum.worker.custody import Custody
 from foresum.worker.folder import claim
 from foresum.worker.kinds import Context
-from foresum.worker.links import Links
-from foresum.worker.lookups import WorkerLookups
 from foresum.worker.memory import Memory
-from foresum.worker.pieces import WorkerPieces
-from foresum.worker.queue import Demand
+from foresum.worker.network.links import Links
+from foresum.worker.network.relay import Relay
+from foresum.worker.network.reporting import BUSY_BEAT, Reporter
+from foresum.worker.queueing.queue import Demand
 from foresum.worker.recount import recount
-from foresum.worker.reduces import KeptReduces
-from foresum.worker.relay import Relay
-from foresum.worker.reporting import BUSY_BEAT, Reporter
 from foresum.worker.running import Runner, start_executors
-from foresum.worker.scrubbing import Scrubber
-from foresum.worker.transfers import Transfers
+from foresum.worker.sources import files, replicas
+from foresum.worker.sources.scrubbing import Scrubber
+from foresum.worker.storage import inventory
+from foresum.worker.storage.custody import Custody
+from foresum.worker.storage.lookups import WorkerLookups
+from foresum.worker.storage.pieces import WorkerPieces
+from foresum.worker.storage.reduces import KeptReduces
+from foresum.worker.storage.transfers import Transfers
 from foresum.worker.work import (
     TABLE_WORK,
     Abort,
@@ -154,7 +156,7 @@ class Worker:
         self.chore_cpu: dict[str, float] = defaultdict(float)
         self._building = asyncio.Lock()
         """Builds have one chore begun at a time, or paused ones would take jobs' executors."""
-        self._errands = Background()
+        self._background = Background()
         self._timer: asyncio.TimerHandle | None = None
         self._wake_at = inf
         self._draining = self._is_leaving = False
@@ -184,7 +186,7 @@ class Worker:
         orders = {**orders, Prefetch: self._prefetch}
         try:
             self._executors.fill()
-            self._errands.start(self._scrubber.run())
+            self._background.start(self._scrubber.run())
             async with asyncio.TaskGroup() as group:
                 memory = group.create_task(self._memory.run())
                 links = group.create_task(self._links.run(hello, calls, orders, self))
@@ -207,7 +209,7 @@ class Worker:
         for reporter in self._reporters.values():
             reporter.hasten(0.0)
         self._loop.call_later(DRAIN_SECONDS, self.stop)
-        self._errands.start(replicas.hand_over(self, DRAIN_SECONDS))
+        self._background.start(replicas.hand_over(self, DRAIN_SECONDS))
         self._tell(self._core.tick)
 
     async def _leave(self) -> None:
@@ -296,7 +298,7 @@ class Worker:
             load = *core.backlogs(), is_draining, core.urgent_backlog(), core.users()
             return Report(outcomes, *load, spent, core.read_backlog())
 
-        origin, stretch = id(line), self._config.tuning.groups.stretch if is_retiring else 1.0
+        origin, stretch = id(line), self._config.tuning.cells.stretch if is_retiring else 1.0
         self._reporters[origin] = Reporter(line, report, is_busy, BUSY_BEAT * stretch)
         line.closed.add_done_callback(part)
 
@@ -314,7 +316,7 @@ class Worker:
         reporter.hasten(reporter.busy_beat)
 
     def _prefetch(self, _: Line, order: Prefetch) -> None:
-        self._errands.start(self._transfers.prefetch(order))
+        self._background.start(self._transfers.prefetch(order))
 
     def _take_custody(self, planner: Line, order: CustodyOrder) -> None:
         reporter = self._reporters[id(planner)]
@@ -348,7 +350,7 @@ class Worker:
         is_idle = is_due and self._relay.is_idle
         if is_idle and self._core.is_idle and not self.pieces.server.has_jobs():
             self._is_leaving = True
-            self._errands.start(self._leave())
+            self._background.start(self._leave())
 
     def _wake(self) -> None:
         self._wake_at = inf
@@ -366,29 +368,29 @@ class Worker:
                     reporter.add(outcome)
             case Prepare(work):
                 then = partial(self._core.prepared, work)
-                self._run_errand(work, self._transfers.prepare(work), then)
+                self._run_transfer(work, self._transfers.prepare(work), then)
             case Store(work):
                 then_stored = partial(self._core.stored, instruction)
-                self._run_errand(work, self._transfers.store(instruction), then_stored)
+                self._run_transfer(work, self._transfers.store(instruction), then_stored)
             case Discard(job):
                 self.pieces.leases.tidy(job_lease(job.name))
             case Resolve(chore, result):
                 if not (waiting := self._chores[chore]).cancelled():
                     waiting.set_result(result)
 
-    def _run_errand(
+    def _run_transfer(
         self,
         work: Work,
-        errand: Coroutine[Any, Any, T],
+        transfer: Coroutine[Any, Any, T],
         event: Callable[[T, float], list[Instruction]],
     ) -> None:
         async def run() -> None:
             try:
-                value = await errand
+                value = await transfer
             except Exception as error:
                 log.warning("a transfer failed: %r", error, extra={"job": work.job.name})
                 self._tell(self._core.failed, work, error)
             else:
                 self._tell(event, value)
 
-        self._errands.start(run())
+        self._background.start(run())

@@ -6,13 +6,13 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.model.errors import NotFound
+from foresum.model.messages.tasks import JobSpec, Recount, Scan, ShardRecount
 from foresum.model.snapshot import Run
-from foresum.model.tasks import Brief, Recount, Scan, ShardRecount
 from foresum.synopses.samples.loan import PackLoan, UnreadablePack
 from foresum.synopses.shards import recounting
 from foresum.worker.host import WorkerHost
 from foresum.worker.kinds import Order, kind_of, perform
-from foresum.worker.packs import ensure_packs
+from foresum.worker.storage.packs import ensure_packs
 from foresum.worker.work import Inputs
 
 GONE = "the samples that this snapshot used are no longer stored"
@@ -28,9 +28,9 @@ async def recount(host: WorkerHost, call: Recount) -> pa.Table:
         task = replace(task, inline_rows=sys.maxsize)
     if await ensure_packs(host, kind.packs(task), call.peers):
         raise NotFound(GONE)
-    brief = Brief("", 0.0, call.plan, call.layout, {}, partitions=1)
-    context = host.context(host.packs.lend(kind.packs(task), kind.columns(task, brief)))
-    order = Order("", brief, task, Inputs(await host.lookups.get_all(call.lookups), []))
+    spec = JobSpec("", 0.0, call.plan, call.layout, {}, partitions=1)
+    context = host.context(host.packs.lend(kind.packs(task), kind.columns(task, spec)))
+    order = Order("", spec, task, Inputs(await host.lookups.get_all(call.lookups), []))
     try:
         [made], _, _ = await host.background(perform, context, [order])
     except UnreadablePack as error:

@@ -15,10 +15,10 @@ from foresum.engine import Engine
 from foresum.executors import Call, Executors
 from foresum.executors.pool import GRACE
 from foresum.model.errors import Unavailable
+from foresum.model.messages.tasks import Read, RollupRead, Scan, ShardRead
 from foresum.model.pieces import PiecesMissing
-from foresum.model.tasks import Read, RollupRead, Scan, ShardRead
 from foresum.synopses.samples.loan import PackLoan, UnreadablePack
-from foresum.tables import s3
+from foresum.tables.stores import s3
 from foresum.worker.host import WorkerHost
 from foresum.worker.kinds import Order, kind_of, perform
 from foresum.worker.memory import ENGINE_PART, Memory
@@ -98,10 +98,10 @@ class Runner:
             return start(chore.function, *chore.args)
         work, loan = begun.works[0], PackLoan()
         if packs := (kind := kind_of(work.task)).packs(work.task):
-            loan = self._host.packs.lend(packs, kind.columns(work.task, work.job.brief))
+            loan = self._host.packs.lend(packs, kind.columns(work.task, work.job.spec))
         orders = [_order(each, begun, self._is_behind(each.job)) for each in begun.works]
-        briefs, lookups = [order.brief for order in orders], work.inputs.lookups.values()
-        reused = [*loan.reused, *briefs, work.job.brief.layout, *lookups]
+        specs, lookups = [order.spec for order in orders], work.inputs.lookups.values()
+        reused = [*loan.reused, *specs, work.job.spec.layout, *lookups]
         context = self._host.context(loan)
         return start(perform, context, orders, reused=[*reused, context.source, context.folder])
 
@@ -158,5 +158,5 @@ def _order(work: Work, begun: Slice, is_behind: bool) -> Order[Any]:
         is_remote = work is begun.works[0] and s3.is_url(begun.chunks[0].path)
         ahead = list(islice(work.queue.values(), MOST_CHUNKS * is_remote))
         job = work.job
-        return Order(job.name, job.brief, task, work.inputs, work.run, work.cuts_first, ahead)
-    return Order(work.job.name, work.job.brief, work.task, work.inputs)
+        return Order(job.name, job.spec, task, work.inputs, work.run, work.cuts_first, ahead)
+    return Order(work.job.name, work.job.spec, work.task, work.inputs)

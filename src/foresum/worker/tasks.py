@@ -16,11 +16,9 @@ from math import inf
 from foresum.fold import Partition
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import ChunkError
-from foresum.model.exchange import CopyOutput, RunFragment
 from foresum.model.machine import MachineClass
-from foresum.model.snapshot import Run
-from foresum.model.table import Chunk, bulk
-from foresum.model.tasks import (
+from foresum.model.messages.exchange import CopyOutput, RunFragment
+from foresum.model.messages.tasks import (
     ROW_BYTES,
     Assign,
     Failed,
@@ -37,11 +35,13 @@ from foresum.model.tasks import (
     Urgency,
     weight,
 )
+from foresum.model.snapshot import Run
+from foresum.model.table import Chunk, bulk
 from foresum.model.tuning import WorkerTuning
 from foresum.worker import costs, failures
 from foresum.worker.kinds import kind_of
-from foresum.worker.queue import CLOSING_LEAD, Demand, Queue
-from foresum.worker.timeshare import Timeshare
+from foresum.worker.queueing.queue import CLOSING_LEAD, Demand, Queue
+from foresum.worker.queueing.timeshare import Timeshare
 from foresum.worker.work import (
     MOST_JOBS,
     Discard,
@@ -86,8 +86,8 @@ class Tasks:
         jobs = self._jobs.setdefault(origin, {})
         job = jobs.get(message.job)
         if isinstance(message, Assign):
-            if job is None and message.brief is not None:
-                job = jobs[message.job] = Job(origin, message.job, message.brief, Demand(now))
+            if job is None and message.spec is not None:
+                job = jobs[message.job] = Job(origin, message.job, message.spec, Demand(now))
             self._assign(origin, job, message, now)
         elif isinstance(message, Recall):
             self._recall(origin, job.works.get(message.number) if job else None, message, now)
@@ -215,10 +215,10 @@ class Tasks:
         elif isinstance(task, RollupRead):
             demand.need = CLOSING_LEAD * order.need  # a part of a large read has no lead
         work = job.works[order.number] = Work(
-            user=job.brief.user,
+            user=job.spec.user,
             demand=demand,
             is_urgent=is_early if job.is_urgent is None else job.is_urgent,
-            order=(job.brief.submitted, not is_early, order.number),
+            order=(job.spec.submitted, not is_early, order.number),
             is_early=is_early,
             is_closing=kind.is_closing or self._is_edge(order),
             job=job,
@@ -240,7 +240,7 @@ class Tasks:
             )
         if kind.fetches_runs:
             self._folds[work] = None
-        elif kind.packs(task) or job.brief.lookups or isinstance(task, CopyOutput):
+        elif kind.packs(task) or job.spec.lookups or isinstance(task, CopyOutput):
             self._prepare(work)
         else:
             work.state = "queued"

@@ -16,12 +16,12 @@ from msgspec.structs import replace
 
 from foresum import scan
 from foresum.fold import Extent, Partition
-from foresum.model.exchange import TaskOutput
+from foresum.model.messages.exchange import TaskOutput
+from foresum.model.messages.tasks import Held, JobSpec, Outcome, Scan, Task
 from foresum.model.snapshot import Run
 from foresum.model.table import BYTE_SECONDS, Chunk, Layout
-from foresum.model.tasks import Brief, Held, Outcome, Scan, Task
 from foresum.pieces import LeasedPieces, LocalPiece
-from foresum.worker.queue import Demand, Item
+from foresum.worker.queueing.queue import Demand, Item
 
 MOST_JOBS, MOST_CHUNKS = 1024, 256
 """In one slice."""
@@ -47,7 +47,7 @@ class Job:
     origin: int
     """Names the link."""
     name: str
-    brief: Brief
+    spec: JobSpec
     demand: Demand
     """Its pass over the table."""
     folding: Demand | None = None
@@ -67,7 +67,7 @@ class Job:
     is_forgotten: bool = False
 
     def __post_init__(self) -> None:
-        self.brief = replace(self.brief, layout=_one_copy(self.brief.layout))
+        self.spec = replace(self.spec, layout=_one_copy(self.spec.layout))
 
     @property
     def is_wide(self) -> bool:
@@ -77,13 +77,13 @@ class Job:
     def may_be_vast(self) -> bool:
         """Whether it counts distinct values that have not proved few. To group a chunk's million
         pairs takes ten times as long as to list them."""
-        return self.brief.plan.counts_distinct and (self.is_wide or not self.time_rate)
+        return self.spec.plan.counts_distinct and (self.is_wide or not self.time_rate)
 
     @cached_property
     def fusion_key(self) -> Hashable | None:
         """Jobs with the same one gain from scanning together."""
-        key = scan.fuse_key(self.brief.plan)
-        return None if key is None else (key, self.brief.layout)
+        key = scan.fuse_key(self.spec.plan)
+        return None if key is None else (key, self.spec.layout)
 
 
 @dataclass(eq=False, kw_only=True)

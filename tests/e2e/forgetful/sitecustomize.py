@@ -3,7 +3,7 @@ that it read, wherever they lie, before it reports. So the tasks that are sent a
 
 from foresum.model.pieces import job_lease
 from foresum.pieces import PieceStore
-from foresum.worker.transfers import Transfers
+from foresum.worker.storage.transfers import Transfers
 
 usual, seen = Transfers.store, set()
 

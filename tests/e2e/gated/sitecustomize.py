@@ -7,8 +7,8 @@ import asyncio
 import os
 from pathlib import Path
 
-from foresum.model.tasks import Gather
-from foresum.worker.transfers import Transfers
+from foresum.model.messages.tasks import Gather
+from foresum.worker.storage.transfers import Transfers
 
 gate, prepare = Path(os.environ["GATE"]), Transfers.prepare
 

@@ -9,9 +9,9 @@ import asyncio
 import os
 from pathlib import Path
 
-from foresum.model.exchange import RunFragment, ToAnswer, ToFilter
-from foresum.worker.neighbours import Neighbours
-from foresum.worker.transfers import Transfers
+from foresum.model.messages.exchange import RunFragment, ToAnswer, ToFilter
+from foresum.worker.network.neighbours import Neighbours
+from foresum.worker.storage.transfers import Transfers
 
 gate, prepare, store = Path(os.environ["GATE"]), Transfers.prepare, Transfers.store
 

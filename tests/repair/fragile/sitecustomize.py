@@ -8,10 +8,10 @@ import signal
 from contextlib import suppress
 from pathlib import Path
 
-from foresum.coordinator.catalog import surveying
+from foresum.coordinator.catalog.sources import surveying
 from foresum.coordinator.repair import files
 from foresum.pieces.store import Draft
-from foresum.worker import replicas, scrubbing
+from foresum.worker.sources import replicas, scrubbing
 
 files.GRACE_SECONDS, files.SETTLED_SECONDS, files.REST_SECONDS = 0.5, 1.0, 1.0
 files.ROUND_SECONDS, files.LEAST_GAP, files.STOCK_SECONDS = 0.1, 0.05, 2.0

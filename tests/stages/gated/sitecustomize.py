@@ -4,9 +4,9 @@ import asyncio
 import os
 from pathlib import Path
 
-from foresum.model.tasks import Scan
+from foresum.model.messages.tasks import Scan
+from foresum.worker.storage.transfers import Transfers
 from foresum.worker.tasks import Tasks
-from foresum.worker.transfers import Transfers
 
 gate, prepare = Path(os.environ["GATE"]), Transfers.prepare
 review = Tasks.review

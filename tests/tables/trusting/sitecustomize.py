@@ -8,7 +8,9 @@ table.EDITION = 1
 
 from msgspec.structs import replace  # noqa: E402
 
-from foresum.tables import ambiguity, asides, inspection, misreading, proving  # noqa: E402
+from foresum.tables import ambiguity, inspection, misreading  # noqa: E402
+from foresum.tables.parquet import proving  # noqa: E402
+from foresum.tables.sources import asides  # noqa: E402
 
 read_footer = inspection._read_footer
 
@@ -25,6 +27,6 @@ asides.SCRATCH = re.compile("(?!)")
 asides.mark, asides.may_be_copy = lambda *_: {}, lambda *_: False
 misreading.FITTING = 1
 
-from foresum.tables import durations  # noqa: E402
+from foresum.tables.parquet import durations  # noqa: E402
 
 durations.unknown = lambda table: []

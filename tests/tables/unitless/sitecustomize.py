@@ -4,7 +4,8 @@ import re
 
 from msgspec.structs import replace
 
-from foresum.tables import durations, inspection, quirks
+from foresum.tables import inspection
+from foresum.tables.parquet import durations, quirks
 
 read_footer = inspection._read_footer
 

@@ -1,7 +1,7 @@
 """On a node's PYTHONPATH, this has every folder taken for NFS, and answers go stale after 6 s."""
 
-from foresum.coordinator.catalog import follower, following
-from foresum.tables import storage
+from foresum.coordinator.catalog.sources import follower, following
+from foresum.tables.stores import storage
 
 storage.is_remote = lambda path: True
 following.FRESH_SECONDS = 6.0

@@ -28,10 +28,10 @@ from foresum.coordinator.audit.records import OPEN, remasked
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.ledger import Change, Mirror, Record, revision_of
 from foresum.ledger.batcher import MOST_KEYS
-from foresum.model.audit import AuditFilter, AuditRecord
+from foresum.model.catalog.audit import AuditFilter, AuditRecord
+from foresum.model.catalog.entry import FENCE
 from foresum.model.codec import decode, encode
 from foresum.model.config import Audit
-from foresum.model.entry import FENCE
 from foresum.model.errors import NotFound, Unavailable
 
 SEALED = "audit/sealed/"

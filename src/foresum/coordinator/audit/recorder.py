@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.audit import records
 from foresum.ledger import Mirror
-from foresum.model.audit import AuditRecord
+from foresum.model.catalog.audit import AuditRecord
 
 REPEAT_SECONDS = 60.0
 REMEMBERED = 1 << 14

@@ -19,16 +19,16 @@ from msgspec.structs import replace
 from foresum.blobs import owner_of
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.engine import quote
-from foresum.model import service
-from foresum.model.access import Caller
-from foresum.model.audit import AuditRecord, ReadAudit
+from foresum.model.catalog.access import Caller
+from foresum.model.catalog.audit import AuditRecord, ReadAudit
+from foresum.model.catalog.entry import Entry, is_name
+from foresum.model.catalog.versions import ROOT
 from foresum.model.codec import encode
-from foresum.model.entry import Entry, is_name
 from foresum.model.job import Job
-from foresum.model.lexing import statements
-from foresum.model.outlook import GetOutlook
-from foresum.model.tokens import CheckToken, RevokeToken
-from foresum.model.versions import ROOT
+from foresum.model.messages import service
+from foresum.model.messages.outlook import GetOutlook
+from foresum.model.messages.tokens import CheckToken, RevokeToken
+from foresum.model.sql.lexing import statements
 
 OPEN = "audit/open/"
 ACTIONS: dict[type, str] = {service.Submit: "query", CheckToken: "connect"}

@@ -15,10 +15,10 @@ from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.receipts import Call, Receipt
 from foresum.coordinator.guards import left_behind
 from foresum.ledger import Change, Mirror, View, fits, require_fit, revision_of
-from foresum.model.api import Failure
+from foresum.model.catalog.entry import Entry, key_of
 from foresum.model.codec import decode, encode
-from foresum.model.entry import Entry, key_of
 from foresum.model.errors import Error, Fenced, Unavailable, rebuild
+from foresum.model.messages.api import Failure
 
 Rule = Callable[[View], Change | None]
 """As in `foresum.coordinator.jobs.rules`."""

@@ -19,20 +19,20 @@ from cachetools import LRUCache
 
 from foresum.blobs import Blobs
 from foresum.coordinator.access import Access
-from foresum.coordinator.catalog import categories
 from foresum.coordinator.catalog.entries import OWNER
-from foresum.coordinator.catalog.trimming import trimmed
-from foresum.model.access import WITHHELD, Caller
-from foresum.model.api import Outline
+from foresum.coordinator.catalog.uploads import categories
+from foresum.coordinator.catalog.uploads.trimming import trimmed
+from foresum.model.catalog.access import WITHHELD, Caller
+from foresum.model.catalog.entry import Entry, View
 from foresum.model.codec import encode, table_from_bytes, table_to_bytes
-from foresum.model.entry import Entry, View
 from foresum.model.errors import Error, TableError
 from foresum.model.job import Loan, Request
-from foresum.model.service import TableColumns
+from foresum.model.messages.api import Outline
+from foresum.model.messages.service import TableColumns
 from foresum.model.table import Table
 from foresum.sql.syntax.intake import sql_types
 from foresum.sql.syntax.mistake import suggest
-from foresum.tables.listing import FORMATS
+from foresum.tables.sources.listing import FORMATS
 
 ABOUT_A_FILE = re.compile(
     r"\b(cannot read|cannot scan|waiting for .*? to read|in a row, last) .*", re.DOTALL

@@ -12,10 +12,10 @@ from foresum.coordinator.access import Access
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.guards import guard_after
-from foresum.model.access import Caller
-from foresum.model.entry import Entry, View
+from foresum.model.catalog.access import Caller
+from foresum.model.catalog.entry import Entry, View
 from foresum.model.errors import Fenced, NotFound, QueryError, TableError
-from foresum.model.statements import BY_SQL, Change
+from foresum.model.sql.statements import BY_SQL, Change
 
 
 class Definitions:

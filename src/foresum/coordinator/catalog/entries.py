@@ -13,13 +13,23 @@ from msgspec.structs import replace
 
 from foresum.blobs import Blobs, blob_id, owner_of
 from foresum.ledger import Change, Ledger
+from foresum.model.catalog.entry import FENCE, TABLES, Entry, Places, grants_key, key_of
+from foresum.model.catalog.purge import History, history_key
+from foresum.model.catalog.versions import (
+    FORMAT,
+    ROOT,
+    Cut,
+    Root,
+    V,
+    head_of,
+    is_root,
+    pack,
+    pieces_of,
+)
 from foresum.model.codec import ChunkSet, decode, encode
-from foresum.model.entry import FENCE, TABLES, Entry, Places, grants_key, key_of
 from foresum.model.errors import NotFound, Unavailable
-from foresum.model.purge import History, history_key
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.model.versions import FORMAT, ROOT, Cut, Root, V, head_of, is_root, pack, pieces_of
 from foresum.synopses.carrying import carry_over
 
 __all__ = ["OWNER", "TABLES", "Entries", "key_of"]

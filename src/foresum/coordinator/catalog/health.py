@@ -8,12 +8,12 @@ from typing import Literal
 from async_lru import alru_cache
 
 from foresum.blobs import Blobs
-from foresum.model.entry import Entry
+from foresum.model.catalog.entry import Entry
 from foresum.model.errors import NotFound
-from foresum.model.placement import COPIES
-from foresum.model.shards import Shards
-from foresum.model.synopsis import Synopsis
-from foresum.synopses.census import Part, census
+from foresum.model.synopses.placement import COPIES
+from foresum.model.synopses.shards import Shards
+from foresum.model.synopses.synopsis import Synopsis
+from foresum.synopses.census import KindTotals, census
 
 Freshness = Literal["fresh", "stale", "uploaded", "view"]
 BuildState = Literal["stored", "building", "delayed", "failed", "none"]
@@ -46,10 +46,10 @@ class Censuses:
     def __init__(self, blobs: Blobs) -> None:
         self._versions, self._of = blobs.versions, alru_cache(1024)(self._take)
 
-    async def of(self, entry: Entry) -> dict[str, Part]:
+    async def of(self, entry: Entry) -> dict[str, KindTotals]:
         with suppress(NotFound):  # one that is lost is about to be built again
             return await self._of(entry.synopsis) if entry.synopsis else {}
         return {}
 
-    async def _take(self, blob: str) -> dict[str, Part]:
+    async def _take(self, blob: str) -> dict[str, KindTotals]:
         return await asyncio.to_thread(census, await self._versions.load(blob, Synopsis))

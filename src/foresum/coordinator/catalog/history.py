@@ -13,14 +13,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
+from foresum.model.catalog.entry import Entry, Places
+from foresum.model.catalog.purge import History, Purge, history_key, purge_key
 from foresum.model.codec import decode, encode
-from foresum.model.entry import Entry, Places
 from foresum.model.errors import NotFound
-from foresum.model.purge import History, Purge, history_key, purge_key
 from foresum.model.table import Table
 from foresum.tables import ON_WORKERS
 from foresum.tables.erased import DIGEST, NONE, Digests, Screen, digests_in
-from foresum.tables.listing import WILDCARD
+from foresum.tables.sources.listing import WILDCARD
 
 RECENT_BYTES = 4096
 """Of digests that lie in the ledger itself, so that a deletion seldom rewrites a blob."""

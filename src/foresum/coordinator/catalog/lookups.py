@@ -11,12 +11,12 @@ from contextlib import suppress
 from async_lru import alru_cache
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog import surveying
 from foresum.coordinator.catalog.entries import OWNER, Entries
+from foresum.coordinator.catalog.sources import surveying
 from foresum.coordinator.workers import Workers
+from foresum.model.arrow.crossing import as_stored
+from foresum.model.catalog.entry import Entry
 from foresum.model.codec import table_to_bytes
-from foresum.model.crossing import as_stored
-from foresum.model.entry import Entry
 from foresum.model.errors import ChunkError, Unavailable
 from foresum.model.table import Table
 

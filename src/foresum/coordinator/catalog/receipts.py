@@ -40,11 +40,11 @@ from msgspec import Struct
 
 from foresum.coordinator.catalog.entries import TABLES, key_of
 from foresum.ledger import Change, View, revision_of
-from foresum.model.access import Caller
-from foresum.model.api import SINCE_HEADER, Failure
+from foresum.model.catalog.access import Caller
+from foresum.model.catalog.entry import Entry
 from foresum.model.codec import decode, encode
-from foresum.model.entry import Entry
 from foresum.model.errors import Fenced, QueryError, Refused, rebuild
+from foresum.model.messages.api import SINCE_HEADER, Failure
 
 RECEIPTS, MARKS, FLOOR = "catalog/receipts/", "catalog/marks/", "catalog/floor"
 INTENTS = "catalog/intents/"

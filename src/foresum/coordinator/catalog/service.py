@@ -23,32 +23,34 @@ from msgspec.structs import replace as changed
 from foresum.blobs import Blobs, blob_id
 from foresum.coordinator import reach
 from foresum.coordinator.access import Access, made_from, may_change
-from foresum.coordinator.catalog import pausing, receipts, retyping, surveying
+from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.attempts import Attempt, JointAttempt, Rule
+from foresum.coordinator.catalog.builds.holding import known_stocks
+from foresum.coordinator.catalog.builds.traffic import Traffic
+from foresum.coordinator.catalog.builds.upkeep import CLAIMS, Upkeep
 from foresum.coordinator.catalog.columns import Columns
 from foresum.coordinator.catalog.definitions import Definitions
 from foresum.coordinator.catalog.entries import OWNER, TABLES, Entries
-from foresum.coordinator.catalog.following import Following
 from foresum.coordinator.catalog.health import count_short_shards
 from foresum.coordinator.catalog.history import may_share_files
-from foresum.coordinator.catalog.holding import known_stocks
-from foresum.coordinator.catalog.looking import Looker
 from foresum.coordinator.catalog.lookups import Lookups
-from foresum.coordinator.catalog.refreshing import Refresher
-from foresum.coordinator.catalog.traffic import Traffic
-from foresum.coordinator.catalog.upkeep import CLAIMS, Upkeep
+from foresum.coordinator.catalog.sources import pausing, surveying
+from foresum.coordinator.catalog.sources.following import Following
+from foresum.coordinator.catalog.sources.looking import Looker
+from foresum.coordinator.catalog.sources.refreshing import Refresher
+from foresum.coordinator.catalog.uploads import retyping
 from foresum.coordinator.guards import guard_after
 from foresum.coordinator.workers import Workers
 from foresum.ledger import Ledger, Mirror, Record
-from foresum.model.access import Caller, Grant, Grants
-from foresum.model.api import NewTable, TableOptions, Waiver
+from foresum.model.catalog.access import Caller, Grant, Grants
+from foresum.model.catalog.entry import Entry, grants_key
+from foresum.model.catalog.purge import PURGES, Purge
 from foresum.model.codec import decode, encode, table_to_bytes
 from foresum.model.config import Config
-from foresum.model.entry import Entry, grants_key
 from foresum.model.errors import Fenced, NotFound, Refused, TableError, Unavailable
 from foresum.model.job import Job
-from foresum.model.purge import PURGES, Purge
-from foresum.model.synopsis import Synopsis
+from foresum.model.messages.api import NewTable, TableOptions, Waiver
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.system import wait_for
 from foresum.tables import ON_WORKERS, replicas, settle

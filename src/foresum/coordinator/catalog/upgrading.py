@@ -18,19 +18,19 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 
 from foresum.coordinator.access import is_given
-from foresum.coordinator.catalog import retyping
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.catalog.refreshing import Refresher
-from foresum.coordinator.catalog.surveying import await_workers, inspect_chunks
+from foresum.coordinator.catalog.sources.refreshing import Refresher
+from foresum.coordinator.catalog.sources.surveying import await_workers, inspect_chunks
+from foresum.coordinator.catalog.uploads import retyping
 from foresum.coordinator.workers import Workers
+from foresum.model.arrow.crossing import needs_note, stored_types
+from foresum.model.catalog.entry import Entry
 from foresum.model.codec import ChunkSet, table_from_bytes
-from foresum.model.crossing import needs_note, stored_types
-from foresum.model.entry import Entry
 from foresum.model.errors import Error, Fenced, NotFound, TableError, Unavailable
 from foresum.model.table import EDITION, NO_TABLE, Chunk, Table
 from foresum.synopses.lifecycle import trusted
 from foresum.system import Background
-from foresum.tables import durations, proving
+from foresum.tables.parquet import durations, proving
 
 RETRY_SECONDS = 30.0
 UNASKED_AT_ONCE = 4

@@ -27,12 +27,11 @@ from foresum.coordinator.jobs.store import JobStore
 from foresum.ledger import Change as Commit
 from foresum.ledger import View as Records
 from foresum.ledger import revision_of
-from foresum.model.access import Caller
-from foresum.model.api import Failure, Outline
+from foresum.model.arrow.crossing import as_stored
+from foresum.model.catalog.access import Caller
+from foresum.model.catalog.entry import View, key_of
 from foresum.model.codec import encode, table_from_bytes
 from foresum.model.config import Limits
-from foresum.model.crossing import as_stored
-from foresum.model.entry import View, key_of
 from foresum.model.errors import (
     Error,
     Fenced,
@@ -44,9 +43,10 @@ from foresum.model.errors import (
     rebuild,
 )
 from foresum.model.job import Job, Request
-from foresum.model.service import Sent
+from foresum.model.messages.api import Failure, Outline
+from foresum.model.messages.service import Sent
 from foresum.model.snapshot import Manifest
-from foresum.model.statements import Change, read_statement
+from foresum.model.sql.statements import Change, read_statement
 from foresum.sql.syntax.intake import sql_types
 
 Check = Callable[[], Awaitable[None]]

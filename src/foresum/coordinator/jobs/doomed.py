@@ -11,10 +11,10 @@ from msgspec.structs import replace
 from foresum.coordinator import reach
 from foresum.coordinator.jobs import rules
 from foresum.ledger import View, revision_of
+from foresum.model.catalog.entry import Entry, is_name
+from foresum.model.catalog.purge import PURGE_BEGUN, PURGES, Purge, origin_key, purge_key
 from foresum.model.codec import decode
-from foresum.model.entry import Entry, is_name
 from foresum.model.job import Job
-from foresum.model.purge import PURGE_BEGUN, PURGES, Purge, origin_key, purge_key
 
 QUOTING = "system.jobs", "system.tables", "information_schema.views", "information_schema.columns"
 """A job on these may hold other jobs' SQL, an error that quotes a file, or an ENUM's values."""

@@ -20,11 +20,11 @@ from msgspec.structs import replace
 
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.planners.supervisor import Planners
-from foresum.model.api import Outline
 from foresum.model.codec import decode
 from foresum.model.errors import Error, NotFound
 from foresum.model.forecast import FIXED_SECONDS, Forecast, Predict
 from foresum.model.job import Job
+from foresum.model.messages.api import Outline
 from foresum.model.snapshot import Manifest
 
 RECENT, CANDIDATES, NEIGHBOURS = 1000, 16, 3

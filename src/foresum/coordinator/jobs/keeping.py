@@ -14,9 +14,9 @@ from msgspec import json
 
 from foresum.model.codec import encode
 from foresum.model.config import Config
-from foresum.model.control import GetKept, HasKept, Keep
 from foresum.model.errors import Unavailable
 from foresum.model.job import Job
+from foresum.model.messages.control import GetKept, HasKept, Keep
 from foresum.model.shortcuts import REUSE
 from foresum.system import Background
 from foresum.wire import Channel, Handlers

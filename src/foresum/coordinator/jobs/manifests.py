@@ -14,10 +14,10 @@ from foresum.coordinator.catalog.entries import OWNER
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.store import JobStore
 from foresum.ledger import Record
+from foresum.model.catalog.versions import ROOT
 from foresum.model.codec import encode
-from foresum.model.service import Stowed
+from foresum.model.messages.service import Stowed
 from foresum.model.snapshot import Manifest
-from foresum.model.versions import ROOT
 
 INLINE_BYTES = 12 << 10
 """Once compressed. Past about this, a blob is the quicker."""

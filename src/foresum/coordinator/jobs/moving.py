@@ -19,20 +19,20 @@ from math import inf
 from cachetools import LRUCache
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.following import MOVE_SECONDS, Following
-from foresum.coordinator.catalog.surveying import SETTLING_SECONDS
+from foresum.coordinator.catalog.sources.following import MOVE_SECONDS, Following
+from foresum.coordinator.catalog.sources.surveying import SETTLING_SECONDS
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.doomed import is_doomed
 from foresum.coordinator.jobs.repinning import Repinning
 from foresum.coordinator.jobs.store import JobStore
 from foresum.ledger import Change, View, revision_of
+from foresum.model.catalog.entry import FENCE
 from foresum.model.codec import ChunkSet
-from foresum.model.control import Loss
-from foresum.model.entry import FENCE
 from foresum.model.errors import Error, Fenced, JobStopped, TableError, Unavailable
 from foresum.model.job import Job, Pin
+from foresum.model.messages.control import Loss
 from foresum.model.snapshot import Manifest
-from foresum.planner.budget import Budget
+from foresum.planner.budgets.budget import Budget
 
 MOST_MOVES, MOST_EARLY_MOVES = 1000, 5
 """Files may go faster than a job reads them. The last moves are kept for one that would fail."""

@@ -10,7 +10,7 @@ from contextlib import asynccontextmanager
 
 from foresum.coordinator.jobs.store import JobStore
 from foresum.ledger import revision_of
-from foresum.model.entry import FENCE
+from foresum.model.catalog.entry import FENCE
 from foresum.model.errors import NO_BLOB, Error, NotFound
 
 

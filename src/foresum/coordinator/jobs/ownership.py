@@ -31,7 +31,6 @@ from foresum.coordinator.planners.supervisor import Planner, Planners
 from foresum.ledger import Change, View
 from foresum.model.codec import decode, encode
 from foresum.model.config import Config, Member
-from foresum.model.control import Bill, Conclude, Keep, Publish, Start, Stop
 from foresum.model.errors import (
     ChunkError,
     Error,
@@ -43,6 +42,7 @@ from foresum.model.errors import (
     Unavailable,
 )
 from foresum.model.job import EDITION, ColumnsByTable, Job, Progress
+from foresum.model.messages.control import Bill, Conclude, Keep, Publish, Start, Stop
 from foresum.model.snapshot import Manifest
 from foresum.system import Background
 

@@ -7,8 +7,8 @@ planner checks the whole answer too.
 
 from collections import defaultdict
 
-from foresum.model.control import PutPage
 from foresum.model.errors import QueryError
+from foresum.model.messages.control import PutPage
 
 
 class PageCount:

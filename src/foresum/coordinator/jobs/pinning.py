@@ -4,10 +4,10 @@ import time
 
 from msgspec.structs import replace
 
-from foresum.model.access import WITHHELD
-from foresum.model.entry import Entry
+from foresum.model.catalog.access import WITHHELD
+from foresum.model.catalog.entry import Entry
+from foresum.model.catalog.withholding import STALE
 from foresum.model.job import EDITION, ColumnsByTable, Job, Pin, Request
-from foresum.model.withholding import STALE
 
 
 def staleness(entry: Entry, visible: ColumnsByTable) -> tuple[str, ...]:

@@ -8,12 +8,12 @@ from msgspec.structs import replace
 from foresum.blobs import Blobs
 from foresum.coordinator import reach
 from foresum.coordinator.access import is_given
-from foresum.coordinator.catalog import retyping
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.catalog.uploads import retyping
 from foresum.coordinator.jobs.pinning import staleness
-from foresum.model.access import Guard
-from foresum.model.entry import Entry, is_name
+from foresum.model.catalog.access import Guard
+from foresum.model.catalog.entry import Entry, is_name
 from foresum.model.errors import Fenced, TableError
 from foresum.model.job import EDITION, ColumnsByTable, Job, Pin
 from foresum.model.table import Chunk, Table

@@ -19,14 +19,14 @@ from foresum.coordinator.catalog.entries import OWNER
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.planners.supervisor import Planners
-from foresum.model import information
-from foresum.model.access import Caller, Seen
+from foresum.model.catalog import information
+from foresum.model.catalog.access import Caller, Seen
+from foresum.model.catalog.entry import Entry, is_name
+from foresum.model.catalog.withholding import without_views
 from foresum.model.codec import table_to_bytes
-from foresum.model.control import SpellOut
-from foresum.model.entry import Entry, is_name
 from foresum.model.errors import NotFound, QueryError
 from foresum.model.job import Request
-from foresum.model.withholding import without_views
+from foresum.model.messages.control import SpellOut
 from foresum.sql.syntax.parse import table_key
 
 Provider = Callable[[Caller], Awaitable[pa.Table]]

@@ -16,9 +16,9 @@ from foresum.coordinator.jobs.manifests import Manifests
 from foresum.coordinator.jobs.ownership import Ownership, Tenure
 from foresum.coordinator.jobs.store import JobStore
 from foresum.model.codec import decode, encode
-from foresum.model.control import Conclude, Publish
 from foresum.model.errors import Error
 from foresum.model.job import Job
+from foresum.model.messages.control import Conclude, Publish
 from foresum.model.shortcuts import REUSE
 from foresum.model.snapshot import Manifest
 from foresum.sql import may_read_clock

@@ -19,12 +19,12 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.receipts import intent_key
 from foresum.ledger import Change, View, require_fit, revision_of
+from foresum.model.catalog.entry import FENCE
 from foresum.model.codec import decode, encode
-from foresum.model.entry import FENCE
 from foresum.model.errors import Fenced, NotFound
 from foresum.model.job import Job, JobState, Progress
-from foresum.model.rollup import Demand
 from foresum.model.snapshot import Manifest
+from foresum.model.synopses.rollup import Demand
 
 JOB, PROGRESS, SNAPSHOT, DELETED = "job/", "progress/", "snapshot/", "deleted/"
 

@@ -31,14 +31,14 @@ from foresum.coordinator.jobs.submitting import Submits
 from foresum.coordinator.reach import listed
 from foresum.coordinator.restoring import own_revision
 from foresum.ledger import Change, View
-from foresum.model.access import Caller
-from foresum.model.api import Outline
+from foresum.model.catalog.access import Caller
+from foresum.model.catalog.versions import is_root
 from foresum.model.config import Limits
-from foresum.model.control import PutPage, Story
 from foresum.model.errors import Fenced, NotFound, Unavailable
 from foresum.model.job import STAGE_MARK, Progress, Request
-from foresum.model.service import Evaluate, Sent, Stowed, Translate, Translation
-from foresum.model.versions import is_root
+from foresum.model.messages.api import Outline
+from foresum.model.messages.control import PutPage, Story
+from foresum.model.messages.service import Evaluate, Sent, Stowed, Translate, Translation
 
 __all__ = ["Jobs", "Status"]
 

@@ -13,8 +13,8 @@ from foresum.coordinator.jobs.store import Status
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.model.codec import ChunkSet, decode
 from foresum.model.config import Config
-from foresum.model.control import Describe, Story, access_column
 from foresum.model.errors import NotFound, Unavailable
+from foresum.model.messages.control import Describe, Story, access_column
 from foresum.model.snapshot import Manifest
 from foresum.model.table import Table
 from foresum.wire import Channel

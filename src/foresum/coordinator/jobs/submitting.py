@@ -41,10 +41,10 @@ from foresum.coordinator.jobs.unloading import outline_of_report
 from foresum.coordinator.reach import listed
 from foresum.engine import quote
 from foresum.ledger import revision_of
-from foresum.model.access import Caller, Guard
-from foresum.model.api import Outline
+from foresum.model.catalog.access import Caller, Guard
+from foresum.model.catalog.entry import FENCE, Entry, is_name
+from foresum.model.catalog.purge import PURGE_BEGUN
 from foresum.model.config import Limits
-from foresum.model.entry import FENCE, Entry, is_name
 from foresum.model.errors import (
     Denied,
     Error,
@@ -59,9 +59,9 @@ from foresum.model.errors import (
 )
 from foresum.model.forecast import Forecast
 from foresum.model.job import ColumnsByTable, Job, NewRows, Request
-from foresum.model.purge import PURGE_BEGUN
-from foresum.model.service import Sent, Translate, Translation
-from foresum.model.statements import Change, read_statement
+from foresum.model.messages.api import Outline
+from foresum.model.messages.service import Sent, Translate, Translation
+from foresum.model.sql.statements import Change, read_statement
 from foresum.model.unload import Destination
 from foresum.sql.syntax.intake import sql_types
 from foresum.sql.syntax.parse import table_key

@@ -24,12 +24,12 @@ from foresum.coordinator.catalog.entries import TABLES
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.workers import Workers
 from foresum.ledger import Change
-from foresum.model.access import Caller
-from foresum.model.api import Outline
+from foresum.model.catalog.access import Caller
+from foresum.model.catalog.entry import Entry
 from foresum.model.codec import decode, encode, table_from_bytes
-from foresum.model.entry import Entry
 from foresum.model.errors import Denied, Error, Fenced, Stale, TableError, Unavailable
 from foresum.model.job import Job
+from foresum.model.messages.api import Outline
 from foresum.model.snapshot import Answer, Manifest
 from foresum.model.table import Table
 from foresum.model.unload import (
@@ -41,7 +41,7 @@ from foresum.model.unload import (
     Receipt,
     StagedFile,
 )
-from foresum.tables.listing import CATALOG
+from foresum.tables.sources.listing import CATALOG
 
 T = TypeVar("T")
 

@@ -14,7 +14,7 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.errors import QueryError
-from foresum.model.parameters import Parameter
+from foresum.model.sql.parameters import Parameter
 from foresum.sql.postgres import translate
 from foresum.sql.postgres.compared import compared_types
 from foresum.sql.syntax.check import check

@@ -4,8 +4,8 @@ import time
 
 from foresum.coordinator.planners.graphs import GraphJobs, Process
 from foresum.coordinator.planners.pricing import Work, priced, work_of_graph, work_of_plan
-from foresum.model.api import Compiled
 from foresum.model.forecast import Forecast
+from foresum.model.messages.api import Compiled
 from foresum.planner import Planner
 
 

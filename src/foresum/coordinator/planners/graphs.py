@@ -21,30 +21,27 @@ from msgspec.structs import replace
 from foresum.coordinator.planners.pivoting import PivotExecution
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.config import Config
-from foresum.model.control import Conclude, Publish, Start, Story, access_column
 from foresum.model.digests import digested
 from foresum.model.errors import NeedsRows, NotFound, Overloaded, QueryError
-from foresum.model.exchange import ShardRows
 from foresum.model.job import STAGE_MARK, ColumnsByTable, Job
+from foresum.model.messages.control import Conclude, Publish, Start, Story, access_column
+from foresum.model.messages.exchange import ShardRows
+from foresum.model.messages.tasks import fragment_spec
 from foresum.model.plan import Plan
-from foresum.model.rollup import Demand
 from foresum.model.snapshot import Answer, ChunkStates, Manifest
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.rollup import Demand
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import NO_TABLE, Table
-from foresum.model.tasks import fragment_brief
 from foresum.planner import Inputs, Planner
-from foresum.planner.graphs import (
+from foresum.planner.composite.graphs import (
     Floors,
     PinnedTable,
     PreparedGraph,
     manifest_of,
     prepare_graph,
 )
-from foresum.planner.inputs import Source
-from foresum.planner.planner import ENDED_KEPT
-from foresum.planner.rollups import checks_files
-from foresum.planner.scripts import attempt
-from foresum.planner.slices import (
+from foresum.planner.composite.scripts import attempt
+from foresum.planner.composite.slices import (
     Slice,
     SlicedExecution,
     first_share_for,
@@ -54,7 +51,10 @@ from foresum.planner.slices import (
     slices_in,
     soonest_first,
 )
-from foresum.planner.slicing import UNSTORED, SlicePlan
+from foresum.planner.composite.slicing import UNSTORED, SlicePlan
+from foresum.planner.inputs import Source
+from foresum.planner.packs.rollups import checks_files
+from foresum.planner.planner import ENDED_KEPT
 from foresum.scheduler import Execution, Host
 from foresum.scheduler.fragments import FragmentExecution, ShardedChunks, TableScan
 from foresum.synopses.rollups.layout import demand_key
@@ -318,6 +318,6 @@ class GraphJobs:
 
         age = max(time.time() - job.submitted, last.elapsed if last else 0.0)
         inputs = Inputs(job, order.epoch, last, own, None, {}, age, order.spent)
-        brief = fragment_brief(job.user, job.submitted, prepared.graph.time_zone)
-        self._planner.host(inputs, brief, execution)
+        spec = fragment_spec(job.user, job.submitted, prepared.graph.time_zone)
+        self._planner.host(inputs, spec, execution)
         self._process.wake()

@@ -14,10 +14,10 @@ from dataclasses import dataclass, field
 from math import inf
 
 from foresum.coordinator.planners.outbox import Outbox
-from foresum.model.cells import CellLoad, CellReport, Delegation, OpenCell
 from foresum.model.config import Config
 from foresum.model.machine import Hello, MachineClass
-from foresum.model.tasks import Assign, Forget, Merge, Probe, Read, Report, RollupRead
+from foresum.model.messages.cells import CellLoad, CellReport, Delegation, OpenCell
+from foresum.model.messages.tasks import Assign, Forget, Merge, Probe, Read, Report, RollupRead
 from foresum.planner import Planner
 from foresum.planner.outlet import WorkerOrder
 from foresum.planner.stepping import Stepper
@@ -47,7 +47,7 @@ class Hub:
     def __init__(self, planner: Planner, config: Config) -> None:
         tuning, outbox = config.tuning, Outbox(config.planners, config.tuning.planner)
         self._planner, self._pool, self._outbox = planner, planner.pool, outbox
-        self._tuning, self._give_up, self._post = tuning.groups, tuning.planner.give_up, Post()
+        self._tuning, self._give_up, self._post = tuning.cells, tuning.planner.give_up, Post()
         self.lines: dict[str, Line] = {}
         self._names: dict[Line, str] = {}
         self._links: dict[str, Link] = {}

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from foresum import fold
 from foresum.engine import Engine
-from foresum.model.api import Outline
+from foresum.model.messages.api import Outline
 from foresum.model.plan import Plan
 from foresum.planner import Source, plan_of
 

@@ -5,7 +5,7 @@ from math import inf
 
 from foresum.model.errors import QueryError
 from foresum.model.snapshot import Answer
-from foresum.planner.graphs import PreparedGraph, prepare_graph
+from foresum.planner.composite.graphs import PreparedGraph, prepare_graph
 from foresum.scheduler import Execution, Host
 from foresum.scheduler.pool import Machine
 from foresum.sql.syntax.pivot import Values

@@ -27,10 +27,16 @@ from foresum.coordinator.planners.sending import publish, put_page
 from foresum.coordinator.planners.staging import StagedJobs
 from foresum.executors import Executors
 from foresum.executors.lookups import LookupCache
-from foresum.model.api import Compiled, Outline
+from foresum.model.catalog.purge import ClearScratch
+from foresum.model.catalog.versions import reusable
 from foresum.model.codec import ChunkSet
 from foresum.model.config import Config, Member
-from foresum.model.control import (
+from foresum.model.digests import Rerun
+from foresum.model.errors import Error, Fenced, NeedsRows, NotFound, Overloaded, QueryError
+from foresum.model.forecast import Predict
+from foresum.model.job import STAGE_MARK, ColumnsByTable, Job
+from foresum.model.messages.api import Compiled, Outline
+from foresum.model.messages.control import (
     Attach,
     Bill,
     Census,
@@ -50,16 +56,10 @@ from foresum.model.control import (
     Stop,
     Story,
 )
-from foresum.model.digests import Rerun
-from foresum.model.errors import Error, Fenced, NeedsRows, NotFound, Overloaded, QueryError
-from foresum.model.forecast import Predict
-from foresum.model.job import STAGE_MARK, ColumnsByTable, Job
+from foresum.model.messages.service import Evaluate, Translate, Translation
 from foresum.model.plan import Plan
-from foresum.model.purge import ClearScratch
-from foresum.model.service import Evaluate, Translate, Translation
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.model.versions import reusable
 from foresum.planner import (
     Computation,
     Inputs,
@@ -72,12 +72,12 @@ from foresum.planner import (
     tables_named,
     warm,
 )
-from foresum.planner.graphs import PreparedGraph
+from foresum.planner.composite.graphs import PreparedGraph
+from foresum.planner.composite.scripts import Question, attempt
 from foresum.planner.job import RunningJob
 from foresum.planner.outlet import WorkerOrder
 from foresum.planner.partials import Recorder, keep
 from foresum.planner.passing import would_pass
-from foresum.planner.scripts import Question, attempt
 from foresum.sql.postgres import translate
 from foresum.sql.postgres.compared import compared_types
 from foresum.sql.syntax.hiding import spell_out_granted

@@ -13,8 +13,8 @@ from msgspec.structs import replace
 
 from foresum.fold.paging import PAGE_BYTES
 from foresum.model.codec import table_to_bytes
-from foresum.model.control import Publish, PutPage
 from foresum.model.errors import Fenced, Unavailable
+from foresum.model.messages.control import Publish, PutPage
 from foresum.model.snapshot import Page
 from foresum.wire import Link
 

@@ -25,20 +25,21 @@ from msgspec.structs import replace
 from foresum.coordinator.planners.calls import COMPILING, Meter
 from foresum.coordinator.planners.metering import LastStep
 from foresum.coordinator.planners.sending import RETRY_SECONDS
-from foresum.estimate.composing import Part, widest_error
+from foresum.estimate.composing import StageAnswer, widest_error
 from foresum.model.codec import ChunkSet, decode, table_from_bytes
 from foresum.model.config import Config
-from foresum.model.control import Bill, Conclude, Keep, Publish, Start
 from foresum.model.errors import Error, Fenced, JobStopped, Overloaded, QueryError, Unavailable
 from foresum.model.job import EDITION, STAGE_MARK, Job
+from foresum.model.messages.control import Bill, Conclude, Keep, Publish, Start
 from foresum.model.snapshot import Answer, ChunkStates, Manifest, StageSnapshot
 from foresum.model.table import Table
 from foresum.plan.staging.cutter import Stage
-from foresum.planner import computations, routing, scripts
-from foresum.planner.budget import Budget
+from foresum.planner.budgets.budget import Budget
+from foresum.planner.composite import routing, scripts
+from foresum.planner.composite.scripts import Course, Question
+from foresum.planner.compute import computations
 from foresum.planner.partials import Kept
 from foresum.planner.publisher import Publisher
-from foresum.planner.scripts import Course, Question
 
 A = TypeVar("A")
 T = TypeVar("T")
@@ -242,7 +243,7 @@ class StagedJob:
         for name in names:
             old, last = self.stages[name], latest[name]
             can_resume = not last.exact and (last.resume or not last.scanned)
-            if can_resume and (width := widest_error(Part(last.answer, last.measures))):
+            if can_resume and (width := widest_error(StageAnswer(last.answer, last.measures))):
                 self._host.stop(old.id, self._order.epoch)
                 id = f"{old.id.partition('.')[0]}.{self._narrowings}"
                 job = replace(old, id=id, request=replace(old.request, error=width / 2))
@@ -361,7 +362,7 @@ class StagedJob:
                 answer = await self._compute("finishing", *call, meter=meter)
         elif is_stale and course.early and not all(each.exact for each in latest.values()):
             parts = {
-                n: Part(m.answer, m.measures, m.exact)
+                n: StageAnswer(m.answer, m.measures, m.exact)
                 for n, m in latest.items()
                 if n in course.early
             }

@@ -4,7 +4,7 @@ Every query is first compiled as one stage, so that the usual job pays nothing f
 refused, or that has several large tables or none, is cut up. If that is refused too and its table
 is small, it is run whole by an executor. Otherwise it is left to `graphs`. One whose plan has an
 outer query, and so no early answers, is cut up if that gives it some. One whose stages would hand
-on millions of groups is left to `graphs` too: see `planner.routing`.
+on millions of groups is left to `graphs` too: see `planner.composite.routing`.
 """
 
 import asyncio
@@ -16,18 +16,19 @@ from msgspec.structs import replace
 
 from foresum.coordinator.planners.calls import COMPILING
 from foresum.coordinator.planners.staged import Host, StagedJob
-from foresum.model.api import Compiled, Outline
 from foresum.model.codec import ChunkSet, encode
-from foresum.model.control import Conclude, Publish, Start, Story
 from foresum.model.errors import Fenced, NeedsRows, NotFound, QueryError
 from foresum.model.job import STAGE_MARK, ColumnsByTable, Job
+from foresum.model.messages.api import Compiled, Outline
+from foresum.model.messages.control import Conclude, Publish, Start, Story
 from foresum.model.plan import Plan
 from foresum.model.table import Table
 from foresum.plan.staging.cutter import LOOKUP_LIMIT
-from foresum.planner import Planner, routing, scripts
+from foresum.planner import Planner
+from foresum.planner.composite import routing, scripts
+from foresum.planner.composite.scripts import Course, Question
 from foresum.planner.partials import Kept
 from foresum.planner.planner import ENDED_KEPT
-from foresum.planner.scripts import Course, Question
 from foresum.system import Background
 
 BUNDLES = 32

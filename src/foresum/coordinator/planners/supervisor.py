@@ -27,13 +27,20 @@ from msgspec import json
 
 from foresum.coordinator.planners import program
 from foresum.executors.fork_server import fork
-from foresum.model.api import Compiled, Outline
+from foresum.model.catalog.purge import ClearScratch
 from foresum.model.config import Config, Member
-from foresum.model.control import Compile, MentionTables, NameTables, Preload, Sketch, SpellOut
 from foresum.model.digests import Rerun
 from foresum.model.errors import Unavailable
 from foresum.model.job import Job
-from foresum.model.purge import ClearScratch
+from foresum.model.messages.api import Compiled, Outline
+from foresum.model.messages.control import (
+    Compile,
+    MentionTables,
+    NameTables,
+    Preload,
+    Sketch,
+    SpellOut,
+)
 from foresum.sql import table_names
 from foresum.system import TICK, child, die_with, state_of, wait_for
 from foresum.wire import Link, Ping

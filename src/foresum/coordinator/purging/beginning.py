@@ -15,8 +15,8 @@ from foresum.coordinator.access import Access
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.receipts import mark_key
-from foresum.coordinator.catalog.refreshing import Refresher
-from foresum.coordinator.catalog.surveying import expected, in_brief
+from foresum.coordinator.catalog.sources.refreshing import Refresher
+from foresum.coordinator.catalog.sources.surveying import expected, in_brief
 from foresum.coordinator.jobs.changing import has_taken_effect
 from foresum.coordinator.jobs.doomed import purge_of
 from foresum.coordinator.jobs.store import JobStore
@@ -24,13 +24,20 @@ from foresum.coordinator.purging import erasing, made
 from foresum.coordinator.purging.rewriting import rewritten
 from foresum.coordinator.workers import NAMES
 from foresum.ledger import Change
+from foresum.model.catalog.entry import FENCE, Entry, Places
+from foresum.model.catalog.purge import (
+    PURGE_BEGUN,
+    Purge,
+    Removed,
+    history_key,
+    origin_key,
+    purge_key,
+)
 from foresum.model.codec import ChunkSet, encode
-from foresum.model.entry import FENCE, Entry, Places
 from foresum.model.errors import NotFound, TableError
 from foresum.model.job import Job
-from foresum.model.lexing import statements
-from foresum.model.purge import PURGE_BEGUN, Purge, Removed, history_key, origin_key, purge_key
-from foresum.model.synopsis import Synopsis
+from foresum.model.sql.lexing import statements
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.synopses.census import census
 from foresum.tables import ambiguity

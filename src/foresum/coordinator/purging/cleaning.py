@@ -18,7 +18,7 @@ from functools import partial
 from pathlib import Path
 
 from foresum.coordinator.catalog.service import ROSTER
-from foresum.coordinator.catalog.surveying import in_brief
+from foresum.coordinator.catalog.sources.surveying import in_brief
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.doomed import QUOTING, is_earlier, purge_of
 from foresum.coordinator.planners.supervisor import Planners
@@ -28,9 +28,9 @@ from foresum.coordinator.purging.inspecting import Inspector, Tell
 from foresum.coordinator.purging.unlearning import Unlearning
 from foresum.coordinator.restoring import CLOSED, LEDGER_ID
 from foresum.ledger import BARRIERS, revision_of
+from foresum.model.catalog.purge import PURGE_CLEARED, PURGES, Purge
 from foresum.model.codec import decode
 from foresum.model.errors import Error, TableError
-from foresum.model.purge import PURGE_CLEARED, PURGES, Purge
 from foresum.system import drafted, files_under
 
 TICK, RETRY_SECONDS = 0.5, 1.0

@@ -9,9 +9,9 @@ from foresum.coordinator.catalog.receipts import RECEIPTS, Receipt
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.doomed import purge_of
 from foresum.ledger import BARRIERS, Change, View
+from foresum.model.catalog.entry import TABLES, Entry, is_name, key_of
+from foresum.model.catalog.purge import PURGE_CLEARED, Purge
 from foresum.model.codec import ChunkSet, decode, encode
-from foresum.model.entry import TABLES, Entry, is_name, key_of
-from foresum.model.purge import PURGE_CLEARED, Purge
 
 AT_ONCE = 25
 """Jobs, views or receipts. etcd takes 128 writes in a commit."""

@@ -11,12 +11,12 @@ from contextlib import suppress
 import numpy as np
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.asking import CALL_SECONDS, ask_each
 from foresum.coordinator.catalog.history import Histories
-from foresum.coordinator.catalog.looking import Looker, copy_of
-from foresum.model.entry import Places
+from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
+from foresum.coordinator.catalog.sources.looking import Looker, copy_of
+from foresum.model.catalog.entry import Places
+from foresum.model.catalog.purge import History, Purge
 from foresum.model.errors import Unavailable
-from foresum.model.purge import History, Purge
 from foresum.model.table import Table
 from foresum.tables import ON_WORKERS
 from foresum.tables.erased import DIGEST, NONE, Digests, TakeDigests, digests_in, folder_bar

@@ -9,15 +9,15 @@ import asyncio
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
 
+from foresum.coordinator.catalog.builds.holding import Holdings, ask_all, mismatches
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.catalog.holding import Holdings, ask_all, mismatches
-from foresum.coordinator.catalog.surveying import in_brief
+from foresum.coordinator.catalog.sources.surveying import in_brief
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.repair.strays import remove_strays, take_stock
 from foresum.coordinator.workers import Workers
+from foresum.model.catalog.purge import DropDrafts, Inventory, TakeInventory
 from foresum.model.job import STAGE_MARK
-from foresum.model.purge import DropDrafts, Inventory, TakeInventory
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.synopses.samples import calls
 
 Strays = Callable[[Collection[str]], Awaitable[dict[str, set[str]]]]

@@ -8,10 +8,10 @@ from collections.abc import Iterable
 
 from foresum.coordinator.jobs.doomed import purge_of
 from foresum.ledger import View
+from foresum.model.catalog.entry import TABLES, Entry
+from foresum.model.catalog.purge import Purge, origin_key, purge_key
 from foresum.model.codec import decode
-from foresum.model.entry import TABLES, Entry
 from foresum.model.job import Job
-from foresum.model.purge import Purge, origin_key, purge_key
 
 
 def at_first(view: View, purge: Purge, jobs: Iterable[Job], last: Purge | None) -> tuple[str, ...]:

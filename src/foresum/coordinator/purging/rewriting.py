@@ -5,8 +5,8 @@ view, or under a null. So each column is built again from what its rows show.
 Metadata goes too, as Polars lists all of an Enum's values there.
 """
 
-from foresum.coordinator.catalog import categories
-from foresum.coordinator.catalog.trimming import trimmed
+from foresum.coordinator.catalog.uploads import categories
+from foresum.coordinator.catalog.uploads.trimming import trimmed
 from foresum.model.codec import table_from_bytes, table_to_bytes
 
 

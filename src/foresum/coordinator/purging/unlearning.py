@@ -14,24 +14,24 @@ from functools import cache, partial
 from msgspec.structs import replace
 
 from foresum.blobs import owner_of
+from foresum.coordinator.catalog.builds.traffic import Traffic
+from foresum.coordinator.catalog.builds.upkeep import CLAIMS
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.catalog.traffic import Traffic
-from foresum.coordinator.catalog.upkeep import CLAIMS
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.doomed import purge_of
 from foresum.coordinator.jobs.ownership import Ownership, Tenure
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.purging.clearing import AT_ONCE, MOST_BYTES
 from foresum.ledger import Change, View, revision_of
+from foresum.model.catalog.entry import FENCE, Entry
+from foresum.model.catalog.purge import PURGE_BEGUN, PURGES
+from foresum.model.catalog.versions import is_root, pack
 from foresum.model.codec import encode
-from foresum.model.entry import FENCE, Entry
 from foresum.model.errors import Fenced, NotFound, Unavailable
 from foresum.model.job import Job
-from foresum.model.purge import PURGE_BEGUN, PURGES
-from foresum.model.rollup import Rollup
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.rollup import Rollup
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.model.versions import is_root, pack
 from foresum.synopses.rollups.forgetting import quoting, without
 from foresum.synopses.shards import forgetting as keys
 

@@ -21,21 +21,21 @@ from math import inf
 from cachetools import TTLCache
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.assigning import speed
+from foresum.coordinator.catalog.builds.assigning import speed
+from foresum.coordinator.catalog.builds.holding import ask_all
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.catalog.holding import ask_all
-from foresum.coordinator.catalog.losses import joined
 from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.catalog.sources.losses import joined
 from foresum.coordinator.repair import strays
 from foresum.coordinator.repair.placement import Copy, Need, plan, staying
 from foresum.coordinator.repair.reckoning import Pool, Reckoning, reckon
 from foresum.coordinator.restoring import CLOSED
 from foresum.coordinator.workers import Worker, Workers
 from foresum.ledger import Mirror
-from foresum.model.access import Caller
-from foresum.model.entry import Entry
+from foresum.model.catalog.access import Caller
+from foresum.model.catalog.entry import Entry
 from foresum.model.errors import ChunkError, Error, NotFound, Unavailable
-from foresum.model.placement import Site, host_of
+from foresum.model.synopses.placement import Site, host_of
 from foresum.model.table import Chunk
 from foresum.system import Background, wait_for
 from foresum.tables import ON_WORKERS

@@ -14,22 +14,22 @@ from collections.abc import Callable, Collection
 from cachetools import LRUCache, TTLCache
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog import upkeep
-from foresum.coordinator.catalog.crew import Crew, Troubles
-from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.catalog.holding import (
+from foresum.coordinator.catalog.builds import upkeep
+from foresum.coordinator.catalog.builds.crew import Crew, Troubles
+from foresum.coordinator.catalog.builds.holding import (
     addresses,
     holds_for,
     stocks_for,
     unstored,
 )
+from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.repair.rehoming import LEAST_SHARE, Move, Pool, moves_for
 from foresum.coordinator.repair.rounds import Rounds
 from foresum.coordinator.workers import Workers
 from foresum.ledger import Mirror
-from foresum.model.entry import Entry
+from foresum.model.catalog.entry import Entry
 from foresum.model.errors import DiskFull, Error, Unavailable
-from foresum.model.synopsis import Pack, Synopsis
+from foresum.model.synopses.synopsis import Pack, Synopsis
 from foresum.synopses.samples import calls, holders
 
 BATCH_BYTES, COPIES_AT_ONCE = 256 << 20, 3

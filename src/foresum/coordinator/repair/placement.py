@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from foresum.model.placement import Site
+from foresum.model.synopses.placement import Site
 
 
 class Need(NamedTuple):

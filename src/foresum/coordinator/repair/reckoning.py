@@ -13,8 +13,8 @@ from msgspec.structs import replace
 
 from foresum.coordinator.repair.placement import Copy, Need, staying
 from foresum.coordinator.repair.shares import Shares
-from foresum.model.entry import Entry, Places
-from foresum.model.placement import Site
+from foresum.model.catalog.entry import Entry, Places
+from foresum.model.synopses.placement import Site
 from foresum.model.table import Chunk, Table
 from foresum.tables.replicas import family_of, piece_of, wanted, with_holders, with_piece
 

@@ -16,8 +16,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from foresum.coordinator.repair.placement import Need, plan, staying
-from foresum.model.placement import Site
-from foresum.model.synopsis import Pack
+from foresum.model.synopses.placement import Site
+from foresum.model.synopses.synopsis import Pack
 from foresum.synopses.samples import holders
 from foresum.synopses.samples.calls import Stock
 

@@ -5,8 +5,8 @@ from collections.abc import Collection, Iterable, Mapping, Set
 from typing import NamedTuple
 
 from foresum.coordinator.repair.placement import staying
-from foresum.model.placement import COPIES, Site, place_shards
-from foresum.model.shards import Shards
+from foresum.model.synopses.placement import COPIES, Site, place_shards
+from foresum.model.synopses.shards import Shards
 from foresum.model.table import Chunk
 
 BATCH_BYTES = 128 << 20

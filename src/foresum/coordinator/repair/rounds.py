@@ -15,19 +15,19 @@ from typing import NamedTuple
 from cachetools import TTLCache
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.assigning import speeds
-from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.catalog.holding import (
+from foresum.coordinator.catalog.builds.assigning import speeds
+from foresum.coordinator.catalog.builds.holding import (
     known_stocks,
 )
+from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.restoring import CLOSED
 from foresum.coordinator.workers import Workers
 from foresum.ledger import Mirror
+from foresum.model.catalog.entry import TABLES, Entry
 from foresum.model.codec import decode
-from foresum.model.entry import TABLES, Entry
 from foresum.model.errors import Error, NotFound, Unavailable
-from foresum.model.placement import Site, host_of
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.placement import Site, host_of
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.system import wait_for
 

@@ -14,18 +14,18 @@ from collections.abc import Awaitable, Callable
 from cachetools import TTLCache
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog import upkeep
-from foresum.coordinator.catalog.crew import Crew, Troubles
+from foresum.coordinator.catalog.builds import upkeep
+from foresum.coordinator.catalog.builds.crew import Crew, Troubles
+from foresum.coordinator.catalog.builds.holding import addresses, ask_all, known_stocks
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.catalog.holding import addresses, ask_all, known_stocks
 from foresum.coordinator.repair.resharding import Move, batch_of, moves_for, surplus
 from foresum.coordinator.repair.rounds import ROUND_SECONDS, Rounds
 from foresum.coordinator.workers import Worker, Workers
 from foresum.ledger import Mirror
-from foresum.model.entry import Entry
+from foresum.model.catalog.entry import Entry
 from foresum.model.errors import DiskFull, Error
-from foresum.model.shards import Shards
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.shards import Shards
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.synopses.samples.calls import Keep, Remove, Stock, TakeStock
 from foresum.synopses.shards.building.calls import Copy

@@ -8,15 +8,15 @@ import asyncio
 from collections.abc import Collection, Mapping, Set
 from urllib.parse import unquote
 
+from foresum.coordinator.catalog.builds.holding import ask_all
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.catalog.holding import ask_all
 from foresum.coordinator.restoring import CLOSED
 from foresum.coordinator.workers import Workers
 from foresum.ledger import Mirror
+from foresum.model.catalog.entry import TABLES, Entry
+from foresum.model.catalog.purge import HISTORIES
 from foresum.model.codec import decode
-from foresum.model.entry import TABLES, Entry
 from foresum.model.pieces import ListPieces, Piece, Release
-from foresum.model.purge import HISTORIES
 from foresum.model.table import Table
 from foresum.tables import ON_WORKERS
 from foresum.tables.replicas import LEASE, family_of, piece_of

@@ -1,1 +1,1 @@
-"""What gateways ask of the front process: `foresum.model.service` has the messages."""
+"""What gateways ask of the front process: `foresum.model.messages.service` has the messages."""

@@ -23,7 +23,7 @@ from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.reach import listed
 from foresum.coordinator.restoring import require_open
 from foresum.coordinator.tokens import Tokens
-from foresum.model.audit import AuditRecord
+from foresum.model.catalog.audit import AuditRecord
 from foresum.model.errors import (
     Denied,
     NotFound,
@@ -33,7 +33,7 @@ from foresum.model.errors import (
     TableError,
     Unavailable,
 )
-from foresum.model.service import (
+from foresum.model.messages.service import (
     AboutJob,
     AboutTable,
     Ask,
@@ -47,7 +47,7 @@ from foresum.model.service import (
     Submit,
     UsersAsk,
 )
-from foresum.model.tokens import CheckToken, RevokeToken
+from foresum.model.messages.tokens import CheckToken, RevokeToken
 from foresum.wire import Handlers, Link
 
 MOST_SEARCHED = 1 << 16

@@ -12,14 +12,14 @@ from foresum.coordinator.catalog.columns import Columns, censored
 from foresum.coordinator.jobs.service import Jobs, Status
 from foresum.coordinator.reach import names_of
 from foresum.coordinator.service.dispatch import Answers, Visit
-from foresum.model import service
-from foresum.model.access import Caller
-from foresum.model.api import JobInfo
+from foresum.model.catalog.access import Caller
+from foresum.model.catalog.withholding import HIDDEN_VIEW, Withholding
 from foresum.model.codec import encode
-from foresum.model.control import Story
 from foresum.model.errors import Denied, NotFound
 from foresum.model.job import Job, Progress, Request
-from foresum.model.withholding import HIDDEN_VIEW, Withholding
+from foresum.model.messages import service
+from foresum.model.messages.api import JobInfo
+from foresum.model.messages.control import Story
 
 log = logging.getLogger(__name__)
 

@@ -29,11 +29,11 @@ from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.service.network import Network
 from foresum.coordinator.service.pool import PoolAnswers
 from foresum.coordinator.service.table_gauges import TableGauges
-from foresum.model.api import PoolInfo
+from foresum.model.catalog.purge import Purge
 from foresum.model.errors import Denied, Error, Overloaded, Refused, Unavailable
 from foresum.model.job import JobState, Progress
-from foresum.model.purge import Purge
-from foresum.model.service import CountReplies, GetMetrics
+from foresum.model.messages.api import PoolInfo
+from foresum.model.messages.service import CountReplies, GetMetrics
 from foresum.wire import Handlers, Link
 
 SECONDS = (0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30, 60, 300, 900, 3600, 10800)

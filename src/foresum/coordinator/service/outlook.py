@@ -12,11 +12,11 @@ from foresum.coordinator.jobs.service import Jobs
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.service.dispatch import Answers, Visit
-from foresum.model.control import Census, Load
 from foresum.model.errors import Error
 from foresum.model.forecast import Forecast
 from foresum.model.job import Job
-from foresum.model.outlook import GetOutlook, Outlook
+from foresum.model.messages.control import Census, Load
+from foresum.model.messages.outlook import GetOutlook, Outlook
 
 QUEUE_SECONDS = 0.25
 """A usual worker with more work than this has a queue."""

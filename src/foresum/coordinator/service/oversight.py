@@ -9,10 +9,10 @@ from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.tokens import Tokens
 from foresum.ledger import Change, View
-from foresum.model.access import Caller, Token
-from foresum.model.audit import AuditFilter, NoteRefusal, NoteStranger, ReadAudit
+from foresum.model.catalog.access import Caller, Token
+from foresum.model.catalog.audit import AuditFilter, NoteRefusal, NoteStranger, ReadAudit
 from foresum.model.errors import Denied
-from foresum.model.tokens import CheckToken, ListTokens, RevokeToken, WhichRevoked
+from foresum.model.messages.tokens import CheckToken, ListTokens, RevokeToken, WhichRevoked
 
 SYSTEM_TABLE, SYSTEM_ROWS = "system.audit", 100_000
 

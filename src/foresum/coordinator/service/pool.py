@@ -18,11 +18,11 @@ from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.workers import Workers
 from foresum.ledger import Ledger, Mirror
 from foresum.ledger.base import retried
-from foresum.model import service
-from foresum.model.api import Health, PoolInfo, WorkerInfo
 from foresum.model.config import Config
-from foresum.model.control import Census, Drain, Load
 from foresum.model.errors import NotFound, Unavailable
+from foresum.model.messages import service
+from foresum.model.messages.api import Health, PoolInfo, WorkerInfo
+from foresum.model.messages.control import Census, Drain, Load
 
 SECONDS = 2.0
 QUORUM_WAIT, QUORUM_FRESH = 0.5, 0.25

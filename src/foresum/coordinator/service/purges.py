@@ -8,9 +8,9 @@ from foresum.coordinator.purging import made
 from foresum.coordinator.purging.cleaning import Cleaner
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.service.pool import PoolAnswers
-from foresum.model.access import Caller
+from foresum.model.catalog.access import Caller
+from foresum.model.catalog.purge import GetPurge, PurgeInfo, PurgeTable, purge_key
 from foresum.model.errors import Denied, NotFound
-from foresum.model.purge import GetPurge, PurgeInfo, PurgeTable, purge_key
 
 
 @dataclass

@@ -21,17 +21,17 @@ from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.workers import Workers
-from foresum.model.api import Compiled
 from foresum.model.codec import ChunkSet, decode, encode, table_to_bytes
 from foresum.model.errors import Denied, NotFound, QueryError, Unavailable
 from foresum.model.job import Job
+from foresum.model.messages.api import Compiled
+from foresum.model.messages.service import GetPlan, RunRecount, Stowed
+from foresum.model.messages.tasks import KeyProbe, KeyRead, Read, Recount, Repeatable, ShardRecount
 from foresum.model.plan import Plan
-from foresum.model.service import GetPlan, RunRecount, Stowed
-from foresum.model.shards import Sharding
 from foresum.model.snapshot import Manifest
-from foresum.model.synopsis import Pack, Synopsis
+from foresum.model.synopses.shards import Sharding
+from foresum.model.synopses.synopsis import Pack, Synopsis
 from foresum.model.table import Table
-from foresum.model.tasks import KeyProbe, KeyRead, Read, Recount, Repeatable, ShardRecount
 from foresum.sql.expressions.expression import column
 
 

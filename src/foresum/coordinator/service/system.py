@@ -21,13 +21,13 @@ from foresum.coordinator.reach import names_of
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.service.outlook import OutlookAnswers
 from foresum.coordinator.service.pool import PoolAnswers
-from foresum.model.access import NO_SOURCE, WITHHELD, Caller
+from foresum.model.catalog.access import NO_SOURCE, WITHHELD, Caller
+from foresum.model.catalog.entry import Entry
+from foresum.model.catalog.purge import Purge
+from foresum.model.catalog.system import PREFIX, SCHEMAS, GetSystemTable
 from foresum.model.codec import decode
-from foresum.model.entry import Entry
 from foresum.model.errors import NotFound
-from foresum.model.purge import Purge
-from foresum.model.system import PREFIX, SCHEMAS, GetSystemTable
-from foresum.synopses.census import Part
+from foresum.synopses.census import KindTotals
 
 Row = tuple[object, ...]
 """In the order of its schema. A time is in Unix seconds."""
@@ -106,7 +106,7 @@ class SystemTables:
         jobs, hits = _uses(self.pool.store.jobs.values())
         for entry in access.tables(caller):
             if entry.samples and access.columns(caller, entry) is None:
-                parts = dict.fromkeys(["summaries", "samples"], Part(0, 0, 0))
+                parts = dict.fromkeys(["summaries", "samples"], KindTotals(0, 0, 0))
                 for kind, part in (parts | await self.censuses.of(entry)).items():
                     asked, served = (
                         jobs[entry.lineage],

@@ -16,10 +16,10 @@ from foresum.coordinator.catalog.health import (
     freshness,
 )
 from foresum.coordinator.catalog.service import Catalog
-from foresum.model.access import Caller
-from foresum.model.entry import Entry
+from foresum.model.catalog.access import Caller
+from foresum.model.catalog.entry import Entry
+from foresum.model.catalog.purge import Purge
 from foresum.model.errors import Error
-from foresum.model.purge import Purge
 
 OPERATOR = Caller("", manages_cluster=True, manages_all_jobs=True)
 PATIENCE = 2.0

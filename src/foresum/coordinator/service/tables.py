@@ -14,11 +14,11 @@ from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.restoring import era, own_revision
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.ledger import Mirror
-from foresum.model import service
-from foresum.model.access import NO_SOURCE, WITHHELD, Caller
-from foresum.model.api import TableInfo, Waiver
-from foresum.model.entry import Entry
-from foresum.model.purge import PurgeTable
+from foresum.model.catalog.access import NO_SOURCE, WITHHELD, Caller
+from foresum.model.catalog.entry import Entry
+from foresum.model.catalog.purge import PurgeTable
+from foresum.model.messages import service
+from foresum.model.messages.api import TableInfo, Waiver
 
 WAIT_SECONDS = 60.0
 """After so long, a gateway is asked whether its client still waits for a table's samples."""

@@ -15,6 +15,6 @@ which of its rows may outlast their sources, and `rows` has what passes between 
 """
 
 from foresum.estimate.composing.answers import compose, demands_of, widest_error
-from foresum.estimate.composing.rows import Part, Unbounded
+from foresum.estimate.composing.rows import StageAnswer, Unbounded
 
-__all__ = ["Part", "Unbounded", "compose", "demands_of", "widest_error"]
+__all__ = ["StageAnswer", "Unbounded", "compose", "demands_of", "widest_error"]

@@ -10,7 +10,7 @@ from foresum.engine import Engine
 from foresum.estimate.answer import around, limits_of
 from foresum.estimate.composing.queries import Composer
 from foresum.estimate.composing.rows import (
-    Part,
+    StageAnswer,
     cell,
     has_every_row,
 )
@@ -29,7 +29,7 @@ class Demands(NamedTuple):
 
 @np.errstate(all="ignore")
 def demands_of(
-    engine: Engine, sql: str, lookups: dict[str, pa.Table], parts: Mapping[str, Part]
+    engine: Engine, sql: str, lookups: dict[str, pa.Table], parts: Mapping[str, StageAnswer]
 ) -> Demands:
     """The parts need have no rows."""
     cells = Composer(engine, lookups, parts).query(parse(engine, sql)).cells
@@ -41,7 +41,7 @@ def compose(
     engine: Engine,
     sql: str,
     lookups: dict[str, pa.Table],
-    parts: Mapping[str, Part],
+    parts: Mapping[str, StageAnswer],
     request: Request,
     names: list[str],
 ) -> Answer:
@@ -84,7 +84,7 @@ def compose(
 
 
 @np.errstate(all="ignore")
-def widest_error(part: Part) -> float:
+def widest_error(part: StageAnswer) -> float:
     """Of the finite bounds in its headline rows, as a share of the value, and at most 1."""
     cells = (cell(part.answer.cells, i) for i in part.measures)
     shares = np.array([(x.radius / np.abs(x.value))[part.answer.headline] for x in cells])

@@ -9,7 +9,7 @@ import pyarrow as pa
 from foresum.engine import Engine, quote
 from foresum.estimate.composing.rows import (
     BoundedRows,
-    Part,
+    StageAnswer,
     Unbounded,
     cell,
     has_every_row,
@@ -23,7 +23,7 @@ from foresum.sql.syntax.parse import Node, is_table
 
 class Composer:
     def __init__(
-        self, engine: Engine, lookups: dict[str, pa.Table], parts: Mapping[str, Part]
+        self, engine: Engine, lookups: dict[str, pa.Table], parts: Mapping[str, StageAnswer]
     ) -> None:
         values = {name: values_of(part.answer.cells) for name, part in parts.items()}
         self.drafter, self._parts = Drafter(engine, lookups | values), parts

@@ -17,7 +17,7 @@ class Unbounded(Exception):
     """The query has no early answers."""
 
 
-class Part(NamedTuple):
+class StageAnswer(NamedTuple):
     """A stage's latest answer, with all its rows in `cells`."""
 
     answer: Answer
@@ -114,7 +114,7 @@ def cell(cells: pa.Table, i: int) -> Range:
     )
 
 
-def has_every_row(part: Part) -> bool:
+def has_every_row(part: StageAnswer) -> bool:
     answer = part.answer
     is_open = answer.unseen != 0 or answer.omitted or answer.in_doubt or answer.contenders
     return part.is_exact or not is_open

@@ -21,8 +21,8 @@ from foresum.estimate.tally import floats, term_total
 from foresum.estimate.terms import COUNT, SUM, aggregates_in, terms_of
 from foresum.fold.compact import plain
 from foresum.model.plan import Plan
-from foresum.model.shards import Sharding
 from foresum.model.snapshot import Run
+from foresum.model.synopses.shards import Sharding
 from foresum.scan.columns import value_numbers
 from foresum.sql.expressions.expression import column
 from foresum.synopses.shards import dealing

@@ -30,9 +30,9 @@ from foresum.model.codec import ChunkSet, encode
 from foresum.model.errors import QueryError
 from foresum.model.job import Request
 from foresum.model.plan import Plan
-from foresum.model.shards import Shards
 from foresum.model.snapshot import Run
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.shards import Shards
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.model.units import shards_in
 from foresum.scan.columns import value_numbers

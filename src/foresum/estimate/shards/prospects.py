@@ -20,12 +20,12 @@ from foresum.estimate.shards.reach import by_bucket
 from foresum.estimate.terms import aggregates_in, terms_of
 from foresum.fold.answer import MOST_HEADLINES, MOST_POINTS
 from foresum.model.codec import ChunkSet
-from foresum.model.excerpt import KEYS, KeySample
 from foresum.model.job import Request
 from foresum.model.plan import Aggregate, Key, Plan
-from foresum.model.shards import Sharding, Shards
-from foresum.model.synopsis import Synopsis
-from foresum.model.types import is_numeric
+from foresum.model.sql.types import is_numeric
+from foresum.model.synopses.excerpt import KEYS, KeySample
+from foresum.model.synopses.shards import Sharding, Shards
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.sql.expressions.expression import column
 from foresum.synopses.shards import peaks
 from foresum.synopses.shards.peaks import ROWS

@@ -20,8 +20,8 @@ from foresum.estimate.listed import listed_items
 from foresum.estimate.question import Question
 from foresum.estimate.terms import COUNT, SQUARES, SUM
 from foresum.model.codec import ChunkSet
-from foresum.model.shards import Shards
-from foresum.model.types import FLOATS, INTEGERS
+from foresum.model.sql.types import FLOATS, INTEGERS
+from foresum.model.synopses.shards import Shards
 from foresum.sql import Expr, read_expressions
 from foresum.sql.expressions.expression import NULL, TRUE, conjuncts
 from foresum.sql.pruning.summary import Summaries, serial_of

@@ -10,7 +10,7 @@ from foresum.estimate.gamma import Floats
 from foresum.estimate.terms import COUNT, terms_of
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
-from foresum.model.shards import Shards
+from foresum.model.synopses.shards import Shards
 from foresum.sql.expressions.expression import column
 
 SWOLLEN, LEAST_GAIN = 2, 1.5

@@ -19,8 +19,8 @@ from foresum.estimate.tally import floats
 from foresum.fold import empty
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
-from foresum.model.shards import Extent, Facts, Sharding, Shards, Span, tabulate
 from foresum.model.snapshot import Answer, Run
+from foresum.model.synopses.shards import Extent, Facts, Sharding, Shards, Span, tabulate
 from foresum.model.table import Chunk, Column, Layout, Table
 from foresum.model.units import units_of
 from foresum.plan.slicing import BATCH_BITS, Outer

@@ -12,10 +12,10 @@ from aiohttp import web
 
 from foresum.gateway import tokens
 from foresum.gateway.identity import Identities
-from foresum.model.access import Caller
-from foresum.model.api import USER_HEADER
-from foresum.model.audit import NoteRefusal
+from foresum.model.catalog.access import Caller
+from foresum.model.catalog.audit import NoteRefusal
 from foresum.model.errors import Denied
+from foresum.model.messages.api import USER_HEADER
 from foresum.wire.tls import is_loopback
 
 IDENTITIES = web.AppKey("identities", Identities)

@@ -25,17 +25,17 @@ from aiohttp import web
 from foresum.gateway.front import Front
 from foresum.gateway.queries import QuerySession
 from foresum.model import errors
-from foresum.model.access import Caller
-from foresum.model.api import (
+from foresum.model.arrow.export import to_json
+from foresum.model.catalog.access import Caller
+from foresum.model.config import Limits
+from foresum.model.messages.api import (
     CROWD_KEEPALIVE_SECONDS,
     KEEPALIVE_SECONDS,
     KEY_HEADER,
     SINCE_HEADER,
     Failure,
 )
-from foresum.model.config import Limits
-from foresum.model.export import to_json
-from foresum.model.service import Ask, RequireQuorum
+from foresum.model.messages.service import Ask, RequireQuorum
 from foresum.model.strict import whole
 
 T = TypeVar("T")

@@ -20,8 +20,8 @@ from foresum.gateway.http.calls import (
 )
 from foresum.model.errors import NotFound, Refused
 from foresum.model.job import Request
-from foresum.model.outlook import GetOutlook
-from foresum.model.service import GetJob, ListJobs, Sent
+from foresum.model.messages.outlook import GetOutlook
+from foresum.model.messages.service import GetJob, ListJobs, Sent
 
 JOB = "/v1/jobs/{id:[A-Za-z0-9_-]{1,64}}"
 routes = web.RouteTableDef()

@@ -16,12 +16,12 @@ from foresum.gateway.http.calls import (
     options_of,
     reply,
 )
-from foresum.model.access import Token
-from foresum.model.audit import AuditFilter, ReadAudit
+from foresum.model.arrow.export import MEDIA_TYPES, to_json
+from foresum.model.catalog.access import Token
+from foresum.model.catalog.audit import AuditFilter, ReadAudit
 from foresum.model.codec import table_to_bytes
 from foresum.model.errors import Denied, QueryError
-from foresum.model.export import MEDIA_TYPES, to_json
-from foresum.model.tokens import ListTokens, RevokeToken
+from foresum.model.messages.tokens import ListTokens, RevokeToken
 
 routes = web.RouteTableDef()
 

@@ -9,10 +9,10 @@ from msgspec import Struct
 
 from foresum.gateway.front import Front
 from foresum.gateway.http.calls import CALLER, ask, options_of, reply
+from foresum.model.catalog.system import GetSystemTable
 from foresum.model.config import Member
 from foresum.model.errors import Unavailable
-from foresum.model.service import CountReplies, DrainWorker, GetHealth, GetMetrics, GetPool
-from foresum.model.system import GetSystemTable
+from foresum.model.messages.service import CountReplies, DrainWorker, GetHealth, GetMetrics, GetPool
 
 COUNTING_SECONDS = 1.0
 routes = web.RouteTableDef()

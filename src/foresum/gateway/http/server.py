@@ -17,9 +17,9 @@ from foresum.gateway.http.access import IDENTITIES, Gate, is_api
 from foresum.gateway.http.calls import CALLER, FRONT, LIMITS, Handler, SlowCalls, failure
 from foresum.gateway.http.uploads import InFlight
 from foresum.gateway.identity import Identities
-from foresum.model.api import CROWDED_HEADER
 from foresum.model.config import Config
 from foresum.model.errors import Error, NotFound, Refused
+from foresum.model.messages.api import CROWDED_HEADER
 from foresum.web import routes as page
 
 log = logging.getLogger(__name__)

@@ -29,10 +29,7 @@ from foresum.gateway.queries import (
     chunk_list,
     packed_chunk_list,
 )
-from foresum.model.api import Failure
-from foresum.model.codec import decode, encode
-from foresum.model.errors import Error, QueryError, Stale
-from foresum.model.export import (
+from foresum.model.arrow.export import (
     AT_ONCE,
     MEDIA_TYPES,
     Exporter,
@@ -40,10 +37,13 @@ from foresum.model.export import (
     Prepared,
     to_json,
 )
-from foresum.model.outlook import counted_from
-from foresum.model.service import GetJob, GetPlan, GetStory, NextSnapshot, RunRecount
+from foresum.model.arrow.spelling import to_python
+from foresum.model.codec import decode, encode
+from foresum.model.errors import Error, QueryError, Stale
+from foresum.model.messages.api import Failure
+from foresum.model.messages.outlook import counted_from
+from foresum.model.messages.service import GetJob, GetPlan, GetStory, NextSnapshot, RunRecount
 from foresum.model.snapshot import Manifest
-from foresum.model.spelling import to_python
 from foresum.model.table import Table
 
 VERSION = "{version:newest|[0-9]{1,9}}"

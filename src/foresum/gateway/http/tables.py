@@ -24,11 +24,11 @@ from foresum.gateway.http.calls import (
 )
 from foresum.gateway.http.uploads import RECEIVING_SECONDS, InFlight, expanded_size, read_upload
 from foresum.gateway.tokens import checked_name
-from foresum.model import service
-from foresum.model.access import Grant
-from foresum.model.api import KEY_HEADER, NewTable, Sharing, TableOptions, Waiver
+from foresum.model.catalog.access import Grant
+from foresum.model.catalog.purge import GetPurge, PurgeTable
 from foresum.model.errors import QueryError, Refused, Unavailable
-from foresum.model.purge import GetPurge, PurgeTable
+from foresum.model.messages import service
+from foresum.model.messages.api import KEY_HEADER, NewTable, Sharing, TableOptions, Waiver
 
 TABLE = "/v1/tables/{name:[^/]+}"
 UPLOAD = "upload"

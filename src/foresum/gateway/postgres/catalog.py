@@ -13,10 +13,10 @@ import pyarrow as pa
 
 from foresum.gateway.postgres import types
 from foresum.gateway.postgres.settings import VERSION, SessionSettings
-from foresum.model import information
-from foresum.model.lexing import Token, literal, spell
-from foresum.model.parameters import Parameter, Typed
-from foresum.model.service import TableColumns
+from foresum.model.catalog import information
+from foresum.model.messages.service import TableColumns
+from foresum.model.sql.lexing import Token, literal, spell
+from foresum.model.sql.parameters import Parameter, Typed
 
 EMPTY = {
     "pg_am": "oid# amname amtype",

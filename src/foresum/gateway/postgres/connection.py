@@ -51,12 +51,12 @@ from foresum.gateway.postgres.statements import ResultSet, StatementRunner, chan
 from foresum.gateway.postgres.transaction import Transaction
 from foresum.gateway.postgres.types import Argument
 from foresum.gateway.queries import STALL_SECONDS, WRITE_BYTES, QuerySession
-from foresum.model.audit import NoteRefusal
+from foresum.model.catalog.audit import NoteRefusal
 from foresum.model.config import Limits
 from foresum.model.errors import Denied, Error, Unavailable
-from foresum.model.lexing import Token, statements
-from foresum.model.service import GetRevision, label_of
-from foresum.model.statements import place_of_destination
+from foresum.model.messages.service import GetRevision, label_of
+from foresum.model.sql.lexing import Token, statements
+from foresum.model.sql.statements import place_of_destination
 from foresum.system import Background
 
 MOST_STATEMENTS, MOST_TOKENS, MOST_PORTALS = 1024, 200_000, 32

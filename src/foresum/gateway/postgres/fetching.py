@@ -4,8 +4,8 @@ import re
 from typing import Literal, NamedTuple, cast
 
 from foresum.gateway.postgres.messages import UNSUPPORTED, SqlError
-from foresum.model.lexing import Token
-from foresum.model.statements import copied_query, place_of_destination
+from foresum.model.sql.lexing import Token
+from foresum.model.sql.statements import copied_query, place_of_destination
 
 Format = Literal["text", "csv", "binary"]
 _OPTIONS = re.compile(r"(?:(?:format )?(text|csv|binary) |(header )(?:true |on |(false |off ))?)*")

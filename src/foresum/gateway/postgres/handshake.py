@@ -24,9 +24,9 @@ from foresum.gateway.postgres.messages import (
     read_message,
     read_opening,
 )
-from foresum.model.access import Caller
+from foresum.model.catalog.access import Caller
 from foresum.model.errors import Denied, Unavailable
-from foresum.model.tokens import CheckToken
+from foresum.model.messages.tokens import CheckToken
 
 TLS, GSS, CANCEL = 80877103, 80877104, 80877102
 MAJOR = 3

@@ -12,7 +12,7 @@ from collections.abc import Awaitable, Callable
 from foresum.gateway.postgres import types
 from foresum.gateway.postgres.types import INT2, INT4, INT8, NUMERIC, TEXT, PgType
 from foresum.gateway.postgres.untyped import Compared, cast_of, takes_array, word_at
-from foresum.model.lexing import Token
+from foresum.model.sql.lexing import Token
 
 COUNTING = {"limit", "offset", "first", "next"}
 EXACT = {INT2, INT4, INT8, NUMERIC}

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 from foresum.model import errors
-from foresum.model.statements import BY_SQL
+from foresum.model.sql.statements import BY_SQL
 
 OPENING_BYTES = 10_000
 CHANGED = "cached plan must not change result type"

@@ -19,7 +19,7 @@ from foresum.gateway.postgres.messages import (
 from foresum.gateway.postgres.rows import copied_lines, data_rows
 from foresum.gateway.postgres.statements import ResultSet, is_query
 from foresum.gateway.postgres.types import Argument
-from foresum.model.lexing import Token
+from foresum.model.sql.lexing import Token
 
 SIGNATURE = b"PGCOPY\n\xff\r\n\0" + bytes(8)
 Encoder = Callable[[pa.Table], memoryview]

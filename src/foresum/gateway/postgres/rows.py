@@ -16,8 +16,8 @@ import pyarrow.compute as pc
 
 from foresum.gateway.postgres import types
 from foresum.gateway.postgres.messages import Heading
-from foresum.model.export import narrowed, to_json
-from foresum.model.spelling import in_unit, length_of_time, moments, to_python
+from foresum.model.arrow.export import narrowed, to_json
+from foresum.model.arrow.spelling import in_unit, length_of_time, moments, to_python
 
 EPOCH_DAYS = 10_957
 """From 1970 to 2000, where Postgres counts from."""

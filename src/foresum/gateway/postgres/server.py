@@ -17,7 +17,7 @@ from foresum.gateway.postgres.handshake import open_connection
 from foresum.gateway.postgres.messages import Reader, report, state_of
 from foresum.model.config import Limits
 from foresum.model.errors import Error
-from foresum.model.service import CancelByKey
+from foresum.model.messages.service import CancelByKey
 from foresum.system import Background
 
 HANDSHAKE_SECONDS = 30.0

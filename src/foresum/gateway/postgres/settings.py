@@ -12,7 +12,7 @@ import msgspec
 
 from foresum.gateway.postgres.messages import SqlError
 from foresum.model.job import Request
-from foresum.model.lexing import Token
+from foresum.model.sql.lexing import Token
 
 VERSION = "15.0"
 REPORTED = {

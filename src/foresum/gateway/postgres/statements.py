@@ -31,14 +31,14 @@ from foresum.gateway.postgres.settings import SessionSettings, setting_named
 from foresum.gateway.postgres.types import Argument
 from foresum.gateway.postgres.writes import Write
 from foresum.gateway.queries import QuerySession
-from foresum.model.api import Outline
 from foresum.model.errors import Denied, Error, JobStopped, NotFound, QueryError, Stale, Unavailable
 from foresum.model.job import Request
-from foresum.model.lexing import Token, spell, statements
-from foresum.model.parameters import Parameter, portable
-from foresum.model.service import Evaluate, GetTable, ListColumns, Sent, Translate
+from foresum.model.messages.api import Outline
+from foresum.model.messages.service import Evaluate, GetTable, ListColumns, Sent, Translate
 from foresum.model.snapshot import Manifest, bound_names
-from foresum.model.statements import SHOW_TABLES, Change, place_of_destination, read_statement
+from foresum.model.sql.lexing import Token, spell, statements
+from foresum.model.sql.parameters import Parameter, portable
+from foresum.model.sql.statements import SHOW_TABLES, Change, place_of_destination, read_statement
 from foresum.system import Background
 
 T = TypeVar("T")

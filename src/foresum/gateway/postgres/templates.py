@@ -6,7 +6,7 @@ is a plain string, and each field of that has a twin. Any other is left to fail 
 
 import re
 
-from foresum.model.lexing import Token, literal
+from foresum.model.sql.lexing import Token, literal
 
 FUNCTIONS = {
     "to_timestamp": ("strptime", ""),

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from foresum.gateway.postgres.messages import UNSUPPORTED, SqlError
 from foresum.gateway.postgres.settings import SessionSettings, setting_named
 from foresum.gateway.postgres.writes import Write
-from foresum.model.lexing import Token, spell
+from foresum.model.sql.lexing import Token, spell
 
 WRITES = {"insert", "update", "delete", "merge", "create", "drop", "alter", "truncate", "grant"}
 ONLY_WRITES = "the only writes are CREATE VIEW, CREATE TABLE AS, and DROP of either"

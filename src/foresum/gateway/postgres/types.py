@@ -11,7 +11,7 @@ from uuid import UUID
 import pyarrow as pa
 
 from foresum.gateway.postgres.messages import UNSUPPORTED, Fields, Heading, SqlError, utf8
-from foresum.model.parameters import Parameter, Typed, portable
+from foresum.model.sql.parameters import Parameter, Typed, portable
 
 EPOCH = dt.datetime(2000, 1, 1)
 DAY = re.compile(r"(\d{4,}-\d\d-\d\d) ([+-]\d\d(:\d\d)*)", re.A)
@@ -134,7 +134,7 @@ def as_parameter(value: Any) -> Parameter:
 
 
 def parameter(oid: int, data: bytes | None, is_binary: bool) -> Any:
-    """A value that `model.parameters.portable` takes. Text of no stated type stays text."""
+    """A value that `model.sql.parameters.portable` takes. Text of no stated type stays text."""
     if data is None:
         return None
     try:

@@ -14,8 +14,8 @@ from foresum.gateway.postgres import types
 from foresum.gateway.postgres.messages import SqlError
 from foresum.gateway.postgres.types import Argument, Untyped
 from foresum.model.errors import QueryError
-from foresum.model.lexing import Token, literal
-from foresum.model.parameters import Parameter, Typed
+from foresum.model.sql.lexing import Token, literal
+from foresum.model.sql.parameters import Parameter, Typed
 
 FRACTION = re.compile(r"\s*[+-]?(\d+\.\d*|\.\d+|\d+(?=e))(e[+-]?\d{1,3})?\s*", re.I | re.A)
 BYTES = re.compile(r"\\x([0-9a-f]{2})*", re.I)

@@ -8,8 +8,8 @@ from collections.abc import Iterator
 
 from foresum.gateway.postgres.catalog import CLAUSES, USERS
 from foresum.gateway.postgres.untyped import word_at
-from foresum.model.lexing import Token, literal
-from foresum.model.service import TableColumns
+from foresum.model.messages.service import TableColumns
+from foresum.model.sql.lexing import Token, literal
 
 
 def places(tokens: list[Token]) -> list[int]:

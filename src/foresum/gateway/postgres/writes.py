@@ -16,9 +16,9 @@ from foresum.gateway.postgres.messages import UNSUPPORTED, SqlError
 from foresum.gateway.postgres.types import Argument
 from foresum.model.errors import NotFound
 from foresum.model.job import Request
-from foresum.model.lexing import Token, spell, statements
-from foresum.model.parameters import Parameter
-from foresum.model.statements import Change, read_statement
+from foresum.model.sql.lexing import Token, spell, statements
+from foresum.model.sql.parameters import Parameter
+from foresum.model.sql.statements import Change, read_statement
 
 
 class Write(NamedTuple):

@@ -10,8 +10,8 @@ from foresum.model.fragments import (
     Partitioning,
     Thinning,
 )
+from foresum.model.sql.types import INTEGERS, is_moment
 from foresum.model.table import Column
-from foresum.model.types import INTEGERS, is_moment
 from foresum.plan.carrying import carrier
 from foresum.plan.cutting.exchanges import Exchange, Exchanges
 from foresum.plan.cutting.exclusions import with_exclusions_shared

@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from foresum.model.types import is_moment, is_numeric
+from foresum.model.sql.types import is_moment, is_numeric
 from foresum.plan.expressions import Expr, columns_in
 from foresum.plan.tree import (
     EQUALITIES,

@@ -2,8 +2,8 @@
 
 from copy import copy
 
-from foresum.model.macros import ROUNDED_SUM
 from foresum.model.plan import Listing
+from foresum.model.sql.macros import ROUNDED_SUM
 from foresum.plan.leaf.reduce import Primitive, reduce
 from foresum.sql.expressions.expression import NULL, Expr, cast, operator
 

@@ -8,7 +8,7 @@ value between two of the lookup's columns, their ranges overlap, and a sweep fin
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
-from foresum.model.types import INTEGERS
+from foresum.model.sql.types import INTEGERS
 from foresum.plan.leaf.joins import Join
 from foresum.sql.expressions.expression import BETWEEN, Expr, conjuncts, operator
 from foresum.sql.pruning.probe import MIRRORS

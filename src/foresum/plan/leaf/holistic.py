@@ -8,8 +8,8 @@ result does not depend on how the rows were read.
 
 from typing import NamedTuple
 
-from foresum.model.macros import ROUNDED_PARTS, SUM_PARTS
-from foresum.model.types import FLOATS
+from foresum.model.sql.macros import ROUNDED_PARTS, SUM_PARTS
+from foresum.model.sql.types import FLOATS
 from foresum.sql.expressions.expression import Expr, verbatim
 from foresum.sql.expressions.read import sort_expression
 

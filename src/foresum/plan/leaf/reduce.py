@@ -6,8 +6,8 @@ from functools import cache
 from typing import NamedTuple
 
 from foresum.engine import Engine
-from foresum.model.macros import PRODUCT_ERROR
 from foresum.model.plan import Function
+from foresum.model.sql.macros import PRODUCT_ERROR
 from foresum.plan.leaf.holistic import Holistic, holistic
 from foresum.sql.expressions.expression import (
     NULL,

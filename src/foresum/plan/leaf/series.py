@@ -6,8 +6,8 @@ Whoever asks for a series reads every row of it, however small, so each is a hea
 from collections.abc import Sequence
 
 from foresum.model.plan import Key
+from foresum.model.sql.types import is_moment
 from foresum.model.table import Column
-from foresum.model.types import is_moment
 from foresum.sql.expressions.expression import Expr, conjuncts
 
 _MEMBERSHIP = {"contains", "list_contains", "array_contains", "list_has", "array_has"}

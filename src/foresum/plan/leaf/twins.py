@@ -6,7 +6,7 @@ them apart.
 """
 
 from foresum.model.plan import Plan
-from foresum.model.types import FLOATS, has_twins
+from foresum.model.sql.types import FLOATS, has_twins
 from foresum.plan.leaf.block import Block
 from foresum.plan.leaf.reduce import Primitive
 from foresum.sql.expressions.expression import Expr, cast, operator

@@ -9,8 +9,8 @@ import pyarrow as pa
 from foresum.engine import Engine, quote
 from foresum.model.errors import QueryError
 from foresum.model.plan import Aggregate, Key
+from foresum.model.sql.types import FLOATS, is_moment, is_numeric
 from foresum.model.table import Column
-from foresum.model.types import FLOATS, is_moment, is_numeric
 from foresum.plan.leaf.cut import Cut
 from foresum.plan.leaf.fanout import most_matches_sql
 from foresum.plan.leaf.holistic import rounded_once

@@ -10,7 +10,7 @@ import re
 from collections.abc import Callable
 from dataclasses import replace
 
-from foresum.model.types import FLOATS
+from foresum.model.sql.types import FLOATS
 from foresum.plan.leaf.block import Block
 from foresum.sql.expressions.expression import Expr
 

@@ -13,8 +13,8 @@ import msgspec
 
 from foresum.engine import Engine, literal, quote
 from foresum.model.errors import QueryError
-from foresum.model.macros import IN_UTC
-from foresum.model.parameters import Parameters
+from foresum.model.sql.macros import IN_UTC
+from foresum.model.sql.parameters import Parameters
 from foresum.model.table import Column
 from foresum.plan.expressions import listed
 from foresum.plan.reading.fields import Node

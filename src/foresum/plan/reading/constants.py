@@ -7,7 +7,7 @@ from typing import Any
 from uuid import UUID
 
 from foresum.engine import literal, quote
-from foresum.model.types import FLOATS, INTEGERS
+from foresum.model.sql.types import FLOATS, INTEGERS
 from foresum.plan.reading.fields import Node
 from foresum.sql.syntax.mistake import unsupported
 

@@ -4,7 +4,7 @@ import re
 from collections.abc import Sequence
 
 from foresum.engine import Engine, literal
-from foresum.model.scales import MARK_IN_TYPE
+from foresum.model.arrow.scales import MARK_IN_TYPE
 from foresum.sql.syntax import pivot
 from foresum.sql.syntax.drafting import Drafter, as_subquery, become, is_aggregate
 from foresum.sql.syntax.inline import inline

@@ -6,8 +6,8 @@ from dataclasses import replace
 from typing import Self
 
 from foresum.engine import quote
-from foresum.model.macros import WHOLE_MICROS
-from foresum.model.types import is_moment
+from foresum.model.sql.macros import WHOLE_MICROS
+from foresum.model.sql.types import is_moment
 from foresum.plan.expressions import (
     Call,
     Expr,

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import msgspec
 
 from foresum.engine import Engine
-from foresum.model.parameters import Parameters
+from foresum.model.sql.parameters import Parameters
 from foresum.plan.reading.written_scope import UNFOLDED
 from foresum.plan.tree import TableFacts
 from foresum.sql.expressions.expression import MOST_NODES

@@ -11,8 +11,8 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from foresum.engine import quote
-from foresum.model.macros import ROUNDED_SUM, WHOLE_MICROS
-from foresum.model.scales import MARK_IN_TYPE
+from foresum.model.arrow.scales import MARK_IN_TYPE
+from foresum.model.sql.macros import ROUNDED_SUM, WHOLE_MICROS
 from foresum.plan.expressions import (
     Call,
     Expr,

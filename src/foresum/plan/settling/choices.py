@@ -8,7 +8,7 @@ same order go by all their values, so that they take the same rows.
 from collections.abc import Iterable
 from dataclasses import replace
 
-from foresum.model.types import FLOATS
+from foresum.model.sql.types import FLOATS
 from foresum.plan.expressions import (
     Call,
     Expr,

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from typing import Literal, NamedTuple
 
-from foresum.model.types import FLOATS, has_twins
+from foresum.model.sql.types import FLOATS, has_twins
 from foresum.plan.expressions import Expr, SortKey, cast, columns_in, function, values_of
 
 Keys = tuple[SortKey, ...]

@@ -7,7 +7,7 @@ they need less than a fragment does: only to make the choices that a large table
 from collections.abc import Container, Iterator
 from dataclasses import replace
 
-from foresum.model.types import FLOATS
+from foresum.model.sql.types import FLOATS
 from foresum.plan.expressions import (
     Call,
     Expr,

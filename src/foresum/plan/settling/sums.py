@@ -1,14 +1,14 @@
 """Sums of floats, and the means and variances that rest on them, are exact and rounded once.
 
-Each double is cut into whole numbers, as `model.macros` describes. Their sums do not depend on the
-order of the rows, and partial ones add up.
+Each double is cut into whole numbers, as `model.sql.macros` describes. Their sums do not depend on
+the order of the rows, and partial ones add up.
 """
 
 from dataclasses import replace
 
-from foresum.model.macros import PRODUCT_ERROR, ROUNDED_PARTS, ROUNDED_SUM, SUM_PARTS, UNITS
-from foresum.model.moments import CO_MOMENT, CO_MOMENTS, SUMS
-from foresum.model.types import FLOATS, decimal_scale
+from foresum.model.sql.macros import PRODUCT_ERROR, ROUNDED_PARTS, ROUNDED_SUM, SUM_PARTS, UNITS
+from foresum.model.sql.moments import CO_MOMENT, CO_MOMENTS, SUMS
+from foresum.model.sql.types import FLOATS, decimal_scale
 from foresum.plan.expressions import Call, Expr, cast, compared, function, not_null, only_if, slots
 from foresum.plan.lowering import Lowering
 from foresum.plan.tree import Aggregate, Rel, Tree, Window

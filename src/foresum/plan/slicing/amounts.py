@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from math import inf
 from typing import NamedTuple, TypeVar
 
-from foresum.model.types import FLOATS, INTEGERS, is_numeric
+from foresum.model.sql.types import FLOATS, INTEGERS, is_numeric
 from foresum.plan.expressions import Call, Expr
 
 T = TypeVar("T")

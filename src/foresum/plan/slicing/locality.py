@@ -5,7 +5,7 @@ from dataclasses import dataclass, field, replace
 from math import inf, prod
 from typing import NamedTuple
 
-from foresum.model.types import INTEGERS
+from foresum.model.sql.types import INTEGERS
 from foresum.plan.expressions import Expr, cast, function
 from foresum.plan.printer import tree_sql
 from foresum.plan.slicing.amounts import (

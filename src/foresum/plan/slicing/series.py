@@ -8,7 +8,7 @@ It also can if its key comes from a list that the query generates.
 from collections.abc import Container
 from typing import NamedTuple
 
-from foresum.model.types import is_moment
+from foresum.model.sql.types import is_moment
 from foresum.plan.expressions import Expr
 from foresum.plan.printer import to_sql
 from foresum.plan.tree import (

@@ -6,8 +6,8 @@ from math import inf, isnan
 from typing import NamedTuple
 
 from foresum.model import plan as model
+from foresum.model.sql.types import is_numeric
 from foresum.model.table import Column
-from foresum.model.types import is_numeric
 from foresum.plan.expressions import (
     Call,
     Expr,

@@ -10,7 +10,7 @@ from collections.abc import Callable, Set
 import pyarrow as pa
 
 from foresum.engine import literal
-from foresum.model.types import INTEGERS
+from foresum.model.sql.types import INTEGERS
 from foresum.plan.expressions import Expr, constant, slots
 from foresum.plan.printer import subquery_sql
 from foresum.plan.settling.serial import serial_sql

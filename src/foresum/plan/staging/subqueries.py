@@ -8,7 +8,7 @@ each value of their inner sides.
 
 from typing import NamedTuple
 
-from foresum.model.types import INTEGERS, has_twins, is_moment
+from foresum.model.sql.types import INTEGERS, has_twins, is_moment
 from foresum.plan.expressions import (
     Call,
     Expr,

@@ -6,8 +6,8 @@ have no match. An aggregation or a LIMIT of such rows is run in each arm, and th
 
 from dataclasses import replace
 
-from foresum.model.macros import ROUNDED_SUM
-from foresum.model.types import FLOATS, decimal_scale
+from foresum.model.sql.macros import ROUNDED_SUM
+from foresum.model.sql.types import FLOATS, decimal_scale
 from foresum.plan.expressions import Call, Expr, cast, columns_in, constant, function, only_if
 from foresum.plan.leaf.block import MOST_ROWS
 from foresum.plan.lowering import Lowering

@@ -9,12 +9,12 @@ from typing import Any, NamedTuple
 
 import pyarrow.parquet as pq
 
+from foresum.model.sql.types import INTEGERS
 from foresum.model.table import Quirk, Shape
-from foresum.model.types import INTEGERS
 from foresum.scan.decode import values
 from foresum.scan.decode.vector import Unsupported, whole_range
 from foresum.tables.conversion import STANDARD_TIME_DAY
-from foresum.tables.parquet import leaves
+from foresum.tables.parquet.footers import leaves
 
 HANDLED: set[Quirk] = {"statistics", "int96", "instant", "julian", "local_julian"}
 _WIDTHS = {"INT32": 4, "FLOAT": 4, "INT64": 8, "DOUBLE": 8, "INT96": 12}

@@ -16,8 +16,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from foresum import native
+from foresum.model.sql.types import is_moment
 from foresum.model.table import Chunk, Layout, Shape
-from foresum.model.types import is_moment
 from foresum.native import Bytes, Codes, Int64s
 from foresum.scan.decode import headers, pages, values
 from foresum.scan.decode.columns import HANDLED, Stored, find_columns
@@ -25,7 +25,7 @@ from foresum.scan.decode.inflate import MOST_BYTES, inflate
 from foresum.scan.decode.numbering import Texts
 from foresum.scan.decode.vector import Unsupported, Values, Vector, is_held, require
 from foresum.scan.source import ChunkSource
-from foresum.tables.parquet import read_footer
+from foresum.tables.parquet.footers import read_footer
 
 BATCH_ROWS = 200_000
 """Small row groups are read together, up to this. A batch costs some Python, whatever its size."""

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from foresum.model.macros import SPLITTER
+from foresum.model.sql.macros import SPLITTER
 from foresum.native import Doubles, Flags, compiled, helper
 from foresum.scan.decode import Unsupported, Vector
 from foresum.scan.decode.vector import Values, constant, counting, own_codes, take

@@ -14,8 +14,8 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.errors import QueryError
-from foresum.model.macros import PRODUCT_ERROR
-from foresum.model.types import FLOATS, INTEGERS, decimal_scale
+from foresum.model.sql.macros import PRODUCT_ERROR
+from foresum.model.sql.types import FLOATS, INTEGERS, decimal_scale
 from foresum.scan.decode import Texts, Unsupported, from_arrow, is_held
 from foresum.scan.decode.vector import whole_range
 from foresum.scan.kernel import nodes

@@ -11,7 +11,7 @@ from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 from foresum.model.fragments import Fragment, FragmentGraph, Input
-from foresum.model.shards import Sharding
+from foresum.model.synopses.shards import Sharding
 from foresum.model.tuning import ExchangeTuning
 from foresum.scheduler.fragments.forecast import TableScan
 

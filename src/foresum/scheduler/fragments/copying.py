@@ -13,8 +13,8 @@ from itertools import count
 from pyroaring import AbstractBitMap
 
 from foresum.model.costs import MERGED_BYTE_CPU, QUERY_CPU
-from foresum.model.exchange import CopyOutput, Source
-from foresum.model.tasks import Outcome
+from foresum.model.messages.exchange import CopyOutput, Source
+from foresum.model.messages.tasks import Outcome
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.fragments.lineage import Lineage, Output
 from foresum.scheduler.pool import Machine

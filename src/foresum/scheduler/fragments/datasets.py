@@ -11,7 +11,14 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from foresum.model.exchange import AnyRoute, ByHash, HotKey, ShardRows, TaskOutput, parts_of
+from foresum.model.messages.exchange import (
+    AnyRoute,
+    ByHash,
+    HotKey,
+    ShardRows,
+    TaskOutput,
+    parts_of,
+)
 from foresum.model.table import Chunk, Column
 from foresum.scheduler.fragments.lineage import Bundle, Output
 from foresum.scheduler.fragments.stepping import Planning, for_each

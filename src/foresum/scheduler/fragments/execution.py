@@ -3,8 +3,8 @@
 from collections.abc import Callable, Mapping
 from math import inf
 
-from foresum.model.exchange import ToAnswer
 from foresum.model.fragments import FragmentGraph
+from foresum.model.messages.exchange import ToAnswer
 from foresum.model.snapshot import Answer
 from foresum.model.unload import Destination
 from foresum.scheduler.dispatch import Dispatcher

@@ -6,7 +6,7 @@ from math import inf
 from typing import NamedTuple
 
 from foresum.model.fragments import FragmentGraph, Input
-from foresum.model.slices import KeySlice
+from foresum.model.synopses.slices import KeySlice
 from foresum.model.table import Chunk, Layout
 from foresum.scheduler.fragments.datasets import ShardedChunks
 from foresum.scheduler.fragments.shuffling import partitions_for, runs_of

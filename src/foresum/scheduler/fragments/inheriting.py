@@ -7,8 +7,8 @@ from math import inf
 from pyroaring import AbstractBitMap
 
 from foresum.model.costs import QUERY_CPU
-from foresum.model.exchange import FindOutputs
-from foresum.model.tasks import Outcome, Produced
+from foresum.model.messages.exchange import FindOutputs
+from foresum.model.messages.tasks import Outcome, Produced
 from foresum.pieces.leases import LEASE_SECONDS
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.fragments.copying import MOST_AT_ONCE, SURVEY_GAP

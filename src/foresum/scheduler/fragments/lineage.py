@@ -16,7 +16,7 @@ from typing import Protocol
 from pyroaring import BitMap
 
 from foresum.model.codec import encode
-from foresum.model.exchange import TaskOutput
+from foresum.model.messages.exchange import TaskOutput
 
 
 def digest_of(*values: object) -> str:

@@ -6,12 +6,12 @@ from typing import NamedTuple
 
 from msgspec import structs
 
-from foresum.model.exchange import (
+from foresum.model.fragments import Fragment, FragmentGraph, Input, TableRead
+from foresum.model.messages.exchange import (
     ChunkRead,
     ToAnswer,
     over,
 )
-from foresum.model.fragments import Fragment, FragmentGraph, Input, TableRead
 from foresum.scheduler.fragments.datasets import Read, ShardedChunks
 from foresum.scheduler.fragments.forecast import TableScan
 from foresum.scheduler.fragments.shuffling import Thinner

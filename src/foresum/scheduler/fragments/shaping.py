@@ -18,7 +18,8 @@ import pyarrow as pa
 from msgspec import structs
 
 from foresum.model.errors import QueryError
-from foresum.model.exchange import (
+from foresum.model.fragments import Fragment, Input
+from foresum.model.messages.exchange import (
     AnyRoute,
     ByHash,
     ByRange,
@@ -28,9 +29,8 @@ from foresum.model.exchange import (
     Together,
     parts_of,
 )
-from foresum.model.fragments import Fragment, Input
-from foresum.model.shards import Sharding
 from foresum.model.snapshot import Answer
+from foresum.model.synopses.shards import Sharding
 from foresum.model.table import Column
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.fragments.colocating import colocations

@@ -25,7 +25,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from foresum.model.errors import QueryError
-from foresum.model.exchange import ByHash, ByRange, HotKey, Together
+from foresum.model.messages.exchange import ByHash, ByRange, HotKey, Together
 from foresum.model.table import Column
 from foresum.model.tuning import ExchangeTuning
 from foresum.scheduler.fragments.datasets import MOST_SAMPLES, Dataset, Order, Read, Relation

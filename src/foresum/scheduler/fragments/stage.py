@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap
 
 from foresum.model.errors import ChunkError, QueryError
-from foresum.model.exchange import (
+from foresum.model.messages.exchange import (
     OUTPUT_PREFIX,
     ChunkRead,
     ExchangeRead,
@@ -19,9 +19,9 @@ from foresum.model.exchange import (
     Source,
     TaskOutput,
 )
-from foresum.model.shards import PREFIX
+from foresum.model.messages.tasks import Failed, Outcome, Produced, Reduced
+from foresum.model.synopses.shards import PREFIX
 from foresum.model.table import Chunk, Column
-from foresum.model.tasks import Failed, Outcome, Produced, Reduced
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.fragments.datasets import Dataset, Order, Read, ShardedChunks
 from foresum.scheduler.fragments.levelling import level

@@ -21,8 +21,8 @@ import re
 from collections.abc import Mapping, Sequence
 
 from foresum.engine import Engine
-from foresum.model import macros
-from foresum.model.types import is_moment, is_numeric
+from foresum.model.sql import macros
+from foresum.model.sql.types import is_moment, is_numeric
 from foresum.sql.expressions.expression import BETWEEN, Expr, operator
 
 DAY, ZONE_STEP = 86_400, 900

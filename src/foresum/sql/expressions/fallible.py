@@ -7,8 +7,8 @@ need no cast from one family of types to another.
 
 from collections.abc import Mapping
 
-from foresum.model.macros import WHOLE_MICROS
-from foresum.model.types import is_moment, is_numeric
+from foresum.model.sql.macros import WHOLE_MICROS
+from foresum.model.sql.types import is_moment, is_numeric
 from foresum.sql.expressions.expression import BETWEEN, NULL, Expr
 from foresum.sql.pruning.probe import MIRRORS
 

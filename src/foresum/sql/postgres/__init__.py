@@ -12,8 +12,8 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.errors import QueryError
-from foresum.model.parameters import Parameter
-from foresum.model.service import Translation
+from foresum.model.messages.service import Translation
+from foresum.model.sql.parameters import Parameter
 from foresum.sql.postgres import comparisons, lists, numbers, ordering, texts, times
 from foresum.sql.postgres.kinds import TRACED
 from foresum.sql.postgres.reading import Reading, Rule, form_of

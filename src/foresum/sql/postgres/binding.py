@@ -19,7 +19,7 @@ import pyarrow as pa
 
 from foresum.engine import Engine, literal, quote
 from foresum.model.errors import QueryError
-from foresum.model.parameters import Parameter
+from foresum.model.sql.parameters import Parameter
 from foresum.model.table import Column
 from foresum.sql.syntax.drafting import is_aggregate, no_rows, shape
 from foresum.sql.syntax.functions import CLOCKS

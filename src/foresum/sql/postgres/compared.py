@@ -10,8 +10,8 @@ from contextlib import ExitStack, contextmanager
 import pyarrow as pa
 
 from foresum.engine import Engine, quote
-from foresum.model.parameters import Parameter
-from foresum.model.service import Translation
+from foresum.model.messages.service import Translation
+from foresum.model.sql.parameters import Parameter
 from foresum.sql.postgres.binding import operand_types
 from foresum.sql.postgres.reading import COMPARISONS, Reading, form_of, operands
 from foresum.sql.syntax.check import check

@@ -6,7 +6,7 @@ a mean or a quotient of exact numbers is a DOUBLE there and a `numeric` in Postg
 
 from enum import IntEnum
 
-from foresum.model.types import INTEGERS
+from foresum.model.sql.types import INTEGERS
 from foresum.sql.postgres.reading import FLOATS, Reading, form_of, operands
 from foresum.sql.syntax.parse import Node
 

@@ -13,8 +13,8 @@ from contextlib import suppress
 from decimal import Decimal
 from fractions import Fraction
 
-from foresum.model.parameters import Typed
-from foresum.model.types import INTEGERS
+from foresum.model.sql.parameters import Typed
+from foresum.model.sql.types import INTEGERS
 from foresum.sql.postgres.kinds import TRACED, WHOLE, Kind, kind_of
 from foresum.sql.postgres.reading import (
     COMPARISONS,

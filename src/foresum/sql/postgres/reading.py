@@ -9,7 +9,7 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.errors import QueryError
-from foresum.model.parameters import Parameter, Typed
+from foresum.model.sql.parameters import Parameter, Typed
 from foresum.sql.postgres.binding import operand_types
 from foresum.sql.syntax.drafting import leaves
 from foresum.sql.syntax.parse import Node, children, parse, table_key, walk

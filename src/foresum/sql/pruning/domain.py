@@ -16,8 +16,8 @@ import pyarrow.compute as pc
 from foresum.engine import Engine
 from foresum.model.errors import QueryError
 from foresum.model.plan import Key, Plan
+from foresum.model.sql.types import FLOATS, INTEGERS, is_moment
 from foresum.model.table import Layout
-from foresum.model.types import FLOATS, INTEGERS, is_moment
 from foresum.sql.expressions.ends import DAY, ZONED, Grains, only_column, thresholds
 from foresum.sql.expressions.expression import Expr, column, conjuncts
 from foresum.sql.expressions.read import read_expressions

@@ -13,8 +13,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from foresum.model.synopsis import Recipe
-from foresum.model.types import FLOATS, INTEGERS
+from foresum.model.sql.types import FLOATS, INTEGERS
+from foresum.model.synopses.synopsis import Recipe
 from foresum.sql.expressions.ends import are_alike
 from foresum.sql.expressions.expression import BETWEEN, NULL, TRUE, Expr, not_null, operator
 from foresum.sql.pruning import span, times

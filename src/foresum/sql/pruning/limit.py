@@ -16,9 +16,9 @@ from msgspec.structs import replace
 from foresum.engine import Engine
 from foresum.model.plan import Plan
 from foresum.model.shortcuts import PRUNING
-from foresum.model.synopsis import Recipe
+from foresum.model.sql.types import is_numeric
+from foresum.model.synopses.synopsis import Recipe
 from foresum.model.table import Layout
-from foresum.model.types import is_numeric
 from foresum.sql.expressions.expression import conjoin, conjuncts
 from foresum.sql.expressions.fallible import partition
 from foresum.sql.expressions.read import read_expressions

@@ -18,11 +18,11 @@ from msgspec.structs import replace
 from foresum.engine import Engine, literal
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
+from foresum.model.messages.tasks import Held
 from foresum.model.plan import PLACE_BITS, Order, Plan
 from foresum.model.rows import Rows
+from foresum.model.sql.types import FLOATS, is_moment, is_numeric
 from foresum.model.table import Table
-from foresum.model.tasks import Held
-from foresum.model.types import FLOATS, is_moment, is_numeric
 from foresum.sql.expressions.expression import Expr, column
 from foresum.sql.expressions.read import read_expressions, sort_key
 from foresum.sql.pruning.limit import prune

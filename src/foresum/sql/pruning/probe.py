@@ -17,8 +17,8 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.errors import QueryError
-from foresum.model.macros import TRUNCATIONS
-from foresum.model.types import FLOATS, is_moment
+from foresum.model.sql.macros import TRUNCATIONS
+from foresum.model.sql.types import FLOATS, is_moment
 from foresum.sql.expressions.ends import are_alike, is_comparable, rises
 from foresum.sql.expressions.expression import BETWEEN, Expr, column
 from foresum.sql.pruning.cutoffs import cutoff_of

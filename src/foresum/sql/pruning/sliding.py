@@ -11,10 +11,10 @@ import numpy as np
 import pyarrow as pa
 
 from foresum.engine import Engine
-from foresum.model.macros import WHOLE_MICROS
 from foresum.model.plan import Plan
+from foresum.model.sql.macros import WHOLE_MICROS
+from foresum.model.sql.types import INTEGERS, is_moment
 from foresum.model.table import Layout
-from foresum.model.types import INTEGERS, is_moment
 from foresum.sql.expressions.expression import BETWEEN, Expr, conjuncts
 from foresum.sql.expressions.fallible import partition
 from foresum.sql.expressions.read import read_expressions

@@ -10,9 +10,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from foresum.model.synopsis import field_summary
+from foresum.model.sql.types import FLOATS, INTEGERS, is_moment, is_numeric
+from foresum.model.synopses.synopsis import field_summary
 from foresum.model.table import Layout
-from foresum.model.types import FLOATS, INTEGERS, is_moment, is_numeric
 from foresum.sql.pruning.span import Flags, Floats, Span, between, loosen
 
 _EXACT = 2.0**53

@@ -4,8 +4,8 @@ A duration is bounded by the ranges of its two ends. Each end is widened by enou
 zone and any cast to a date, so none of them needs to be followed exactly.
 """
 
-from foresum.model.macros import WHOLE_MICROS
-from foresum.model.types import is_moment
+from foresum.model.sql.macros import WHOLE_MICROS
+from foresum.model.sql.types import is_moment
 from foresum.sql.expressions.expression import Expr
 from foresum.sql.pruning import span
 from foresum.sql.pruning.span import Span

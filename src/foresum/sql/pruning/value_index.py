@@ -10,7 +10,7 @@ import numpy.typing as npt
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from foresum.model.types import FLOATS
+from foresum.model.sql.types import FLOATS
 from foresum.sql.pruning.span import Flags
 from foresum.sql.pruning.summary import Summaries
 

@@ -9,7 +9,7 @@ import re
 from collections.abc import Iterator, Mapping
 
 from foresum.engine import literal, quote
-from foresum.model.parameters import Parameter, Parameters, Typed, integer_type
+from foresum.model.sql.parameters import Parameter, Parameters, Typed, integer_type
 from foresum.sql.syntax.mistake import Mistake
 from foresum.sql.syntax.parse import Node, place, walk
 

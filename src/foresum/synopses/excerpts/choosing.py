@@ -16,10 +16,10 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.engine import Engine, quote
-from foresum.model.excerpt import KEYS, Extremes, Hashing, KeySample, Use
-from foresum.model.synopsis import Choice
+from foresum.model.sql.types import FLOATS, INTEGERS, is_moment, is_numeric
+from foresum.model.synopses.excerpt import KEYS, Extremes, Hashing, KeySample, Use
+from foresum.model.synopses.synopsis import Choice
 from foresum.model.table import Column
-from foresum.model.types import FLOATS, INTEGERS, is_moment, is_numeric
 from foresum.scan.source import ChunkSource
 from foresum.synopses.excerpts import extremes, keys
 from foresum.synopses.excerpts.layout import arrange, can_keep

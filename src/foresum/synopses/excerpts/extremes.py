@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from foresum.engine import Engine
-from foresum.model.excerpt import EDGE, Extremes
+from foresum.model.synopses.excerpt import EDGE, Extremes
 from foresum.model.table import Chunk, Layout
 from foresum.scan.pieces import Bundle, Piece, read_pieces
 from foresum.scan.source import ChunkSource

@@ -17,7 +17,7 @@ import pyarrow as pa
 
 from foresum.engine import Engine, quote
 from foresum.model.errors import QueryError
-from foresum.model.excerpt import IS_BOT, KEY, KEYS, Hashing, KeySample
+from foresum.model.synopses.excerpt import IS_BOT, KEY, KEYS, Hashing, KeySample
 from foresum.model.table import Chunk, Layout
 from foresum.scan.decode import arrow_type
 from foresum.scan.decode.vector import counting

@@ -7,11 +7,11 @@ import pyarrow as pa
 
 from foresum.engine import quote
 from foresum.model.codec import ChunkSet
-from foresum.model.excerpt import EDGE, IS_BOT, KEY, OWN_COLUMNS, Extremes, KeySample
 from foresum.model.rows import Rows
-from foresum.model.synopsis import Pack
+from foresum.model.sql.types import FLOATS
+from foresum.model.synopses.excerpt import EDGE, IS_BOT, KEY, OWN_COLUMNS, Extremes, KeySample
+from foresum.model.synopses.synopsis import Pack
 from foresum.model.table import Chunk, Column, Layout
-from foresum.model.types import FLOATS
 from foresum.scan.pieces import Piece
 from foresum.synopses.excerpts.rounding import rounded
 from foresum.synopses.rollups.layout import can_be_key, is_time

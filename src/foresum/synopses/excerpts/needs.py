@@ -12,10 +12,10 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from foresum.engine import Engine, quote
-from foresum.model.excerpt import KEY, Extremes, KeySample, Use
 from foresum.model.plan import Aggregate, Plan
-from foresum.model.synopsis import Pack
-from foresum.model.types import INTEGERS
+from foresum.model.sql.types import INTEGERS
+from foresum.model.synopses.excerpt import KEY, Extremes, KeySample, Use
+from foresum.model.synopses.synopsis import Pack
 from foresum.sql import Expr, read_expressions
 from foresum.sql.expressions.expression import NULL
 from foresum.synopses.bids import Inquiry

@@ -10,10 +10,10 @@ import numpy as np
 
 from foresum.model.codec import ChunkSet
 from foresum.model.costs import ROLLUP_ROW_CPU
-from foresum.model.rollup import UNITS, WHOLE, Demand, Derivation, Rollup
-from foresum.model.synopsis import Pack, Synopsis
+from foresum.model.messages.tasks import RollupRead
+from foresum.model.synopses.rollup import UNITS, WHOLE, Demand, Derivation, Rollup
+from foresum.model.synopses.synopsis import Pack, Synopsis
 from foresum.model.table import Table
-from foresum.model.tasks import RollupRead
 from foresum.model.units import chunk_set, places_of
 from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.bids import Bid, Inquiry, Offer

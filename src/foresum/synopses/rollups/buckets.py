@@ -16,7 +16,7 @@ import pyarrow.compute as pc
 
 from foresum.engine import Engine, quote
 from foresum.model.errors import QueryError
-from foresum.model.rollup import UNITS, WHOLE
+from foresum.model.synopses.rollup import UNITS, WHOLE
 from foresum.model.table import Column
 from foresum.sql import Expr
 from foresum.sql.expressions.ends import DAY, ZONE_STEP, Grains, only_column, thresholds

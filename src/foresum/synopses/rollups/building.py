@@ -14,7 +14,7 @@ from foresum.fold.state import narrow, stack
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
 from foresum.model.plan import Aggregate, Key, Plan
-from foresum.model.rollup import UNITS, WHOLE, Rollup
+from foresum.model.synopses.rollup import UNITS, WHOLE, Rollup
 from foresum.model.table import Chunk, Column, Layout
 from foresum.scan.decode import Unsupported
 from foresum.scan.kernel import Kernel

@@ -10,8 +10,8 @@ from collections import Counter
 from collections.abc import Mapping
 
 from foresum.engine import Engine, quote
-from foresum.model.rollup import UNITS, WHOLE, Demand, Measure, Rollup
-from foresum.model.synopsis import Choice
+from foresum.model.synopses.rollup import UNITS, WHOLE, Demand, Measure, Rollup
+from foresum.model.synopses.synopsis import Choice
 from foresum.model.table import Column
 from foresum.scan.source import ChunkSource
 from foresum.synopses.rollups import forecast
@@ -122,7 +122,7 @@ def _prices(choice: Choice, ratios: Mapping[Shape, float]) -> Prices:
         merged = min(min(shape.width, WINDOW_SECONDS) / max(span, 1.0), chunks / 16)
         return float(ratios[shape] * tuning.row_work / max(merged, 1.0) ** MERGING)
 
-    unaided = SHARD_WORK if choice.rows >= tuning.least_layout_rows else 1.0
+    unaided = SHARD_WORK if choice.rows >= tuning.least_sharded_rows else 1.0
     return Prices(min(FIXED_ROWS / choice.rows, MOST_FIXED), unaided, {s: read(s) for s in ratios})
 
 

@@ -20,12 +20,12 @@ from foresum import fold
 from foresum.engine import Engine, quote
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
+from foresum.model.messages.tasks import CoverRead, RollupRead
 from foresum.model.plan import Aggregate, Plan
-from foresum.model.rollup import Derivation
 from foresum.model.shortcuts import PRUNING
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.rollup import Derivation
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Layout
-from foresum.model.tasks import CoverRead, RollupRead
 from foresum.sql import Expr, read_expressions
 from foresum.sql.expressions.expression import column, conjoin, conjuncts
 from foresum.sql.expressions.fallible import partition

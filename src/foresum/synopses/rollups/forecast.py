@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from foresum.engine import quote
 from foresum.model.plan import Function
-from foresum.model.rollup import WHOLE, Demand, Measure, Way
+from foresum.model.synopses.rollup import WHOLE, Demand, Measure, Way
 from foresum.model.table import Column
 from foresum.synopses.rollups.layout import can_measure, is_time
 from foresum.synopses.samples.weights import names_a_thing

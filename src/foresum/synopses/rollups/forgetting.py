@@ -10,8 +10,8 @@ from collections.abc import Iterable, Set
 from msgspec.structs import replace
 
 from foresum.model.plan import Aggregate
-from foresum.model.rollup import Demand, Rollup
-from foresum.model.synopsis import Synopsis
+from foresum.model.synopses.rollup import Demand, Rollup
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.synopses.rollups.spans import merged_part
 
 Text = tuple[str, str | None]

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 import numpy.typing as npt
 
-from foresum.model.rollup import Demand, Measure, Way
+from foresum.model.synopses.rollup import Demand, Measure, Way
 from foresum.synopses.rollups.survey import KEY_BYTES, ROW_BYTES
 
 Floats = npt.NDArray[np.float64]

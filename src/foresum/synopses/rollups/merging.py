@@ -19,8 +19,8 @@ from msgspec.structs import replace
 from foresum.engine import Engine
 from foresum.fold.state import add_up, combine, narrow, stack
 from foresum.model.codec import ChunkSet
-from foresum.model.rollup import WHOLE, Rollup
-from foresum.model.synopsis import Pack, Synopsis
+from foresum.model.synopses.rollup import WHOLE, Rollup
+from foresum.model.synopses.synopsis import Pack, Synopsis
 from foresum.model.table import Table
 from foresum.synopses.rollups import spans
 from foresum.synopses.rollups.buckets import TICKS

@@ -14,10 +14,10 @@ from typing import NamedTuple
 
 from foresum.engine import Engine, quote
 from foresum.model.plan import Aggregate, Plan
-from foresum.model.rollup import Derivation, Measure, Rollup, Way
 from foresum.model.shortcuts import ROLLUPS
+from foresum.model.sql.types import INTEGERS, decimal_scale
+from foresum.model.synopses.rollup import Derivation, Measure, Rollup, Way
 from foresum.model.table import Layout
-from foresum.model.types import INTEGERS, decimal_scale
 from foresum.scan.columns import counts_every_row, is_inexact, value_types
 from foresum.sql import Expr, read_expressions
 from foresum.sql.expressions.expression import NULL

@@ -18,12 +18,12 @@ from foresum.fold import limbs
 from foresum.fold.limbs import Integers, Limbs
 from foresum.fold.state import limb_columns, read_limbs
 from foresum.model.codec import ChunkSet
+from foresum.model.messages.tasks import RollupRead
 from foresum.model.plan import Aggregate, Key, Plan
-from foresum.model.rollup import Derivation
 from foresum.model.snapshot import Run
-from foresum.model.synopsis import Pack
-from foresum.model.tasks import RollupRead
-from foresum.model.types import decimal_scale
+from foresum.model.sql.types import decimal_scale
+from foresum.model.synopses.rollup import Derivation
+from foresum.model.synopses.synopsis import Pack
 from foresum.scan.columns import QUANTILES, counts_every_row, filtered, value_numbers
 from foresum.synopses.rollups.layout import STATE
 from foresum.synopses.samples.loan import PackLoan

@@ -19,7 +19,7 @@ import numpy.typing as npt
 from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
-from foresum.model.synopsis import Pack, Synopsis
+from foresum.model.synopses.synopsis import Pack, Synopsis
 from foresum.model.table import Table
 from foresum.sql.expressions.ends import DAY
 from foresum.sql.pruning.summary import Summaries

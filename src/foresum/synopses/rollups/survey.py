@@ -14,9 +14,9 @@ import pyarrow as pa
 from foresum.engine import Engine, quote
 from foresum.model.errors import QueryError
 from foresum.model.plan import Aggregate
-from foresum.model.rollup import Measure
+from foresum.model.sql.types import FLOATS, is_moment
+from foresum.model.synopses.rollup import Measure
 from foresum.model.table import Chunk, Layout
-from foresum.model.types import FLOATS, is_moment
 from foresum.scan.columns import filtered
 from foresum.scan.source import ChunkSource
 from foresum.synopses.rollups.layout import can_measure

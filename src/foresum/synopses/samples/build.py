@@ -21,7 +21,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
-from foresum.model.synopsis import Pack, Recipe, Sample
+from foresum.model.synopses.synopsis import Pack, Recipe, Sample
 from foresum.model.table import Table
 from foresum.synopses.samples import candidates, layers
 from foresum.synopses.samples.executor import BuildExecutor, Sizes

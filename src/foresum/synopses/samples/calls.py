@@ -4,7 +4,7 @@ import pyarrow as pa
 from msgspec import Struct
 
 from foresum.model.pieces import StagedRows
-from foresum.model.synopsis import Choice, Pack, Recipe, View
+from foresum.model.synopses.synopsis import Choice, Pack, Recipe, View
 from foresum.model.table import Chunk, Layout
 
 

@@ -18,7 +18,7 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from foresum.model.sealing import Sealer, check_sealed
-from foresum.model.synopsis import Recipe
+from foresum.model.synopses.synopsis import Recipe
 from foresum.model.table import Layout
 from foresum.synopses.samples.draw import SAMPLES
 from foresum.synopses.samples.staging import OPTIONS, READING

@@ -18,7 +18,7 @@ import pyarrow as pa
 from msgspec import Struct
 
 from foresum.engine import Engine
-from foresum.model.synopsis import Recipe, Sample
+from foresum.model.synopses.synopsis import Recipe, Sample
 from foresum.model.table import Chunk, Layout
 from foresum.native import Flags, Int64s, compiled
 from foresum.scan.pieces import Entries, Piece, read_pieces

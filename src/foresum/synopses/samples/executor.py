@@ -6,7 +6,7 @@ from typing import Protocol
 import pyarrow as pa
 from msgspec import Struct
 
-from foresum.model.synopsis import Choice, Pack, Recipe, Synopsis, View
+from foresum.model.synopses.synopsis import Choice, Pack, Recipe, Synopsis, View
 from foresum.model.table import Chunk
 from foresum.synopses.samples.calls import Findings, Reading
 from foresum.synopses.samples.draw import Trial

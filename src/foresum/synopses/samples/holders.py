@@ -18,7 +18,7 @@ from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
-from foresum.model.synopsis import Pack
+from foresum.model.synopses.synopsis import Pack
 from foresum.synopses.samples.draw import SAMPLES
 
 LAYER_ROWS_EACH, VIEW_ROWS_EACH = 300_000, 75_000

@@ -9,7 +9,7 @@ from typing import cast
 import numpy as np
 
 from foresum.model.codec import ChunkSet, encode
-from foresum.model.synopsis import Pack, Recipe, Sample
+from foresum.model.synopses.synopsis import Pack, Recipe, Sample
 from foresum.model.table import EDITION, Table
 from foresum.synopses.samples.draw import RATES
 from foresum.synopses.samples.weights import Floats

@@ -18,7 +18,7 @@ from foresum.engine import Engine, quote
 from foresum.executors import Shared
 from foresum.model.errors import NotFound
 from foresum.model.rows import Rows
-from foresum.model.synopsis import Pack
+from foresum.model.synopses.synopsis import Pack
 from foresum.model.table import Layout
 from foresum.synopses.samples.packfile import OWN_TYPES, PackFile, cast_sql, unfiled
 

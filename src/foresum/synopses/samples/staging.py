@@ -24,7 +24,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.errors import NotFound
 from foresum.model.pieces import REPLY_BYTES, Fetch, Fetched, StagedRows
 from foresum.model.sealing import Sealer, read_sealed, seal
-from foresum.model.synopsis import Recipe
+from foresum.model.synopses.synopsis import Recipe
 from foresum.synopses.samples.draw import SAMPLES, between, is_between
 from foresum.system import drafted
 

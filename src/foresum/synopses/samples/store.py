@@ -19,8 +19,8 @@ from foresum.executors import Shared
 from foresum.model.errors import DiskFull, NotFound
 from foresum.model.pieces import Piece, PiecesMissing
 from foresum.model.rows import Rows
-from foresum.model.shards import PREFIX
-from foresum.model.synopsis import Pack
+from foresum.model.synopses.shards import PREFIX
+from foresum.model.synopses.synopsis import Pack
 from foresum.pieces.extents import mapped
 from foresum.pieces.serving import PlainPiece
 from foresum.synopses.samples.loan import Decoded, Outline, PackLoan, UnreadablePack, load, with_own

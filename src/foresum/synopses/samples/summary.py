@@ -16,7 +16,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from foresum.engine import Engine, quote
-from foresum.model.synopsis import field_summary
+from foresum.model.synopses.synopsis import field_summary
 from foresum.model.table import Chunk, Layout
 from foresum.native import Codes, Int64s, compiled
 from foresum.scan.pieces import Bundle, Entries, Piece, read_pieces

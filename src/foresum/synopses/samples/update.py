@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 
 from foresum.model.codec import ChunkSet
-from foresum.model.synopsis import Pack, Recipe, View
+from foresum.model.synopses.synopsis import Pack, Recipe, View
 from foresum.model.table import Table
 from foresum.synopses.samples import layers
 from foresum.synopses.samples.draw import SAMPLES

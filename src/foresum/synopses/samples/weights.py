@@ -14,7 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from foresum.model.codec import ChunkSet
-from foresum.model.synopsis import Recipe
+from foresum.model.synopses.synopsis import Recipe
 from foresum.model.table import Layout
 from foresum.native import Codes, compiled
 from foresum.scan.pieces import Entries

@@ -11,12 +11,12 @@ from foresum.engine import Engine
 from foresum.fold import race_of
 from foresum.model import costs
 from foresum.model.codec import ChunkSet
+from foresum.model.messages.tasks import RollupRead, ShardRead
 from foresum.model.plan import Plan
-from foresum.model.shards import Footprint, Shards, Span
 from foresum.model.shortcuts import PRUNING
+from foresum.model.sql.types import FLOATS
+from foresum.model.synopses.shards import Footprint, Shards, Span
 from foresum.model.table import BYTE_SECONDS, OPENING_BYTES, Layout
-from foresum.model.tasks import RollupRead, ShardRead
-from foresum.model.types import FLOATS
 from foresum.model.units import places_of
 from foresum.sql import Expr, read_expressions
 from foresum.sql.expressions.ends import only_column

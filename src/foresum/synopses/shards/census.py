@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
-from foresum.model.shards import SPREAD, Extent, Facts
+from foresum.model.synopses.shards import SPREAD, Extent, Facts
 from foresum.synopses.shards import dealing
 
 MOST_OUTSIZE, OUTSIZE_RATIO = 128, 2

@@ -18,7 +18,7 @@ import numpy.typing as npt
 import pyarrow as pa
 
 from foresum.fold import texts
-from foresum.model.shards import Sharding
+from foresum.model.synopses.shards import Sharding
 from foresum.model.table import Chunk
 from foresum.scan.pieces import Entries, Piece
 from foresum.synopses.samples.draw import mix

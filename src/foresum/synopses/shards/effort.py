@@ -13,8 +13,8 @@ import pyarrow.compute as pc
 from foresum.model import costs
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
-from foresum.model.shards import Design, Shards, Span
-from foresum.model.types import INTEGERS, is_moment
+from foresum.model.sql.types import INTEGERS, is_moment
+from foresum.model.synopses.shards import Design, Shards, Span
 from foresum.sql.expressions.expression import column
 from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.shards.segments.machine import LEAF_ROWS

@@ -7,9 +7,9 @@ from collections.abc import Iterable, Set
 
 from msgspec.structs import replace
 
-from foresum.model.entry import Entry
-from foresum.model.shards import Shards, heavy_list, marks_in
-from foresum.model.synopsis import Synopsis
+from foresum.model.catalog.entry import Entry
+from foresum.model.synopses.shards import Shards, heavy_list, marks_in
+from foresum.model.synopses.synopsis import Synopsis
 
 
 def live_keys(entries: Iterable[Entry]) -> set[int]:

@@ -9,10 +9,10 @@ import pyarrow as pa
 from foresum import fold, scan
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet, table_from_bytes, table_to_bytes
+from foresum.model.messages.tasks import ShardRecount
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
 from foresum.model.table import Chunk, Layout
-from foresum.model.tasks import ShardRecount
 from foresum.scan.guard import sparing_excluded_rows
 from foresum.scan.pieces import Piece, read_pieces
 from foresum.scan.source import ChunkSource

@@ -11,10 +11,10 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from foresum.engine import Batches, Engine
-from foresum.model.exchange import ShardRows
+from foresum.model.messages.exchange import ShardRows
 from foresum.model.pieces import PiecesMissing
-from foresum.model.shards import PREFIX, SPREAD, Sharding
-from foresum.model.slices import KeySlice
+from foresum.model.synopses.shards import PREFIX, SPREAD, Sharding
+from foresum.model.synopses.slices import KeySlice
 from foresum.synopses.shards import dealing, segments, slices
 from foresum.synopses.shards.segments import decoding
 from foresum.synopses.shards.segments.assembly import Source

@@ -24,8 +24,8 @@ from foresum.fold.leaders import LEAST_SCORE, MARGIN, MOST_SCORE, Race
 from foresum.model.codec import encode
 from foresum.model.plan import Order, Plan
 from foresum.model.snapshot import Run
+from foresum.model.sql.types import FLOATS, INTEGERS
 from foresum.model.table import Layout
-from foresum.model.types import FLOATS, INTEGERS
 from foresum.scan.decode import Unsupported
 from foresum.scan.kernel.formulas import Formula
 from foresum.sql import limits, read_expressions

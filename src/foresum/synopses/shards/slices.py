@@ -3,8 +3,8 @@
 import numpy as np
 import pyarrow as pa
 
-from foresum.model.shards import Sharding
-from foresum.model.slices import KeySlice
+from foresum.model.synopses.shards import Sharding
+from foresum.model.synopses.slices import KeySlice
 from foresum.synopses.shards import dealing
 
 

@@ -12,7 +12,7 @@ from msgspec import Struct
 from foresum.model.codec import encode
 from foresum.model.errors import HasDeletes, TableError
 from foresum.model.table import Deletes, PartitionValues
-from foresum.tables import s3
+from foresum.tables.stores import s3
 
 SCHEMES = {"file": "", "s3": "s3:/", "s3a": "s3:/", "s3n": "s3:/"}
 PARTITION_TYPES = (

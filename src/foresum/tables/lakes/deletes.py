@@ -16,8 +16,8 @@ from cachetools import LRUCache, cached
 from pyroaring import BitMap, BitMap64
 
 from foresum.model.table import Deletes
-from foresum.tables import s3
 from foresum.tables.lakes.commit import contents
+from foresum.tables.stores import s3
 
 MAGIC = struct.pack("<i", 1681511377)
 """Delta Lake and Iceberg both begin a vector so, before a 64-bit Roaring bitmap."""

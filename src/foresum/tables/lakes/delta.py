@@ -16,7 +16,6 @@ from deltalake.exceptions import DeltaError
 
 from foresum.model.errors import TableError
 from foresum.model.table import Deletes
-from foresum.tables import s3
 from foresum.tables.lakes.commit import (
     Commit,
     DataFile,
@@ -26,6 +25,7 @@ from foresum.tables.lakes.commit import (
     partition_texts,
     unsupported,
 )
+from foresum.tables.stores import s3
 
 FEATURES = {
     *("timestampNtz", "typeWidening", "v2Checkpoint", "vacuumProtocolCheck"),

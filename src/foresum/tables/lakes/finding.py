@@ -19,11 +19,12 @@ from msgspec.structs import replace
 
 from foresum.model.errors import Error, HasDeletes, TableError, Unavailable
 from foresum.model.table import Logged
-from foresum.tables import managed, s3, storage
-from foresum.tables.downloads import SmallThreads
 from foresum.tables.lakes.commit import Commit, Declared
-from foresum.tables.listing import CATALOG, ON_WORKERS, Listed, of_status
-from foresum.tables.managed import METADATA
+from foresum.tables.sources import managed
+from foresum.tables.sources.listing import CATALOG, ON_WORKERS, Listed, of_status
+from foresum.tables.sources.managed import METADATA
+from foresum.tables.stores import s3, storage
+from foresum.tables.stores.downloads import SmallThreads
 
 WITH_HINT = re.compile(rf"{METADATA.pattern}|version-hint\.text")
 OUT_OF_REACH = re.compile(

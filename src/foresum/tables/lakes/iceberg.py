@@ -28,8 +28,6 @@ from pyiceberg.transforms import IdentityTransform
 
 from foresum.model.errors import TableError, Unavailable
 from foresum.model.table import Deletes
-from foresum.tables import s3
-from foresum.tables.downloads import SmallThreads
 from foresum.tables.lakes.commit import (
     Commit,
     DataFile,
@@ -41,6 +39,8 @@ from foresum.tables.lakes.commit import (
     unsupported,
 )
 from foresum.tables.lakes.deletes import listed_in
+from foresum.tables.stores import s3
+from foresum.tables.stores.downloads import SmallThreads
 
 KEPT_ENTRIES = 200_000
 CATALOG_STALLS = 3

@@ -3,8 +3,8 @@
 from typing import Any
 
 from foresum.engine import Engine
-from foresum.model.exchange import CopyOutput, FindOutputs, RunFragment
-from foresum.model.tasks import (
+from foresum.model.messages.exchange import CopyOutput, FindOutputs, RunFragment
+from foresum.model.messages.tasks import (
     CoverRead,
     ExtremesRead,
     Gather,
@@ -60,6 +60,6 @@ def perform(
     engine: Engine, context: Context, orders: list[Order[Any]]
 ) -> tuple[list[Product], int, Decoded]:
     """A slice, in an executor. Gives what it made, the bytes it read, and the packs it decoded."""
-    engine.use_time_zone(orders[0].brief.plan.time_zone)
+    engine.use_time_zone(orders[0].spec.plan.time_zone)
     made = kind_of(orders[0].task).perform_all(engine, context, orders)
     return made, context.bytes_read, context.packs.fresh

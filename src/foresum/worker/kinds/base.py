@@ -11,10 +11,10 @@ import pyarrow as pa
 from foresum import fold
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
+from foresum.model.messages.tasks import Held, JobSpec, Outcome, Scan, ShardRead, weight
 from foresum.model.snapshot import Run
-from foresum.model.synopsis import Pack
+from foresum.model.synopses.synopsis import Pack
 from foresum.model.table import Chunk, Layout
-from foresum.model.tasks import Brief, Held, Outcome, Scan, ShardRead, weight
 from foresum.pieces import PieceStore
 from foresum.scan.source import ChunkSource
 from foresum.synopses.samples.loan import PackLoan
@@ -59,7 +59,7 @@ class Order(Generic[T]):
     """One job's part in a slice. A scan's task has only the slice's chunks."""
 
     job: str
-    brief: Brief
+    spec: JobSpec
     task: T
     inputs: Inputs
     run: Run | None = None
@@ -89,9 +89,9 @@ class Kind(Generic[T]):
         """What must be fetched to this worker first. `Context.packs` then has them."""
         return ()
 
-    def columns(self, task: T, brief: Brief) -> Sequence[str]:
+    def columns(self, task: T, spec: JobSpec) -> Sequence[str]:
         """Those that it reads of its packs."""
-        return brief.plan.columns
+        return spec.plan.columns
 
     def describe(self, task: T) -> str:
         """For a message: "the query failed in ..."."""
@@ -113,9 +113,9 @@ class Kind(Generic[T]):
 def shuffle_of(engine: Engine, context: Context, order: Order[T]) -> fold.Shuffle:
     """For the job's large state. Its next owner may take over a run of chunks or of shards."""
     root = PieceStore(context.folder).root("job")
-    lineage = order.brief.lineage if isinstance(order.task, Scan | ShardRead) else ""
+    lineage = order.spec.lineage if isinstance(order.task, Scan | ShardRead) else ""
     spill = fold.Spill.within(root, order.job, context.memory_mb, lineage)
-    return fold.Shuffle(engine, order.brief.plan, spill, order.brief.partitions, context.name)
+    return fold.Shuffle(engine, order.spec.plan, spill, order.spec.partitions, context.name)
 
 
 def send_or_hold(

@@ -5,8 +5,8 @@ from functools import partial
 
 from foresum.engine import Engine
 from foresum.model import costs
+from foresum.model.messages.tasks import Gather, Gathered, Held, Outcome, Reduce
 from foresum.model.snapshot import Run
-from foresum.model.tasks import Gather, Gathered, Held, Outcome, Reduce
 from foresum.worker.kinds.base import Context, Kind, Order, shuffle_of
 from foresum.worker.work import Job, Product
 
@@ -49,5 +49,5 @@ class ReduceKind(Kind[Reduce]):
 
 
 def _folding_cpu(task: Gather | Reduce, job: Job) -> float:
-    rows = sum(run.rows for run in task.held) * task.span / job.brief.partitions
+    rows = sum(run.rows for run in task.held) * task.span / job.spec.partitions
     return rows * costs.STATE_ROW_CPU

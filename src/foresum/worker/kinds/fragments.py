@@ -8,9 +8,9 @@ from typing import TypeVar
 from foresum import exchange
 from foresum.engine import Engine
 from foresum.model.costs import SHARE_READ
-from foresum.model.exchange import CopyOutput, FindOutputs, RunFragment
+from foresum.model.messages.exchange import CopyOutput, FindOutputs, RunFragment
+from foresum.model.messages.tasks import Outcome, Produced
 from foresum.model.pieces import job_lease
-from foresum.model.tasks import Outcome, Produced
 from foresum.pieces import PieceStore
 from foresum.synopses.shards.rows import HeldShards
 from foresum.worker.kinds.base import Context, Kind, Order

@@ -10,8 +10,8 @@ from foresum.engine import Engine
 from foresum.estimate.combining import combine
 from foresum.model import costs
 from foresum.model.errors import OutOfMemory
+from foresum.model.messages.tasks import ALL_ROWS, Held, Merge, Merged, Outcome
 from foresum.model.snapshot import Run
-from foresum.model.tasks import ALL_ROWS, Held, Merge, Merged, Outcome
 from foresum.worker.kinds.base import Context, Kind, Order, send_or_hold, shuffle_of
 from foresum.worker.work import Job, Product
 
@@ -25,7 +25,7 @@ class MergeKind(Kind[Merge]):
         return costs.merging_cpu(size, len(task.held) + len(tables)), 0.0
 
     def perform(self, engine: Engine, context: Context, order: Order[Merge]) -> Product:
-        task, plan, fetched = order.task, order.brief.plan, order.inputs.runs
+        task, plan, fetched = order.task, order.spec.plan, order.inputs.runs
         if task.like is not None:
             tables = [*task.tables, *(block.rows for part in fetched for block in part.read())]
             return send_or_hold(engine, context, order, combine(engine, plan, task.like, tables))

@@ -6,9 +6,17 @@ from typing import Any
 
 from foresum.engine import Engine
 from foresum.model import costs
+from foresum.model.messages.tasks import (
+    CoverRead,
+    Held,
+    JobSpec,
+    Outcome,
+    Read,
+    RolledUp,
+    RollupRead,
+)
 from foresum.model.snapshot import Run
-from foresum.model.synopsis import Pack
-from foresum.model.tasks import Brief, CoverRead, Held, Outcome, Read, RolledUp, RollupRead
+from foresum.model.synopses.synopsis import Pack
 from foresum.synopses.rollups import covers, reading
 from foresum.worker.kinds.base import Context, Kind, Order, send_or_hold
 from foresum.worker.kinds.samples import ReadKind
@@ -27,16 +35,16 @@ class RollupKind(Kind[RollupRead]):
     def packs(self, task: RollupRead) -> Sequence[Pack]:
         return task.packs
 
-    def columns(self, task: RollupRead, brief: Brief) -> Sequence[str]:
-        return reading.columns_of(brief.plan, task)
+    def columns(self, task: RollupRead, spec: JobSpec) -> Sequence[str]:
+        return reading.columns_of(spec.plan, task)
 
     def describe(self, task: RollupRead) -> str:
         return "a read of a rollup"
 
     def perform(self, engine: Engine, context: Context, order: Order[RollupRead]) -> Product:
-        task, loan, names = order.task, context.packs, self.columns(order.task, order.brief)
+        task, loan, names = order.task, context.packs, self.columns(order.task, order.spec)
         context.source.require_unchanged(chunk for each in task.files.values() for chunk in each)
-        run = reading.read(engine, order.brief.plan, task, loan, order.inputs.lookups)
+        run = reading.read(engine, order.spec.plan, task, loan, order.inputs.lookups)
         context.bytes_read += sum(loan.stored_bytes(pack, names) for pack in task.packs)
         return send_or_hold(engine, context, order, run)
 
@@ -50,16 +58,16 @@ class RollupKind(Kind[RollupRead]):
 class CoverKind(ReadKind):
     is_optional = True
 
-    def columns(self, task: Read, brief: Brief) -> Sequence[str]:
+    def columns(self, task: Read, spec: JobSpec) -> Sequence[str]:
         assert isinstance(task, CoverRead)
-        return covers.columns_of(brief.plan, task)
+        return covers.columns_of(spec.plan, task)
 
     def describe(self, task: Read) -> str:
         return "a read of a rollup"
 
     def perform(self, engine: Engine, context: Context, order: Order[Any]) -> Product:
-        task, brief, loan = order.task, order.brief, context.packs
-        counts = covers.read(engine, brief.plan, brief.layout, task, loan, order.inputs.lookups)
-        names = self.columns(task, brief)
+        task, spec, loan = order.task, order.spec, context.packs
+        counts = covers.read(engine, spec.plan, spec.layout, task, loan, order.inputs.lookups)
+        names = self.columns(task, spec)
         context.bytes_read += sum(loan.stored_bytes(pack, names) for pack in task.packs)
         return counts

@@ -6,9 +6,9 @@ from functools import partial
 from foresum import estimate
 from foresum.engine import Engine
 from foresum.model import costs
-from foresum.model.synopsis import Pack
+from foresum.model.messages.tasks import Held, Measured, Outcome, Probe, Read
+from foresum.model.synopses.synopsis import Pack
 from foresum.model.table import OPENING_BYTES, Chunk
-from foresum.model.tasks import Held, Measured, Outcome, Probe, Read
 from foresum.worker.kinds.base import Context, Kind, Order, T, send_or_hold
 from foresum.worker.work import Job, Product
 
@@ -40,8 +40,8 @@ class ReadKind(MeasureKind[Read]):
         return "a read of the table's samples"
 
     def perform(self, engine: Engine, context: Context, order: Order[Read]) -> Product:
-        plan, task, loan = order.brief.plan, order.task, context.packs
-        with loan.open(engine, task.packs, plan.columns, order.brief.layout) as rows:
+        plan, task, loan = order.spec.plan, order.task, context.packs
+        with loan.open(engine, task.packs, plan.columns, order.spec.layout) as rows:
             context.bytes_read += sum(loan.stored_bytes(pack, plan.columns) for pack in task.packs)
             return estimate.measure(engine, plan, rows, task, order.inputs.lookups)
 
@@ -57,8 +57,8 @@ class ProbeKind(MeasureKind[Probe]):
 
     def perform(self, engine: Engine, context: Context, order: Order[Probe]) -> Product:
         plan, layout, task, source = (
-            order.brief.plan,
-            order.brief.layout,
+            order.spec.plan,
+            order.spec.layout,
             order.task,
             context.source,
         )

@@ -8,9 +8,9 @@ import pyarrow as pa
 from foresum import fold, scan
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
+from foresum.model.messages.tasks import Scan, fits
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
-from foresum.model.tasks import Scan, fits
 from foresum.scan.kernel import Scattered
 from foresum.scan.source import ChunkSource
 from foresum.worker.kinds.base import Context, Kind, Order, send_or_hold, shuffle_of
@@ -33,7 +33,7 @@ class ScanKind(Kind[Scan]):
 
 def _group(engine: Engine, context: Context, orders: list[Order[Scan]]) -> list[Product]:
     """Raises `Scattered` if there is one order, and its rows are better listed."""
-    plans, layout = [order.brief.plan for order in orders], orders[0].brief.layout
+    plans, layout = [order.spec.plan for order in orders], orders[0].spec.layout
     with _reading(context, orders) as source:
         chunks = orders[0].task.chunks
         if len(orders) == 1:
@@ -44,13 +44,13 @@ def _group(engine: Engine, context: Context, orders: list[Order[Scan]]) -> list[
     ids = ChunkSet(chunk.id for chunk in chunks)
     # Each raw table is let go as soon as it is a run, for it may be large.
     return [
-        _combine(engine, context, order, fold.run_of(engine, order.brief.plan, ids, raws.pop(0)))
+        _combine(engine, context, order, fold.run_of(engine, order.spec.plan, ids, raws.pop(0)))
         for order in orders
     ]
 
 
 def _list(engine: Engine, context: Context, order: Order[Scan]) -> Product:
-    task, layout, lookups = order.task, order.brief.layout, order.inputs.lookups
+    task, layout, lookups = order.task, order.spec.layout, order.inputs.lookups
     shuffle, ids = shuffle_of(engine, context, order), ChunkSet(chunk.id for chunk in task.chunks)
 
     def pieces(plan: Plan) -> Iterator[pa.Table]:
@@ -61,12 +61,12 @@ def _list(engine: Engine, context: Context, order: Order[Scan]) -> Product:
 
 
 def _reading(context: Context, orders: list[Order[Scan]]) -> AbstractContextManager[ChunkSource]:
-    first, columns = orders[0], {name for order in orders for name in order.brief.plan.columns}
-    return context.reading(first.brief.layout, first.task.chunks, columns, first.ahead)
+    first, columns = orders[0], {name for order in orders for name in order.spec.plan.columns}
+    return context.reading(first.spec.layout, first.task.chunks, columns, first.ahead)
 
 
 def _combine(engine: Engine, context: Context, order: Order[Scan], run: Run) -> Product:
     if order.run is not None:
-        run = fold.merge(engine, order.brief.plan, [order.run, run])
+        run = fold.merge(engine, order.spec.plan, [order.run, run])
     is_kept = fits(len(run.state), run.state.nbytes, order.task.kept_rows)
     return run if is_kept else send_or_hold(engine, context, order, run)

@@ -10,9 +10,9 @@ import pyarrow as pa
 from foresum import fold, native
 from foresum.engine import Engine
 from foresum.estimate.shards import digest
+from foresum.model.messages.tasks import Held, Outcome, ShardRead, ShardsCounted
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
-from foresum.model.tasks import Held, Outcome, ShardRead, ShardsCounted
 from foresum.model.units import units_of
 from foresum.synopses.shards import segments
 from foresum.synopses.shards.scouting import scout
@@ -57,11 +57,11 @@ class ShardKind(Kind[ShardRead]):
 def _read(
     engine: Engine, context: Context, order: Order[ShardRead], meter: segments.Meter
 ) -> ShardRuns:
-    task, brief, made = order.task, order.brief, ShardRuns([], [], [])
+    task, spec, made = order.task, order.spec, ShardRuns([], [], [])
     context.source.require_unchanged(task.files)
     room = (context.memory_mb << 20) // 4
     shelf = segments.shelf_of(engine, context.folder / "packs", task.generation, room)
-    what = brief.plan, brief.layout, task.spans, task.chunks, task.program
+    what = spec.plan, spec.layout, task.spans, task.chunks, task.program
     uses = bool(task.sole_key), task.may_spare and not task.digest
     query = segments.Query(*what, order.inputs.lookups, *uses)
     left = list(task.shards) if all(map(native.has_loaded, segments.COMPILED)) else []
@@ -69,7 +69,7 @@ def _read(
         try:
             if task.scouts:
                 report = scout(engine, shelf, query, left, meter, task.scouts * len(left))
-                blank = Run(units_of(left), fold.empty(engine, brief.plan).state)
+                blank = Run(units_of(left), fold.empty(engine, spec.plan).state)
                 return ShardRuns([blank], [], [Run(blank.chunks, report)])
             states = len(left) if task.is_apart else 1
             scan = segments.ShardScan(engine, shelf, query, left, meter, states)
@@ -100,7 +100,7 @@ def _count(
     if room >= 0:
         run = Run(units_of(shards), scan.gather(taken))
         if sharding := order.task.digest:
-            made.digests.append(Run(run.chunks, digest(engine, order.brief.plan, run, sharding)))
+            made.digests.append(Run(run.chunks, digest(engine, order.spec.plan, run, sharding)))
         result = send_or_hold(engine, context, order, run)
     else:
         begun = [chain(taken, rest)]
@@ -109,7 +109,7 @@ def _count(
             return begun.pop() if begun else scan.pieces(shards)
 
         shuffle, most = shuffle_of(engine, context, order), order.task.inline_rows
-        result = shuffle.cut(order.brief.layout, pieces, units_of(shards), most)
+        result = shuffle.cut(order.spec.layout, pieces, units_of(shards), most)
     if isinstance(result, Held):
         made.held.append(result)
     else:

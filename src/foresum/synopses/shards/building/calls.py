@@ -4,8 +4,8 @@ import pyarrow as pa
 from msgspec import Struct
 
 from foresum.model.pieces import Parts
-from foresum.model.shards import Design, Facts, Footprint, Sharding, Span
-from foresum.model.synopsis import Choice, Pack, View
+from foresum.model.synopses.shards import Design, Facts, Footprint, Sharding, Span
+from foresum.model.synopses.synopsis import Choice, Pack, View
 from foresum.model.table import Chunk, Column, Layout
 
 

@@ -19,10 +19,10 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
-from foresum.model.shards import SPREAD, Design, Sharding, Span
-from foresum.model.synopsis import Choice
+from foresum.model.sql.types import is_moment, is_numeric
+from foresum.model.synopses.shards import SPREAD, Design, Sharding, Span
+from foresum.model.synopses.synopsis import Choice
 from foresum.model.table import Column
-from foresum.model.types import is_moment, is_numeric
 from foresum.scan.decode import Texts, Unsupported, from_arrow
 from foresum.scan.source import ChunkSource
 from foresum.synopses.samples.packfile import PackFile, conformed

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
-from foresum.model.shards import Facts, Shards, Span
-from foresum.model.synopsis import Choice
+from foresum.model.synopses.shards import Facts, Shards, Span
+from foresum.model.synopses.synopsis import Choice
 from foresum.model.table import Chunk, Table
 from foresum.scan.source import ChunkSource
 from foresum.synopses.samples.executor import spread_few

@@ -10,7 +10,7 @@ from uuid import uuid4
 import numpy as np
 
 from foresum.model.codec import ChunkSet
-from foresum.model.shards import Design, Shards, Span
+from foresum.model.synopses.shards import Design, Shards, Span
 from foresum.synopses.samples.layers import cut
 
 SEGMENT_ROWS, SEGMENT_CELLS, SEGMENT_BYTES = 1_600_000, 28_000_000, 64 << 20

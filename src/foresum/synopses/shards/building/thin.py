@@ -17,8 +17,9 @@ from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import DiskFull, OutOfMemory
-from foresum.model.placement import COPIES
-from foresum.model.shards import (
+from foresum.model.sql.types import is_numeric
+from foresum.model.synopses.placement import COPIES
+from foresum.model.synopses.shards import (
     Design,
     Facts,
     Sharding,
@@ -28,9 +29,8 @@ from foresum.model.shards import (
     marks_in,
     tabulate,
 )
-from foresum.model.synopsis import Choice, Synopsis
+from foresum.model.synopses.synopsis import Choice, Synopsis
 from foresum.model.table import Table
-from foresum.model.types import is_numeric
 from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.samples.weights import names_a_thing
 from foresum.synopses.shards import census

@@ -9,9 +9,9 @@ from collections.abc import Iterator, Mapping
 from math import ceil, log2
 from typing import NamedTuple
 
-from foresum.model.placement import COPIES
-from foresum.model.shards import Design, Sharding
-from foresum.model.synopsis import Choice
+from foresum.model.synopses.placement import COPIES
+from foresum.model.synopses.shards import Design, Sharding
+from foresum.model.synopses.synopsis import Choice
 from foresum.model.table import Column
 from foresum.synopses.shards.building.calls import Chosen
 from foresum.synopses.shards.building.spans import new_name

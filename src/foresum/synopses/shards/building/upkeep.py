@@ -24,9 +24,9 @@ from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import DiskFull, OutOfMemory
-from foresum.model.placement import COPIES
-from foresum.model.shards import Facts, Footprint, Shards, Span, tabulate
-from foresum.model.synopsis import Choice, Pack, Synopsis
+from foresum.model.synopses.placement import COPIES
+from foresum.model.synopses.shards import Facts, Footprint, Shards, Span, tabulate
+from foresum.model.synopses.synopsis import Choice, Pack, Synopsis
 from foresum.model.table import Chunk, Table
 from foresum.synopses.samples.draw import SAMPLES
 from foresum.synopses.shards import peaks
@@ -103,7 +103,7 @@ def keep_shards(
     taken = sampled + max(views, min(tuning.budget, VIEWS_SHARE) * choice.size)
     taken = max(taken, sum(pack.size for pack in now.packs))
     room = (tuning.total_budget * choice.size - taken) / COPIES
-    if now.ranged is None or room <= 0 or choice.rows < max(tuning.least_layout_rows, 1):
+    if now.ranged is None or room <= 0 or choice.rows < max(tuning.least_sharded_rows, 1):
         return replace(now, shards=None, next_shards=None)
     keeper = Keeper(executor, table.everything, now, room, publish)
     shards, most = now.next_shards or now.shards, STRETCH * room / choice.rows

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.errors import DiskFull
-from foresum.model.shards import SPREAD, Facts, Sharding, Span
+from foresum.model.synopses.shards import SPREAD, Facts, Sharding, Span
 from foresum.model.table import Column
 from foresum.native import Flags
 from foresum.scan.decode import Texts, arrow_type

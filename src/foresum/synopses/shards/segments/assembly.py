@@ -9,8 +9,8 @@ from typing import NamedTuple
 import numpy as np
 
 from foresum.model.codec import ChunkSet
+from foresum.model.sql.types import FLOATS
 from foresum.model.table import Column
-from foresum.model.types import FLOATS
 from foresum.native import address_of
 from foresum.scan.decode import Unsupported
 from foresum.scan.kernel.formulas import Formula

@@ -9,7 +9,7 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
-from foresum.model.shards import SPREAD, Facts
+from foresum.model.synopses.shards import SPREAD, Facts
 from foresum.model.table import Column
 from foresum.native import address_of
 from foresum.scan.decode import arrow_type

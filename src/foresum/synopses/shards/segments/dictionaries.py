@@ -15,7 +15,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.model.types import INTEGERS
+from foresum.model.sql.types import INTEGERS
 from foresum.native import Bytes, Codes
 from foresum.scan.decode.vector import take
 from foresum.synopses.shards.segments import coding

@@ -19,7 +19,7 @@ from zlib_ng.zlib_ng import crc32
 
 from foresum.model.codec import ChunkSet, decode, encode
 from foresum.model.errors import Error
-from foresum.model.shards import Facts
+from foresum.model.synopses.shards import Facts
 from foresum.native import Bytes, Codes, address_of
 from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments import pages

@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from foresum.model.plan import Plan
-from foresum.model.types import FLOATS
+from foresum.model.sql.types import FLOATS
 from foresum.native import Int64s
 from foresum.scan.decode import Unsupported, arrow_type
 from foresum.scan.decode.arrow import values_to_arrow

@@ -20,7 +20,7 @@ from foresum.engine import Engine
 from foresum.executors.executor import when_idle
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Error
-from foresum.model.shards import Extent, segment_id
+from foresum.model.synopses.shards import Extent, segment_id
 from foresum.model.table import Column
 from foresum.native import Int64s, address_of
 from foresum.scan.decode import Texts, Unsupported, from_arrow

@@ -9,8 +9,8 @@ from functools import cached_property
 import numpy as np
 import pyarrow.compute as pc
 
+from foresum.model.sql.types import FLOATS
 from foresum.model.table import Column
-from foresum.model.types import FLOATS
 from foresum.native import Codes, Flags, Int64s, address_of
 from foresum.scan.decode import Unsupported, Vector, from_arrow
 from foresum.scan.decode.vector import counting

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from foresum.model.types import FLOATS, INTEGERS
+from foresum.model.sql.types import FLOATS, INTEGERS
 from foresum.native import Bytes, Codes, Doubles, Int64s, compiled, helper, include, on_demand
 from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments.forms import Encoded, minute_of

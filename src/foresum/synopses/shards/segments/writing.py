@@ -11,9 +11,9 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
-from foresum.model.shards import SPREAD, Extent, Facts
+from foresum.model.sql.types import INTEGERS, decimal_scale, is_numeric
+from foresum.model.synopses.shards import SPREAD, Extent, Facts
 from foresum.model.table import Column
-from foresum.model.types import INTEGERS, decimal_scale, is_numeric
 from foresum.native import Codes, Doubles
 from foresum.scan.decode import Texts, from_arrow, is_held
 from foresum.scan.decode.arrow import stored_numbers

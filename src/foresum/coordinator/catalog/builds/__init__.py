@@ -1,0 +1,1 @@
+"""Building a table's synopses on the workers, and keeping them built."""

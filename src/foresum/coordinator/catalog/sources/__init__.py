@@ -1,0 +1,1 @@
+"""Keeping a table equal to its files."""

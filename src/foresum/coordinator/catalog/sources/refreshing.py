@@ -1,0 +1,290 @@
+"""Makes a table equal to its files: when a client asks, and when `following` finds them changed.
+
+A refresh takes every change that it can. What it had to leave out, or why a client's refresh
+failed, is kept in the entry as `refresh_problem`, and each job that pins the table repeats that.
+
+Surveys overlap, on any coordinators. One is committed only if no other was committed while it ran,
+so an older view of the files never replaces a newer one.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Collection, Set
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from weakref import WeakValueDictionary
+
+from async_lru import alru_cache
+from msgspec.structs import replace
+
+from foresum.coordinator.catalog.attempts import Attempt
+from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.catalog.history import Histories
+from foresum.coordinator.catalog.lookups import Lookups
+from foresum.coordinator.catalog.sources import surveying
+from foresum.coordinator.catalog.sources.looking import Looker, Looks
+from foresum.coordinator.catalog.sources.surveying import Surveyed, in_brief
+from foresum.model.catalog.entry import Entry, Places, key_of
+from foresum.model.errors import NotFound, TableError, Unavailable
+from foresum.model.messages.api import NO_WAIVER, Waiver
+from foresum.model.synopses.synopsis import Synopsis
+from foresum.model.table import Table
+from foresum.tables import misreading
+from foresum.tables.erased import Screen
+from foresum.tables.inspection import OVERTAKEN
+from foresum.tables.parquet import proving
+from foresum.tables.stores import s3
+
+MOST_WARNINGS = 10
+MOST_LISTINGS = 4
+TURN_SECONDS = 1.0
+EAGER_BYTES, EAGER_OBJECTS = 64 << 10, 8
+OF_A_VERSION = (
+    *("version", "table", "synopsis", "lookup", "chunks", "rows", "size"),
+    *("sampled", "problem", "warnings", "is_deferred"),
+)
+"""The fields of an entry that a refresh sets. Others may change while it runs."""
+
+
+class Unsettled(Unavailable):
+    """The files are between two states, so the table keeps its version for now."""
+
+
+class Refresher:
+    def __init__(self, entries: Entries, looker: Looker, lookups: Lookups) -> None:
+        self._entries, self.looker, self._lookups = entries, looker, lookups
+        self._workers, self.histories = looker.workers, Histories(entries)
+        self._turns = WeakValueDictionary[str, asyncio.Lock]()
+        self._places = alru_cache(maxsize=512)(self._load_places)
+
+    async def places(self, entry: Entry) -> Places:
+        return await self._places(entry.places) if entry.places else Places()
+
+    async def table(self, entry: Entry) -> Table:
+        return await self._entries.load(entry.table, Table)
+
+    @asynccontextmanager
+    async def turn(self, name: str) -> AsyncIterator[None]:
+        """Two surveys at once would spoil one. So each waits for the other, if that is brief."""
+        lock = self._turns.setdefault(key_of(name), asyncio.Lock())
+        async with AsyncExitStack() as held:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(TURN_SECONDS):
+                    await held.enter_async_context(lock)
+            yield
+
+    def is_surveying(self, name: str) -> bool:
+        return (lock := self._turns.get(key_of(name))) is not None and lock.locked()
+
+    async def refresh(
+        self, name: str, attempt: Attempt | None = None, waiver: Waiver = NO_WAIVER
+    ) -> None:
+        """It is committed even if nothing changed, to shut out older surveys."""
+        async with self.turn(name):
+            await self._refresh(name, attempt, waiver)
+
+    async def _refresh(self, name: str, attempt: Attempt | None, waiver: Waiver) -> None:
+        while True:
+            entry, revision = await self._entries.require(name)
+            if entry.is_lookup:
+                return await attempt.commit(entry, revision) if attempt else None
+            try:
+                found = await self._resurvey(entry, waiver)
+            except TableError as error:
+                await self._note(entry, str(error))
+                raise TableError(str(error)) from error
+            if await self._commit(entry, found, attempt):
+                return None
+
+    async def take(
+        self, entry: Entry, looks: Looks, listed: Collection[str], may_wait: bool, busy: Set[str]
+    ) -> Entry | None:
+        """Commit what was seen. None if another survey came first.
+
+        A file that cannot be read while it is being written is no reason to call the table stale.
+        But no version is fresh that has lost rows which may lie in such a file, or whose listing
+        may be torn. If it `may_wait` for a better one, it raises `Unsettled`. The `busy` paths
+        have been waited for long enough.
+        """
+        if looks.is_torn and may_wait:
+            raise Unsettled("its files are being moved")
+        before, places = await self.table(entry), await self.places(entry)
+        screen = await self.histories.screen(entry.name, entry.source, before)
+        facts = entry.source, before, places, looks, listed, screen
+        found = await surveying.resurvey(self._workers, *facts, is_hasty=True, busy=busy)
+        if found.is_settling and found.is_partial and may_wait and not entry.refresh_problem:
+            raise Unsettled(f"its files are changing: {found.problem}")
+        is_stale = entry.refresh_problem and not _has_taken_all(places, found)
+        if found.is_settling and not (found.is_partial or is_stale):
+            found = found._replace(left_out=[], unsure=[])
+        is_news = (found.places, found.problem) != (places, entry.refresh_problem)
+        if _is_same(before, found.table) and not is_news:
+            return entry
+        return await self._commit(entry, found, None)
+
+    async def mend(self, name: str) -> None:
+        """Make a new version, if an older release misread some files or counted spare copies."""
+        while True:
+            entry, _ = await self._entries.require(name)
+            if entry.table is None:
+                return
+            before = await self.table(entry)
+            table = await asyncio.to_thread(misreading.without_copies, before, entry.source)
+            if table is None:
+                await asyncio.to_thread(misreading.refuse_misread_folders, before, entry.source)
+                if (table := await asyncio.to_thread(misreading.mended, before)) is None:
+                    return
+            await self.amend(entry, table)
+
+    async def inspect_again(self, name: str) -> None:
+        """Its outdated files. A pinned table is not listed, so that it keeps to those it has."""
+        while (entry := (await self._entries.require(name))[0]).pinned:
+            before, places = await self.table(entry), await self.places(entry)
+            facts = entry.source, before, places, Looks({}, {}, {}, {}), places.listed, Screen()
+            try:
+                found = await surveying.resurvey(self._workers, *facts)
+                await asyncio.to_thread(misreading.refuse_changed, before, found.table)
+            except TableError as error:
+                advice = "The table is pinned: a refresh takes its files as they now are"
+                raise TableError(f"{error}. {advice}") from error
+            if await self._commit(entry, found, None):
+                return
+        await self.refresh(name)
+
+    async def correct(self, entry: Entry) -> Entry:
+        """Without the footers that its synopsis has disproved. It may be a newer entry."""
+        while entry.synopsis:
+            try:
+                counted = (await self._entries.load(entry.synopsis, Synopsis)).summaries
+            except NotFound:  # one that is lost disproves nothing
+                break
+            table = await asyncio.to_thread(proving.corrected, await self.table(entry), counted)
+            if table is None:
+                break
+            await self.amend(entry, table)
+            entry, _ = await self._entries.require(entry.name)
+        return entry
+
+    async def amend(self, entry: Entry, table: Table, places: Places | None = None) -> Entry | None:
+        """Commit another account of the same files. None if they have been surveyed since."""
+        problems, places = filter(None, [entry.refresh_problem]), places or await self.places(entry)
+        return await self._commit(entry, Surveyed(table, places, [], list(problems)), None)
+
+    async def first_version(self, blank: Entry, screen: Screen) -> Entry:
+        found = await surveying.survey(self.looker, blank.name, blank.source, blank.reader, screen)
+        entry = await self._uncommitted(blank, found)
+        return await self.caught_up(entry, screen) if _is_overtaken(found) else entry
+
+    async def caught_up(self, entry: Entry, screen: Screen) -> Entry:
+        """A first version that is not yet committed, with the changes since it was made."""
+        return await self._uncommitted(entry, await self._resurvey(entry, NO_WAIVER, screen))
+
+    async def _uncommitted(self, entry: Entry, found: Surveyed) -> Entry:
+        places = await self._entries.store(found.places)
+        entry = await self.with_table(entry, found.table)
+        return replace(entry, places=places, refresh_problem=found.problem)
+
+    async def _resurvey(
+        self, entry: Entry, waiver: Waiver, screen: Screen | None = None
+    ) -> Surveyed:
+        """It lists again if a file changed after its listing, and then reads only what is left."""
+        source, table, places = entry.source, await self.table(entry), await self.places(entry)
+        if waiver.accept_erased:
+            screen = Screen()
+        screen = screen or await self.histories.screen(entry.name, source, table)
+        for _ in range(MOST_LISTINGS):
+            awaited = surveying.expected(source, table, places) if waiver.forget_absent else ()
+            await surveying.await_workers(self._workers, awaited)
+            looks = await self.looker.look_thoroughly(source, places)
+            facts = source, table, places, looks, (), screen, waiver
+            found = await surveying.resurvey(self._workers, *facts)
+            if not _is_overtaken(found):
+                break
+            table, places = found.table, found.places
+        return found
+
+    async def with_table(self, entry: Entry, table: Table, may_defer: bool = False) -> Entry:
+        """The entry of a new version, which has no samples yet.
+
+        With `may_defer`, a small table's rows are left to the first join that needs them. Else one
+        that gains a file each second would be read and stored whole each second.
+        """
+        rows = int(table.summaries["rows"].to_numpy().sum())
+        size = int(table.sizes.sum())
+        is_many = s3.is_url(entry.source) and len(table.chunks) > EAGER_OBJECTS
+        is_slow = is_many or size > EAGER_BYTES
+        is_put_off = may_defer and is_slow and bool(entry.lookup or entry.is_deferred)
+        lookup = None if is_put_off else await self._lookups.try_to_store(table)
+        return replace(
+            entry,
+            is_deferred=lookup is None and self._lookups.may_fit(table),
+            version=entry.version + 1,
+            table=await self._entries.store(table, like=entry.table),
+            synopsis=None,
+            lookup=lookup,
+            chunks=len(table.chunks),
+            rows=rows,
+            size=size,
+            sampled=not table.chunks,
+            problem=None,
+            warnings=tuple(note for _, note in table.layout.notes[:MOST_WARNINGS]),
+        )
+
+    async def _note(self, entry: Entry, problem: str) -> None:
+        """Record why the table may differ from its files, unless it has been surveyed since."""
+        with suppress(Unavailable):
+            while True:
+                now, revision = await self._entries.read(entry.name)
+                if now is None or now.survey != entry.survey or now.refresh_problem == problem:
+                    return
+                if await self._entries.write(replace(now, refresh_problem=problem), revision):
+                    return
+
+    async def _commit(
+        self, surveyed: Entry, found: Surveyed, attempt: Attempt | None
+    ) -> Entry | None:
+        """None if the survey is spoilt. Samples that were stored meanwhile do not spoil it."""
+        before = await self.table(surveyed)
+        is_same = _is_same(before, found.table)
+        version = None if is_same else await self.with_table(surveyed, found.table, not attempt)
+        places = await self._entries.store(found.places)
+        history = await self.histories.after_refresh(surveyed.name, before, found.table)
+        while True:
+            entry, revision = await self._entries.require(surveyed.name)
+            if entry.survey != surveyed.survey:
+                return None
+            new = replace(
+                entry, surveys=entry.surveys + 1, places=places, refresh_problem=found.problem
+            )
+            if version:
+                new = replace(new, **{field: getattr(version, field) for field in OF_A_VERSION})
+            if version and version.chunks and entry.synopsis:
+                if (stored := await self._entries.synopsis_of(entry)) is None:
+                    continue
+                carried = await self._entries.store_carried(
+                    stored, before, found.table, entry.synopsis
+                )
+                new = replace(new, synopsis=carried)
+            if attempt:
+                message = f"{in_brief(found.left_out, '; ')}. All other changes were taken"
+                error = TableError(message) if found.left_out else None
+                await attempt.commit(new, revision, error, beside=history)
+            elif await self._entries.write(new, revision, put=history):
+                return new
+
+    async def _load_places(self, blob: str) -> Places:
+        return await self._entries.load(blob, Places)
+
+
+def _has_taken_all(before: Places, found: Surveyed) -> bool:
+    """Whether some files were left out before, and the table now has them all."""
+    old, new = (
+        {p for paths in each.pending.values() for p in paths} for each in (before, found.places)
+    )
+    return bool(old) and all(path in found.table.by_path and path not in new for path in old)
+
+
+def _is_overtaken(found: Surveyed) -> bool:
+    return any(OVERTAKEN in why for why in found.left_out)
+
+
+def _is_same(before: Table, after: Table) -> bool:
+    return (after.chunks, after.layout) == (before.chunks, before.layout)

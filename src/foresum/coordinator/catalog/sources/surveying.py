@@ -1,0 +1,390 @@
+"""Asks the workers about a source's files, and makes a table of what they say.
+
+The coordinator opens no file. Work on shared storage is cut into batches that idle workers take in
+turn, so slow machines take fewer, and a late batch is given to a second worker too. Files on a
+worker's own disk are inspected by that worker.
+"""
+
+import asyncio
+import math
+import time
+from collections import defaultdict, deque
+from collections.abc import Callable, Collection, Iterator, Mapping
+from contextlib import suppress
+from fnmatch import fnmatchcase
+from functools import partial
+from itertools import chain
+from typing import NamedTuple
+
+import pyarrow as pa
+from msgspec.structs import replace
+
+from foresum.coordinator.catalog.sources import losses
+from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
+from foresum.coordinator.catalog.sources.looking import UNMOUNTED, Looker, Looks, differences
+from foresum.coordinator.catalog.sources.losses import Listings, Lost
+from foresum.coordinator.workers import Workers
+from foresum.engine import Engine, quote
+from foresum.model.catalog.entry import Places
+from foresum.model.errors import Error, TableError, Unavailable
+from foresum.model.messages.api import NO_WAIVER, Waiver
+from foresum.model.table import POOL, Chunk, ReaderOptions, Table
+from foresum.tables import (
+    ON_WORKERS,
+    SHARED,
+    Findings,
+    Hashed,
+    HashWhole,
+    Inspect,
+    Listed,
+    ReadWhole,
+    Survey,
+    amending,
+    replicas,
+)
+from foresum.tables.erased import Screen, without
+from foresum.tables.lakes.commit import Declared
+from foresum.tables.sources.listing import as_listed
+from foresum.tables.sources.watching import Seen
+
+BATCH_FILES, READS_AT_ONCE = 32, 4
+BATCH_TEXT_BYTES = 32 * 2**20
+SLOWEST_BYTES_S = 1e5
+WORKER_WAIT_SECONDS = 5.0
+SETTLING_SECONDS, HASTY_SECONDS = 10.0, 0.5
+_idle_engines: deque[Engine] = deque(maxlen=2)
+"""Making one takes longer than all the rest of a small change."""
+
+
+class Surveyed(NamedTuple):
+    table: Table
+    places: Places
+    left_out: list[str]
+    """The changes to its files that could not be taken, and why."""
+    unsure: list[str]
+    """The ways in which its files may have changed, for all that is known."""
+    is_settling: bool = False
+    """Whether all that it left out was written a moment ago, and so may be unfinished."""
+    is_partial: bool = False
+    """Whether it has lost rows that may now be in a file that it left out, or has gained rows
+    that may be those of a chunk that it kept for such a file, as when a log is rotated."""
+
+    @property
+    def problem(self) -> str | None:
+        return in_brief(self.left_out + self.unsure, "; ") or None
+
+
+async def survey(
+    looker: Looker, name: str, source: str, reader: ReaderOptions, screen: Screen
+) -> Surveyed:
+    """A table's first version. Raises `Unavailable` if a needed worker is lost."""
+    looks = await looker.look_thoroughly(source, Places())
+    seen, workers = looks.seen, looker.workers
+    listings = {holder: reply.files for holder, reply in seen.items()}
+    for doubt in _doubts(seen):
+        if doubt.endswith(UNMOUNTED):
+            raise TableError(f"{doubt}. Every worker must see all of {source}")
+    if not (any(listings.values()) or _declared(seen)):
+        raise TableError(f"there are no files at {source}")
+    folders = (await losses.note_folders(workers, looks, {})).folders
+    begin = partial(Survey, name, source=source, reader=reader, declared=_declared(seen))
+    found, table, denied = await _inspect(workers, begin, listings, screen)
+    places = await asyncio.to_thread(_placed, Places(sorted(seen), folders), table, seen)
+    return Surveyed(table, places, denied + found.left_out, _doubts(seen))
+
+
+async def resurvey(
+    workers: Workers,
+    source: str,
+    previous: Table,
+    places: Places,
+    looks: Looks,
+    listed: Collection[str],
+    screen: Screen,
+    waiver: Waiver = NO_WAIVER,
+    is_hasty: bool = False,
+    busy: Collection[str] = (),
+) -> Surveyed:
+    """The table as its source now stands, as far as that can be known.
+
+    Holders that were not `seen` are taken to hold what they did, and are absent unless they are
+    `listed`. Their files, and those that went with a disk, stay unless the `waiver` forgets them.
+    """
+    seen, forgets = looks.seen, waiver.forget_absent
+    dropped = expected(source, previous, places) - {*seen, *listed} if forgets else set()
+    changes = await asyncio.to_thread(lambda: {h: differences(previous, h, seen[h]) for h in seen})
+    paths = {path for found in changes.values() for path in chain(*found)}
+    orphans = replicas.orphans(previous, workers.live) if dropped or waiver.remove else []
+    removed = {
+        chunk.path
+        for chunk in orphans
+        if dropped.issuperset(chunk.holders) or fnmatchcase(chunk.path, waiver.remove)
+    }
+    forgotten: Lost = defaultdict(dict)
+    for chunk in previous.chunks if dropped else ():
+        for holder in dropped.intersection(chunk.holders):
+            forgotten[holder][chunk.path] = ""
+    paths.update(removed, *forgotten.values())
+
+    def listings_of(table: Table) -> tuple[Listings, Listings]:
+        """What the holders listed when it was made, and what they list now."""
+        held = as_listings(table)
+        now = {holder: held[holder] for holder in held.keys() & {*workers.live, SHARED, POOL}}
+        for holder, reply in seen.items():
+            touched = set(chain(*changes[holder]))
+            now[holder] = [file for file in held.get(holder, ()) if file.path not in touched]
+            now[holder] += [file for file in reply.files if file.path in touched]
+        return held, now | {holder: [] for holder in dropped}
+
+    def begin(basis: Table, listings: Listings) -> Survey:
+        """A file that a user puts at its path takes the place of one that had only replicas."""
+        if POOL in listings:
+            ended = removed.union(f.path for h in listings.keys() - {POOL} for f in listings[h])
+            listings = listings | {POOL: [f for f in listings[POOL] if f.path not in ended]}
+        return Survey(previous.name, listings, basis, source, declared=_declared(seen), busy=busy)
+
+    if forgets or any(changes[holder].lost or reply.is_whole for holder, reply in seen.items()):
+        held, now = await asyncio.to_thread(listings_of, previous)
+        checked = await losses.check_folders(workers, looks, held, now, places)
+    else:
+        checked = await losses.note_folders(workers, looks, places.folders)
+    lost = losses.joined(checked.lost, places.lost)
+    missing = losses.joined(checked.missed, lost, forgotten)
+    previous, kept = await asyncio.to_thread(
+        losses.sort_out, previous, changes, missing, removed, set(workers.live)
+    )
+    if forgets:
+        kept, places = {}, Places(forgotten=places.forgotten, unmounted=places.unmounted)
+    for basis in await asyncio.to_thread(amending.extract, previous, paths), previous:
+        held, listings = await asyncio.to_thread(listings_of, basis)
+        for holder in kept.keys() & seen.keys():
+            listings[holder] += [file for file in held[holder] if file.path in kept[holder]]
+        facts = partial(begin, basis), listings, screen, is_hasty
+        found, after, denied = await _inspect(workers, *facts)
+        after = await asyncio.to_thread(replicas.carried_over, basis, after)
+        if table := await asyncio.to_thread(amending.splice, previous, basis, after):
+            break
+    assert table is not None
+    places = replace(places, folders=places.folders | checked.folders, lost={} if forgets else lost)
+    unseen = (paths for holder, paths in places.pending.items() if holder not in seen)
+    proving = sorted(found.put_off | set(places.proving).intersection(chain(*unseen)))
+    places = replace(places, listed=sorted({*seen, *listed}), proving=proving)
+    places = await asyncio.to_thread(_placed, places, table, seen, previous.next_id)
+    left_out, unsure = told_lost(kept) + denied, _doubts(seen)
+    unsure += [
+        f"{in_brief(untaken)} on {holder} could not be taken"
+        + (" (if it is gone for good, refresh with forget_absent)" * (holder not in workers.live))
+        for holder, pending in places.pending.items()
+        if holder not in seen
+        and (untaken := set(pending).difference(places.proving, kept.get(holder, ())))
+    ]
+    is_settling = not (left_out or unsure) and _is_settling(places, seen)
+    is_settling = is_settling and found.uncounted.isdisjoint(busy)
+    gone, gained = basis.everything - after.everything, after.everything - basis.everything
+    is_partial = bool((found.uncounted and gone) or (found.outlived and gained))
+    problems = left_out + found.left_out, unsure + found.unsure
+    return Surveyed(table, places, *problems, is_settling, is_partial)
+
+
+def expected(source: str, table: Table, places: Places) -> set[str]:
+    """The workers whose own disks count. One that held no file may have been given some since."""
+    return table.holders | places.digests.keys() if source.startswith(ON_WORKERS) else set()
+
+
+def told_lost(lost: Lost) -> list[str]:
+    return [
+        f"{in_brief(paths)} is lost with the disk of "
+        f"{' on '.join(filter(None, [in_brief(set(paths.values()) - {'.'}), holder]))}, which is "
+        "empty, replaced or not mounted (put the files back or, if they are gone for good, refresh "
+        "with forget_absent)"
+        for holder, paths in lost.items()
+    ]
+
+
+def _told_denied(denials: Mapping[tuple[str, str], str]) -> list[str]:
+    paths = defaultdict(list)
+    for (holder, path), why in denials.items():
+        paths[f" on {holder} {why}" if holder else f" {why}"].append(path)
+    advice = "delete it, or have it counted with accept_erased"
+    return [f"{in_brief(some)}{why}, and is left out: {advice}" for why, some in paths.items()]
+
+
+def _doubts(seen: Mapping[str, Seen]) -> list[str]:
+    return sorted({reply.doubt for reply in seen.values()} - {""})
+
+
+def _declared(seen: Mapping[str, Seen]) -> Declared | None:
+    return seen[SHARED].declared if SHARED in seen else None
+
+
+def _placed(places: Places, table: Table, seen: Mapping[str, Seen], first_new: int = 0) -> Places:
+    """An unseen holder's file is no longer awaited once a new one is taken at its path."""
+
+    def is_awaited(path: str) -> bool:
+        return path not in table.by_path or table.by_path[path].id < first_new
+
+    pending = {h: list(filter(is_awaited, paths)) for h, paths in places.pending.items()}
+    pending |= {h: sorted(chain(*differences(table, h, reply))) for h, reply in seen.items()}
+    lost = {h: {p: at[p] for p in pending.get(h, ()) if p in at} for h, at in places.lost.items()}
+    return replace(
+        places,
+        digests=places.digests | {holder: reply.digest for holder, reply in seen.items()},
+        pending={holder: paths for holder, paths in pending.items() if paths},
+        lost=losses.joined(lost),
+    )
+
+
+def _is_settling(places: Places, seen: Mapping[str, Seen]) -> bool:
+    for holder, paths in places.pending.items():
+        if (reply := seen.get(holder)) is None:
+            return False
+        young = {f.path for f in reply.files if abs(reply.clock - f.stamp / 1e9) < SETTLING_SECONDS}
+        if not young.union(places.proving).issuperset(paths):
+            return False
+    return True
+
+
+def in_brief(items: Collection[str], separator: str = ", ", most: int = 3) -> str:
+    rest = [f"and {len(items) - most} more"] if len(items) > most else []
+    return separator.join(sorted(items)[:most] + rest)
+
+
+def as_listings(table: Table) -> dict[str, list[Listed]]:
+    """What its holders would list if nothing had changed."""
+    listings = defaultdict(list)
+    for chunk in table.chunks:
+        for holder, file in as_listed(chunk).items():
+            listings[holder].append(file)
+    return dict(listings)
+
+
+def _only(holder: str) -> list[str]:
+    return [] if holder == SHARED else [holder]
+
+
+async def _inspect(
+    workers: Workers,
+    begin: Callable[[Listings], Survey],
+    listings: Listings,
+    screen: Screen,
+    is_hasty: bool = False,
+) -> tuple[Survey, Table, list[str]]:
+    """Surveys the listings, as if they lacked the files that the screen denies. Says which."""
+    found = await asyncio.to_thread(begin, listings)
+    is_text, orders = found.format != "parquet", []
+    for holder, files in found.wanted.items():
+        sharers = max(1, len(_only(holder) or workers.live))
+        for batch in _batches(files, math.ceil(len(files) / sharers), is_text):
+            reading = sum(file.size for file in batch) / SLOWEST_BYTES_S if is_text else 0
+            orders.append((found.order(batch), _only(holder), CALL_SECONDS + reading))
+    senders = [only[0] if only else SHARED for _, only, _ in orders]
+    findings = list(zip(senders, await ask_each(workers, orders, Findings), strict=True))
+    if denied := await asyncio.to_thread(screen.denials, findings):
+        listings = {h: [f for f in listings[h] if (h, f.path) not in denied] for h in listings}
+        try:
+            found = await asyncio.to_thread(begin, listings)
+        except TableError as error:  # no file is left
+            raise TableError(in_brief(_told_denied(denied), "; ")) from error
+
+    def receive() -> list[tuple[str, Listed]]:
+        for holder, reply in findings:
+            found.receive(holder, without(reply, holder, denied) if denied else reply)
+        return found.to_compare()
+
+    doubted = await asyncio.to_thread(receive)
+    optional = [(h, file) for h, file in doubted if is_hasty and found.can_put_off(file.path)]
+    await _try_to_hash(workers, found, optional)
+    doubted = [(h, file) for h, file in doubted if not (is_hasty and found.can_put_off(file.path))]
+    hashing = [
+        (HashWhole(f.path), [h], CALL_SECONDS + f.size / SLOWEST_BYTES_S) for h, f in doubted
+    ]
+    for (holder, _), hashed in zip(doubted, await ask_each(workers, hashing, Hashed), strict=True):
+        found.receive_hash(holder, hashed)
+    return found, await asyncio.to_thread(_assemble, found), _told_denied(denied)
+
+
+async def _try_to_hash(workers: Workers, found: Survey, copies: list[tuple[str, Listed]]) -> None:
+    """A restored disk takes minutes to hash. Its workers go on, and a later survey collects."""
+
+    async def ask(holder: str, path: str) -> None:
+        with suppress(Error):
+            if worker := workers.live.get(holder):
+                hashed = await worker.link.call(HashWhole(path), Hashed, HASTY_SECONDS)
+                return found.receive_hash(holder, hashed)
+        return found.put_off.add(path)
+
+    await asyncio.gather(*(ask(holder, file.path) for holder, file in copies))
+
+
+def _assemble(found: Survey) -> Table:
+    try:
+        engine = _idle_engines.pop()
+    except IndexError:
+        engine = Engine()
+    table = found.table(engine)
+    _idle_engines.append(engine)
+    return table
+
+
+async def read_whole(workers: Workers, table: Table, most_bytes: int) -> pa.Table | None:
+    """All the rows of a small table. None as soon as they prove to take more than that."""
+    if not table.chunks:
+        nulls = (f"NULL::{c.type} AS {quote(c.name)}" for c in table.layout.columns)
+        return await asyncio.to_thread(lambda: Engine().query(f"SELECT {', '.join(nulls)} LIMIT 0"))
+    batches, parts = _by_holders(table.chunks), list[pa.Table]()
+    for start in range(0, len(batches), READS_AT_ONCE):
+        room, some = most_bytes - sum(p.nbytes for p in parts), batches[start:][:READS_AT_ONCE]
+        orders = [(ReadWhole(table.layout, own, room), only, CALL_SECONDS) for own, only in some]
+        parts += await ask_each(workers, orders, pa.Table)
+        if not all(part.num_columns for part in parts):
+            return None
+    return pa.concat_tables(parts)
+
+
+async def inspect_chunks(
+    workers: Workers, chunks: list[Chunk], reader: ReaderOptions
+) -> list[Findings]:
+    """Of one copy of each, as it now is."""
+    orders = [
+        (Inspect([chunk.path for chunk in some], reader=reader), holders, CALL_SECONDS)
+        for some, holders in _by_holders(chunks)
+    ]
+    return await ask_each(workers, orders, Findings)
+
+
+def _by_holders(chunks: list[Chunk]) -> list[tuple[list[Chunk], tuple[str, ...]]]:
+    """In batches."""
+    alike: dict[tuple[str, ...], list[Chunk]] = defaultdict(list)
+    for chunk in chunks:
+        alike[chunk.holders].append(chunk)
+    return [
+        (some[start : start + BATCH_FILES], holders)
+        for holders, some in alike.items()
+        for start in range(0, len(some), BATCH_FILES)
+    ]
+
+
+async def await_workers(
+    workers: Workers, names: Collection[str], most: float = math.inf
+) -> set[str]:
+    """Wait a while for these workers, and for at least one. Gives those still absent."""
+    deadline = time.monotonic() + min(most, WORKER_WAIT_SECONDS)
+    while (absent := set(names) - workers.live.keys()) or not workers.live:
+        if time.monotonic() > deadline:
+            break
+        await asyncio.sleep(0.05)
+    if not workers.live:
+        raise Unavailable("no worker is connected")
+    return absent
+
+
+def _batches(files: list[Listed], fair_share: int, is_text: bool) -> Iterator[list[Listed]]:
+    batch: list[Listed] = []
+    for file in files:
+        batch.append(file)
+        is_heavy = is_text and sum(member.size for member in batch) >= BATCH_TEXT_BYTES
+        if is_heavy or len(batch) >= min(fair_share, BATCH_FILES):
+            yield batch
+            batch = []
+    if batch:
+        yield batch

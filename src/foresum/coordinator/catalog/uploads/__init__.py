@@ -1,0 +1,1 @@
+"""The types in which an upload's columns are stored."""

@@ -1,0 +1,120 @@
+"""Other Arrow types for an upload's columns, which hold the same values."""
+
+from contextlib import suppress
+
+import numpy as np
+import pyarrow as pa
+
+from foresum.coordinator.catalog.uploads import categories
+from foresum.coordinator.catalog.uploads.ordering import in_one_order, is_ordered_text
+from foresum.model.arrow.intervals import with_intervals
+from foresum.model.arrow.nesting import children, with_children, with_leaves
+from foresum.model.arrow.spelling import types_in
+from foresum.model.arrow.taking import runs_at, taken
+from foresum.model.codec import table_from_bytes, table_to_bytes
+from foresum.model.errors import TableError
+
+DECIMAL_DIGITS = 38
+_CODED = pa.DictionaryType, pa.RunEndEncodedType
+_SHELTERING = pa.StructType, pa.ListType, pa.LargeListType, pa.MapType
+"""Within any other container, a dictionary is exposed: DuckDB may take it for its indices."""
+
+
+def readable(rows: pa.Table) -> pa.Table:
+    """Without the numbers and dictionaries that DuckDB cannot read.
+
+    A dictionary or runs of nested values can break it. It ignores the order of a dictionary, so
+    that is noted.
+    """
+    return categories.noted(_converted(rows))
+
+
+def _converted(rows: pa.Table) -> pa.Table:
+    for place, field in enumerate(rows.schema):
+        if any(map(_is_foreign, types_in(field.type))):
+            column = _native(field.name, rows[place])
+            rows = rows.set_column(place, field := field.with_type(column.type), column)
+        if _has_bad_codes(field.type):
+            pieces = rows[place].chunks or [pa.nulls(0, field.type)]
+            column = pa.chunked_array(map(_decoded, pieces))
+            rows = rows.set_column(place, field.with_type(column.type), column)
+        if is_ordered_text(rows.field(place).type):
+            column = in_one_order(field.name, rows[place])
+            rows = rows.set_column(place, field.with_type(column.type), column)
+    return rows
+
+
+def renewed(data: bytes | memoryview) -> memoryview | None:
+    """An earlier release's upload, as it would now be stored. None if that is the same.
+
+    A column that would now be refused stays as it is, so that the others can still be read.
+    """
+    rows = old = table_from_bytes(data)
+    for place in range(old.num_columns):
+        with suppress(pa.ArrowException, TableError):
+            alone = _converted(with_intervals(old.select([place])))
+            rows = rows.set_column(place, alone.field(0), alone[0])
+    with suppress(pa.ArrowException):
+        rows = categories.noted(rows, may_refuse=False)
+    return None if bytes(new := table_to_bytes(rows)) == bytes(data) else new
+
+
+def _is_foreign(kind: pa.DataType) -> bool:
+    """Whether DuckDB has no such type."""
+    if pa.types.is_dictionary(kind):
+        return any(map(_is_foreign, types_in(kind.value_type)))
+    if isinstance(kind, pa.BaseExtensionType):
+        return any(map(_is_foreign, types_in(kind.storage_type)))
+    if pa.types.is_decimal(kind):
+        return bool(pa.types.is_decimal256(kind) or not 0 <= kind.scale <= kind.precision)
+    return bool(pa.types.is_float16(kind) or isinstance(kind, pa.DenseUnionType))
+
+
+def _native(name: str, column: "pa.ChunkedArray") -> "pa.ChunkedArray":
+    def number(values: "pa.Array") -> "pa.Array":
+        kind = values.type
+        if isinstance(values, pa.ExtensionArray) and _is_foreign(kind):
+            return with_leaves(pa.chunked_array([values.storage]), number).chunk(0)
+        if pa.types.is_decimal(kind) and _is_foreign(kind):
+            scale = min(max(kind.scale, 0), DECIMAL_DIGITS)
+            digits = min(max(kind.precision - kind.scale, 0) + scale, DECIMAL_DIGITS)
+            return values.cast(pa.decimal128(digits, scale))
+        return values.cast(pa.float32()) if pa.types.is_float16(kind) else values
+
+    try:
+        native = with_leaves(column, number)
+    except pa.ArrowInvalid:
+        raise TableError(
+            f"{name} is {column.type}, and its values need more than the {DECIMAL_DIGITS} digits "
+            "of a DECIMAL. Cast it to a shorter decimal, a float or text"
+        ) from None
+    if any(map(_is_foreign, types_in(native.type))):
+        raise TableError(f"{name} is {column.type}, which no query can read. Give it another type")
+    return native
+
+
+def _has_bad_codes(kind: pa.DataType, is_exposed: bool = False) -> bool:
+    """Whether it has a dictionary or runs of more than plain values, or an exposed dictionary."""
+    kind = getattr(kind, "storage_type", kind)
+    if isinstance(kind, _CODED):
+        values = getattr(kind.value_type, "storage_type", kind.value_type)
+        is_plain = not (values.num_fields or isinstance(values, _CODED))
+        return not is_plain or (is_exposed and pa.types.is_dictionary(kind))
+    is_exposed |= not isinstance(kind, _SHELTERING)
+    return any(_has_bad_codes(kind.field(i).type, is_exposed) for i in range(kind.num_fields))
+
+
+def _decoded(array: "pa.Array") -> "pa.Array":
+    """With no dictionary, and no runs but those of plain values."""
+    kind = array.type
+    if not _has_bad_codes(kind, is_exposed=True):
+        return array
+    if isinstance(array, pa.ExtensionArray):
+        return _decoded(array.storage)
+    if pa.types.is_dictionary(kind):
+        return taken(_decoded(array.dictionary), array.indices)
+    if pa.types.is_run_end_encoded(kind):
+        return taken(_decoded(array.values), pa.array(runs_at(array, np.arange(len(array)))))
+    array = taken(array)  # so that it is no slice
+    fields = [kind.field(i) for i in range(kind.num_fields)]
+    return with_children(array, list(map(_decoded, children(array))), fields)

@@ -1,0 +1,170 @@
+"""What the ledger holds of a table. All that is large lies in the blobs that it names."""
+
+from urllib.parse import quote
+
+from msgspec import Struct
+
+from foresum.model.catalog.access import Guard, Source
+from foresum.model.errors import TableError
+from foresum.model.table import ReaderOptions
+
+FENCE = "cluster/fence"
+"""A key written before tables' blobs are removed. A commit that newly names one expects it."""
+TABLES, GRANTS = "catalog/tables/", "catalog/grants/"
+TOMBSTONES = "catalog/closed/"
+
+
+def is_name(name: str) -> bool:
+    return 0 < len(name) <= 512 and name.isprintable()
+
+
+def key_of(name: str) -> str:
+    """Names are matched whatever their case. Slashes are escaped, as `/` ends a key prefix."""
+    if not is_name(name):
+        raise TableError(f"{name!r} cannot name a table: use 1 to 512 printable characters")
+    return TABLES + quote(name.lower(), safe="")
+
+
+def grants_key(name: str) -> str:
+    """It is written only together with the table's entry."""
+    return GRANTS + key_of(name).removeprefix(TABLES)
+
+
+def closed_key(name: str, guard: Guard) -> str:
+    """It holds the private guard that has closed the jobs which read the table under this one."""
+    return f"{TOMBSTONES}{key_of(name).removeprefix(TABLES)}/{guard.id}.{guard.era}"
+
+
+class Places(Struct, frozen=True):
+    """Where a table's files were last looked for."""
+
+    listed: list[str] = []
+    """The workers whose own disks were listed."""
+    folders: dict[str, dict[str, int]] = {}
+    """By holder, the identity of each folder that leads to a file."""
+    digests: dict[str, int] = {}
+    """By holder, the digest of its listing."""
+    pending: dict[str, list[str]] = {}
+    """By holder, the paths at which the table differs from that listing."""
+    proving: list[str] = []
+    """Those of them where a new copy looks the same as the table's, and is still being hashed."""
+    lost: dict[str, dict[str, str]] = {}
+    """By holder, the paths of the table's files that went with a disk, and where that disk was."""
+    forgotten: list[str] = []
+    unmounted: dict[str, dict[str, int]] = {}
+    """Only 0.3.0 wrote these two. They are the workers, and by worker the folders, whose files it
+    gave up and did not fingerprint. The next purge bars them."""
+
+
+class View(Struct, frozen=True):
+    sql: str
+    reads: tuple[str, ...]
+    """The tables and views that it names."""
+    columns: dict[str, str]
+    """Their types, as they were when it was made."""
+    mentions: tuple[str, ...] = ()
+    """The tables that it names and does not read, as in a CTE that it does not use."""
+    granted: dict[str, list[str]] = {}
+    """The columns that its maker could read, of the tables that they had only in part."""
+
+
+class Entry(Struct, frozen=True, kw_only=True):
+    name: str
+    source: str = ""
+    """Empty for uploaded rows."""
+    reader: ReaderOptions = ReaderOptions()
+    samples: bool = False
+    """Whether samples are wanted."""
+    seed: int = 0
+    refresh_every: float | None = None
+    """In seconds."""
+    lineage: str = ""
+    """Drawn when the table is added or replaced. Chunk ids mean the same only within one."""
+    version: int = 1
+    """Rises with each refresh that finds a change."""
+    surveys: int = 0
+    """Rises with each refresh that is committed, even if it found none."""
+    places: str | None = None
+    """The blob id of its `Places`."""
+    table: str | None = None
+    """The blob id of the `Table`. Uploaded rows have none."""
+    synopsis: str | None = None
+    """The blob id of its `Synopsis`, which may lack the newest chunks' samples."""
+    sampled: bool = False
+    """Whether every chunk's samples have been stored."""
+    lookup: str | None = None
+    """The blob id of all its rows as an Arrow stream, if it is small enough to be joined to."""
+    is_deferred: bool = False
+    """Whether it is thought that small, though its rows have been left to the next join to read."""
+    chunks: int = 0
+    rows: int = 0
+    size: int = 0
+    problem: str | None = None
+    """Why some or all of its samples could not be built."""
+    refresh_problem: str | None = None
+    """Why it may differ from its files: what its last refresh left out, or why that failed."""
+    uploader: str | None = None
+    """Whose limit it counts toward. They may replace or drop it, besides operators."""
+    warnings: tuple[str, ...] = ()
+    """About columns that may not have the type that was meant."""
+    format: int = 1
+    rollups: bool = True
+    """Whether rollups are wanted, along with samples."""
+    reviewed: float | None = None
+    """When the newest job was submitted that its rollups were chosen by. None before any choice."""
+    settled_until: float = 0.0
+    """The Unix time before which traffic alone does not have them chosen again."""
+    guard: Guard = Guard()
+    built: int = 0
+    """The newest version whose samples have been stored."""
+    delay: str | None = None
+    """What its build has long been waiting for."""
+    pinned: bool = False
+    """Whether it keeps its version until it is refreshed, rather than following its source."""
+    drift: tuple[int, str] = (0, "")
+    """How a pinned table's files were found to differ, after so many `surveys`."""
+    checked: float | None = None
+    """The Unix time before which every change to its files is in it. A coordinator adds this as it
+    reads the entry, and it is never stored."""
+    absent: tuple[str, ...] = ()
+    """The workers whose own disks count, and are not connected. It is added as `checked` is."""
+    view: View | None = None
+    """A view has no rows of its own."""
+    is_retyped: bool = False
+    """Of an upload: whether its columns have been given types that DuckDB reads rightly."""
+    made_from: tuple[Source, ...] = ()
+    """If a query made it, the private tables and columns that went into it. A `*` is unknown."""
+    origins: dict[str, float] | None = None
+    """If a query made it, as `Job.origins`. 0.3.0 kept none."""
+    copies: int | None = None
+    """How many live copies of each file the workers' own disks should have, if that is stated."""
+    added: float | None = None
+    """The Unix time at which its add began. Every holder has been listed since then."""
+    joined: tuple[str, ...] = ()
+    """Its thin shards were last chosen for joins on these columns."""
+    large_keys: dict[str, bytes] = {}
+    """For each of those, the keys that have very many rows here, listed as in a `Sharding`."""
+    others_keys: dict[str, bytes] = {}
+    """The same of the other tables that have the column, as they were known at that choice."""
+
+    @property
+    def kind(self) -> str:
+        return "view" if self.view else "table"
+
+    @property
+    def blobs(self) -> set[str]:
+        return {blob for blob in (self.table, self.synopsis, self.lookup, self.places) if blob}
+
+    @property
+    def survey(self) -> tuple[str, int]:
+        """Names the look at the files that it rests on."""
+        return self.lineage, self.surveys
+
+    @property
+    def wants_synopses(self) -> bool:
+        return self.samples and self.chunks > 0
+
+    @property
+    def is_lookup(self) -> bool:
+        """Whether it has no files: it was uploaded, or made by a statement."""
+        return self.table is None

@@ -1,0 +1,152 @@
+"""What a purge keeps in the ledger, tells its caller, and asks of workers."""
+
+from collections.abc import Set
+from hashlib import blake2b
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from foresum.model.catalog.entry import TABLES, Places, key_of
+from foresum.model.codec import ChunkSet
+from foresum.model.messages.service import TableWrite, UsersAsk
+
+PURGES = "catalog/purges/"
+PURGE_BEGUN, PURGE_CLEARED = "catalog/purge-begun", "catalog/purge-cleared"
+"""Marks. Any purge writes one with its table's new entry, and the other once the ledger names
+nothing of the old files."""
+UNMOUNTED = HISTORIES = "catalog/unmounted/"
+"""By name, a `History`. The key is named for what 0.3.0 kept there."""
+
+
+def history_key(name: str) -> str:
+    return HISTORIES + key_of(name).removeprefix(TABLES)
+
+
+def origin_key(name: str) -> str:
+    """Stands for a table in the jobs of users who may not know its name."""
+    return blake2b(key_of(name).encode(), digest_size=8).hexdigest()
+
+
+def purge_key(name: str) -> str:
+    return PURGES + key_of(name).removeprefix(TABLES)
+
+
+class History(Struct, frozen=True):
+    """The files that have left the tables of one name, by their digests. It outlasts a drop."""
+
+    sources: list[str] = []
+    """Those of its dropped and replaced tables, where such files may still lie."""
+    recent: bytes = b""
+    departed: str | None = None
+    """These two are of the files that have counted since the last purge. The second is a blob."""
+    erased: str | None = None
+    """The blob of those that purges have erased."""
+    source: str = ""
+    places: Places = Places()
+    """These two are what 0.3.0 noted in place of digests."""
+
+    @property
+    def blobs(self) -> set[str]:
+        return {blob for blob in (self.departed, self.erased) if blob}
+
+    def with_notes(self, places: Places) -> "History":
+        """With what 0.3.0 noted for a table that is ending, or is being purged."""
+        own, other = self.places.unmounted, places.unmounted
+        unmounted = {name: own.get(name, {}) | other.get(name, {}) for name in {*own, *other}}
+        forgotten = sorted({*self.places.forgotten, *places.forgotten})
+        return replace(self, places=replace(self.places, unmounted=unmounted, forgotten=forgotten))
+
+
+class Removed(Struct, frozen=True):
+    jobs: int = 0
+    snapshots: int = 0
+    versions: int = 0
+    """Of the table, each with its list of files and their summaries."""
+    packs: dict[str, int] = {}
+    """How many of each kind the table had."""
+    pack_bytes: int = 0
+
+
+class Purge(Struct, frozen=True):
+    """A table's latest."""
+
+    table: str
+    user: str
+    began: float
+    removed: Removed
+    coordinators: frozenset[str]
+    workers: frozenset[str]
+    """These two are the nodes whose disks are not yet known to be clean."""
+    lineage: str = ""
+    """The one that it ended."""
+    is_of_lineage: bool = False
+    """Whether it takes only that lineage's jobs, as the name has since passed to another table."""
+    revision: int = 0
+    """Of the commit that began it. The record has 0 until it is first rewritten."""
+    is_cleared: bool = False
+    format: int = 1
+    unlisted: frozenset[str] = frozenset()
+    """The absent workers whose own files it could not look at."""
+    unseen: ChunkSet = ChunkSet()
+    successor: str = ""
+    """These two are the chunks that those workers hold, and the lineage that it began."""
+    waits: dict[str, tuple[str, ...]] = {}
+    """By coordinator, what that has long been waiting for."""
+    barred: dict[str, float] = {}
+    source: str = ""
+    """These two are the forgotten workers whose older files may have been erased, each with the
+    time of a purge, and where on their disks those lie. They outlast a drop."""
+    made: tuple[str, ...] = ()
+    """The tables that queries had made from its rows when it began."""
+
+    def bars(self, forgotten: Set[str]) -> dict[str, float]:
+        """With those that are now forgotten, and have not been back since it began."""
+        return self.barred | dict.fromkeys(self.workers & forgotten, self.began)
+
+
+class PurgeInfo(Struct, frozen=True):
+    table: str
+    user: str
+    began: float
+    removed: Removed
+    working: tuple[str, ...]
+    """The nodes that are cleaning their disks now."""
+    absent: tuple[str, ...]
+    """Those that will when they return. With both empty, the purge has done all that it can."""
+    waiting: tuple[str, ...] = ()
+    """A sentence for each thing that it has long been waiting for."""
+    made_tables: tuple[str, ...] = ()
+    """The tables that were made from its old rows. Drop or remake each, and purge it too."""
+
+    @property
+    def is_clean(self) -> bool:
+        return not (self.working or self.absent or self.made_tables)
+
+
+class PurgeTable(TableWrite[PurgeInfo], frozen=True):
+    """It is answered once the purge has begun."""
+
+
+class GetPurge(UsersAsk[PurgeInfo], frozen=True):
+    name: str
+
+
+class TakeInventory(Struct, frozen=True):
+    """The reply is an `Inventory`."""
+
+
+class Inventory(Struct, frozen=True):
+    """What is on a worker's disk, besides packs and its own chunks."""
+
+    builds: set[str]
+    jobs: set[str]
+    scratch: set[str]
+    """Executors' files, and folders that are being deleted."""
+
+
+class ClearScratch(Struct, frozen=True):
+    """Have a planner's executors let go of their files."""
+
+
+class DropDrafts(Struct, frozen=True):
+    """Remove the packs that are half written. A build that is writing one does it again."""

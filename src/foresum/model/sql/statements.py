@@ -1,0 +1,208 @@
+"""What a statement asks besides a query: to make or drop a view or a table, or to write files.
+
+Only its opening words are read here. The query within it is left to DuckDB's parser, which gives
+no tree for any other statement, nor for a PIVOT whose values are not listed. So such a PIVOT is
+given a mark in the place of its list.
+"""
+
+import re
+from collections.abc import Iterator
+from itertools import pairwise
+from typing import Literal, NamedTuple, cast, get_args
+
+from foresum.model.errors import QueryError
+from foresum.model.sql.lexing import Token, spell, statements
+from foresum.model.unload import Compression, Destination
+
+Kind = Literal["view", "table"]
+
+SHOW_TABLES = "SELECT table_name AS name FROM information_schema.tables ORDER BY 1"
+BY_SQL = "SQL cannot drop or replace one"
+_WORTH_READING = re.compile(r"\b(create|drop|copy|explain|show|pivot|pivot_wider)\b", re.IGNORECASE)
+_AFTER_ON = {"using", "group", "order", "limit", "offset", "union", "except", "intersect"}
+_FORMS = (
+    "CREATE [OR REPLACE] VIEW or TABLE [IF NOT EXISTS] name AS SELECT ..., "
+    "or DROP VIEW or TABLE [IF EXISTS] name"
+)
+_UNLOAD = (
+    "COPY (query) TO 'folder' (FORMAT parquet, PARTITION_BY (columns), COMPRESSION snappy, zstd, "
+    "gzip or uncompressed), where each option may be left out"
+)
+_TEXT_NAME = re.compile(r"(?i)\.([ct]sv|(nd)?jsonl?)(\.gz|\.zst)?$")
+_NOT_EXPLAINED = {"analyze", "analyse", "verbose", "format", "costs", "explain"}
+_NOT_EXPLAINED |= {"create", "drop", "copy"}
+
+
+class Change(NamedTuple):
+    verb: Literal["create", "drop"]
+    kind: Kind
+    name: str
+    replaces: bool = False
+    is_lenient: bool = False
+    """Whether it says IF EXISTS, or IF NOT EXISTS."""
+
+    @property
+    def tag(self) -> str:
+        return f"{self.verb} {self.kind}".upper()
+
+    @property
+    def quoted(self) -> str:
+        return '"' + self.name.replace('"', '""') + '"'
+
+    def spelled(self, query: str) -> str:
+        """The statement that makes this change. A DROP has no query."""
+        is_drop = self.verb == "drop"
+        lenient = ("IF EXISTS " if is_drop else "IF NOT EXISTS ") * self.is_lenient
+        head = f"{self.verb} {'or replace ' * self.replaces}{self.kind}".upper()
+        return f"{head} {lenient}{self.quoted}" + f" AS {query}" * (not is_drop)
+
+
+class Statement(NamedTuple):
+    query: str
+    """Empty for a DROP."""
+    change: Change | None = None
+    destination: Destination | None = None
+    is_explained: bool = False
+    around: tuple[str, str] = "", ""
+    """The text of a COPY or an EXPLAIN before its query, and after it."""
+
+    def spelled(self, query: str) -> str:
+        """The same statement about another query."""
+        return self.change.spelled(query) if self.change else query.join(self.around)
+
+
+def read_statement(sql: str) -> Statement:
+    """Any text that is not understood is taken for a query."""
+    if not _WORTH_READING.search(sql) or len(found := statements(sql)) != 1:
+        return Statement(sql)
+    tokens = found[0]
+    if [token.name for token in tokens] in (["show", "tables"], ["show", "all", "tables"]):
+        return Statement(SHOW_TABLES)
+    if tokens[0].kind == "word" and tokens[0].name in ("create", "drop"):
+        return _change(tokens)
+    if tokens[0].kind == "word" and tokens[0].name == "explain":
+        return _explain(tokens)
+    if at := place_of_destination(tokens):
+        return _unload(tokens, at)
+    marked = _marked(tokens)
+    return Statement(sql if marked == tokens else spell(marked))
+
+
+def place_of_destination(tokens: list[Token]) -> int | None:
+    """Which token is the path, if they are a `COPY ... TO 'path'`."""
+    pairs = enumerate(pairwise(tokens), 1) if tokens and tokens[0].text.lower() == "copy" else ()
+    places = (at for at, (a, b) in pairs if a.text.lower() == "to" and b.text.startswith("'"))
+    return next((at for at in places if not _depth(tokens[:at])), None)
+
+
+def copied_query(source: list[Token]) -> list[Token]:
+    """The query that `(query)`, `table` or `table (columns)` stands for after COPY."""
+    opening = next((at for at, token in enumerate(source) if token.text == "("), len(source))
+    table, within = spell(source[:opening]), spell(source[opening + 1 : -1])
+    if not source or (source[opening:] and (source[-1].text != ")" or not within)):
+        raise QueryError("Parser Error: write COPY (query) or COPY table (columns)")
+    return statements(f"SELECT {within or '*'} FROM {table}" if table else within)[0]
+
+
+def _depth(tokens: list[Token]) -> int:
+    return sum((token.text == "(") - (token.text == ")") for token in tokens)
+
+
+def _explain(tokens: list[Token]) -> Statement:
+    words = [token.name for token in tokens[1:3] if token.kind == "word"][:1]
+    if not tokens[1:] or not _NOT_EXPLAINED.isdisjoint(words):
+        raise QueryError(
+            "EXPLAIN takes only a query, with no options. To see how a job ran, use "
+            "`foresum explain --job`."
+        )
+    return Statement(spell(_marked(tokens[1:])), is_explained=True, around=("EXPLAIN ", ""))
+
+
+def _unload(tokens: list[Token], at: int) -> Statement:
+    path = tokens[at].value.rstrip("/")
+    names = path.removeprefix("s3:/").split("/")
+    if names[0] or not names[1:] or "\0" in path or {"", ".", ".."} & {*names[1:]}:
+        raise QueryError("COPY writes to an absolute path or an s3:// URL, with no . or .. in it.")
+    options = _options(tokens[at + 1 :])
+    codec = "".join(options.pop("compression", ["snappy"])).lower()
+    keys, form = options.pop("partition_by", []), "".join(options.pop("format", ["parquet"]))
+    is_parquet = form.lower() == "parquet" and not _TEXT_NAME.search(path)
+    if options or not is_parquet or codec not in get_args(Compression):
+        raise QueryError(f"This COPY is not supported. Write {_UNLOAD}.")
+    destination = Destination(path, tuple(keys), cast(Compression, codec))
+    around = "COPY (", f"\n) {spell(tokens[at - 1 :])}"
+    return Statement(
+        spell(_marked(copied_query(tokens[1 : at - 1]))), None, destination, False, around
+    )
+
+
+def _options(tokens: list[Token]) -> dict[str, list[str]]:
+    """The values of each, in `[WITH] (name value, name (value, ...))`."""
+    tokens = tokens[1:] if tokens and tokens[0].name == "with" else tokens
+    items, depth = [list[str]()], 0
+    for token in tokens:
+        depth += (token.text == "(") - (token.text == ")")
+        if token.text == "," and depth == 1:
+            items.append([])
+        elif token.text not in ("(", ",", ")"):
+            items[-1].append(token.value)
+    options = {name.lower(): values for name, *values in filter(None, items) if values}
+    if tokens and (depth or tokens[0].text != "(" or len(options) < len(items)):
+        raise QueryError(f"This COPY is not supported. Write {_UNLOAD}.")
+    return options
+
+
+def _change(tokens: list[Token]) -> Statement:
+    def takes(*words: str) -> bool:
+        is_next = tuple(token.name for token in rest[: len(words)]) == words
+        del rest[: len(words) * is_next]
+        return is_next
+
+    first, *rest = tokens
+    is_drop, replaces = first.name == "drop", takes("or", "replace")
+    kind: Kind | None = "view" if takes("view") else "table" if takes("table") else None
+    is_lenient = takes("if", "exists") if is_drop else takes("if", "not", "exists")
+    takes("public", ".")
+    if kind is None or not rest or rest[0].kind not in ("word", "quoted") or (is_drop and replaces):
+        raise QueryError(f"{spell(tokens[:3])[:60]} is not supported. Write {_FORMS}.")
+    named = rest.pop(0)
+    name = named.text if named.kind == "word" else named.name
+    change = Change("drop" if is_drop else "create", kind, name, replaces, is_lenient)
+    if is_drop and [token.name for token in rest] in ([], ["restrict"]):
+        return Statement("", change)
+    columns = ""
+    if not is_drop and rest and rest[0].text == "(":
+        end = next((at for at, token in enumerate(rest) if token.text == ")"), 0) + 1
+        columns, rest[:end] = spell(rest[:end]), []
+    if is_drop or not takes("as") or not rest:
+        raise QueryError(f"This {change.tag} is not supported. Write {_FORMS}.")
+    query = spell(_marked(rest))
+    return Statement(f"SELECT * FROM ({query}) AS q{columns}" if columns else query, change)
+
+
+def _marked(tokens: list[Token]) -> list[Token]:
+    marked = list(tokens)
+    for at, token in enumerate(tokens):
+        is_name = at > 0 and tokens[at - 1].text.lower() in ("as", ".")
+        if token.kind == "word" and token.name in ("pivot", "pivot_wider") and not is_name:
+            for first, last in _unlisted(tokens, at + 1):
+                marked[first] = marked[first]._replace(text=f"({marked[first].text}")
+                marked[last] = marked[last]._replace(text=f"{marked[last].text}) IN _unlisted")
+    return marked
+
+
+def _unlisted(tokens: list[Token], start: int) -> Iterator[tuple[int, int]]:
+    """The first and the last token of each item after ON that has no IN."""
+    depth, first, is_on, is_listed = 0, start, False, False
+    for at, token in enumerate([*tokens[start:], Token("sign", ")")], start):
+        word = token.name if token.kind != "quoted" else ""
+        depth += (word in ("(", "[", "case")) - (word in (")", "]", "end"))
+        is_last = depth < 0 or (depth == 0 and is_on and word in _AFTER_ON)
+        if is_on and (is_last or (depth == 0 and word == ",")):
+            yield from [(first, at - 1)] if first < at and not is_listed else []
+            first, is_listed = at + 1, False
+        if is_last or (word == "for" and depth == 1 and not is_on):  # the standard's own form
+            return
+        is_listed |= is_on and depth == 0 and word == "in"
+        if depth == 0 and word == "on" and not is_on:
+            first, is_on = at + 1, True

@@ -1,0 +1,1 @@
+"""Queries that one plan cannot hold, which run as stages or as fragments."""

@@ -1,0 +1,197 @@
+"""What a job of several stages, or of none, has its executors do.
+
+`plan.staging` cuts its query up. If that is refused and its only table of files is small, the whole
+query is run over that table's stored rows. `coordinator.planners.staged` runs the stages, and
+`client.verification` repeats these same steps.
+"""
+
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
+from typing import NamedTuple, TypeVar
+
+import pyarrow as pa
+from msgspec.structs import replace
+
+from foresum.engine import Engine
+from foresum.estimate.composing import StageAnswer, Unbounded, compose, demands_of
+from foresum.fold.answer import MOST_HEADLINES
+from foresum.model.errors import QueryError
+from foresum.model.job import ColumnsByTable, Job, Request
+from foresum.model.messages.api import Outline
+from foresum.model.plan import Plan
+from foresum.model.snapshot import Answer
+from foresum.model.table import Layout, Table
+from foresum.plan import Binder, TableFacts, lookup_facts
+from foresum.plan.leaf.compiler import check_targets
+from foresum.plan.reading.binder import stopped_clock
+from foresum.plan.staging.cutter import Script, Stage, blank, cut_up, plans_of
+from foresum.sql.syntax.reads import columns_read
+
+T = TypeVar("T")
+Results = Mapping[str, pa.Table]
+UNKNOWN_COLUMNS = "The columns of this PIVOT are known only once it runs: list them with IN."
+
+
+class Question(NamedTuple):
+    request: Request
+    submitted: float
+    layouts: dict[str, Layout]
+    """Of the large tables, by name."""
+    lookups: dict[str, pa.Table]
+
+    @classmethod
+    def of(cls, job: Job, tables: Iterable[Table], lookups: dict[str, pa.Table]) -> "Question":
+        layouts = {table.name: job.narrow(table.name, table.layout) for table in tables}
+        return cls(job.request, job.submitted, layouts, lookups)
+
+    def over(self, rows: pa.Table) -> "Question":
+        """With these rows as a lookup, in place of its one large table."""
+        ((name, layout),) = self.layouts.items()
+        rows = rows.select([column.name for column in layout.columns])
+        return self._replace(layouts={}, lookups=self.lookups | {name: rows})
+
+
+class Course(NamedTuple):
+    """A script, and what its stages are asked for."""
+
+    script: Script
+    plans: list[Plan]
+    measures: list[int]
+    early: dict[str, Request]
+    """For each stage whose estimates are of use, but for its SQL."""
+
+    @property
+    def names(self) -> list[str]:
+        return [column.name for column in self.script.columns or ()]
+
+
+def attempt(engine: Engine, function: Callable[..., T], *args: object) -> T | QueryError:
+    """A refusal of the SQL is returned. One for want of time or memory is raised."""
+    try:
+        return function(engine, *args)
+    except QueryError as error:
+        if type(error) is not QueryError:
+            raise
+        return error
+
+
+def reads_of(engine: Engine, question: Question) -> ColumnsByTable:
+    tables = {name: rows.column_names for name, rows in question.lookups.items()}
+    tables |= {name: [c.name for c in layout.columns] for name, layout in question.layouts.items()}
+    return columns_read(engine, question.request.sql, tables)
+
+
+def course_of(engine: Engine, question: Question, results: Results) -> Course:
+    """Raises `QueryError` if the query is refused."""
+    request, submitted, layouts, lookups = question
+    engine.use_time_zone(request.time_zone)
+    try:
+        script = cut_up(engine, request, layouts, lookups, results, submitted)
+        plans = plans_of(engine, script, request, layouts, lookups)
+    except QueryError as error:
+        if layouts and str(error).startswith("Binder Error") and _binds(question):
+            error.is_unsupported = True  # DuckDB refuses only what was made of the query.
+        raise
+    course = Course(script, plans, [], {})
+    if script.columns is None or not plans:
+        return course
+    course = (
+        _ending_in_a_stage(course, request)
+        if script.rest is None
+        else _joint(engine, course, question)
+    )
+    check_targets(request, [course.names[i] for i in course.measures])
+    return course
+
+
+def _binds(question: Question) -> bool:
+    request, submitted, layouts, lookups = question
+    tables = {name: lookup_facts(rows) for name, rows in lookups.items()}
+    tables |= {name: TableFacts(layout.columns) for name, layout in layouts.items()}
+    with suppress(QueryError):
+        return bool(Binder(tables, request.time_zone, submitted).bind(request.sql, request.params))
+    return False
+
+
+def _ending_in_a_stage(course: Course, request: Request) -> Course:
+    outputs = course.plans[-1].outputs
+    own = dict(zip(course.names, (output.name for output in outputs), strict=True))
+    targets = {own[name]: target for name, target in request.targets.items() if name in own}
+    early = {course.script.stages[-1].name: replace(request, targets=targets)}
+    return course._replace(measures=_measures(course.plans[-1]), early=early)
+
+
+def _joint(engine: Engine, course: Course, question: Question) -> Course:
+    """Each stage gets an equal share of the misses and of the error that one value may have."""
+    script, request = course.script, question.request
+    needed = {name for stage in script.stages for name in stage.needs}
+    lookups, parts = dict(question.lookups), {}
+    for stage, plan in zip(script.stages, course.plans, strict=True):
+        rows, measures = blank(engine, stage.columns), _measures(plan)
+        if stage.name in needed:
+            lookups[stage.name] = rows
+        else:
+            ends = [(f"{end}{i}", rows[i]) for i in measures for end in ("lo", "hi")]
+            cells = pa.table(dict([*zip(rows.column_names, rows.columns, strict=True), *ends]))
+            parts[stage.name] = StageAnswer(Answer(cells, [], True), measures)
+    with suppress(Unbounded, QueryError):
+        measures, count = demands_of(engine, script.rough, lookups, parts)
+        if measures and not request.simultaneous:
+            error = min([request.error, *(t.relative or 1 for t in request.targets.values())])
+            asked = replace(
+                request,
+                error=error / (count + (count - 1) * error),
+                confidence=1 - (1 - request.confidence) / count,
+                targets={},
+                stop_when_ready=False,
+            )
+            return course._replace(measures=measures, early=dict.fromkeys(parts, asked))
+    return course._replace(measures=list(script.measures))
+
+
+def _measures(plan: Plan) -> list[int]:
+    return [i for i, output in enumerate(plan.outputs) if output.is_measure]
+
+
+def result_of(engine: Engine, stage: Stage, cells: pa.Table) -> pa.Table:
+    """In an order that does not depend on how the stage was finished."""
+    return cells if stage.is_ordered else engine.query("FROM cells ORDER BY ALL", cells=cells)
+
+
+def exact_answer(engine: Engine, question: Question, course: Course, results: Results) -> Answer:
+    request = question.request
+    engine.use_time_zone(request.time_zone)
+    with stopped_clock(engine, sql := course.script.rest or "", question.submitted):
+        rows = engine.query(sql, **question.lookups, **results)
+    cells = rows.rename_columns([f"v{i}" for i in range(rows.num_columns)])
+    return Answer(cells, headline_of(request, len(rows)), ready=True)
+
+
+def headline_of(request: Request, rows: int) -> list[int]:
+    """An answer whose rows are no groups has its first rows as the headline."""
+    wanted = rows if request.headline == "all" else request.headline or MOST_HEADLINES
+    return list(range(min(wanted, rows)))
+
+
+def early_answer(
+    engine: Engine,
+    question: Question,
+    course: Course,
+    results: Results,
+    parts: dict[str, StageAnswer],
+) -> Answer | None:
+    """None if the query fails on the estimates, which the exact values may not."""
+    request, names = question.request, (stage.name for stage in course.script.stages)
+    plans = dict(zip(names, course.plans, strict=True))
+    parts = {n: parts[n]._replace(shows_keys=plans[n].shows_keys) for n in course.early}
+    lookups = question.lookups | {name: results[name] for name in results.keys() - parts}
+    engine.use_time_zone(request.time_zone)
+    with suppress(Unbounded, QueryError):
+        return compose(engine, course.script.rough, lookups, parts, request, course.names)
+    return None
+
+
+def outline_of(engine: Engine, course: Course) -> Outline:
+    if course.script.columns is None:
+        raise QueryError(UNKNOWN_COLUMNS)
+    return Outline(course.names, course.measures, blank(engine, course.script.columns))

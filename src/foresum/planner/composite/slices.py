@@ -1,0 +1,228 @@
+"""Runs a job of fragments on slices of its keys until it is ready, and then on all of them.
+
+The first slice is a few ranges of the key's hash, drawn at random. Its estimate tells how many more
+are needed. Unless the query only counts keys, the heavy keys are then counted too, and nothing is
+published before they are in. A slice that gives too many groups only ends the early part.
+"""
+
+import random
+from collections import defaultdict
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from functools import partial
+from itertools import pairwise
+from math import ceil, inf
+
+import numpy as np
+import pyarrow.compute as pc
+from msgspec import DecodeError, Struct
+
+from foresum.estimate.shards.slices import Totals, estimate_slices
+from foresum.model.codec import ChunkSet, decode
+from foresum.model.errors import QueryError
+from foresum.model.job import Request
+from foresum.model.plan import Plan
+from foresum.model.snapshot import Answer
+from foresum.model.synopses.synopsis import Synopsis
+from foresum.model.table import Table
+from foresum.model.tuning import PlannerTuning
+from foresum.planner.composite.slicing import SlicePlan
+from foresum.scheduler import Dispatcher, Execution, Host
+from foresum.scheduler.fragments import ShardedChunks, TableScan
+from foresum.scheduler.pool import Machine
+
+ROW_CPU, QUICK_SCANS = 4e-7, 10
+"""A join or a window is taken to cost so many seconds a row. A job is sliced if it should take as
+long as so many of `quick_scan`."""
+SOME_CORES = 8
+FIRST_SECONDS, MOST_FIRST_SHARE = 0.4, 1 / 32
+"""The first slice should take the pool so long, which is about what its own steps take anyway."""
+MOST_WAVES = 4
+SPARE_KEYS = 16
+"""These stand for null, which a FULL JOIN may keep once for each side, and for the few keys that
+share a heavy key's mark."""
+MOST_SHARE, MOST_LATER = 0.15, 0.75
+"""The exact answer reads every slice again, so a job has a second only if this share of the keys
+should do. It then seldom gives up, or the runs that were ready would be just the lucky ones."""
+
+
+class Slice(Struct, frozen=True):
+    """A snapshot's basis lists these."""
+
+    ranges: ChunkSet
+    has_heavy: bool = False
+
+    def of_scans(
+        self,
+        plan: SlicePlan,
+        scans: Mapping[int, TableScan],
+        thin: Mapping[int, list[ShardedChunks]],
+    ) -> dict[int, TableScan]:
+        """A scan reads thin shards if they have all of the slice, for as many of its chunks."""
+        tables, found = {f.id: f.scan.table for f in plan.graph.fragments if f.scan}, {}
+        for id, scan in scans.items():
+            wanted = plan.slice_of(tables[id], self.ranges, self.has_heavy)
+            able = (
+                s
+                for s in (*thin.get(id, ()), scan.sharded)
+                if s and wanted.is_within(s.read.sharding)
+            )
+            best = max(able, key=lambda each: len(each.read.chunks), default=scan.sharded)
+            found[id] = scan._replace(sharded=best).only(wanted)
+        return found
+
+
+def slices_in(basis: bytes, plan: SlicePlan | None) -> list[Slice]:
+    """Raises `QueryError` unless the basis is one that a job with this plan could have."""
+    with suppress(DecodeError, ValueError):
+        slices = decode(basis, list[Slice])
+        drawn = [each.ranges for each in slices if not each.has_heavy]
+        if plan and drawn and all(drawn) and len(slices) <= MOST_WAVES + 1:
+            ranges = ChunkSet().union(*(each.ranges for each in slices))
+            is_disjoint = sum(len(each.ranges) for each in slices) == len(ranges)
+            if is_disjoint and ranges.max() < 2**plan.bits:
+                return slices
+    raise QueryError("bad request: the job has no such slices")
+
+
+def is_worth_slicing(dispatcher: Dispatcher, scans: Mapping[int, TableScan]) -> bool:
+    """Whether the exact answer should take well over the time of a slice's own steps."""
+    return _seconds(dispatcher, scans) > QUICK_SCANS * dispatcher.tuning.planner.quick_scan
+
+
+def is_never_early(plan: Plan) -> bool:
+    """Whether a stage aggregates its groups again, or counts ids by the dates of a lookup."""
+    return plan.outer is not None or bool(plan.joins and plan.is_series and plan.counts_distinct)
+
+
+def may_be_sliced(
+    plan: Plan, table: Table, synopsis: Synopsis | None, tuning: PlannerTuning
+) -> bool:
+    """This goes by the table alone, so that each of a job's owners gives it the same route."""
+    keys = (each.sharding.key for each in (synopsis.generations if synopsis else ()))
+    seconds = (pc.sum((synopsis or table).summaries["rows"]).as_py() or 0) * ROW_CPU / SOME_CORES
+    is_keyed = any(key and key.name in plan.columns for key in keys)
+    return is_keyed and seconds > QUICK_SCANS * tuning.quick_scan
+
+
+def first_share_for(dispatcher: Dispatcher, scans: Mapping[int, TableScan]) -> float:
+    seconds = _seconds(dispatcher, scans)
+    return min(FIRST_SECONDS / seconds, MOST_FIRST_SHARE) if 0 < seconds < inf else MOST_FIRST_SHARE
+
+
+def soonest_first(
+    machines: Mapping[str, Machine],
+    thin: Mapping[int, list[ShardedChunks]],
+    bits: int,
+    ranges: list[int],
+) -> list[int]:
+    """Orders ranges so that any first few are even work for the fastest holders of their shards.
+
+    It goes by the largest thin shards, if each range has its own. It never looks at their rows.
+    """
+    samples = [each for own in thin.values() for each in own if not each.read.sharding.keeps_spread]
+    largest = max(samples, key=lambda each: each.read.rows << _depth(each), default=None)
+    if largest is None or (finer := _depth(largest) - bits) < 0:
+        return ranges
+    steps = defaultdict(lambda: inf, {name: 1 / each.speed for name, each in machines.items()})
+    free, ends = steps.copy(), dict.fromkeys(ranges, 0.0)
+    for number in ranges:
+        for holders in largest.holders[number << finer : number + 1 << finer]:
+            name = min(holders, key=free.__getitem__)
+            ends[number], free[name] = max(ends[number], free[name]), free[name] + steps[name]
+    return sorted(ranges, key=ends.__getitem__)
+
+
+def _depth(shards: ShardedChunks) -> int:
+    return shards.read.sharding.thin + shards.read.sharding.bits
+
+
+def _seconds(dispatcher: Dispatcher, scans: Mapping[int, TableScan]) -> float:
+    speed = sum(machine.speed for machine in dispatcher.machines.values()) or 1.0
+    return sum(scan.rows for scan in scans.values()) * ROW_CPU / speed
+
+
+class SlicedExecution:
+    def __init__(
+        self,
+        host: Host,
+        plan: SlicePlan,
+        request: Request,
+        seed: str | int,
+        run_slice: Callable[[Slice, Callable[[Answer], None]], Execution],
+        publish: Callable[[Answer, list[Slice]], None],
+        run_all: Callable[[], Execution] | None,
+        replay: list[Slice] | None = None,
+        first_share: float = 1 / 64,
+        arrange: Callable[[list[int]], list[int]] = list,
+    ) -> None:
+        """With `replay`, it publishes the estimate from just those slices, and has no `run_all`."""
+        self._host, self._plan, self._request = host, plan, request
+        self._run_slice, self._publish, self._run_all = run_slice, publish, run_all
+        self._running: dict[Slice | None, Execution] = {}
+        self._totals: dict[Slice, Totals | None] = {}
+        self._unread, count = list[int](), 1 << plan.bits
+        chance = np.random.default_rng(random.Random(seed).getrandbits(64))
+        for start, end in pairwise([0, *plan.tiers]):
+            tier = chance.permutation(np.setdiff1d(np.arange(start, end), [*plan.first])).tolist()
+            self._unread += tier if start else arrange(tier)
+        del self._unread[int(MOST_LATER * count) :]
+        is_slight = plan.needs_heavy and plan.heavy_share < first_share
+        self._begin(
+            replay
+            or [*[Slice(plan.first, True)] * is_slight, self._draw(ceil(first_share * count))]
+        )
+
+    def step(self, now: float) -> float:
+        return min([inf, *(execution.step(now) for execution in list(self._running.values()))])
+
+    def lose(self, machine: Machine, now: float) -> None:
+        for execution in self._running.values():
+            execution.lose(machine, now)
+
+    def progress(self) -> str:
+        return next(filter(None, (each.progress() for each in self._running.values())), "")
+
+    def _draw(self, count: int) -> Slice:
+        drawn, self._unread = self._unread[:count], self._unread[count:]
+        return Slice(ChunkSet(drawn))
+
+    def _begin(self, slices: list[Slice]) -> None:
+        for each in slices:
+            share = f"{len(each.ranges)} of {1 << self._plan.bits} ranges of the key"
+            self._host.dispatcher.note(f"counting {'the heavy keys and ' * each.has_heavy}{share}")
+            self._totals[each] = None
+            self._running[each] = self._run_slice(each, partial(self._take, each))
+
+    def _take(self, done: Slice, answer: Answer) -> None:
+        plan = self._plan
+        del self._running[done]
+        if not answer.pages and len(answer.cells) < plan.outer.most_rows:
+            self._totals[done] = Totals(done.ranges, answer.cells, done.has_heavy)
+        if self._running:
+            return
+        if None in self._totals.values():
+            self._end("it has too many groups to estimate")
+            return
+        unread = len(plan.heavy) // 4 + SPARE_KEYS if plan.outer.counts_keys else 0
+        args = plan.outer, plan.ends, self._request, plan.bits, list(self._totals.values()), unread
+        self._host.call("estimating", estimate_slices, args, self._go_on)
+
+    def _go_on(self, found: tuple[Answer, int]) -> None:
+        (answer, more), slices = found, list(self._totals)
+        lacks_heavy = self._plan.needs_heavy and not any(each.has_heavy for each in slices)
+        if not lacks_heavy:
+            self._publish(answer, slices)
+        waves = sum(not each.has_heavy for each in slices)
+        can_go_on = 0 < more <= len(self._unread) and waves < MOST_WAVES
+        can_go_on &= waves > 1 or len(slices[0].ranges) + more <= MOST_SHARE * 2**self._plan.bits
+        if self._run_all and (lacks_heavy if answer.ready else can_go_on):
+            heavy = [Slice(self._plan.first, True)] * lacks_heavy
+            self._begin(heavy if answer.ready else [*heavy, self._draw(more)])
+        else:
+            self._end("it is ready" if answer.ready else f"no slice would do: {answer.waiting_on}")
+
+    def _end(self, why: str) -> None:
+        if self._run_all:
+            self._host.dispatcher.note(f"counting all the keys, as {why}")
+            self._running[None] = self._run_all()

@@ -1,0 +1,53 @@
+"""One job's side of the executors: what it has asked them for, and what to do with each answer.
+
+A planner has no engine. All that needs one is a function of its arguments alone, which runs in an
+executor while the planner gets on with other jobs.
+"""
+
+from collections.abc import Callable
+from typing import Any, NamedTuple, TypeVar
+
+from foresum.planner.compute.computations import in_time_zone
+from foresum.planner.inputs import Inputs
+from foresum.planner.outlet import Computation, Outlet
+
+T = TypeVar("T")
+
+
+class Awaited(NamedTuple):
+    then: Callable[[Any], None]
+    since: float
+
+
+class Compute:
+    def __init__(
+        self, inputs: Inputs, time_zone: str, outlet: Outlet, clock: Callable[[], float]
+    ) -> None:
+        self._inputs, self._time_zone, self._outlet, self._clock = inputs, time_zone, outlet, clock
+        self.open: dict[Computation, Awaited] = {}
+        """The oldest first."""
+        self.is_urgent = True
+
+    def call(
+        self,
+        purpose: str,
+        function: Callable[..., T],
+        args: tuple[object, ...],
+        then: Callable[[T], None],
+        reused: tuple[object, ...] = (),
+    ) -> None:
+        """Run the module-level `function(engine, *args)`. If it fails, the job does."""
+        inputs, args = self._inputs, (self._time_zone, function, *args)
+        computation = Computation(
+            inputs.key, inputs.job.user, purpose, in_time_zone, args, reused, self.is_urgent
+        )
+        self.open[computation] = Awaited(then, self._clock())
+        self._outlet.to_executor(computation)
+
+    def hear(self, computation: Computation, result: object) -> None:
+        self.open.pop(computation).then(result)
+
+    def dismiss(self) -> None:
+        if self.open:
+            self.open.clear()
+            self._outlet.withdraw(self._inputs.key)

@@ -1,0 +1,1 @@
+"""Parquet files: what their footers tell, and where those cannot be trusted."""

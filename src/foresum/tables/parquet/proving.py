@@ -1,0 +1,193 @@
+"""Holds a Parquet file's statistics to its rows.
+
+A footer is only its writer's word, and only reading a column disproves it. A small file is read
+whole when it is inspected, so its footer is checked then. Any other is checked as its samples
+are built: see `synopses.witness`. A column that fails gets the quirk `statistics`.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+from msgspec.structs import replace
+
+from foresum.model.errors import TableError
+from foresum.model.table import Column, Quirk, Shape, Table
+from foresum.tables.parquet.footers import Stored, leaves
+from foresum.tables.parquet.quirks import UNITS
+from foresum.tables.stores import s3, storage
+
+BATCH_ROWS = 65_536
+INCOMPARABLE = pa.ArrowException, TypeError, ValueError, OverflowError
+FALSELY_NULL = "is all null, yet has values"
+AS_STORED = frozenset(UNITS.values())
+"""With these quirks a column's statistics are believed, and are of the values that are read."""
+
+
+def is_proved(path: str, size: int) -> bool:
+    """Whether a file's inspection reads all its rows."""
+    return size <= storage.HASHED_WHOLE and not s3.is_url(path)
+
+
+def flat_columns(footer: pq.FileMetaData, columns: Sequence[Column]) -> dict[int, Column]:
+    """By the number under which it is stored, each that is not nested and has its own name."""
+    names = Counter(footer.schema.column(leaf).path for leaf in range(footer.num_columns))
+    return {
+        numbers[0]: column
+        for column, numbers in zip(columns, leaves(footer), strict=True)
+        if len(numbers) == 1 and footer.schema.column(numbers[0]).path == column.name
+        if names[column.name] == 1
+    }
+
+
+def disproved(
+    path: Path,
+    footer: pq.FileMetaData,
+    stored: list[list[Stored]],
+    columns: Sequence[Column],
+    is_small: bool,
+) -> list[tuple[str, Quirk]]:
+    """Raises `ValueError` if a column that is said to be all null has values, as DuckDB would not
+    read them. Of a large file, only a column that also has a range is read for that."""
+    flat = flat_columns(footer, columns)
+    groups = [n for n in range(footer.num_row_groups) if footer.row_group(n).num_rows]
+    found, unread = dict[str, None](), ""
+    # What cannot be decoded here is left to the scans, which name the file.
+    with suppress(OSError, pa.ArrowException), pq.ParquetFile(path, metadata=footer) as file:
+        for place, group in enumerate(groups):
+            claims = {column.name: stored[leaf][place] for leaf, column in flat.items()}
+            claims = {name: one for name, one in claims.items() if _is_tried(one, is_small)}
+            nulls = dict.fromkeys(claims, 0)
+            batches = file.iter_batches(BATCH_ROWS, [group], list(claims), use_threads=False)
+            for batch in batches if claims else ():
+                for name, one in claims.items():
+                    nulls[name] += batch[name].null_count
+                    if exceeds(batch[name], one.statistics):
+                        found[name] = None
+            for name, (rows, _, stated) in claims.items():
+                if stated and miscounts(stated, nulls[name]):
+                    found[name], unread = None, name if stated.null_count == rows else unread
+    if unread:
+        raise ValueError(f"its footer's statistics say that {unread} {FALSELY_NULL}")
+    return [(name, "statistics") for name in found]
+
+
+def refuse_falsely_null(problems: Iterable[str]) -> None:
+    """Of a table's own files. Any other problem fails just the jobs that read the file."""
+    for problem in problems:
+        if FALSELY_NULL in problem:
+            raise TableError(problem)
+
+
+def corrected(table: Table, counted: pa.Table) -> Table | None:
+    """Without the footers that these summaries of its rows disprove. None if there are none.
+
+    Their files become new chunks, as answers that skipped them may have been kept.
+    """
+    wrong: dict[int, list[int]] = {}
+    for i in range(len(table.layout.columns) if table.layout.format == "parquet" else 0):
+        for fact, differs in ("min", pc.less), ("max", pc.greater), ("nulls", pc.not_equal):
+            if (
+                name := f"{fact}{i}"
+            ) in counted.schema.names and name in table.summaries.schema.names:
+                real, stated = counted[name], table.summaries[name]
+                if real.type == stated.type:
+                    for place in np.flatnonzero(differs(real, stated).fill_null(False)).tolist():
+                        wrong.setdefault(place, []).append(i)
+    if "is_disproved" in counted.schema.names:
+        for place in np.flatnonzero(counted["is_disproved"].fill_null(False)).tolist():
+            wrong[place] = list(range(len(table.layout.columns)))
+    if not wrong:
+        return None
+    shapes = {shape: number for number, shape in enumerate(table.layout.shapes)}
+    chunks = [chunk for place, chunk in enumerate(table.chunks) if place not in wrong]
+    summaries, places = table.summaries, np.arange(len(table.chunks))
+    for offset, (place, numbers) in enumerate(wrong.items()):
+        chunk, names = table.chunks[place], {table.layout.columns[i].name.lower() for i in numbers}
+        shape = _distrusting(table.layout.shapes[chunk.shape], names)
+        id = table.next_id + offset
+        chunks.append(replace(chunk, id=id, shape=shapes.setdefault(shape, len(shapes))))
+    for i in {i for numbers in wrong.values() for i in numbers}:
+        is_wrong = np.isin(places, [place for place, numbers in wrong.items() if i in numbers])
+        for name in {f"min{i}", f"max{i}", f"nulls{i}"}.intersection(summaries.schema.names):
+            unknown = pc.if_else(is_wrong, None, summaries[name])
+            summaries = summaries.set_column(summaries.schema.names.index(name), name, unknown)
+    order = [*np.delete(places, list(wrong)), *wrong]
+    return replace(
+        table,
+        layout=replace(table.layout, shapes=tuple(shapes)),
+        chunks=chunks,
+        summaries=summaries.take(order),
+        next_id=table.next_id + len(wrong),
+    )
+
+
+def _distrusting(shape: Shape, names: set[str]) -> Shape:
+    more: list[tuple[str, Quirk]] = [
+        (column.name, "statistics") for column in shape.columns if column.name.lower() in names
+    ]
+    return replace(shape, quirks=tuple(dict.fromkeys([*(shape.quirks or ()), *more])))
+
+
+def _is_tried(one: Stored, is_small: bool) -> bool:
+    stated = one.statistics
+    return stated is not None and (
+        is_small or (stated.has_min_max and stated.null_count == one.rows)
+    )
+
+
+def miscounts(stated: pq.Statistics, nulls: int) -> bool:
+    return bool(stated.has_null_count and stated.null_count != nulls)
+
+
+def exceeds(values: pa.Array, stated: pq.Statistics) -> bool:
+    """False also where the two cannot be compared."""
+    return any_exceeds(values, [len(values)], [stated])
+
+
+def any_exceeds(
+    values: pa.Array, sizes: Sequence[int], stated: Sequence[pq.Statistics | None]
+) -> bool:
+    """As `exceeds`, for values that are row groups of these sizes, end to end."""
+    ranged = {place: one for place, one in enumerate(stated) if one and one.has_min_max}
+    if not ranged or values.null_count == len(values):
+        return False
+    with suppress(*INCOMPARABLE):
+        if pa.types.is_dictionary(values.type):
+            values = values.dictionary_decode()
+        if is_raw := pa.types.is_temporal(values.type):
+            if (values := _as_stored(values, next(iter(ranged.values())))) is None:
+                return False
+            values = values.view(f"int{values.type.bit_width}")
+        ends = _ends(values, sizes)
+        for place, one in ranged.items():
+            with suppress(*INCOMPARABLE):
+                low, high = (one.min_raw, one.max_raw) if is_raw else (one.min, one.max)
+                if ends[place]["min"] < low or ends[place]["max"] > high:
+                    return True
+    return False
+
+
+def _ends(values: pa.Array, sizes: Sequence[int]) -> list[dict[str, Any]]:
+    if len(sizes) == 1:
+        return [pc.min_max(values).as_py()]
+    rows = pa.table({"place": np.repeat(np.arange(len(sizes)), sizes), "value": values})
+    found = rows.group_by("place", use_threads=False).aggregate([("value", "min_max")])
+    return list(found.sort_by("place")["value_min_max"].to_pylist())
+
+
+def _as_stored(values: pa.Array, stated: pq.Statistics) -> pa.Array | None:
+    """Readers give some times in another unit than they are stored in."""
+    words = {"ms": "milliseconds", "us": "microseconds", "ns": "nanoseconds"}
+    unit = next((unit for unit, word in words.items() if word in str(stated.logical_type)), None)
+    if unit and pa.types.is_timestamp(values.type):
+        return values.cast(pa.timestamp(unit, values.type.tz))
+    return (
+        values if values.type == pa.date32() or getattr(values.type, "unit", "") == unit else None
+    )

@@ -1,0 +1,147 @@
+"""Tells files that were deleted from files that went with their disk.
+
+A listing lacks both. So a worker notes what each folder is while it has files, and looks again once
+they are missing. A file was deleted if a folder that leads to it, on its own disk, is still the one
+that was noted. Otherwise the file is lost, whatever has been written in its place.
+
+A file is lost too if another, empty folder stands in for the nearest one that is left of its path.
+But an empty `key=value` folder under the same parent is a partition that has been cleared.
+"""
+
+import fcntl
+import os
+import zlib
+from collections.abc import Iterable
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
+
+import psutil
+from msgspec import Struct
+
+from foresum.tables.stores.storage import MADE_UP_INODES, REMOTE
+
+GET_GENERATION = 0x80087601
+"""Linux's FS_IOC_GETVERSION. It tells a folder from an earlier one with the same inode number."""
+GET_GEOMETRY, GEOMETRY_BYTES, UUID = 0x80705864, 112, slice(64, 80)
+"""XFS_IOC_FSGEOMETRY_V1, the size of its reply, and where that has the file system's UUID."""
+TOP = "//"
+"""In `identities`, it follows the path of a disk's top folder, and the value names that disk. A top
+folder is a mount point, or the worker's own data folder."""
+ANY_DISK = 1
+"""0.3.0 noted this of every mount point."""
+
+
+class CheckFolders(Struct, frozen=True):
+    """Asks a worker about the folders of a table's files. The reply is `Folders`."""
+
+    holding: dict[str, str]
+    """The folders that hold files now, each with the path of one."""
+    emptied: list[str] = []
+    """The folders in which none of the table's files is left as it was."""
+    noted: dict[str, int] = {}
+    """The `identities` of the last reply."""
+    tenancy: str = ""
+    """The id of the worker's folder, which a new disk does not have."""
+
+
+class Folders(Struct, frozen=True):
+    identities: dict[str, int]
+    lost: dict[str, str]
+    """The emptied folders whose files are lost, each with the top folder of the missing disk."""
+
+
+class FindFilled(Struct, frozen=True):
+    """Asks a worker which of these paths are files, or folders with files. The reply is a list."""
+
+    paths: list[str]
+
+
+def check_folders(order: CheckFolders, base: Path) -> Folders:
+    """`base` is this worker's data folder."""
+    noted = order.noted
+    kinds = {mount.mountpoint: mount.fstype for mount in psutil.disk_partitions(all=True)}
+    identity = cache(lambda folder: _identity(base / folder))
+    mounted = cache(lambda folder: kinds.get(os.path.realpath(base / folder), ""))
+
+    def disk(folder: str) -> int:
+        tenancy = order.tenancy if folder == "." else ""
+        return zlib.crc32(f"{_file_system_id(base / folder)} {tenancy}".encode())
+
+    def is_same(folder: str) -> bool:
+        return noted.get(folder) == identity(folder)
+
+    def missing_disk(chain: list[str]) -> str | None:
+        for folder in chain:
+            if REMOTE.fullmatch(kind := mounted(folder)) or MADE_UP_INODES.fullmatch(kind):
+                break  # its numbers differ from one machine or mount to the next
+            if folder in noted and (kind or folder == "." or folder + TOP in noted):
+                is_its_disk = noted.get(folder + TOP, ANY_DISK) in (ANY_DISK, disk(folder))
+                return None if is_its_disk and is_same(folder) else folder
+            if is_same(folder):
+                break
+        return None
+
+    def stand_in(chain: list[str]) -> str | None:
+        nearest = next((f for f in chain if os.path.isdir(base / f)), chain[-1])  # noqa: PTH112
+        is_partition = "=" in Path(nearest).name and not (base / nearest).is_symlink()
+        is_cleared = is_same(nearest) or (is_partition and is_same(str(Path(nearest).parent)))
+        return None if is_cleared or _has_files(base / nearest) else nearest
+
+    chains = {folder: with_parents([folder]) for folder in order.emptied}
+    lost = {
+        f: top for f, chain in chains.items() if (top := missing_disk(chain) or stand_in(chain))
+    }
+    folders = with_parents(order.holding)
+    now = {folder: identity(folder) for folder in folders}
+    now |= {folder + TOP: disk(folder) for folder in folders if folder == "." or mounted(folder)}
+    # A disk may have gone since it was listed, and what is in its place must not be noted.
+    if any(noted.get(key, value) != value for key, value in now.items()):
+        there = (f for f, file in order.holding.items() if os.path.isfile(base / file))  # noqa: PTH113
+        left = set(folders).difference(with_parents(there))
+        now |= {key: value for key, value in noted.items() if key.removesuffix(TOP) in left}
+    return Folders(now, lost)
+
+
+def find_filled(order: FindFilled, base: Path) -> list[str]:
+    return [p for p in order.paths if os.path.isfile(base / p) or _has_files(base / p)]  # noqa: PTH113
+
+
+def with_parents(folders: Iterable[str]) -> list[str]:
+    paths = (path for folder in folders for path in (Path(folder), *Path(folder).parents))
+    return list(dict.fromkeys(map(str, paths)))
+
+
+def folder_of(path: str) -> str:
+    return os.path.dirname(path) or "."  # noqa: PTH120
+
+
+def _identity(folder: Path) -> int:
+    """The device is left out, as its number differs from one machine to the next."""
+    inode, generation = 0, b""
+    with suppress(OSError):  # it is gone or closed to us, or its file system has no generations
+        inode = folder.stat().st_ino
+        generation = _ioctl(folder, GET_GENERATION, 8)
+    return inode ^ zlib.crc32(generation) << 32
+
+
+def _file_system_id(folder: Path) -> int:
+    """All disks' top folders share an inode. XFS's id is its device, which a boot changes."""
+    with suppress(OSError):
+        if (id := os.statvfs(folder).f_fsid) != folder.stat().st_dev:
+            return id
+        return int.from_bytes(_ioctl(folder, GET_GEOMETRY, GEOMETRY_BYTES)[UUID])
+    return 0
+
+
+def _ioctl(folder: Path, request: int, size: int) -> bytes:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        return fcntl.ioctl(descriptor, request, bytes(size))
+    finally:
+        os.close(descriptor)
+
+
+def _has_files(folder: Path) -> bool:
+    """Hidden ones do not count, as mount points are often marked with one."""
+    return any(not name.startswith(".") for _, _, names in os.walk(folder) for name in names)

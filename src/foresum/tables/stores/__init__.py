@@ -1,0 +1,1 @@
+"""Reading files where they lie: on a file system, or in S3."""

@@ -1,0 +1,173 @@
+"""Proof that a file is still the one that was inspected, and whose fault a failed read is.
+
+A fingerprint hashes a file's size and both its ends, so copies agree and a footer is covered.
+Small files are hashed whole. A rewrite in the middle of a large file would slip past that, and
+past size and modification time, which programs can set. So each copy also has a stamp, its change
+time, which they cannot. A large file must keep its stamp; a small one may be copied or restored.
+
+Hashes are verified once for each stamp, so a read costs one `stat` before and one after. Page
+checksums are verified at every read, as a disk may damage a file without changing its stamp. For
+objects in S3, see `downloads`.
+"""
+
+import csv
+import errno
+import hashlib
+import os
+import re
+import struct
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from functools import lru_cache
+from pathlib import Path
+
+import duckdb
+import psutil
+import pyarrow as pa
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+
+from foresum.model.errors import ChunkError, QueryError, Unavailable
+from foresum.model.table import Chunk
+from foresum.tables.parquet.checksums import verify_pages
+from foresum.tables.parquet.footers import Wanted
+from foresum.tables.stores import s3
+from foresum.tables.stores.s3_client import Outage
+
+HASHED_WHOLE = 8 * 2**20
+END_BYTES = 64 * 1024
+GROWN = "+"
+"""0.3.0 hashed every byte of a text file that it had seen to grow, and ended its fingerprint so."""
+PASSING = (
+    *(errno.ESTALE, errno.ETIMEDOUT, errno.ENOTCONN, errno.ECONNRESET, errno.ECONNABORTED),
+    *(errno.EHOSTDOWN, errno.EHOSTUNREACH, errno.ENETUNREACH),
+    *(errno.EAGAIN, errno.EMFILE, errno.ENFILE),
+)
+"""A network file system that is away, or a machine that is short of something."""
+REMOTE = re.compile(r"nfs4?|cifs|smb3|ceph|lustre|beegfs|gpfs|afs|9p|virtiofs|fuse(\..*)?")
+MADE_UP_INODES = re.compile(r"cifs|smb3|afs|9p|virtiofs|vfat|exfat|fuse.*")
+"""On these, a file's number may differ between machines, or from one mount to the next."""
+_keeps_inodes: dict[int, bool] = {}
+"""By device."""
+CHANGED = s3.CHANGED
+
+
+@contextmanager
+def blame(path: str, chunk: int | None = None) -> Iterator[None]:
+    """Turn a failure to read into a `ChunkError`, or `Unavailable` if it may pass."""
+    try:
+        yield
+    except MemoryError:
+        raise
+    except (OSError, ValueError, csv.Error, pa.ArrowException) as error:
+        raise failure(path, chunk, error) from error
+
+
+def failure(path: str, chunk: int | None, error: Exception) -> ChunkError | Unavailable:
+    cause = error.__cause__ if isinstance(error, QueryError) else error
+    message = explain(path, error)
+    return Unavailable(message) if is_passing(cause, path) else ChunkError(message, chunk)
+
+
+def is_passing(error: BaseException | None, path: str = "") -> bool:
+    """Whether the way to a file failed, and not the file.
+
+    DuckDB tells only in words. Its other kinds of error may quote the data.
+    """
+    if isinstance(error, OSError) and error.errno == errno.EIO:
+        return is_remote(str(error.filename or path))
+    if isinstance(error, OSError) and error.errno:
+        return error.errno in (*PASSING, errno.ENOSPC)  # an object's local copy needs room
+    if isinstance(error, duckdb.IOException):
+        if str(error).endswith(os.strerror(errno.EIO)):
+            return is_remote(quoted[1] if (quoted := re.search('"(/.*)"', str(error))) else path)
+        return str(error).endswith(tuple(map(os.strerror, PASSING)))
+    return isinstance(error, Outage)
+
+
+def is_remote(path: str) -> bool:
+    """From a disk, EIO means a bad sector. A soft NFS mount and its like give it for a timeout."""
+    return bool(REMOTE.fullmatch(_file_system(path)))
+
+
+def inode(path: str, status: os.stat_result) -> int:
+    """What tells a file from another of the same size and stamp, or 0 if nothing does."""
+    if status.st_dev not in _keeps_inodes:
+        _keeps_inodes[status.st_dev] = not MADE_UP_INODES.fullmatch(_file_system(path))
+    return status.st_ino if _keeps_inodes[status.st_dev] else 0
+
+
+def _file_system(path: str) -> str:
+    kinds = {Path(mount.mountpoint): mount.fstype for mount in psutil.disk_partitions(all=True)}
+    real = Path(os.path.realpath(path))
+    return next((kinds[place] for place in (real, *real.parents) if place in kinds), "")
+
+
+def explain(path: str, error: Exception) -> str:
+    """The file and the cause, without DuckDB's advice on options that are not the user's to set."""
+    cause = "it is missing" if isinstance(error, FileNotFoundError) else str(error).strip()
+    return f"cannot read {path}: " + re.split(r"\n(?:\n|Try |Possible )", cause)[0]
+
+
+def fingerprint(path: Path, whole: bool = False) -> str:
+    with path.open("rb") as file:
+        size = os.fstat(file.fileno()).st_size
+        digest = hashlib.sha256(str(size).encode())
+        if size > HASHED_WHOLE and not whole:
+            digest.update(file.read(END_BYTES))
+            file.seek(size - 8)
+            footer, magic = struct.unpack("<I4s", file.read(8).ljust(8))
+            tail = END_BYTES + (min(footer, HASHED_WHOLE // 2) if magic == b"PAR1" else 0)
+            file.seek(size - tail)
+        while piece := file.read(min(2**20, size - file.tell())):
+            digest.update(piece)
+    return digest.hexdigest()[:24]
+
+
+def digest_whole(path: Path) -> str:
+    """Gives a hash of every byte, by which copies are compared. It is never stored.
+
+    GMAC under a fixed key tells accidental differences as well as SHA-256, in a tenth of the time.
+    """
+    mac = Cipher(algorithms.AES(bytes(16)), modes.GCM(bytes(12))).encryptor()
+    piece = memoryview(bytearray(2**18))
+    with path.open("rb", buffering=0) as file:
+        left = os.fstat(file.fileno()).st_size
+        while size := file.readinto(piece[:left]):
+            mac.authenticate_additional_data(piece[:size])
+            left -= size
+    mac.finalize()
+    return mac.tag.hex()
+
+
+def is_conclusive(path: str, size: int) -> bool:
+    """Whether the fingerprint covers every byte."""
+    return size <= HASHED_WHOLE or s3.is_url(path)
+
+
+@dataclass(slots=True)
+class _Examined:
+    unchecked: set[int] = field(default_factory=set)
+    """The columns that have no checksums."""
+
+
+@lru_cache(maxsize=2**16)
+def _examine(path: str, stamp: int, inode: int, expected: str) -> _Examined:
+    """Only a match is kept. A write sets the stamp as it begins, so a file may yet match."""
+    if fingerprint(Path(path), expected.endswith(GROWN)) != expected.removesuffix(GROWN):
+        raise ValueError(CHANGED)
+    return _Examined()
+
+
+def check(path: str, chunk: Chunk, wanted: Wanted | None) -> int:
+    """Prove a local copy sound, in what is wanted of it (None for text). Gives its stamp."""
+    status = os.stat(path)  # noqa: PTH116 (building a Path takes longer than the call)
+    stamp = status.st_ctime_ns
+    if stamp not in chunk.stamps and not is_conclusive(chunk.path, status.st_size):
+        raise ValueError(CHANGED)
+    examined = _examine(path, stamp, status.st_ino, chunk.fingerprint)
+    if wanted and (fresh := set(wanted.columns) - examined.unchecked):
+        checked = verify_pages(Path(path), Wanted(fresh, wanted.choose))
+        if wanted.choose is None:
+            examined.unchecked |= fresh - checked
+    return stamp

@@ -1,0 +1,1 @@
+"""CSV and JSON Lines files: how they are written, and what types their columns have."""

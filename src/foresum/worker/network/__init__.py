@@ -1,0 +1,1 @@
+"""A worker's links to planners, coordinators and peers, and the relay of its cell."""

@@ -1,0 +1,138 @@
+"""A worker's links: to every coordinator, to its planners, and on demand to peers.
+
+The first two kinds are dialled again for ever. `uplinks` has those to the planners.
+"""
+
+import asyncio
+import random
+from contextlib import closing
+from functools import partial
+from typing import TypeVar
+from weakref import WeakSet
+
+from cachetools import TTLCache
+from msgspec.structs import replace
+
+from foresum.model.config import Config
+from foresum.model.errors import Refused, Unavailable
+from foresum.model.machine import Hello
+from foresum.model.messages.control import Planners
+from foresum.wire import Handlers, Link, Ping, dial, keep
+from foresum.wire.flow import WORKER_WINDOW, this_flow
+from foresum.wire.tls import node_context
+from foresum.worker.network.uplinks import Follower, Uplinks
+
+T = TypeVar("T")
+
+HELLO_TIMEOUT = 30.0
+UNFIT_SECONDS = 30.0
+PING_TIMEOUTS = (0.2, 3.0)
+PEER_DIAL = 15.0
+"""Connections take seconds when a large pool makes thousands at once."""
+PEER_IDLE, KEPT_IDLE, KEPT_PEERS = 3.0, 3600.0, 128
+"""A handshake costs more than most fetches, so this many idle links are kept for longer. Links
+between all pairs of a large pool would be too many."""
+
+
+class Links:
+    def __init__(self, config: Config) -> None:
+        self._config = config
+        this_flow().network.widen(WORKER_WINDOW)
+        self._tls = node_context(config.certificates, server=False)
+        self._coordinators: list[Link] = []
+        self._unfit: TTLCache[Link, Unavailable] = TTLCache(len(config.coordinators), UNFIT_SECONDS)
+        self._peers: dict[str, asyncio.Task[Link]] = {}
+        self._wanted: set[str] = set()
+        """The peers asked for since their links were last looked at."""
+
+    async def run(
+        self, hello: Hello, for_coordinators: Handlers, orders: Handlers, follower: Follower
+    ) -> Refused:
+        """Returns only if a coordinator refuses this worker."""
+        tuning, refusals = self._config.tuning.cells, asyncio.Queue[Refused]()
+        uplinks = Uplinks(replace(hello, tenancy=None), orders, follower, tuning, self._tls)
+        told = WeakSet[Link]()
+
+        def learn(link: Link, news: Planners) -> None:
+            told.add(link)
+            uplinks.learn(news)
+
+        async def greet(link: Link) -> None:
+            try:
+                reply = await link.call(hello, Planners, HELLO_TIMEOUT)
+            except Refused as refusal:
+                refusals.put_nowait(refusal)
+                return
+            if link not in told:  # or a later map has overtaken this one
+                uplinks.learn(reply)
+            self._coordinators.append(link)
+            await asyncio.shield(link.closed)
+            self._coordinators.remove(link)
+            uplinks.lose_coordinator(reply)
+
+        handlers = {**for_coordinators, Planners: learn}
+        kept = [
+            keep(each.address, handlers, self._tls, greet) for each in self._config.coordinators
+        ]
+        with closing(uplinks):
+            async with asyncio.TaskGroup() as group:
+                keeping = list(map(group.create_task, kept))
+                refusal = await refusals.get()
+                for task in keeping:
+                    task.cancel()
+        return refusal
+
+    async def ask_coordinator(self, message: object, reply: type[T], patience: float) -> T:
+        """Each in turn, until one can do it, and last those that have lately failed to.
+
+        One that is paused may still have an open link, and one that is cut off from the others
+        still answers a ping.
+        """
+        failure = Unavailable("no coordinator can be reached")
+        links = random.sample(self._coordinators, len(self._coordinators))
+        links.sort(key=self._unfit.__contains__)
+        for timeout in PING_TIMEOUTS:
+            for link in list(links):
+                try:
+                    await link.call(Ping(), type(None), timeout)
+                except Unavailable:
+                    continue
+                try:
+                    return await link.call_while_alive(message, reply, patience)
+                except Unavailable as error:
+                    self._unfit[link] = failure = error
+                    links.remove(link)
+        raise failure
+
+    async def peer(self, address: str) -> Link:
+        if address not in self._peers:
+            self._peers[address] = asyncio.create_task(self._dial_peer(address))
+        self._wanted.add(address)
+        return await asyncio.shield(self._peers[address])
+
+    async def _dial_peer(self, address: str) -> Link:
+        try:
+            link = await dial(address, {}, self._tls, PEER_DIAL)
+        except Unavailable:
+            del self._peers[address]
+            raise
+        link.closed.add_done_callback(lambda _: self._forget(address, link))
+        self._close_when_idle(address, link)
+        return link
+
+    def _close_when_idle(self, address: str, link: Link, idle: float = 0.0) -> None:
+        if link.closed.done():
+            return
+        idle = 0.0 if address in self._wanted or link.awaits_reply else idle + PEER_IDLE
+        if not idle or (idle < KEPT_IDLE and len(self._peers) <= KEPT_PEERS):
+            self._wanted.discard(address)
+            look_again = partial(self._close_when_idle, address, link, idle)
+            asyncio.get_running_loop().call_later(PEER_IDLE, look_again)
+        else:
+            self._forget(address, link)  # at once, or a caller could be handed it as it closes
+            link.close()
+
+    def _forget(self, address: str, link: Link) -> None:
+        dialled = self._peers.get(address)
+        if dialled and dialled.done() and dialled.result() is link:
+            del self._peers[address]

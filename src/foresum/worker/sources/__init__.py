@@ -1,0 +1,1 @@
+"""A worker's part in listing, watching and copying tables' files."""

@@ -1,0 +1,98 @@
+"""A worker's share in adding or refreshing a table: it lists, inspects and reads files.
+
+Someone is waiting for each of these, so they are urgent. Each folder's work has an account of its
+own in the queue, so a busy table holds up no other. Listing is in `watches`.
+
+A file is hashed whole only once for each change time, however many coordinators ask or give up.
+
+A file can crash the library that reads it. So a batch whose executor dies is inspected again file
+by file, to find the one to blame.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import closing
+from pathlib import Path
+from typing import TypeVar
+
+import pyarrow as pa
+from async_lru import alru_cache
+from msgspec.structs import replace
+
+from foresum.engine import BATCH_ROWS, Engine
+from foresum.model.errors import Crashed, OutOfMemory
+from foresum.model.unload import CloseStaging, CommitFiles, OpenStaging
+from foresum.scan.source import ChunkSource
+from foresum.tables import Findings, Hashed, HashWhole, Inspect, ReadWhole, hash_whole, inspect
+from foresum.tables.erased import TakeDigests, take_digests
+from foresum.tables.sources.mounts import CheckFolders, FindFilled, check_folders, find_filled
+from foresum.tables.sources.watching import Look
+from foresum.tables.stores import s3, storage
+from foresum.unload.committing import close_staging, commit_files, open_staging
+from foresum.wire import Handlers
+from foresum.worker.host import WorkerHost
+from foresum.worker.sources.watches import Watches
+
+T = TypeVar("T")
+
+HASHES = 1 << 14
+
+
+def handlers(host: WorkerHost) -> Handlers:
+    watches = Watches(host.name, host.data)
+
+    def run(path: str, function: Callable[..., T], *args: object) -> Awaitable[T]:
+        return host.background(function, *args, urgent_for=f"files in {path.rpartition('/')[0]}")
+
+    @alru_cache(maxsize=HASHES)
+    async def hash_once(path: str, _: tuple[int, int]) -> Hashed:
+        return await host.background(_call, hash_whole, path, host.data, urgent_for="hashing")
+
+    async def hash_now(path: str) -> Hashed:
+        with storage.blame(path):
+            status = await asyncio.to_thread((host.data / path).stat)
+        return await hash_once(path, (status.st_ino, status.st_ctime_ns))
+
+    async def inspect_all(order: Inspect, is_retry: bool = False) -> Findings:
+        try:
+            return await run(min(order.paths, default=""), _inspect, order, host.data)
+        except (Crashed, OutOfMemory) as error:
+            if is_retry:
+                return Findings([], {path: f"cannot read {path}: {error}" for path in order.paths})
+        each = [await inspect_all(replace(order, paths=[path]), True) for path in order.paths]
+        problems = {path: why for found in each for path, why in found.problems.items()}
+        return Findings([group for found in each for group in found.groups], problems)
+
+    return {
+        Look: watches.look,
+        Inspect: lambda _, order: inspect_all(order),
+        CheckFolders: lambda _, order: asyncio.to_thread(check_folders, order, host.data),
+        FindFilled: lambda _, order: asyncio.to_thread(find_filled, order, host.data),
+        TakeDigests: lambda _, order: run(order.paths[0], _call, take_digests, order, host.data),
+        OpenStaging: lambda _, order: asyncio.to_thread(open_staging, order, host.data),
+        CommitFiles: lambda _, order: asyncio.to_thread(commit_files, order, host.data),
+        CloseStaging: lambda _, order: asyncio.to_thread(close_staging, order),
+        HashWhole: lambda _, order: hash_now(order.path),
+        ReadWhole: lambda _, order: run(order.chunks[0].path, _read_whole, host.source, order),
+    }
+
+
+def _call(_: Engine, function: Callable[..., T], *args: object) -> T:
+    return function(*args)
+
+
+def _inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
+    engine.allow(folder / path for path in order.paths if not s3.is_url(path))
+    return inspect(engine, order, folder)
+
+
+def _read_whole(engine: Engine, source: ChunkSource, order: ReadWhole) -> pa.Table:
+    names = [column.name for column in order.layout.columns]
+    with source.open(engine, order.layout, order.chunks, names) as rows:
+        sql, parts, size = f"SELECT * EXCLUDE (_chunk) FROM {rows.sql}", [], 0
+        with closing(engine.stream(sql, BATCH_ROWS, **rows.tables)) as pieces:  # type: ignore[type-var]
+            for piece in pieces:
+                parts.append(piece)
+                if (size := size + piece.nbytes) > order.most_bytes:
+                    return pa.table({})
+        return pa.concat_tables(parts)

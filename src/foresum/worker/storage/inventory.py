@@ -1,0 +1,42 @@
+"""A worker's part in a purge: it removes what has no owner, and says what is on its disk.
+
+Each of those things is removed by whatever made it, when its build, job or task ends. But an
+executor may write after its job is forgotten, be killed as it writes a pack, or keep files for as
+long as it lives.
+"""
+
+import asyncio
+import shutil
+from pathlib import Path
+
+from foresum.executors import Executors
+from foresum.model.catalog.purge import DropDrafts, Inventory, TakeInventory
+from foresum.model.pieces import Lease
+from foresum.pieces import PieceStore
+from foresum.system import DRAFT, files_under
+from foresum.wire import Handlers
+from foresum.worker.storage.pieces import WorkerPieces
+
+
+def handlers(executors: Executors, pieces: WorkerPieces) -> Handlers:
+    async def take(*_: object) -> Inventory:
+        executors.clear_scratch()
+        for job in await asyncio.to_thread(pieces.store.owners, "job"):
+            pieces.leases.expire(Lease("job", job))
+        return await asyncio.to_thread(_inventory, pieces.store)
+
+    folder = pieces.store.folder
+    return {TakeInventory: take, DropDrafts: lambda _, __: asyncio.to_thread(_drop_drafts, folder)}
+
+
+def _inventory(store: PieceStore) -> Inventory:
+    """A folder that is renamed to be deleted is seen, as its new place is listed after its old."""
+    builds, jobs = store.owners("build"), store.owners("job")
+    for ended in *store.root("build").glob("ended-*"), *store.trash.glob("*"):
+        shutil.rmtree(ended, ignore_errors=True)
+    return Inventory(builds, jobs, files_under(store.folder / "spill", store.trash))
+
+
+def _drop_drafts(folder: Path) -> None:
+    for draft in folder.glob(f"packs/*{DRAFT}"):
+        draft.unlink(missing_ok=True)

@@ -103,7 +103,7 @@ class Asker:
         calls = [*users, "median(delay)", "quantile_cont(bid, 0.9)", "stddev(bid)", "avg(price)"]
         calls += ["count(DISTINCT item)", "corr(delay, bid)", "count_if(won) / count(*)"]
         calls += ["sum(cash) - sum(price)", f"count(*) / {users[0]}", "sum(9 - delay)"]
-        calls += ["count(*) / sum(count(*)) OVER ()"]
+        calls += ["count(*) / sum(count(*)) OVER ()", "count(*) - count(DISTINCT auction_id)"]
         calls = [self.pick(*calls), *self.rng.sample(_MEASURES, self.pick(0, 1, 2))]
         key = self.pick("0", "0", "device", "won", "ts::DATE", "shop", "delay // 50", "hour(ts)")
         key = self.pick(*[key] * 5, "site, device", "item")
@@ -151,6 +151,7 @@ class Asker:
 
     def _keys(self, table: str, key: str) -> str:
         rows, price = f"FROM {table} WHERE {self._where()}", self.pick("count(*)", "sum(price)")
+        price = self.pick(price, price, price, "max(price, 2)[2]")
         return self.pick(
             f"(SELECT {key}, min(ts) AS ts, max(device) AS device, {price} AS price, "
             f"max(bid) AS bid {rows} GROUP BY 1 {self.pick('', '', 'HAVING count(*) > 1')})",
@@ -161,7 +162,10 @@ class Asker:
     def _summed(self, rows: str, key: str, *more: str) -> str:
         calls = ["count(*)", f"count(DISTINCT {key})", "sum(l.price)", "avg(l.price)", "sum(l.bid)"]
         calls += ["count_if(l.price > 2) / count(*)", "count(l.price)", "max(l.ts)", *more * 2]
+        calls += [f"count(*) - count(DISTINCT {key})", "count(*) FILTER (l.device = 'tv')"]
+        calls += ["sum(CASE WHEN l.bid > 0 THEN l.price END)", "sum(3 - l.price)"]
         by = self.pick("0", "0", "l.device", "l.ts::DATE", "least(l.price, 3)", "l.bid > 0")
+        by = self.pick(*[by] * 6, "date_trunc('day', l.ts)", "date_trunc('hour', l.ts)")
         chosen = ", ".join(dict.fromkeys(self.rng.sample(calls, self.pick(1, 1, 2, 3))))
         return f"SELECT {by} AS k, {chosen} FROM {rows} GROUP BY k ORDER BY k"
 

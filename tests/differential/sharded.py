@@ -43,6 +43,7 @@ ROUTES = {
     "waves": "asking",
     "slices": "ranges of the key",
     "heavy keys": "the heavy keys and",
+    "whole periods": "periods in full",
     "cells": "cells",
     "resumed": "resumed from",
 }

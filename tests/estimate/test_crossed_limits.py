@@ -54,3 +54,14 @@ def test_a_mean_has_room_on_both_sides_in_a_group_that_digests_left_out(tmp_path
         answer, _ = next(iter(bench.dealt("shards").waves(bench.jobs["means"], seed)))
         rows = answer.cells.to_pylist()
         assert len(rows) > 2 and all(row["lo1"] + 1 < row["v1"] < row["hi1"] - 1 for row in rows)
+
+
+@pytest.mark.parametrize("call", ["sum(n)", "sum(n), count(*) + sum(n)", "count(*), avg(n)"])
+def test_batches_that_tie_by_chance_do_not_settle_a_total(call):
+    engine = Engine()
+    _, outer = sliced(engine, sql := f"SELECT {call} FROM {BY_USER('a')}")
+    columns = [np.arange(BATCHES), *[np.full(BATCHES, 3.0)] * (len(outer.names) - 1)]
+    slices = [Totals(ChunkSet([3]), pa.table(columns, outer.names))]
+    answer, _ = estimate_slices(engine, outer, {}, Request(sql), 4, slices, 0)
+    (row,) = answer.cells.to_pylist()
+    assert row["lo0"] < 0.9 * float(row["v0"])

@@ -23,7 +23,7 @@ from foresum.estimate.reach import Room
 from foresum.estimate.shards.digests import total_names
 from foresum.estimate.shards.reach import KeyReach
 from foresum.estimate.tally import Scanned, Tally, floats
-from foresum.estimate.terms import COUNT
+from foresum.estimate.terms import COUNT, ROWS
 
 FIRST_WAVE = 8
 LUCKY, LUCKY_LATER = 0.15, 0.05
@@ -118,6 +118,12 @@ class ShardTally(Tally):
         tally.tau = tally.room.taus[:, :, 0]
         return tally
 
+    def covariance(self, s: int, t: int) -> Floats:
+        """Terms that meet must keep in step, so their variances are as the batches gave them."""
+        if s == t and self.terms.is_alone(t):
+            return super().covariance(t, t)
+        return self.moments[f"cov{min(s, t)}_{max(s, t)}"]
+
     def group_tau(self, t: int) -> Floats:
         return np.asarray(self._reach[t] / self._share)
 
@@ -170,20 +176,22 @@ class ShardTally(Tally):
     def _set_moments(self, caution: Floats) -> None:
         odds, self.moments = 1 / self._share - 1, dict(self.moments)
         for (s, t), spread in self._spreads.items():
+            self.moments[f"cov{s}_{t}"] = odds * caution * spread
             if s == t:
                 self.moments |= self._sides(t, odds * self._within_reason(t, caution * spread))
-            else:
-                self.moments[f"cov{s}_{t}"] = odds * caution * spread
         self.distributions = {i: x.scaled(odds * caution) for i, x in self._distributions.items()}
 
     def _within_reason(self, t: int, spread: Floats) -> Floats:
-        """The spread is the sum of each key's square. A key adds at most its reach, and at least 1
-        to a count, so a distinct count needs no estimate. Terms that meet must keep in step."""
+        """The spread is the sum of each key's square. That is least if all rows add alike, though a
+        few batches may tie by chance. A key also adds at most its reach, so a distinct count needs
+        no estimate."""
+        total = self._totals[t]
+        is_count = self.terms.totals[t].power == COUNT
+        least = total if is_count else total**2 / self._totals[ROWS]
+        spread = np.maximum(spread, np.nan_to_num(least, posinf=0))
         if not self.terms.is_alone(t) or self._overall[t, 1]:
             return spread
-        if self.terms.totals[t].power == COUNT:
-            spread = np.maximum(spread, self._totals[t])
-        return np.asarray(np.fmin(spread, self._totals[t] * self._reach[t, 0]))
+        return np.asarray(np.fmin(spread, total * self._reach[t, 0]))
 
     def _sides(self, t: int, variance: Floats) -> dict[str, Floats]:
         total = self._totals[t]

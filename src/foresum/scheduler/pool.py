@@ -61,14 +61,16 @@ class Machine:
     is_relayed: bool = False
     cell: "Cell | None" = None
     """Its work can be delegated to this cell."""
+    name: str = field(init=False)
+    cpu: float = field(init=False)
+    """These two are copied from `hello`, as a pass over a large pool mostly waits for memory."""
 
-    @property
-    def name(self) -> str:
-        return self.hello.name
+    def __post_init__(self) -> None:
+        self.name, self.cpu = self.hello.name, self.hello.machine.cpu
 
     @property
     def speed(self) -> float:
-        return self.hello.machine.cpu * self.speed_ratio
+        return self.cpu * self.speed_ratio
 
     def is_silent(self, now: float) -> bool:
         return now > self.expected

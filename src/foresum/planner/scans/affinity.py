@@ -58,8 +58,12 @@ def _find(table: Table, machines: dict[str, Machine], found: dict[int, str]) -> 
     names, sizes = sorted(machines), (table.sizes + OPENING_BYTES).astype(np.float64)
     digests = b"".join(blake2b(name.encode(), digest_size=4).digest() for name in names)
     seeds, keys = np.frombuffer(digests, "<u4"), _mix(_mix(table.ids + np.uint32(1)))
-    speeds = np.array([machines[name].hello.machine.cpu for name in names])
+    if is_long:
+        yield
+    speeds = np.array([machines[name].cpu for name in names])
     shares, loads = ROOM * sizes.sum() * speeds / speeds.sum(), np.zeros(len(names))
+    if is_long:
+        yield
     holders = (yield from _holders(table, names)) if table.is_local else None
     owners, is_open = np.full(len(keys), -1), np.ones(len(names), np.bool_)
     for _ in range(ROUNDS):
@@ -92,7 +96,7 @@ def _find(table: Table, machines: dict[str, Machine], found: dict[int, str]) -> 
         machines,
         lambda machine: waits[machine.name],
         (lambda at: table.chunks[at].holders) if table.is_local else None,
-        speed=lambda machine: machine.hello.machine.cpu,
+        speed=lambda machine: machine.cpu,
         each_step=CHUNKS_A_STEP // 4,
     )
     for name, own in rest.assignments.items():

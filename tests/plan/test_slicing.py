@@ -15,7 +15,15 @@ from foresum.model.synopses.shards import Sharding
 from foresum.model.synopses.slices import KeySlice
 from foresum.model.table import Column
 from foresum.plan import Binder, cut, lookup_facts, tree_sql
-from foresum.plan.slicing import Amount, KeyFacts, NoSlice, cut_by_key, slice_tree
+from foresum.plan.slicing import (
+    Amount,
+    Core,
+    KeyFacts,
+    NoSlice,
+    cut_by_key,
+    edge_totals,
+    slice_tree,
+)
 from foresum.plan.slicing.series import Tracer
 from foresum.synopses.shards import dealing
 from foresum.synopses.shards.slices import rows_in
@@ -27,9 +35,9 @@ KEYS = [None, *range(7)]
 def table(seed, rows, keys, kind):
     chance = np.random.default_rng(seed)
     columns = {name: chance.integers(-2, 4, rows) for name in "gx"}
-    return pa.table(
-        {"u": pa.array(chance.choice(keys, rows), kind), "t": np.arange(rows)} | columns
-    )
+    columns = {"u": pa.array(chance.choice(keys, rows), kind), "t": np.arange(rows)} | columns
+    hours = chance.integers(0, 6 * 24, rows).astype("datetime64[h]").astype("datetime64[us]")
+    return pa.table(columns | {"seen_at": pa.array(hours, mask=np.arange(rows) % 9 == 0)})
 
 
 LARGE = {"a": table(1, 60, KEYS[:-1], pa.int64()), "b": table(2, 25, [*KEYS[::2], 6], pa.int32())}
@@ -98,6 +106,9 @@ PAIRS = "(SELECT DISTINCT u, g FROM {})".format
                 ("x < 9", "u", "<= 3"),
             ]
         ),
+        "SELECT n, count(m[8]), avg(m[1] - m[8]), sum(m[1]) FILTER (n > 7), count_if(n < 9), "
+        "sum(CASE WHEN n < 9 THEN m[2] END) "
+        "FROM (SELECT count(*) n, max(x, 8) m FROM a GROUP BY u) GROUP BY 1",
         "SELECT sum(m[1] - m[2]) FROM (SELECT max(x, 2) m FROM a GROUP BY u)",
         "SELECT sum(r), sum(l), sum(w) FROM (SELECT row_number() OVER o r, lag(x, 1, 9) OVER o l, "
         "sum(x) OVER o w FROM a WINDOW o AS (PARTITION BY u ORDER BY t))",
@@ -206,6 +217,52 @@ def test_a_key_of_a_series_is_traced_only_to_a_column_that_has_all_its_values(
     tree = Binder({name: lookup_facts(rows) for name, rows in LARGE.items()}).bind(sql)
     origin = Tracer(tree, LARGE).origin_of(tree.root.columns[0], "g0")
     assert (origin and (origin.table, origin.column, len(origin.conditions))) == expected
+
+
+@pytest.mark.parametrize(
+    ("value", "is_known"),
+    [
+        ("avg(m[1] - m[2])", True),
+        ("sum(m[1]) FILTER (n > 1)", True),
+        ("sum(CASE WHEN n > 1 THEN m[1] END)", True),
+        ("sum(CASE WHEN n > 1 THEN m[1] ELSE 5 END)", False),
+        ("sum(coalesce(m[2], 5))", False),
+        ("sum(m[1]) FILTER (m[1] > 1)", False),
+    ],
+)
+def test_an_aggregate_is_known_to_be_empty_where_the_keys_prove_it(engine, value, is_known):
+    sql = f"SELECT n, {value} FROM (SELECT count(*) n, max(x, 2) m FROM a GROUP BY u) GROUP BY 1"
+    answer = fold.answer_sql(sliced(engine, sql)[1].plan, "(SELECT unnest([1, 2]) k0, 7 a0)")
+    assert engine.query(answer)[1].to_pylist() == [None if is_known else 7, 7]
+
+
+@pytest.mark.parametrize(
+    ("day", "rows", "has_edges"),
+    [
+        ("a.seen_at::DATE", "a LEFT JOIN b USING (u)", True),
+        ("date_trunc('day', b.seen_at)", "a JOIN b USING (u)", True),
+        ("a.seen_at::DATE", "a ANTI JOIN b ON a.u = b.u AND a.seen_at < b.seen_at", True),
+        ("seen_at::DATE", "(SELECT DISTINCT u, seen_at FROM a)", True),
+        ("first::DATE", "(SELECT min(seen_at) AS first FROM a GROUP BY u)", False),
+        ("b.seen_at::DATE", "a ASOF JOIN b ON a.u = b.u AND a.t > b.t", False),
+        (
+            "seen_at::DATE",
+            "(FROM a QUALIFY row_number() OVER (PARTITION BY u ORDER BY t) = 1)",
+            False,
+        ),
+    ],
+)
+def test_the_edges_of_a_series_are_its_other_groups_whole(engine, day, rows, has_edges):
+    totals, outer = sliced(engine, sql := f"SELECT {day} AS day, count(*) FROM {rows} GROUP BY 1")
+    assert (outer.period is not None) == has_edges
+    if has_edges:
+        unit = 1 if outer.plan.keys[0].type == "DATE" else 86_400 * 10**6
+        graph = cut(edges := edge_totals(totals, outer.period, Core(unit, 3 * unit)))
+        found = engine.query(f"SELECT #2, #4 FROM ({tree_sql(edges)}) ORDER BY 1", **LARGE)
+        is_core = "coalesce(day BETWEEN '1970-01-02' AND '1970-01-04', false)"
+        wanted = engine.query(f"FROM ({sql}) WHERE NOT {is_core} ORDER BY 1", **LARGE)
+        assert found.columns == wanted.columns and len(found) > 1
+        assert any('"seen_at" IS NULL' in (f.scan.filter or "") for f in graph.fragments if f.scan)
 
 
 @pytest.mark.parametrize("kind", [pa.int32(), pa.string(), pa.dictionary(pa.int32(), pa.string())])

@@ -18,6 +18,7 @@ def _chunk(number: int) -> pa.Table:
 
     3% of the ids are null and a few are zero, and those rows are unlike the rest. One id is stuck,
     and has a million matches. One click in 2,000 has a large value. Some clicks have no impression.
+    In `seen`, one row in 300 is up to two days late, and the last day has just begun.
     """
     chance = np.random.default_rng([17, number])
     ids = 1 + number * AUCTIONS + np.arange(AUCTIONS)
@@ -32,9 +33,12 @@ def _chunk(number: int) -> pa.Table:
     is_click = np.arange(rows := len(auction)) >= shown.sum()
     value = 100 * np.where(chance.random(rows) < 5e-4, 400, 1) * chance.lognormal(0, 1, rows)
     seconds = (number + auction / AUCTIONS) * 86_400 / 5
+    late = np.where(chance.random(rows) < 1 / 300, 2 * 86_400 * chance.random(rows), 0)
+    start, seen = np.datetime64("2026-01-01", "ms"), 1.01 * seconds - late
     return pa.table(
         {
-            "ts": np.datetime64("2026-01-01", "ms") + (1000 * seconds).astype(np.int64),
+            "ts": start + (1000 * seconds).astype(np.int64),
+            "seen": start.astype("datetime64[us]") + (1e6 * seen).astype(np.int64),
             "auction_id": pa.array(ids[auction], mask=lot[auction] < 0.03),
             "is_click": is_click,
             "country": country[auction],
@@ -59,6 +63,14 @@ _QUERIES = {
     "a rate with a million matches": f"SELECT count(*), {_RATE} {_LEFT}",
     "a rate that needs most thin shards": f"SELECT {_RATE} {_LEFT} {_SOUND} AND i.country = 3",
     "click rate of each day": f"SELECT i.ts::DATE, {_RATE} {_LEFT} {_SOUND} GROUP BY 1",
+    "click rate of days with late rows": f"SELECT i.seen::DATE, count(*), {_RATE}, avg(i.price) "
+    f"{_LEFT} {_SOUND} GROUP BY 1",
+    "repeats of days with late rows": "SELECT seen::DATE, count(*) - count(DISTINCT auction_id) "
+    "FROM events GROUP BY 1",
+    "auctions of days with late rows": "SELECT day, count(*) "
+    "FROM (SELECT DISTINCT auction_id, seen::DATE AS day FROM events) GROUP BY 1",
+    "a mean that some groups lack": "SELECT n, count(*), avg(top[2]) FROM (SELECT count(*) AS n, "
+    "max(country + 1, 2) AS top FROM events GROUP BY auction_id) GROUP BY 1",
     "click rate by a lookup": f"SELECT tier, count(*), {_RATE} {_LEFT} "
     f"JOIN tiers ON team = i.country {_SOUND} GROUP BY 1",
     "clicked impressions": f"SELECT country, count(*) {_CLICKED} GROUP BY 1",

@@ -19,8 +19,9 @@ from foresum.model.synopses.shards import Shards
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.plan import Binder, TableFacts, lookup_facts, tree_sql
-from foresum.planner.composite.slices import Slice, SlicedExecution
-from foresum.planner.composite.slicing import plan_slices
+from foresum.plan.slicing import edge_totals
+from foresum.planner.slices import Slice, SlicedExecution
+from foresum.planner.slicing import plan_slices
 from foresum.scheduler import Execution, Host
 from foresum.synopses.shards.census import largest_key
 from foresum.synopses.shards.slices import rows_in
@@ -50,14 +51,15 @@ class SlicedRehearsal:
             tree, {"events": (table, synopsis)}, request, engine, lookups
         )
         self.plan = self.slices.outer.plan
-        self._heavy: pa.Table | None = None
+        self._counted: dict[Slice, pa.Table] = {}
+        """The totals of the heavy keys and of edges, which are the same for every seed."""
 
     def waves(self, seed: int) -> list[tuple[Answer, float]]:
         """Gives each answer that is published, and the share of the ranges that it rests on."""
         host, published = _Host(self._engine), list[tuple[Answer, float]]()
         shuffled = np.random.default_rng(seed).permutation(1 << self.slices.bits)
 
-        def run(wanted: Slice, then: Callable[[Answer], None]) -> Execution:
+        def run(wanted: Slice, then: Callable[[Answer | None], None]) -> Execution:
             if self._is_thin:
                 wanted = replace(wanted, ranges=ChunkSet(shuffled[[*wanted.ranges]].tolist()))
             host.due.append(lambda: then(Answer(self._totals(wanted), [], True)))
@@ -72,14 +74,19 @@ class SlicedRehearsal:
         return published
 
     def _totals(self, wanted: Slice) -> pa.Table:
-        if wanted.has_heavy and self._heavy is not None:
-            return self._heavy
-        own = self.slices.slice_of("events", wanted.ranges, wanted.has_heavy)
-        shards = own.shards(self._dealt.catalog.sharding)
-        rows = rows_in(own, pa.concat_tables(self._dealt.shards[shard] for shard in shards))
-        sql = f"WITH events AS (FROM _slice) FROM ({tree_sql(self._tree)})"
+        if wanted in self._counted:
+            return self._counted[wanted]
+        tree, period, shards = self._tree, self.slices.outer.period, self._dealt.shards
+        if wanted.core and period is not None:
+            tree, rows = edge_totals(tree, period, wanted.core) or tree, pa.concat_tables(shards)
+        else:
+            own = self.slices.slice_of("events", wanted.ranges, wanted.has_heavy)
+            numbers = own.shards(self._dealt.catalog.sharding)
+            rows = rows_in(own, pa.concat_tables(shards[number] for number in numbers))
+        sql = f"WITH events AS (FROM _slice) FROM ({tree_sql(tree)})"
         totals = self._engine.query(sql, _slice=rows, **self._lookups)
-        self._heavy = totals if wanted.has_heavy else self._heavy
+        if wanted.has_heavy or wanted.core:
+            self._counted[wanted] = totals
         return totals
 
 

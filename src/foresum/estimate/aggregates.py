@@ -86,7 +86,8 @@ class Aggregates:
         if not (tally.terms.of[i] or i in tally.drawn):
             return ranges.outward(x, least)
         if pa.types.is_floating(column.type) and i not in tally.distributions:
-            least = np.where(x.is_settled & tally.domain.is_open, 0, least)  # added in any order
+            may_differ = tally.domain.is_open | tally.is_rounded  # as if added in any order
+            least = np.where(x.is_settled & may_differ, 0, least)
         wider = ranges.outward(x, least, CANCELLATION)
         is_same = ~((wider.low < x.low) | (wider.high > x.high))
         return replace(wider, is_settled=x.is_settled & is_same)

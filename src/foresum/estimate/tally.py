@@ -30,6 +30,8 @@ class Scanned(NamedTuple):
     state: pa.Table
     is_closed: bool = False
     """Whether these are the only groups wanted."""
+    is_rounded: bool = False
+    """Whether its sums and means were worked out in doubles, and not as the exact answer's are."""
 
 
 class Rest(NamedTuple):
@@ -79,7 +81,7 @@ class Tally:
         self.plan, self.terms, self.room = plan, terms_of(plan), room
         self.tau: Floats = room.taus.max(axis=2, initial=0)
         """Term × side."""
-        self.exact = scanned.groups
+        self.is_rounded, self.exact = scanned.is_rounded, scanned.groups
         """By group, without the last place: its keys, and its aggregates over scanned chunks."""
         self.cells = np.flatnonzero(counts)
         self.group_of_cell: Places = np.zeros(len(self.cells), np.intp)

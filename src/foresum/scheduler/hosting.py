@@ -5,6 +5,7 @@ An `Error` that is raised in any of its methods or its task sets' hooks fails th
 """
 
 from collections.abc import Callable
+from math import inf
 from typing import Protocol, TypeVar
 
 from foresum.model.snapshot import Manifest
@@ -26,6 +27,22 @@ class Execution(Protocol):
 
     def progress(self) -> str:
         """Why the job waits or how far it has got, for its message."""
+
+
+class Replanned:
+    """An execution that plans as it goes, and runs one other at a time."""
+
+    _running: Execution | None = None
+
+    def step(self, now: float) -> float:
+        return self._running.step(now) if self._running else inf
+
+    def lose(self, machine: Machine, now: float) -> None:
+        if self._running:
+            self._running.lose(machine, now)
+
+    def progress(self) -> str:
+        return self._running.progress() if self._running else ""
 
 
 class Host(Protocol):

@@ -18,6 +18,7 @@ import pyarrow.compute as pc
 from cachetools import LRUCache
 from msgspec.structs import replace
 
+from foresum.coordinator.planners.edges import EdgeExecution
 from foresum.coordinator.planners.pivoting import PivotExecution
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.config import Config
@@ -44,6 +45,7 @@ from foresum.planner.composite.scripts import attempt
 from foresum.planner.composite.slices import (
     Slice,
     SlicedExecution,
+    are_edges_cheap,
     first_share_for,
     is_never_early,
     is_worth_slicing,
@@ -118,6 +120,23 @@ def _thin(
             reads = (replace(read, chunks=read.chunks & wanted) for read in plan.thin[fragment])
             found[fragment] = [s for r in reads if (s := _sharded(job, r, by_version[version]))]
     return found
+
+
+def _run_edges(
+    host: Host,
+    job: Job,
+    tables: list[PinnedTable],
+    most: int,
+    whole: dict[int, TableScan] | None,
+    then: Callable[[Answer | None], None],
+    prepared: PreparedGraph,
+) -> Execution | None:
+    """`whole` has the exact answer's scans. A replay has none, and reads files at any cost."""
+    scans = _scans(job, prepared if whole else prepared._replace(sharded={}), tables)
+    if whole and not are_edges_cheap(scans, whole):
+        then(None)
+        return None
+    return FragmentExecution(host.dispatcher, prepared.graph, scans, job.lookups, most, then)
 
 
 def _asking_for_thin(
@@ -295,7 +314,10 @@ class GraphJobs:
                     job.unloads,
                 )
 
-            def sliced(wanted: Slice, then: Callable[[Answer], None]) -> Execution:
+            def sliced(wanted: Slice, then: Callable[[Answer | None], None]) -> Execution:
+                if wanted.core:
+                    run = partial(_run_edges, host, job, tables, most, None if replay else scans)
+                    return EdgeExecution(host, question, wanted.core, partial(run, then))
                 own = wanted.of_scans(plan, wholes, thin)
                 return FragmentExecution(host.dispatcher, plan.graph, own, job.lookups, most, then)
 

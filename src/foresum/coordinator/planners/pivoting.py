@@ -1,17 +1,16 @@
 """Running a query whose graph can be planned only once a PIVOT's values have been found."""
 
 from collections.abc import Callable
-from math import inf
 
 from foresum.model.errors import QueryError
 from foresum.model.snapshot import Answer
 from foresum.planner.composite.graphs import PreparedGraph, prepare_graph
 from foresum.scheduler import Execution, Host
-from foresum.scheduler.pool import Machine
+from foresum.scheduler.hosting import Replanned
 from foresum.sql.syntax.pivot import Values
 
 
-class PivotExecution:
+class PivotExecution(Replanned):
     def __init__(
         self,
         host: Host,
@@ -23,17 +22,7 @@ class PivotExecution:
         """`question` has the arguments of `prepare_graph` that come before the values."""
         self._host, self._question, self._known = host, question, list[Values]()
         self._run_list, self._run_query = run_list, run_query
-        self._running: Execution | None = run_list(first, self._take)
-
-    def step(self, now: float) -> float:
-        return self._running.step(now) if self._running else inf
-
-    def lose(self, machine: Machine, now: float) -> None:
-        if self._running:
-            self._running.lose(machine, now)
-
-    def progress(self) -> str:
-        return self._running.progress() if self._running else ""
+        self._running = run_list(first, self._take)
 
     def _take(self, answer: Answer) -> None:
         if answer.pages:

@@ -5,6 +5,7 @@ shard for each batch of each range. The estimator of shards then serves as it is
 """
 
 from collections.abc import Iterable
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -15,7 +16,7 @@ from msgspec.structs import replace
 from foresum.engine import Engine
 from foresum.estimate.shards.digests import totals_digest
 from foresum.estimate.shards.estimator import ShardEstimator
-from foresum.estimate.tally import floats
+from foresum.estimate.tally import Scanned, floats
 from foresum.fold import empty
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
@@ -23,9 +24,11 @@ from foresum.model.snapshot import Answer, Run
 from foresum.model.synopses.shards import Extent, Facts, Sharding, Shards, Span, tabulate
 from foresum.model.table import Chunk, Column, Layout, Table
 from foresum.model.units import units_of
-from foresum.plan.slicing import BATCH_BITS, Outer
+from foresum.plan.slicing import BATCH_BITS, Core, Outer
 
 BATCHES = 1 << BATCH_BITS
+SMALL_PERIOD = 0.5
+"""A period at either end of a series is an edge if it has under this share of the usual rows."""
 
 
 class Totals(NamedTuple):
@@ -35,6 +38,8 @@ class Totals(NamedTuple):
     rows: pa.Table
     has_heavy: bool = False
     """Whether it also covers the null and heavy keys. Its ranges are then no sample."""
+    core: Core | None = None
+    """With this it has no ranges, but the whole of each group that is outside these periods."""
 
 
 class Ends(NamedTuple):
@@ -46,6 +51,14 @@ class Ends(NamedTuple):
     has_nulls: bool
 
 
+class Outlook(NamedTuple):
+    answer: Answer
+    more: int
+    """So many more ranges would make it ready. Zero says that none would, or that none need to."""
+    core: Core | None = None
+    """The periods outside this must be counted as well."""
+
+
 def estimate_slices(
     engine: Engine,
     outer: Outer,
@@ -54,32 +67,83 @@ def estimate_slices(
     bits: int,
     slices: list[Totals],
     unread: int,
-) -> tuple[Answer, int]:
-    """Gives the answer, and how many more of the `2**bits` ranges would make it ready, or 0.
+) -> Outlook:
+    """The hash has `2**bits` ranges. So many keys are `unread`, in any range."""
+    estimate = partial(_estimate, engine, outer, ends, request, bits, unread)
+    named = [each._replace(rows=each.rows.rename_columns(outer.names)) for each in slices]
+    found, period = estimate(named), outer.period
+    is_open = outer.plan.is_series and not found.answer.ready and not any(x.core for x in slices)
+    if period is None or not is_open:
+        return found
+    core = _core_of(pa.concat_tables(each.rows for each in named if not each.has_heavy), period)
+    if not (core and core.fits(outer.plan.keys[period].type)):
+        return found
+    # This trial takes the edges for empty, so it must not be shown.
+    trial = estimate([*named, Totals(ChunkSet(), named[0].rows[:0], core=core)])
+    is_cheaper = not found.more or found.more > 2 * trial.more + sum(len(x.ranges) for x in slices)
+    if (trial.answer.ready or trial.more) and is_cheaper:
+        return Outlook(found.answer, trial.more, core)
+    return found
 
-    So many keys are `unread`, in any range.
-    """
-    heavy = [each.rows.rename_columns(outer.names) for each in slices if each.has_heavy]
-    table, catalog = _stand_ins(outer, ends, bits, heavy)
+
+def _core_of(rows: pa.Table, period: int) -> Core | None:
+    """Every row of a series is shown, so to count some in full can only spare it a miss."""
+    times = _periods(rows, period)
+    values, places = np.unique(times.drop_null(), return_inverse=True)
+    if not len(values):
+        return None
+    sizes = np.bincount(places, rows["_rows"].filter(times.is_valid()))
+    large = values[sizes >= SMALL_PERIOD * np.median(sizes)]
+    return Core(int(large[0]), int(large[-1]))
+
+
+def _periods(rows: pa.Table, period: int) -> pa.ChunkedArray:
+    return rows[f"k{period}"].cast(f"int{rows[f'k{period}'].type.bit_width}").cast(pa.int64())
+
+
+def _estimate(
+    engine: Engine,
+    outer: Outer,
+    ends: dict[str, Ends],
+    request: Request,
+    bits: int,
+    unread: int,
+    slices: list[Totals],
+) -> Outlook:
+    table, catalog = _stand_ins(outer, ends, bits, [x.rows for x in slices if x.has_heavy])
+    plan, period, edges = outer.plan, outer.period, next((x for x in slices if x.core), None)
     digests, first = [], ChunkSet()
-    for ranges, rows, has_heavy in slices:
-        named = rows.rename_columns(outer.names)
+    for ranges, rows, has_heavy, _ in (each for each in slices if each is not edges):
+        if edges and edges.core and period is not None:
+            low, high, times = *edges.core, _periods(rows, period)
+            rows = rows.filter(pc.and_(pc.greater_equal(times, low), pc.less_equal(times, high)))
         first |= ChunkSet(_shards(ranges, range(BATCHES)) if has_heavy else ())
         for batch in range(BATCHES):
-            groups = named.filter(pc.equal(named["_batch"], batch))
-            digests.append(
-                Run(units_of(_shards(ranges, [batch])), totals_digest(outer.plan, groups))
-            )
-    plan = outer.plan
+            groups = rows.filter(pc.equal(rows["_batch"], batch))
+            digests.append(Run(units_of(_shards(ranges, [batch])), totals_digest(plan, groups)))
+    if edges and edges.core and period is not None:
+        key = plan.keys[period]
+        start, end = edges.core.bounds(key.type)
+        tests = plan.filter, f"({key.sql} >= {start.sql})", f"({key.sql} <= {end.sql})"
+        plan = replace(plan, filter=" AND ".join(filter(None, tests)))
     if plan.is_series and outer.groups_sql:
-        seen = pa.concat_tables(each.rows for each in slices).rename_columns(outer.names)
+        seen = pa.concat_tables(each.rows for each in slices)
         sql = f"SELECT count(*) = ({outer.groups_sql}) FROM (SELECT DISTINCT k0 FROM seen)"
         if engine.query(sql, seen=seen)[0][0].as_py():  # no row of the series is missing
             plan, request = replace(plan, is_series=False), replace(request, headline="all")
-    asked = engine, plan, request, table, None
-    estimator = ShardEstimator(*asked, {}, catalog, table.everything)
+    estimator = _Estimator(engine, plan, request, table, None, {}, catalog, table.everything)
+    estimator.edges = edges.rows.drop_columns("_batch") if edges else None
     estimate, forecast = estimator.estimate(empty(engine, outer.plan), digests, first, unread)
-    return estimate.answer, -(-forecast.shards // BATCHES)
+    return Outlook(estimate.answer, -(-forecast.shards // BATCHES))
+
+
+class _Estimator(ShardEstimator):
+    edges: pa.Table | None = None
+    """These groups have been counted in full, and the plan's filter keeps the sample from them."""
+
+    def _exact_part(self, run: Run) -> Scanned:
+        none = super()._exact_part(run)
+        return none if self.edges is None else none._replace(groups=self.edges, is_rounded=True)
 
 
 def _shards(ranges: ChunkSet, batches: Iterable[int]) -> list[int]:

@@ -86,7 +86,7 @@ class ShardTally(Tally):
             expected = sizes * self._totals[t][self._group] / self._frame
             residuals.append((own - expected) / np.sqrt(np.maximum(sizes, 1)))
             if sample.unread_keys:
-                self._slacks[t] = sample.unread_keys * self._reach[t, 0] / 2
+                self._slacks[t] = sample.unread_keys * self._reach[t, 0] / 2 * self.domain.is_open
                 self.known[t] += self._slacks[t]
             if has_ids:
                 self._add_ids(t, heavy, self._cut(cuts, f"heavy{t}")[0], sample.heavy_ids)

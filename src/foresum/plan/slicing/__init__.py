@@ -5,16 +5,19 @@ the outer aggregation on its own. A range of the key's hash is then a sample. `l
 key and the most that one key can add, with the help of `amounts`. `totals` rewrites the query to
 give totals by batch of keys, and describes the outer aggregation as a `Plan` for the estimator.
 `series` finds which groups there can be, and `fragments` cuts the totals for the workers.
+`absence` finds the groups in which an aggregate is empty, and `edges` counts a series' small ends.
 """
 
 from foresum.plan.slicing.amounts import Amount
+from foresum.plan.slicing.edges import Core, edge_totals
 from foresum.plan.slicing.fragments import can_cut_by_key, cut_by_key
 from foresum.plan.slicing.locality import KeyFacts, NoSlice, Unbounded, WrongKey
-from foresum.plan.slicing.totals import BATCH_BITS, Outer, goes_by, slice_tree
+from foresum.plan.slicing.totals import BATCH_BITS, Outer, goes_by, measures_by, slice_tree
 
 __all__ = [
     "BATCH_BITS",
     "Amount",
+    "Core",
     "KeyFacts",
     "NoSlice",
     "Outer",
@@ -22,6 +25,8 @@ __all__ = [
     "WrongKey",
     "can_cut_by_key",
     "cut_by_key",
+    "edge_totals",
     "goes_by",
+    "measures_by",
     "slice_tree",
 ]

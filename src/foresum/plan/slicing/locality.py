@@ -1,6 +1,6 @@
 """Whether an operator's rows for a key follow from that key's rows alone, and how many they are."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from math import inf, prod
 from typing import NamedTuple
@@ -36,6 +36,9 @@ from foresum.plan.tree import (
 
 class NoSlice(Exception):
     """The query has no early answer. The message says why, as a clause."""
+
+    measures: Sequence[int] = ()
+    """The places of the outputs that it would estimate, if its tables had other synopses."""
 
 
 class WrongKey(NoSlice):

@@ -21,7 +21,9 @@ from foresum.plan.expressions import (
     only_if,
     values_of,
 )
+from foresum.plan.slicing.absence import empty_where
 from foresum.plan.slicing.amounts import Amount
+from foresum.plan.slicing.edges import UNITS, Core, edge_totals
 from foresum.plan.slicing.locality import Ask, KeyFacts, Local, Localizer, NoSlice, Unbounded
 from foresum.plan.slicing.series import Origin, Tracer, is_series
 from foresum.plan.tree import (
@@ -64,6 +66,8 @@ class Outer(NamedTuple):
     """A series has a further column for each key whose values the summaries can list."""
     groups_sql: str
     """Or it may have this query, which gives the most groups that there can be."""
+    period: int | None = None
+    """The place of a series' key whose first and last values `edge_totals` can count."""
 
 
 class _Measure(NamedTuple):
@@ -89,13 +93,21 @@ def goes_by(tree: Tree, keys: Mapping[str, str]) -> bool:
 
     It says whether the query only counts them, as `Outer.counts_keys` does.
     """
-    blind = _Reader(
-        Localizer(tree, {table: KeyFacts(key, has_nulls=False) for table, key in keys.items()})
-    )
-    blind.values(tree.root)
+    (blind := _blind_reader(tree, keys)).values(tree.root)
     if not (measures := [x for arm in blind.arms for x in arm.measures.values()]):
         raise NoSlice("the query lists values, and aggregates nothing")
     return all(x.rows == 1 and 0 <= x.amount.low <= x.amount.high <= 1 for x in measures)
+
+
+def measures_by(tree: Tree, keys: Mapping[str, str]) -> list[int]:
+    """Gives the places of the outputs that slices of these keys would estimate."""
+    values = (blind := _blind_reader(tree, keys)).values(tree.root)
+    return [i for i, x in enumerate(tree.root.columns) if blind.is_measure(values[x])]
+
+
+def _blind_reader(tree: Tree, keys: Mapping[str, str]) -> "_Reader":
+    facts = {table: KeyFacts(key, has_nulls=False) for table, key in keys.items()}
+    return _Reader(Localizer(tree, facts))
 
 
 def slice_tree(
@@ -154,7 +166,10 @@ def slice_tree(
     ctes = tree.ctes | {number: local.rel for number, local in localizer.ctes.items()}
     totals, most = _totals(replace(tree, ctes=ctes), arms, is_distinct)
     names = [column.name for column in totals.columns]
-    return totals, Outer(names, most, plan, amounts, key_rows, counts_keys, origins, groups_sql)
+    outer = Outer(names, most, plan, amounts, key_rows, counts_keys, origins, groups_sql)
+    times = (i for i, (name, x) in enumerate(keys.items()) if name in origins and x.type in UNITS)
+    periods = (i for i in times if edge_totals(totals, i, Core(0, 0)))
+    return totals, outer._replace(period=next(periods, None))
 
 
 class _Reader:
@@ -247,9 +262,14 @@ class _Reader:
             raise NoSlice("it has a group for each key")
         self.arms.append(_Arm(rows, rel.keys, measures))
         values = {key: Expr(f"k{i}", key.type) for i, key in enumerate(rel.keys)}
-        return values | {
-            c: Expr(f"a{i}", c.type, name="aggregate") for i, c in enumerate(rel.calls, first)
-        }
+        for i, (column, call) in enumerate(rel.calls.items(), first):
+            value = Expr(f"a{i}", column.type, name="aggregate")
+            if call.name != "count_if" and (is_empty := empty_where(rel, call)):
+                none = "0" if call.name.startswith("count") else "NULL"
+                form = f"(CASE WHEN {{}} THEN {none} ELSE {{}} END)"
+                value = Expr(form, column.type, (is_empty.given(values), value), "CASE")
+            values[column] = value
+        return values
 
 
 def _is_product(rel: Rel) -> bool:

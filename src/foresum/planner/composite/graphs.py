@@ -21,9 +21,11 @@ from foresum.model.snapshot import Answer, ChunkStates, Manifest, StageSnapshot
 from foresum.model.sql.types import INTEGERS
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.plan import Binder, TableFacts, Tree, lookup_facts, plan_tree
+from foresum.model.types import INTEGERS
+from foresum.model.versions import reusable
+from foresum.plan import Binder, TableFacts, Tree, cut, lookup_facts, plan_tree
 from foresum.plan.leaf.compiler import check_targets
-from foresum.plan.slicing import NoSlice
+from foresum.plan.slicing import Core, NoSlice, edge_totals
 from foresum.plan.staging.cutter import blank
 from foresum.planner.composite.scripts import UNKNOWN_COLUMNS, Question, headline_of, reads_of
 from foresum.planner.composite.slicing import SlicePlan, plan_slices
@@ -93,11 +95,7 @@ def prepare_graph(
 ) -> PreparedGraph:
     """Plan the query, and prune each scan. Raises `QueryError` if the query is refused."""
     by_name = {each.table.name: each for each in tables}
-    facts = {name: lookup_facts(rows) for name, rows in lookups.items()}
-    facts |= {name: _facts(job, each) for name, each in by_name.items()}
-    tree = Binder(facts, job.request.time_zone, job.submitted).bind(
-        job.request.sql, job.request.params, pivots
-    )
+    tree = _bound(job, by_name, lookups, pivots)
     graph = plan_tree(job.request, tree, is_unloaded=bool(job.unloads))
     if not tree.lists_values:
         check_targets(job.request, [column.name for column in graph.columns])
@@ -107,21 +105,54 @@ def prepare_graph(
     reads = reads_of(engine, Question.of(job, (each.table for each in tables), lookups))
     is_pivoted = tree.lists_values or pivots
     slices = (
-        "it has a PIVOT with no list"
+        NoSlice("it has a PIVOT with no list")
         if is_pivoted
         else _slices(engine, job, tree, by_name, lookups)
     )
-    outputs = () if isinstance(slices, str) else slices.outer.plan.outputs
-    measures = [i for i, output in enumerate(outputs) if output.is_measure]
+    if isinstance(slices, NoSlice):
+        measures = list(slices.measures)
+    else:
+        measures = [i for i, output in enumerate(slices.outer.plan.outputs) if output.is_measure]
     outline = Outline([c.name for c in graph.columns], measures, blank(engine, graph.columns))
 
     def prepared(graph: FragmentGraph) -> PreparedGraph:
         scans, sharded = _scans(engine, graph, by_name, floors)
         return PreparedGraph(graph, scans, reads, outline, sharded)
 
-    if isinstance(slices, str):
-        return prepared(graph)._replace(no_slices=slices, lists_values=tree.lists_values)
+    if isinstance(slices, NoSlice):
+        return prepared(graph)._replace(no_slices=str(slices), lists_values=tree.lists_values)
     return prepared(graph)._replace(slices=(slices, prepared(slices.graph)))
+
+
+def prepare_edges(
+    engine: Engine,
+    job: Job,
+    tables: Sequence[PinnedTable],
+    lookups: dict[str, pa.Table],
+    floors: Floors,
+    core: Core,
+) -> PreparedGraph:
+    """Plan the totals of a sliced series' periods that are outside the core."""
+    by_name, zone = {each.table.name: each for each in tables}, job.request.time_zone
+    tree, own = _bound(job, by_name, lookups), {name: each[1:] for name, each in by_name.items()}
+    engine.use_time_zone(zone)
+    totals, plan = plan_slices(tree, own, job.request, engine, lookups)
+    edges = None if plan.outer.period is None else edge_totals(totals, plan.outer.period, core)
+    assert edges
+    scans, sharded = _scans(engine, graph := cut(edges, zone), by_name, floors)
+    return PreparedGraph(graph, scans, {}, Outline([], [], pa.table({})), sharded)
+
+
+def _bound(
+    job: Job,
+    by_name: Mapping[str, PinnedTable],
+    lookups: dict[str, pa.Table],
+    pivots: Sequence[Values] = (),
+) -> Tree:
+    facts = {name: lookup_facts(rows) for name, rows in lookups.items()}
+    facts |= {name: _facts(job, each) for name, each in by_name.items()}
+    binder = Binder(facts, job.request.time_zone, job.submitted)
+    return binder.bind(job.request.sql, job.request.params, pivots)
 
 
 def _slices(
@@ -130,15 +161,15 @@ def _slices(
     tree: Tree,
     by_name: Mapping[str, PinnedTable],
     lookups: dict[str, pa.Table],
-) -> SlicePlan | str:
+) -> SlicePlan | NoSlice:
     """How the job is to be estimated, or why it is not."""
     request, tables = job.request, {name: each[1:] for name, each in by_name.items()}
     if job.unloads or job.makes:
-        return "only its exact answer is wanted"
+        return NoSlice("only its exact answer is wanted")
     try:
         return plan_slices(tree, tables, request, engine, lookups)[1]
     except NoSlice as refusal:
-        return str(refusal)
+        return refusal
 
 
 def _scans(

@@ -2,7 +2,8 @@
 
 The first slice is a few ranges of the key's hash, drawn at random. Its estimate tells how many more
 are needed. Unless the query only counts keys, the heavy keys are then counted too, and nothing is
-published before they are in. A slice that gives too many groups only ends the early part.
+published before they are in. A series may have its first and last periods counted in full. A
+slice that gives too many groups only ends the early part.
 """
 
 import random
@@ -17,7 +18,8 @@ import numpy as np
 import pyarrow.compute as pc
 from msgspec import DecodeError, Struct
 
-from foresum.estimate.shards.slices import Totals, estimate_slices
+from foresum.estimate.shards.slices import Outlook, Totals, estimate_slices
+from foresum.estimate.terms import aggregates_in
 from foresum.model.codec import ChunkSet, decode
 from foresum.model.errors import QueryError
 from foresum.model.job import Request
@@ -26,7 +28,8 @@ from foresum.model.snapshot import Answer
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.model.tuning import PlannerTuning
-from foresum.planner.composite.slicing import SlicePlan
+from foresum.plan.slicing import Core
+from foresum.planner.slicing import SlicePlan
 from foresum.scheduler import Dispatcher, Execution, Host
 from foresum.scheduler.fragments import ShardedChunks, TableScan
 from foresum.scheduler.pool import Machine
@@ -44,6 +47,11 @@ share a heavy key's mark."""
 MOST_SHARE, MOST_LATER = 0.15, 0.75
 """The exact answer reads every slice again, so a job has a second only if this share of the keys
 should do. It then seldom gives up, or the runs that were ready would be just the lucky ones."""
+SPARE = 1.75
+"""A forecast has a margin, and takes the unluckiest variance of many rows to last. So a job reads
+all the ranges that are left if it is forecast to need up to so many times as many."""
+MOST_EDGES = 1 / 3
+"""A series' edges are counted only if the chunks that may hold them have this share of the rows."""
 
 
 class Slice(Struct, frozen=True):
@@ -51,6 +59,8 @@ class Slice(Struct, frozen=True):
 
     ranges: ChunkSet
     has_heavy: bool = False
+    core: Core | None = None
+    """With this it has no ranges, but every key's rows in the periods outside the core."""
 
     def of_scans(
         self,
@@ -76,13 +86,26 @@ def slices_in(basis: bytes, plan: SlicePlan | None) -> list[Slice]:
     """Raises `QueryError` unless the basis is one that a job with this plan could have."""
     with suppress(DecodeError, ValueError):
         slices = decode(basis, list[Slice])
-        drawn = [each.ranges for each in slices if not each.has_heavy]
-        if plan and drawn and all(drawn) and len(slices) <= MOST_WAVES + 1:
+        drawn = [each.ranges for each in slices if not (each.has_heavy or each.core)]
+        edges = [each for each in slices if each.core]
+        if plan and drawn and all(drawn) and len(slices) <= MOST_WAVES + 2 and _fit(edges, plan):
             ranges = ChunkSet().union(*(each.ranges for each in slices))
             is_disjoint = sum(len(each.ranges) for each in slices) == len(ranges)
             if is_disjoint and ranges.max() < 2**plan.bits:
                 return slices
     raise QueryError("bad request: the job has no such slices")
+
+
+def _fit(edges: list[Slice], plan: SlicePlan) -> bool:
+    if not edges or (period := plan.outer.period) is None:
+        return not edges
+    core, kind = edges[0].core, plan.outer.plan.keys[period].type
+    return bool(core and core.fits(kind) and edges == [Slice(ChunkSet(), core=core)])
+
+
+def are_edges_cheap(edges: Mapping[int, TableScan], whole: Mapping[int, TableScan]) -> bool:
+    few, every = (sum(c.size for s in scans.values() for c in s.chunks) for scans in (edges, whole))
+    return few <= MOST_EDGES * every
 
 
 def is_worth_slicing(dispatcher: Dispatcher, scans: Mapping[int, TableScan]) -> bool:
@@ -91,8 +114,17 @@ def is_worth_slicing(dispatcher: Dispatcher, scans: Mapping[int, TableScan]) -> 
 
 
 def is_never_early(plan: Plan) -> bool:
-    """Whether a stage aggregates its groups again, or counts ids by the dates of a lookup."""
-    return plan.outer is not None or bool(plan.joins and plan.is_series and plan.counts_distinct)
+    """Whether a stage aggregates its groups again, or counts ids by the dates of a lookup.
+
+    Or it counts repeats, as rows less ids. The stage would take those from unrelated samples.
+    """
+
+    def has_repeats(sql: str) -> bool:
+        own = {plan.aggregates[i].function for i in aggregates_in(sql, len(plan.aggregates))}
+        return " - " in sql and own == {"count", "count_distinct"}
+
+    is_dated = bool(plan.joins and plan.is_series and plan.counts_distinct)
+    return plan.outer is not None or is_dated or any(has_repeats(x.sql) for x in plan.outputs)
 
 
 def may_be_sliced(
@@ -149,14 +181,17 @@ class SlicedExecution:
         plan: SlicePlan,
         request: Request,
         seed: str | int,
-        run_slice: Callable[[Slice, Callable[[Answer], None]], Execution],
+        run_slice: Callable[[Slice, Callable[[Answer | None], None]], Execution],
         publish: Callable[[Answer, list[Slice]], None],
         run_all: Callable[[], Execution] | None,
         replay: list[Slice] | None = None,
         first_share: float = 1 / 64,
         arrange: Callable[[list[int]], list[int]] = list,
     ) -> None:
-        """With `replay`, it publishes the estimate from just those slices, and has no `run_all`."""
+        """With `replay`, it publishes the estimate from just those slices, and has no `run_all`.
+
+        `run_slice` gives None for edges that would cost too much.
+        """
         self._host, self._plan, self._request = host, plan, request
         self._run_slice, self._publish, self._run_all = run_slice, publish, run_all
         self._running: dict[Slice | None, Execution] = {}
@@ -190,15 +225,20 @@ class SlicedExecution:
     def _begin(self, slices: list[Slice]) -> None:
         for each in slices:
             share = f"{len(each.ranges)} of {1 << self._plan.bits} ranges of the key"
-            self._host.dispatcher.note(f"counting {'the heavy keys and ' * each.has_heavy}{share}")
+            what = f"{'the heavy keys and ' * each.has_heavy}{share}"
+            what = "the first and last periods in full" if each.core else what
+            self._host.dispatcher.note(f"counting {what}")
             self._totals[each] = None
             self._running[each] = self._run_slice(each, partial(self._take, each))
 
-    def _take(self, done: Slice, answer: Answer) -> None:
-        plan = self._plan
+    def _take(self, done: Slice, answer: Answer | None) -> None:
         del self._running[done]
-        if not answer.pages and len(answer.cells) < plan.outer.most_rows:
-            self._totals[done] = Totals(done.ranges, answer.cells, done.has_heavy)
+        if answer is None:
+            del self._totals[done]
+            self._plan = self._plan._replace(outer=self._plan.outer._replace(period=None))
+        elif not answer.pages and len(answer.cells) < self._plan.outer.most_rows:
+            self._totals[done] = Totals(done.ranges, answer.cells, done.has_heavy, done.core)
+        plan = self._plan
         if self._running:
             return
         if None in self._totals.values():
@@ -208,17 +248,22 @@ class SlicedExecution:
         args = plan.outer, plan.ends, self._request, plan.bits, list(self._totals.values()), unread
         self._host.call("estimating", estimate_slices, args, self._go_on)
 
-    def _go_on(self, found: tuple[Answer, int]) -> None:
-        (answer, more), slices = found, list(self._totals)
+    def _go_on(self, found: Outlook) -> None:
+        (answer, more, core), slices = found, list(self._totals)
         lacks_heavy = self._plan.needs_heavy and not any(each.has_heavy for each in slices)
         if not lacks_heavy:
             self._publish(answer, slices)
-        waves = sum(not each.has_heavy for each in slices)
+        waves = sum(not (each.has_heavy or each.core) for each in slices)
+        drawn = sum(len(each.ranges) for each in slices if not each.has_heavy)
+        if drawn + more <= SPARE * (drawn + len(self._unread)):
+            more = min(more, len(self._unread) or more)
         can_go_on = 0 < more <= len(self._unread) and waves < MOST_WAVES
         can_go_on &= waves > 1 or len(slices[0].ranges) + more <= MOST_SHARE * 2**self._plan.bits
-        if self._run_all and (lacks_heavy if answer.ready else can_go_on):
-            heavy = [Slice(self._plan.first, True)] * lacks_heavy
-            self._begin(heavy if answer.ready else [*heavy, self._draw(more)])
+        whole = [Slice(self._plan.first, True)] * lacks_heavy
+        whole += [Slice(ChunkSet(), core=core)] if core else []
+        has_enough = answer.ready or (core and not more)
+        if self._run_all and (whole if has_enough else can_go_on):
+            self._begin(whole if has_enough else [*whole, self._draw(more)])
         else:
             self._end("it is ready" if answer.ready else f"no slice would do: {answer.waiting_on}")
 

@@ -37,6 +37,7 @@ from foresum.plan.slicing import (
     can_cut_by_key,
     cut_by_key,
     goes_by,
+    measures_by,
     slice_tree,
 )
 from foresum.plan.tree import Scan
@@ -122,7 +123,9 @@ def plan_slices(
                 refusals.append(refusal if len(dealt) == len(keyed) else NoSlice(UNSTORED))
             except NoSlice as refusal:
                 refusals.append(refusal)
-    raise refusals[-1] if refusals else NoSlice(UNSTORED)
+    last = refusals[-1] if refusals else NoSlice(UNSTORED)
+    last.measures = measures_by(tree, keys)
+    raise last
 
 
 def _keys_of(tree: Tree, tables: Tables) -> Iterator[dict[str, str]]:

@@ -20,8 +20,8 @@ from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.plan import Binder, TableFacts, lookup_facts, tree_sql
 from foresum.plan.slicing import edge_totals
-from foresum.planner.slices import Slice, SlicedExecution
-from foresum.planner.slicing import plan_slices
+from foresum.planner.composite.slices import Slice, SlicedExecution
+from foresum.planner.composite.slicing import plan_slices
 from foresum.scheduler import Execution, Host
 from foresum.synopses.shards.census import largest_key
 from foresum.synopses.shards.slices import rows_in

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from foresum.plan.slicing import Core
-from foresum.planner.graphs import PreparedGraph, prepare_edges
+from foresum.planner.composite.graphs import PreparedGraph, prepare_edges
 from foresum.scheduler import Execution, Host
 from foresum.scheduler.hosting import Replanned
 

@@ -21,8 +21,6 @@ from foresum.model.snapshot import Answer, ChunkStates, Manifest, StageSnapshot
 from foresum.model.sql.types import INTEGERS
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.model.types import INTEGERS
-from foresum.model.versions import reusable
 from foresum.plan import Binder, TableFacts, Tree, cut, lookup_facts, plan_tree
 from foresum.plan.leaf.compiler import check_targets
 from foresum.plan.slicing import Core, NoSlice, edge_totals

@@ -52,6 +52,38 @@ Seven are ready in a third of their exact time, where the aim was 12. All 30 exa
 | Two joins of totals | Rollups | They are exact in under 0.2 s. |
 | Daily delivery; opt-outs; reach and frequency; spend without bots | One table's samples | 0.59, 1.2; 0.72, 0.72; 5.9, 5.9; 2.4, 4.1 |
 
+## Small ends of a series, and aggregates that are empty
+
+Late rows gave every daily series two first days of 1,700 and 10,600 rows, beside 5 million. Every row of a series must be within the target, and no slice can do that for those.
+
+| Option | Outcome |
+| --- | --- |
+| Leave tiny rows out of the headline. | Not built. It changes what ready promises. |
+| Count in full every key that has a row in those days. | Not built. It reads every row's key. And the users who have a late row are the busiest, so they have a large part of all the rows. |
+| Run the query's totals again for just those days, where a filter on the day reaches a scan. | Chosen. The summaries then leave 29 of the 192 chunks. |
+
+After a slice, the *core* is the span from the first to the last period that has half the usual rows. The job tries its estimate as if there were no others. If that is ready, or a further wave
+should make it so, the other periods are counted beside that wave. The sample chooses the core, yet that brings no luck: every row is shown either way, and a row that is counted in full cannot miss.
+The estimator needed no new idea, as a group that no unread row can join was already closed. The first try was always too dear, since pruning cannot tell that `ts::DATE IS NULL` needs a null `ts`.
+
+It does not serve sessions, cohorts or a deduplication by `row_number`, where a day's rows depend on other days'.
+
+Three smaller rules came with it:
+
+- `count(*) - count(DISTINCT id)` ran as one stage, which takes the two counts from unrelated samples. It was 567 times too wide. It now runs on slices, where the two errors cancel.
+- An aggregate is known to be empty where the group's keys prove it: under a `FILTER` or `CASE` on them, or for the second of a list in the groups that have one row.
+- A forecast takes the unluckiest of many variances to last. For the repeats by day, it asked for more ranges than are stored in two runs of five, though all that are stored do. A job now reads
+  them all if it is forecast to need up to 1.75 times as many.
+
+| On six workers of a busy machine, at ±10% | Ready, s | Exact, s |
+| --- | --- | --- |
+| Repeats by day | 1.1 | 8.2 |
+| Gap between the top bids | 0.7 | 4.6 |
+| Click rate and mean price by day, which is not among the 30 | 1.0 | 3.6 |
+| Spend by day without repeats, likewise | 0.6 | 5.0 |
+
+None of the four was early before. Their cases in the `auctions` suite were ready on all of 200 seeds, and held 96.3 to 99.7% of their bounds. Those of series count the exact rows too.
+
 ## How often the bounds hold
 
 [The calibration page](../docs/calibration.md) has the suites that are built to fool a sample. On the 192 chunks, 200 seeds of each query ran on a real cluster, and all were ready early.

@@ -121,12 +121,12 @@ def test_views_parameters_made_tables_and_postgres(cluster, db, duck):
     sql = "SELECT region, count(*) AS n FROM {} WHERE latency_ms > {} GROUP BY 1 ORDER BY 1"
     truth = duck.sql(sql.format(f"({rows})", 40)).to_arrow_table()
     db.submit(f"CREATE VIEW met AS {rows}").result(60)
-    db.submit(f"CREATE TABLE kept AS {sql.format('met', '?')}", params=[40]).result(60)
-    assert not difference(db.submit("FROM kept ORDER BY 1").result(60), truth, True)
+    db.submit(f"CREATE TABLE meetings AS {sql.format('met', '?')}", params=[40]).result(60)
+    assert not difference(db.submit("FROM meetings ORDER BY 1").result(60), truth, True)
     with psycopg.connect(cluster.postgres_url, autocommit=True) as postgres:
         found = postgres.execute(sql.format("met", "%s"), [40]).fetchall()
     assert found == [tuple(row.values()) for row in truth.to_pylist()]
-    for drop in ("DROP TABLE kept", "DROP VIEW met"):
+    for drop in ("DROP TABLE meetings", "DROP VIEW met"):
         db.submit(drop).result(60)
 
 

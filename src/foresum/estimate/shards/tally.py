@@ -190,7 +190,7 @@ class ShardTally(Tally):
         least = total if is_count else total**2 / self._totals[ROWS]
         spread = np.maximum(spread, np.nan_to_num(least, posinf=0))
         if not self.terms.is_alone(t) or self._overall[t, 1]:
-            return spread
+            return np.asarray(spread)
         return np.asarray(np.fmin(spread, total * self._reach[t, 0]))
 
     def _sides(self, t: int, variance: Floats) -> dict[str, Floats]:

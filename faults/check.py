@@ -18,7 +18,7 @@ from typing import Any
 from faults import backups, changes, purges, statements
 from faults.auditing import unrecorded
 from faults.oracle import Oracle
-from faults.queries import LEARNT, QUERIES, SLICED
+from faults.queries import LEARNT, QUERIES, SLICED, table_in
 from faults.record import (
     EXCUSED,
     Asked,
@@ -144,9 +144,7 @@ class _Job:
         self.query: str = submit.request["query"]
         self.error: float = submit.request["error"]
         self.reuses: bool = submit.request["reuse"]
-        self.changing = next(
-            (t for t in changes.TABLES if f"FROM {t} " in submit.request["sql"]), ""
-        )
+        self.changing = table_in(submit.request["sql"], changes.TABLES)
         self.submitted = submit.submitted
         self.status = next((c for c in reversed(self.calls) if c.op == "status" and c.last), None)
         self.has_failed = bool(self.status and self.status.state == "failed")

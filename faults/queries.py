@@ -3,6 +3,8 @@
 Each is kept in parts, so that the oracle can ask for the same sums over a list of chunks.
 """
 
+import re
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 
@@ -27,6 +29,11 @@ class Query:
         group = f"GROUP BY {', '.join(self.keys)}" if self.keys else ""
         sql = f"SELECT {', '.join(columns)} FROM {self.source} WHERE {self.where} {group} "
         return (sql + self.tail).replace("FROM events", f"FROM {table}")
+
+
+def table_in(sql: str, tables: Iterable[str]) -> str:
+    """The first of these that the query reads, if any."""
+    return next((table for table in tables if re.search(rf"FROM {table}\b", sql)), "")
 
 
 SPEND = {"spend": "sum(price_micros)", "n": "count(*)"}

@@ -109,6 +109,19 @@ def test_a_bad_copy_is_read_from_its_other_holder(
         db.submit(SQL.format("events"), reuse=False).wait_exact(timeout=120)
 
 
+def test_a_snapshot_is_verified_from_the_copy_that_is_left(
+    cluster: Cluster, db: foresum.Connection, chunks: Path
+) -> None:
+    folders = [cluster.copy_path(worker, "").with_name("verified") for worker in cluster.workers]
+    first, _ = (copy_chunks(chunks, folder) for folder in folders)
+    table = db.add_table("verified", "workers:verified", samples=False, pinned=True)
+    (job := db.submit(SQL.format("verified"))).wait_exact(timeout=120)
+    for file in first.iterdir():
+        file.unlink()
+    assert [job.verify() for _ in range(5)] == [[]] * 5
+    table.drop()
+
+
 def test_a_rollup_answers_for_bad_copies_as_they_were_added_only_until_they_are_noticed(
     cluster: Cluster, db: foresum.Connection, chunks: Path
 ) -> None:

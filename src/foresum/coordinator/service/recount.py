@@ -22,7 +22,7 @@ from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.workers import Workers
 from foresum.model.codec import ChunkSet, decode, encode, table_to_bytes
-from foresum.model.errors import Denied, NotFound, QueryError, Unavailable
+from foresum.model.errors import ChunkError, Denied, NotFound, QueryError, Unavailable
 from foresum.model.job import Job
 from foresum.model.messages.api import Compiled
 from foresum.model.messages.service import GetPlan, RunRecount, Stowed
@@ -76,9 +76,13 @@ class RecountAnswers:
             raise Unavailable("no worker that holds what the snapshot lists is connected")
         peers = {n: live[n].hello.address for item in items for n in item.holders if n in live}
         workers = [live[name] for name in able]
-        (worker,) = random.choices(workers, [worker.hello.machine.cpu for worker in workers])
+        workers.sort(key=lambda worker: random.expovariate(worker.hello.machine.cpu))
         order = Recount(plan, inputs.table.layout, job.lookups, task, peers)
-        return await worker.link.call(order, bytes)
+        *others, last = workers[: max(1, len(peers))]
+        for worker in others:
+            with suppress(ChunkError):  # its copy may have gone since the job ran
+                return await worker.link.call(order, bytes)
+        return await last.link.call(order, bytes)
 
     async def _load(self, visit: Visit, id: str, stage: int) -> tuple[Job, Inputs]:
         await self._store.mirror.sync(since=visit.arrived)

@@ -98,6 +98,7 @@ def test_a_statement_is_described_without_running(pg, db):
         ("SELECT max(nothing) FROM events", errors.UndefinedColumn),
         ("SELECT count(*) FROM nothing", errors.UndefinedTable),
         ("SELECT max(country::INT) FROM events", errors.InvalidTextRepresentation),
+        ("SELECT count(*) // 0 FROM events", errors.DivisionByZero),
         ("DROP TABLE events", errors.ReadOnlySqlTransaction),
         ("COPY events TO '/tmp/x'", errors.InsufficientPrivilege),
         ("SET foresum.error = 7", errors.InvalidParameterValue),

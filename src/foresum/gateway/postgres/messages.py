@@ -42,6 +42,7 @@ QUERY_STATES = {
     "No function matches": "42883",
     "Conversion Error": "22P02",
     "Out of Range Error": "22003",
+    "Division by zero": "22012",
 }
 """By a phrase in its message."""
 VIOLATION, UNSUPPORTED = "08P01", "0A000"

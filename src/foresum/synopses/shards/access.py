@@ -79,7 +79,8 @@ def choose(
         lean = [span.columns for span in shards.spans if span.chunks.intersect(rest)]
         lacking = {n for own in lean for n in set(plan.columns) - {column.name for column in own}}
         limit = "some chunks are not in the shards yet"
-        limit = f"the shards lack {', '.join(sorted(lacking))}" if lacking else limit
+        some = f" for the other {len(rest):,} chunks" if chunks else ""
+        limit = f"the shards lack {', '.join(sorted(lacking))}{some}" if lacking else limit
     if not chunks:
         return None, limit
     named = {name for name, sql in conditions if " = " in sql or " IN (" in sql}

@@ -9,6 +9,7 @@ from foresum.estimate import Estimate
 from foresum.model.codec import ChunkSet
 from foresum.model.messages.control import Conclude
 from foresum.model.messages.tasks import Assign, Failed, Measured, ShardRead, ShardsCounted
+from foresum.model.plan import Aggregate
 from foresum.model.snapshot import Answer
 from foresum.model.synopses.shards import Facts, Sharding, Shards, Span, tabulate
 from foresum.model.synopses.synopsis import Synopsis
@@ -210,6 +211,15 @@ def test_files_are_scanned_though_the_state_so_far_is_not_worth_a_round():
     rig.wait()
     rig.scan_all()
     rig.require_exact()
+
+
+@pytest.mark.parametrize("function", ["count", "count_distinct"])
+def test_only_a_distinct_count_is_estimated_before_its_shards_are_in(function):
+    rig, call = pair(chunks=400, unsharded=200), Aggregate(function, "1", "INTEGER", "BIGINT")
+    rig.load.queries["q"] = Query()
+    usual = rig.load.compile
+    rig.load.compile = lambda *asked: replace(usual(*asked), aggregates=(call,))
+    assert rig.start().stage.life.is_in("direct") == (function == "count")
 
 
 def test_a_chunk_that_is_pruned_during_a_wave_is_not_also_sampled():

@@ -361,7 +361,9 @@ class RunningStage:
         self.rollups.send(now)
         if not self.life.is_in("direct"):
             return
-        is_reading = self.rollups.awaited or (self.shards.is_awaited and not self.shards.runs.held)
+        # The ids in the shards may be in the files too, so their count would not narrow a bound.
+        may_help = self.shards.is_awaited and not self.plan.counts_distinct
+        is_reading = self.rollups.awaited or (may_help and not self.shards.runs.held)
         if self.scans.waiting and self._is_quick(now):
             self.life.move("queued", f"the {len(self.scans.waiting)} chunks to scan are quick")
         elif now < self._rounds.resting:

@@ -82,6 +82,47 @@ For 600 jobs at once it was 27 s against 21, and for 600 plain ones 8.2 against 
 So small reads wait on the way through relays. The delay is spread over the workers, and a job waited only 0.02 s for its planner's steps. The relays were fast workers, whose one core
 was over 90% busy or stolen throughout the burst. So were most other fast workers, which means that a relay is spared nothing for its relaying.
 
-The logs do not show whether a message waits for the relay's core or for credit on its link. Either way, a relay passes messages on as they come, and knows nothing of jobs' ranks.
-So a small read can wait behind a large job's orders and runs. No fix has been tried. The candidates are to give a relay a smaller share of reads, to relay from a slow worker
-whose core is mostly idle, and to send small reads straight to their workers. A time stamp at each hop would tell which is needed.
+The logs did not show whether a message waited for the relay's core or for credit on its link.
+
+## Why small reads waited at relays
+
+Each message that could not leave at once was timed, on 144 real workers in five cells on one machine, under 600 jobs at once. About 5,400 parcels waited
+0.73 s each to leave the planners, and 1,900 waited 0.48 s to leave the relays. Handling one took 0.07 ms. That pool shared twelve cores, so the waits show where the
+queues form, and not how long they are on real machines. There were two causes.
+
+- **Credit.** A process divides 4 MB among its links. After a build, a worker has some 200 links to peers, so a planner could send a whole cell only 20 KB
+  in a round trip. That is five orders, and between two busy processes a round trip is two turns of their loops.
+- **One queue.** A cell's merged result takes several round trips, and every member's small result waited behind it.
+
+Now a relay's links to planners are *trunks*, which have the most credit, 256 KB. That is bounded by the number of planners. And a small parcel
+passes large messages, unless one of those is of its own tunnel. `experiments/relay_queue.py` times each change by itself, on one link whose ends take 5 ms a
+turn. These are medians in seconds, from two runs.
+
+| | 500 orders sent at once | Small results among large ones |
+| --- | --- | --- |
+| Before | 0.63, 0.66 | 0.038, 0.041 |
+| Small parcels pass | 0.69, 0.75 | 0.006, 0.005 |
+| Trunks | 0.10, 0.12 | 0.041, 0.040 |
+| Both | 0.12, 0.12 | 0.002, 0.002 |
+
+In that burst a relay's process took 10 to 17 s of CPU, and the usual worker's 2.4. A standing plan knew nothing of that, so it now counts on 60% of a relay's
+speed. That share is a guess, and its gain was not measured. Other placements go by measured speeds already.
+
+| Weighed or tried | Why not |
+| --- | --- |
+| Relay from a cheap worker, whose core is mostly idle | It is idle only because the throttle does not charge for relaying. A machine that is really so slow would be the worst relay. |
+| Raise the relay's process above its executors | It has two thirds of the core already, and needs privileges to take more. |
+| Make the planner's end a trunk too | What a planner takes in would grow with the pool. |
+| Send small reads straight to their workers | Every worker would have a link to every planner again. |
+| Put off the map while a crowd of workers joins | It should spare links after a partition, but that was not measured. It made a scan that began a second after the start up to 11% slower in simulation, and was dropped. |
+
+The simulation of 24 jobs at once on 1,000 workers showed another waste. A standing plan was shared only once it was finished, so each job of a crowd made its
+own. That was a quarter of the planner's samples. The jobs now take turns at making one.
+
+### What one machine could not show
+
+A worker with tiny chunks takes 55 MB when idle and 145 to 190 MB after a build, so 256 of them passed the 35 GB that was free, and were stopped twice. With
+144, two jobs a second ended with no failure, also after seven workers, one of them a relay, and a coordinator had been lost. Those answers were not checked.
+
+A crowd of 600 is beyond such a pool. With the coordinators on the workers' twelve cores, all jobs ended, but took 90 s. With the members on six cores, partly shared with
+another pool, they fell silent for over 8 s, and 412 jobs were not done after two minutes. So no burst has been timed before and after these changes.

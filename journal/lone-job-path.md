@@ -67,6 +67,10 @@ figures, but it did not lower them. There, `benchmarks/job_cost.py` on 20,000 ch
 1 to 5 ms, and the last two runs include 12 ms more in the gateways, probably one loading of the table. That table was being rebuilt, so its submits may have caught up as before.
 Its 600 plain jobs at once had a p95 of 2.6, 3.0 and 3.1 s before, and 2.6, 2.8 and 2.9 after.
 
+A later run of `benchmarks/job_cost.py`, on 200 small chunks and eight workers at a load of about 45, gave 68 ms for rollups, 88 with a window's edge, and 113 for the others. A job
+of a crowd cost 58. The idle coordinators took 0.44 of a core together, of which etcd took 0.25, and that makes the small figures noisy. Profiles of 300 jobs
+on 10,000 chunks were flat again. The dearest parts were the compile and prune, at half of the executors' time, and writes to sockets, at a tenth of a planner's.
+
 ## The limits of a crowd
 
 On 100 machines the coordinators were not the main limit. The 600 plain jobs cost 11 s of the whole pool, and reads of rollups waited 1.6 s at their holders.

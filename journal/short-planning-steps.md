@@ -36,3 +36,20 @@ The aim of 10 ms is missed by a few steps. One is the first use of a table's ver
 still sends 7,040 gathers that each list about 170 runs, and hears every worker. Both call for cells.
 
 A wide job with simulated links between workers took 23 GB of memory at 1,000 workers and was stopped, hence `--no-peers`.
+
+## With cells and shards
+
+The same command with `--no-peers` ran again, at a load of 40 to 60. A timer sampled the stack during each long step of the first run. Each figure is one run.
+
+| Load | Longest step, ms | Steps over 10 ms | After: longest | Over 10 ms | Heartbeats, of a core |
+| --- | --- | --- | --- | --- | --- |
+| `--jobs 8 --rate 2 --copies 2` | 21.8 | 7 of 6,759 | 16.2 | 4 of 6,629 | 1.7% |
+| The same with `--shards 8192` | 19.4 | 2 of 2,134 | 15.7 | 3 of 2,167 | 1.3% |
+| `--jobs 1 --only wide` | 25.4 | 7 of 12,558 | 17.7 | 9 of 12,523 | 2.2% |
+
+Between the two, a `Machine` came to keep its name and speed itself, and affinity's first step was cut in three. The sampler slowed the first run, so the gain may be
+no more than noise. **The aim of 10 ms is still missed,** by about one step in a thousand.
+
+The 16 long steps had eight causes: placing a deep read of samples, looking for idle machines to steal for, affinity, a priority scan, planning gathers,
+levelling reduces, encoding a burst of those, and a job's last lines of log. Each is one pass over the pool or over some hundreds of tasks. To cut them all would
+put yields into code that now sees a still pool, and would save another job 10 ms at most, so it was not done.

@@ -80,7 +80,8 @@ def time_to_ready(db, url, page):
                 totals.append(way(sql))
                 (job,) = db.jobs(limit=1)
                 added.append(totals[-1] - job.wait_ready().elapsed)
-                time.sleep(0.05)  # the page is still drawing its map
+                # The page takes the same query within half a second for a double click.
+                time.sleep(0.5 if name == "web page" else 0.05)
                 job.delete()
             print(
                 f"{size}, {name}: ready in {median(totals) * 1e3:.0f} ms,"

@@ -1,10 +1,8 @@
 """Compares a cluster with what a release answered just before it stopped."""
 
 import json
-from contextlib import suppress
 from pathlib import Path
 
-import foresum
 from tests.upgrade.make import JOINED, ROWS, TOTALS, facts
 from tests.waiting import eventually
 
@@ -15,16 +13,20 @@ TRUTH = [
 
 
 def fresh(db, sql):
-    """A job is stale if the first listing takes over 5 s, as it may on a busy machine."""
+    """A job is stale if the first listing takes over 5 s, as it may on a busy machine.
+
+    The files do not change, so a stale answer must equal the fresh one.
+    """
     answers = []
 
     def ask():
-        with suppress(foresum.Stale):
-            answers.append(db.submit(sql, reuse=False).result(60))
-        return answers
+        job = db.submit(sql, reuse=False)
+        answers.append(job.result(60, allow_stale=True))
+        return not job.snapshot().stale
 
     eventually(ask)
-    return answers[0]
+    assert all(answer == answers[-1] for answer in answers)
+    return answers[-1]
 
 
 def check_whole(db, name):

@@ -17,7 +17,7 @@ the loss of a minority once its call is answered. But a small job takes two comm
 
 A job's record and a table write's are in their own commit, so they exist exactly when the job or the write does.
 A read must catch up with the ledger, which on etcd is itself a write through Raft. So its record *rides* on the next
-commit to leave, which is often the snapshot that the client waits for. docs/benchmarks.md has the cost.
+commit to leave, which is often the snapshot that the client waits for. [earlier-benchmarks.md](earlier-benchmarks.md#access-and-the-audit-log) has the cost.
 
 ## Keeping the ledger small
 

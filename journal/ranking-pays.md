@@ -44,7 +44,7 @@ Weaker samples would, by making the other two queries slower.
 ## On drill-downs
 
 Rollups answer queries like these four, so the benchmark now takes the drill-downs that they leave.
-[docs/benchmarks.md](../docs/benchmarks.md#ranking) has the figures: 1.25 times fewer chunks, far from
+[earlier-benchmarks.md](earlier-benchmarks.md#ranking) has the figures: 1.25 times fewer chunks, far from
 the 8.8 above. Those two queries were one total each, with its value in a few chunks. Most of the jobs
 that are left have many small groups or a filter that is even over the chunks, and need every chunk in
 any order. Ranking stays, as it was better than random order for 18 of 72 jobs and worse for one.

@@ -8,7 +8,7 @@ on 112 ad-log chunks, with the asked error raised to stand for 2,000. Rollups le
 dearest, about 27 lacked one float column in the older chunks' blocks, 17 were distinct counts, 16 grouped by
 user, and 12 added up that float over a broad filter. The counts are model-labelled, from reading the list.
 
-The current figures are in [the manual](../docs/benchmarks.md). Those below are single runs on a
+The figures of 0.2.0 are in [earlier-benchmarks.md](earlier-benchmarks.md). Those below are single runs on a
 busy machine, so counts of jobs and rows are firmer than seconds.
 
 ## Deeper samples, or the exact read

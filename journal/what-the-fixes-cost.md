@@ -18,7 +18,7 @@ foresum generate logs --chunks 64 --rows 1500000   # once: 4.3 GB
 foresum bench load --url URL --data logs --workers 32 --warm 150 --in-turn --jobs 80
 ```
 
-That is an eighth of the [reference table](../docs/benchmarks.md), with half of its warm-up, so that all six runs took 14
+That is an eighth of the [reference table](earlier-benchmarks.md), with half of its warm-up, so that all six runs took 14
 minutes. A job's fixed cost weighs more at this size, and scans and shuffles less. Every run plays the same 80 jobs. In each,
 all answers matched DuckDB's, and 214 of 221 bounds held at ready.
 

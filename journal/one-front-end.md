@@ -69,7 +69,7 @@ the other side. Now one bound plan gives all those types. `LIMIT $1::INTEGER` ne
 | --- | --- |
 | `gateway/postgres/catalog.py` and `templates.py`, and the literals of arrays and bytes in `untyped.py` | They respell what DuckDB cannot parse or bind, such as `OPERATOR(pg_catalog.~)`, `::regclass` and `to_char`. There is no plan until they have run. |
 | The tokens of a cast, in `inferring.py` | DuckDB reads `float` as four bytes, where the client means eight. |
-| `estimate/composing` | It reads the syntax tree of the query over the stages. That text is now printed with unique names, so its rules for stars and aliases are idle. Moving it to the tree changes how bounds are composed, and needs a calibration of its own. |
+| `estimate/composing` | It reads the syntax tree of the query over the stages. That text is printed with unique names, so its rules for stars and aliases [are deleted](what-was-replaced.md). |
 | `plan/settling/serial.py`, beside the rules for fragments | One DuckDB takes its rows in a fixed order, so it needs fewer sort keys and refuses nothing. The stricter rules would change released answers, such as the order of unsorted rows. |
 | `sql/syntax/pivot.py` and `inline.py` | A `PIVOT` with no list has no plan until its values are known. |
 | `sql/syntax/reads.py` and `hiding.py` | A plan drops the columns that a query names and does not use. |

@@ -56,6 +56,7 @@ class Load:
         self.errors = [0.005, 0.02, 0.1]
         """Each job's target is one of these."""
         self.queries = list(USUAL)
+        self._long_queries = ["margins", "premium", "reach", "slow_extremes"]
         self._access, self._record, self._changers, self._seed = access, record, changers, seed
         self._tables = [*tables, changes.PINNED] if changers else tables
         self._coordinators = access.coordinators()
@@ -71,7 +72,9 @@ class Load:
         """Adds the jobs that have early answers or scouts, if the shards are set to give waves."""
         if waves:
             self.errors += [0.3, 0.3]
-            self.queries += 2 * [*SCOUTED, *(SLICED if joins else ())]
+            more = [*SCOUTED, *(SLICED if joins else ())]
+            self.queries += 2 * more
+            self._long_queries += more
 
     @contextmanager
     def running(self, jobs: int) -> Iterator[None]:
@@ -158,7 +161,7 @@ class Load:
         dice = random.Random(f"{self._seed} scanner")
         with self._access.connect() as db:
             while not self._ending.is_set():
-                query = dice.choice(["margins", "premium", "reach", "slow_extremes"])
+                query = dice.choice(self._long_queries)
                 options = self._options(query, dice.choice([changes.SHARED, changes.OWN]), dice)
                 self._run_python("scanner", query, options, db)
 

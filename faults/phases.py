@@ -22,7 +22,7 @@ from faults.beside import PATIENCE, insist
 from faults.cluster import Cluster, Node, wait_until
 from faults.inject import killed
 from faults.others import JOINS, route_of
-from faults.record import Asked, Fault, Record
+from faults.record import STEPS, Asked, Fault, Record
 from faults.schedule import recover
 
 TABLE, FILES = "phased", 16
@@ -107,6 +107,8 @@ class Trial:
         paths = set(insist(jobs[0].story)["access"].to_pylist())
         log = "; ".join(event.text for event in insist(jobs[0].log))
         self._note("a read of healed shards", paths == {"layout"}, f"{kind}: {log}")
+        if STEPS[step := "read shards through cells"] in log:
+            self._note(step, True, kind)
 
     def _add(self) -> None:
         self._db.add_table(TABLE, self._folder, seed=1, pinned=True)

@@ -239,6 +239,16 @@ def test_every_snapshot_can_be_made_again_from_its_basis(shop, sql, is_warm):
         assert (repeat.sampled, repeat.answer.ready) == (estimate.sampled, estimate.answer.ready)
 
 
+@pytest.mark.parametrize("value", ["1000 + price", "-1000 - round(price)"])
+def test_a_quantile_is_the_same_whether_or_not_its_reads_keep_chunks_apart(shop, value):
+    job, estimates = shop.job(f"SELECT shop, median({value}) FROM sales GROUP BY 1 ORDER BY 1"), []
+    for by_chunk in (False, True):
+        estimator = job.estimator(shop.synopsis, 1)
+        estimator._by_chunk = by_chunk
+        estimates.append(job.look(estimator, job.run([3, 8])))
+    assert same(*estimates)
+
+
 def test_a_cold_table_is_bounded_from_a_sixteenth_of_its_blocks(shop):
     job = shop.job("SELECT count(*) FROM sales WHERE shop = 'a'")
     estimator = job.estimator(None, 1)

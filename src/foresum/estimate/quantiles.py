@@ -35,7 +35,9 @@ class Bins(NamedTuple):
         """With one bin for all of a group that agree in their first bits."""
         if not len(self.group):
             return self
-        edges = self.least.view(np.int64) >> (52 - BIN_BITS)
+        fraction, power = np.frexp(self.least)  # rounded down, as `measure` does
+        floors = np.ldexp(np.floor(fraction * (2 << BIN_BITS)), power - BIN_BITS - 1) + 0.0
+        edges = floors.view(np.int64) >> (52 - BIN_BITS)
         chosen, numbers = number_rows([pa.chunked_array([(self.group << 32) + edges])])
         least, most = self.least[chosen], self.most[chosen]
         np.minimum.at(least, numbers, self.least)

@@ -208,8 +208,9 @@ class Tally:
         return Distribution(Bins(group[group >= 0], *columns[:, group >= 0]), self.size)
 
     def _sampled_bins(self, i: int, cells: Cells, is_own: Flags) -> Bins:
+        """They are merged, so that the estimate is the same however the reads were split."""
         columns = (floats(cells.table[name], 0)[self.cells[is_own]] for name in BIN_COLUMNS)
-        return Bins(self.group_of_cell[is_own], *columns)
+        return Bins(self.group_of_cell[is_own], *columns).merged()
 
 
 def term_total(plan: Plan, groups: pa.Table, t: int) -> Floats:

@@ -44,3 +44,17 @@ One worker with a limit of 512 MB, each run once, before the changes above:
 
 The limit is on one task. The peak adds up all the worker's processes, and counts the pages that
 they share once for each.
+
+## Ten times the rows took 13.3 times the CPU
+
+The guess was that 256 partitions cost more to write than 16. The stages' own sizes showed another cause. The benchmark's columns are delta coded, so 160 million rows take under 5 MB, and partitions
+were counted from stored bytes. The join got 10 partitions of 640 MB, and relays moved every row again to cut them finer. At 16 million rows, its 7 partitions were just small enough.
+
+A scan's rows, times their width, now set a floor on the partitions. The larger join gets 192, and moves its rows once. On one worker of 512 MB and a busy machine:
+
+| Workers' CPU, s | 16 million rows | 160 million |
+| --- | --- | --- |
+| Before | 4.4 to 5.4, in five runs | 69 and 72 |
+| After | 5.2 to 6.0, in three | 55 |
+
+The floor does not add scan tasks, since their number also decides what is broadcast. Such a table is still scanned by few.

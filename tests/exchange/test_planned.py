@@ -13,6 +13,7 @@ from foresum.engine import Engine
 from foresum.model.digests import digest_sql, digested
 from foresum.model.job import Request
 from foresum.model.table import Column
+from foresum.model.tuning import ExchangeTuning
 from foresum.plan import TableFacts, plan_query
 from foresum.planner.composite.graphs import PinnedTable, _facts
 from foresum.scan import decode
@@ -79,6 +80,23 @@ def test_a_hot_key_is_aggregated_in_shares(logs, rig, sql, is_verified):
         truth = Engine().query(digest_sql("truth", truth.num_columns), truth=truth)
     assert sorted(rows_of(played.result())) == sorted(rows_of(truth))
     assert max(sum(source.size for source in sources_of(t)) for _, t in played.ran) < 300_000
+
+
+def test_rows_that_compress_well_are_moved_only_once(tmp_path):
+    paths = [tmp_path / f"{number}.parquet" for number in range(2)]
+    for number, path in enumerate(paths):
+        rows = pa.table({"n": pa.arange(number, 400_000, 2)})
+        pq.write_table(rows, path, use_dictionary=False, column_encoding="DELTA_BINARY_PACKED")
+    scan = table_scan(paths, ROW[1:2], 400_000)
+    facts = {"log": TableFacts(ROW[1:2], scan.rows, is_large=True)}
+    sql = "SELECT count(*) FROM log a JOIN log b USING (n)"
+    graph = plan_query(Request(sql), facts, 0.0, small_bytes=0)
+    job = Job(graph, {each.id: scan for each in graph.fragments if each.scan})
+    tuning = ExchangeTuning(task_bytes=200_000, grain_bytes=100_000)
+    played = Rig(Engine(), tmp_path, job, tuning, workers=1)
+    assert rows_of(played.result()) == [(400_000,)]
+    moved = sum(source.size for _, task in played.ran for source in sources_of(task))
+    assert moved < 1.2 * 2 * 8 * scan.rows
 
 
 def test_groups_that_prove_few_are_broadcast(logs, rig):

@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from math import inf
 from typing import NamedTuple
 
-from foresum.model.fragments import FragmentGraph, Input
+from foresum.model.fragments import Fragment, FragmentGraph, Input
 from foresum.model.synopses.slices import KeySlice
 from foresum.model.table import Chunk, Layout
 from foresum.scheduler.fragments.datasets import ShardedChunks
@@ -16,6 +16,13 @@ EXPANSION = 2
 """Rows are taken to have so many bytes in memory for each that is stored."""
 CHUNK_BYTES = 64 << 10
 """Opening a chunk costs about as much as so many bytes of rows."""
+SPARE_PARTS = 2
+"""A scan may keep few of its rows, so a floor that counts them all is divided by this."""
+
+
+def row_bytes(fragment: Fragment) -> int:
+    """A guess, for a row of its output."""
+    return sum(24 if column.type == "VARCHAR" else 8 for column in fragment.columns)
 
 
 class TableScan(NamedTuple):
@@ -104,8 +111,17 @@ class Forecast:
                 if first.adds_no_rows and not (more or first.scan) and readers[first.id] == 1:
                     self.tails[fragment.id] = fragment.inputs[0]
         totals = {id: sum(self.sizes[other] for other in ids) for id, ids in alike.items()}
+        # Stored bytes understate columns that compress well, so a scan's rows set a floor.
+        made = {
+            id: s.rows * row_bytes(graph.fragments[id]) for id, s in scans.items() if s.rows < inf
+        }
+        fewest = {
+            id: sum(made.get(other, 0) for other in ids) / sizing.tuning.task_bytes / SPARE_PARTS
+            for id, ids in alike.items()
+        }
         self.partitions = {
-            id: partitions_for(sizing.tasks(size), sizing.tuning) for id, size in totals.items()
+            id: partitions_for(max(sizing.tasks(size), fewest[id]), sizing.tuning)
+            for id, size in totals.items()
         }
         """By fragment. Outputs that some fragment reads together have equally many. Too few cost
         only time, as a partition that proves too large is cut again."""

@@ -36,7 +36,7 @@ from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.fragments.colocating import colocations
 from foresum.scheduler.fragments.copying import STEADY_LOSSES
 from foresum.scheduler.fragments.datasets import Dataset, Read, Relation
-from foresum.scheduler.fragments.forecast import Forecast, TableScan
+from foresum.scheduler.fragments.forecast import Forecast, TableScan, row_bytes
 from foresum.scheduler.fragments.programs import (
     Work,
     name_of,
@@ -416,8 +416,7 @@ class Shaper:
             count = self._forecast.partitions[fragment.id]
             whole_rows = FRAME_ROWS * count
             if fragment.id in self._forecast.read_whole:
-                width = sum(24 if column.type == "VARCHAR" else 8 for column in fragment.columns)
-                whole_rows = int(2 * self._tuning.task_bytes / width / tasks)
+                whole_rows = int(2 * self._tuning.task_bytes / row_bytes(fragment) / tasks)
             dealt = self._dealt.get(fragment.id)
             by = (output.keys[dealt[0]], dealt[1]) if dealt else None
             return ByHash(output.keys, count, output.spreads_nulls, whole_rows=whole_rows, dealt=by)

@@ -244,13 +244,13 @@ def test_a_pool_that_has_shrunk_gives_up_its_cells(pool):
     assert not cluster.node.planner.pool.cells and len(cluster.node.ends) == 1 + 10
 
 
-def test_one_more_cell_changes_few_workers_relays_and_relays_lie_on_two_hosts():
+def test_one_more_cell_changes_few_workers_relays_and_relays_lie_on_different_hosts():
     kinds = cycle([CLASSES["fast"], *[CLASSES["cheap"]] * 4])
     hellos = [Hello(f"w{n}", f"host{n // 8}:{n}", next(kinds)) for n in range(993)]
     before, after = relays_of(hellos[:-1], 32), relays_of(hellos[::-1], 32)
     assert sum(before[name] != after[name] for name in before) < 200
     fast = {hello.address for hello in hellos if hello.machine.name == "fast"}
-    assert all(a in fast and host_of(a) != host_of(b) for a, b in after.values())
+    assert all(own[0] in fast and len(set(map(host_of, own))) == 4 for own in after.values())
 
 
 def test_a_bug_in_a_scheduler_costs_time_and_not_the_job(pool, monkeypatch):

@@ -13,20 +13,23 @@ from hashlib import blake2b
 from foresum.coordinator.workers import Worker, Workers
 from foresum.model.config import Config, Member
 from foresum.model.machine import Hello
+from foresum.model.messages.cells import in_turn
 from foresum.model.messages.control import Planners
 from foresum.model.synopses.placement import host_of
 
 REVIEW_SECONDS = 0.2
+MEMBERS_A_RELAY = 8
+"""A cell has a relay for so many of its intended size, and at least two."""
 MOST_MISSED = 3
-"""A relay may miss so many pings. Its standby serves meanwhile, and a new one costs many links."""
+"""A relay may miss so many pings. Another serves meanwhile, and a new one costs many links."""
 
 
 def relays_of(
     pool: Collection[Hello], size: int, unfit: Container[str] = ()
 ) -> dict[str, list[str]]:
-    """By worker, the addresses of its cell's relay and standby. Cells have about `size` members.
+    """By worker, the addresses of its cell's relays. Cells have about `size` members.
 
-    Both are among the cell's fastest members, and they are on different hosts if they can be.
+    The relays are among the cell's fastest members, and on different hosts if they can be.
     """
     cells, count = defaultdict[int, list[Hello]](list), -(-len(pool) // size)
     for hello in pool:
@@ -34,9 +37,11 @@ def relays_of(
     relays: dict[str, list[str]] = {}
     for members in cells.values():
         fit = [hello for hello in members if hello.name not in unfit] or members
-        first, *rest = sorted(fit, key=lambda hello: (-hello.machine.cpu, _hash(hello.name)))
-        apart = (hello for hello in rest if host_of(hello.address) != host_of(first.address))
-        chosen = [first.address, next(apart, rest[0]).address] if rest else [first.address]
+        fit = sorted(fit, key=lambda hello: (-hello.machine.cpu, _hash(hello.name)))
+        addresses = [hello.address for hello in fit]
+        firsts = set({host_of(address): address for address in reversed(addresses)}.values())
+        addresses.sort(key=lambda address: address not in firsts)
+        chosen = addresses[: max(2, size // MEMBERS_A_RELAY)]
         relays |= {hello.name: chosen for hello in members}
     return relays
 
@@ -60,6 +65,8 @@ class CellMap:
     def __init__(self, workers: Workers, config: Config, member: Member) -> None:
         self._workers, self._tuning = workers, config.tuning.cells
         self._planners = [member.planner_address(number) for number in range(config.planners)]
+        self._turn = config.coordinators.index(member) * config.planners
+        """So many planners come before this coordinator's, as they take turns at the relays."""
         self._has_cells = False
         self._told: dict[Worker, list[str] | None] = {}
 
@@ -86,4 +93,4 @@ class CellMap:
         self._told = {worker: relays.get(worker.hello.name) for worker in live}
         for worker, own in self._told.items():
             if own != before.get(worker, []):
-                worker.link.send(Planners(self._planners, own))
+                worker.link.send(Planners(self._planners, own and in_turn(own, self._turn)))

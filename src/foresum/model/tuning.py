@@ -218,7 +218,10 @@ class CellTuning(Section, frozen=True):
     patience: float = 0.5
     """A member turns to its standby if a ping takes longer than this."""
     silence: float = 1.5
-    """Without a report from a relay that has work, before a planner gives it up."""
+    """Without a report from a relay that has work, before a planner gives it up. One whose last
+    reports were late is given up to three times as long."""
+    longest_step: float = 0.1
+    """Of a relay's scheduler that has fallen behind."""
     replaced_share: float = 0.25
     replacing_seconds: float = 10.0
     """A planner gives up at most this share of the relays for silence in so long, or two."""

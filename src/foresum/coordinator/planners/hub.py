@@ -29,6 +29,8 @@ PASSING = Read, RollupRead, Probe, Merge
 """These tasks are small and few, so they never wait in the outbox."""
 FORGETTING_SECONDS = 0.005
 """So a job's answer leaves before its workers are dismissed, and in a crowd that needs no write."""
+FADING = 0.1
+"""The seconds by which a relay's lateness is forgotten in each second."""
 CELL_CLASS = MachineClass("cell", 1.0, None, 0.0)
 
 
@@ -37,6 +39,10 @@ class _Relay:
     link: Link
     cell: Cell
     silent: list[str] = field(default_factory=list)
+    due: float = inf
+    """When its next beat should come."""
+    lateness: float = 0.0
+    """The most by which its beats have lately been late. A busy relay is not a lost one."""
 
     def is_silent(self, now: float) -> bool:
         """A standby, which carries nothing, sends no beats."""
@@ -129,7 +135,7 @@ class Hub:
             if before in self._relays:
                 self._relays[before].cell.riders.discard(machine)
             if not (relay.cell.riders or relay.cell.tasks):
-                relay.cell.expected = now + self._tuning.silence
+                relay.cell.expected, relay.due = now + self._tuning.silence, inf
             relay.cell.riders.add(machine)
             relay.cell.members.add(machine.name)
             relay.silent = [name for name in relay.silent if name != machine.name]
@@ -153,7 +159,11 @@ class Hub:
             cell, now = relay.cell, time.monotonic()
             self._take_load(relay, report.load, now)
             self._planner.hand_out(cell, report)
-            cell.expected, cell.owes_report = now + self._tuning.silence, False
+            silence = self._tuning.silence
+            faded = relay.lateness - FADING * (now - cell.heard)
+            relay.lateness, cell.heard = max(min(now - relay.due, silence), faded, 0.0), now
+            relay.due = now + self._tuning.beat if cell.riders else inf
+            cell.expected, cell.owes_report = now + silence + 2 * relay.lateness, False
             if report.outcomes:
                 self.stepper.wake()
 

@@ -1,6 +1,6 @@
 """The messages of cells, through which a large pool and its planners hear each other.
 
-Each worker keeps links to the two relays of its cell, and each relay keeps one to every planner. A
+Each worker keeps links to the few relays of its cell, and each relay keeps one to every planner. A
 relay passes on the parcels of its members' tunnels. It also schedules the tasks that planners
 delegate to the whole cell. For those, it speaks `tasks` to its members as a planner does.
 """
@@ -21,6 +21,11 @@ from foresum.model.table import Chunk
 
 KNOWN_TABLES = 4
 """Both ends keep the chunks of so many table versions, and drop the least recently used."""
+
+
+def in_turn(relays: list[str], turn: int) -> list[str]:
+    """A cell's relays, as the planner of that turn prefers them. So they share the planners."""
+    return [relays[(turn + place) % len(relays)] for place in range(len(relays))]
 
 
 class Enrol(Struct, frozen=True):

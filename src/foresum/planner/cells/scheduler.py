@@ -108,6 +108,8 @@ class Scheduler:
         """All jobs share these, as one may be dismissed and begun again on the same links."""
         self._payers = LRUCache[str, Client](PAYERS_KEPT)
         self.is_draining = False
+        self._cut_short = inf
+        """When the last step ended, if it ran out of time."""
 
     def crowd(self) -> int:
         return len(self.jobs)
@@ -189,13 +191,22 @@ class Scheduler:
         return CellLoad(whole, surprises, silent, self.is_draining)
 
     def step(self) -> float:
-        """Do a little of what is due, the longest waiting first. Returns the time of the next."""
-        began = self.clock()
+        """Do some of what is due: jobs with news first, and then the longest waiting. Returns the
+        time of the next step.
+
+        If the last left work, this one may take as long as the process has since spent on all else.
+        Otherwise a relay whose messages fill its turns would hardly schedule at all.
+        """
+        began, tuning = self.clock(), self.tuning
+        seconds = max(tuning.planner.step, min(began - self._cut_short, tuning.cells.longest_step))
+        self._cut_short = inf
         self.pool.usable(began)  # before any job judges a member to be silent
-        for name in [name for name, job in self.jobs.items() if job.wake <= began]:
+        due = [name for name, job in self.jobs.items() if job.wake <= began]
+        for name in sorted(due, key=lambda name: self.jobs[name].wake > 0):
             job = self.jobs[name] = self.jobs.pop(name)
             job.step(self.clock())
-            if self.clock() - began > self.tuning.planner.step:
+            if self.clock() - began > seconds:
+                self._cut_short = self.clock()
                 break
         return min([inf, *(job.wake for job in self.jobs.values())])
 

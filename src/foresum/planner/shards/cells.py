@@ -33,7 +33,7 @@ LEAST_STANDING = 512
 STEP_SHARDS = 512
 """One step sends about so many, or plans four times as many."""
 PLAN_SECONDS, PLANS_KEPT, CELLS_HELPED = 30.0, 16, 2
-RELAY_SHARE = 0.6
+RELAY_SHARE = 0.85
 """Of its speed, that a plan counts on in a relay. In a crowd, relaying takes the rest."""
 
 Shares = dict[str, list[int]]
@@ -49,7 +49,7 @@ class _StandingPlan:
         for name, machine in pool.usable(now).items():
             kind = machine.hello.machine
             steps[name] = (kind.price / kind.cpu if is_thrifty and kind.price else 1.0) / kind.cpu
-        for name in [name for name, cell in pool.cells.items() if cell.riders]:
+        for name in pool.cells:
             steps[name] /= RELAY_SHARE
         self.making: Steps[None] | None = self._make(steps)
 

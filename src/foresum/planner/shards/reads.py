@@ -385,11 +385,13 @@ class ShardReads(RacingSet):
         return seconds * machine.hello.machine.price / 3600
 
     def _first_lost(self, now: float) -> int | None:
-        """A holder that is only silent is waited for, as long as a scan of the files would take."""
+        """A holder that is only silent is waited for, as long as a scan of the files would take if
+        the planner's other jobs made one too. A crowd is what most often silences a holder."""
         pool = self.dispatcher.pool
         if now < pool.first_met + pool.silence or not pool.usable(now):
             return None
-        is_overdue = now > self._stranded_since + self.path.files_cpu / pool.speed(now)
+        scanning = self._context.shared.crowd() * self.path.files_cpu / pool.speed(now)
+        is_overdue = now > self._stranded_since + scanning
         for shard in self.stranded:
             tried = self._histories[shard].tried if shard in self._histories else {}
             left = (pool.machines.get(name) for name in self.holders(shard) if name not in tried)

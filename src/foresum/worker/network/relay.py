@@ -67,7 +67,8 @@ class Relay:
         self._dialled.clear()
 
     def to_worker(self, name: str, message: WorkerOrder) -> None:
-        self._members[name].send(message)
+        self._members[name].gather(message)
+        self._members[name].flush_soon()
 
     # Members
 

@@ -1,7 +1,8 @@
 """How a worker reaches each planner: by a link of its own, or by a tunnel through a relay.
 
-Each coordinator says which, for its own planners. A tunnel goes through the first of the cell's
-relays that answers promptly and reaches the planner. Nothing is lost when it moves to the other.
+Each coordinator says which, for its own planners. The planners take turns at the cell's relays, and
+a tunnel goes through the first that answers promptly and reaches its planner. The next is its
+standby, and nothing is lost when it moves there.
 
 A change between a link and a tunnel is like leaving and joining again, so it waits until the
 planner has no job here. A worker for which no relay works dials the planner itself.
@@ -18,7 +19,7 @@ from math import inf
 from typing import Protocol
 
 from foresum.model.machine import Hello
-from foresum.model.messages.cells import Enrol, Reach
+from foresum.model.messages.cells import Enrol, Reach, in_turn
 from foresum.model.messages.control import Planners
 from foresum.model.tuning import CellTuning
 from foresum.system import fair_timeout
@@ -81,9 +82,9 @@ class Uplinks:
 
     def learn(self, news: Planners) -> None:
         is_more = not self._planners.keys() >= set(news.addresses)
-        for address in news.addresses:
+        for turn, address in enumerate(news.addresses):
             planner = self._planners.setdefault(address, _Planner(address))
-            planner.relays = news.relays
+            planner.relays = news.relays and in_turn(news.relays, turn)
             planner.dials_at = min(planner.dials_at, time.monotonic() + STRANDED_SECONDS)
         for relay in self._relays.values() if is_more else ():
             if relay.link:

@@ -6,7 +6,7 @@ twice or left out, a changed file and a damaged snapshot, but not a fault in the
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from itertools import chain
 
 import numpy as np
@@ -19,11 +19,13 @@ from foresum.client.transport import Transport, ahead, route
 from foresum.engine import Engine
 from foresum.estimate import Estimator
 from foresum.estimate.shards import ShardBasis, ShardEstimator, digest
+from foresum.estimate.terms import aggregates_in
 from foresum.model.catalog.versions import load
 from foresum.model.codec import ChunkSet, decode, encode, table_from_bytes
 from foresum.model.job import STAGE_MARK
 from foresum.model.messages.api import Compiled
 from foresum.model.messages.tasks import Probe, Read, Scan, ShardRecount
+from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Manifest, Run, ShardList
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Chunk, Table
@@ -62,7 +64,9 @@ class Verification:
         answer, faults = self.recompute(snapshot.manifest)
         yield from faults
         is_old = self._job.edition < EXACT_FLOATS
-        yield from differences(self._engine, snapshot, answer, bool(self._plan.order), is_old)
+        loose = _open_counts(self._plan, answer) if snapshot.manifest.sampled else set()
+        is_ordered = bool(self._plan.order)
+        yield from differences(self._engine, snapshot, answer, is_ordered, is_old, loose)
 
     def recompute(self, manifest: Manifest) -> tuple[Answer, list[str]]:
         """The answer that its lists give, and what is wrong with them."""
@@ -156,9 +160,14 @@ class Verification:
 
 
 def differences(
-    engine: Engine, snapshot: Snapshot, answer: Answer, is_ordered: bool, is_old: bool = False
+    engine: Engine,
+    snapshot: Snapshot,
+    answer: Answer,
+    is_ordered: bool,
+    is_old: bool = False,
+    loose: Container[str] = (),
 ) -> Iterator[str]:
-    """Between a snapshot's rows and those that were recomputed."""
+    """Between a snapshot's rows and those that were recomputed, but for the `loose` columns."""
     manifest, stored, cells = snapshot.manifest, snapshot.head(snapshot.num_rows), answer.cells
     if snapshot.ready and not answer.ready:
         yield "it is marked ready but its bounds are too wide"
@@ -171,10 +180,26 @@ def differences(
         return
     tolerance = TOLERANCE if is_old or not manifest.exact else 0
     for column in stored.column_names:
-        if not _agree(stored[column], cells[column], tolerance):
+        if column not in loose and not _agree(stored[column], cells[column], tolerance):
             part = column.rstrip("0123456789")
             what = {"v": "values", "lo": "low bounds", "hi": "high bounds", "sub": "subtotals"}
             yield f"the {what[part]} of {manifest.names[int(column[len(part) :])]} differ"
+
+
+def _open_counts(plan: Plan, answer: Answer) -> set[str]:
+    """The values and low bounds that rest on a distinct count with no upper bound.
+
+    Such a count is the most ids that any one read saw, so it depends on how the reads were split.
+    """
+    counts = {i for i, each in enumerate(plan.aggregates) if each.function == "count_distinct"}
+    return {
+        f"{part}{n}"
+        for n, output in enumerate(plan.outputs)
+        if output.is_measure
+        and counts.intersection(aggregates_in(output.sql, len(plan.aggregates)))
+        and answer.cells[f"hi{n}"].null_count
+        for part in ("v", "lo")
+    }
 
 
 def _parts(task: Read | Probe) -> list[Task]:

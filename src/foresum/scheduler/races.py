@@ -18,6 +18,8 @@ class RacingSet(TaskSet):
         super().__init__(dispatcher, policy)
         self._aside: dict[Attempt, Outcome] = {}
         """These attempts stay open here, though their workers have done with them."""
+        self._covered = BitMap()
+        """All their splits, and perhaps those of some that have since been closed."""
 
     def hear(self, outcome: Outcome, now: float) -> None:
         attempt = self.attempts[outcome.number]
@@ -25,6 +27,10 @@ class RacingSet(TaskSet):
         if is_rival and not (isinstance(outcome, Failed) or isinstance(attempt.machine, Cell)):
             self._aside[attempt] = outcome
             self.dispatcher.set_aside(attempt.number)
+            self._covered |= attempt.left
+            rivals = [a for a in self._distrusted.values() if a.left.intersect(attempt.left)]
+            if rivals and all(self._may_win(late, now) for late in rivals):
+                return  # it ends no race, and to judge hundreds at each outcome would be quadratic
         else:
             super().hear(outcome, now)
         self._judge(now)
@@ -41,14 +47,17 @@ class RacingSet(TaskSet):
         """Take the outputs that are not in a race with an attempt which may yet win it."""
         if not self._aside:
             return
-        covered = BitMap().union(*(attempt.left for attempt in self._aside))
+        self._covered = BitMap().union(*(attempt.left for attempt in self._aside))
         racing = BitMap()
         for late in self._distrusted.values():
-            if not (late.left <= covered or late.machine.is_silent(now)):
+            if self._may_win(late, now):
                 racing |= late.left
         for attempt in [each for each in self._aside if not each.left.intersect(racing)]:
             if attempt in self._aside:
                 super().hear(self._aside[attempt], now)
+
+    def _may_win(self, late: Attempt, now: float) -> bool:
+        return not (late.left <= self._covered or late.machine.is_silent(now))
 
     def _running(self) -> list[Attempt]:
         return [attempt for attempt in self.attempts.values() if attempt not in self._aside]

@@ -65,6 +65,7 @@ class MergeTree(TaskSet):
             then,
         )
         self._batches: list[list[Partial]] = []
+        self._sizes: dict[int, int] = {}
         self._is_last = False
         """Whether the level in hand has one batch."""
         self._next: list[Partial] = []
@@ -132,7 +133,10 @@ class MergeTree(TaskSet):
         return [part.value for part in self._batches[split] if isinstance(part.value, Held)]
 
     def _size(self, split: int) -> int:
-        return sum(part.size for part in self._batches[split])
+        """Arrow is slow to count a table's bytes, and every check asks."""
+        if split not in self._sizes:
+            self._sizes[split] = sum(part.size for part in self._batches[split])
+        return self._sizes[split]
 
     def _cut(self, parts: list[Partial]) -> Iterator[list[Partial]]:
         """Into batches of about one size. A worker's partials stay together."""

@@ -95,7 +95,8 @@ class CellShardReads(ShardReads):
     def hear(self, outcome: Outcome, now: float) -> None:
         if not isinstance((attempt := self.attempts[outcome.number]).machine, Cell):
             super().hear(outcome, now)
-        elif isinstance(outcome, Failed):
+            return
+        if isinstance(outcome, Failed):
             for shard in map(int, outcome.missing):
                 self._pass_over(self._members[shard], BitMap([shard]))
             self._strike(attempt, BitMap(attempt.left))

@@ -79,7 +79,7 @@ class Watched(Cluster):
 
 @pytest.fixture
 def pool(request):
-    def start(workers=32, copies=0, size=8, shards=0):
+    def start(workers=32, copies=0, size=8, shards=0, coordinators=1, planners=1):
         machines = [Machine(f"w{n:02}", CLASSES["standard"]) for n in range(workers)]
         names, world = [m.name for m in machines], World(1, Tuning(cells=CellTuning(size)))
         table = table_of([64_000_000] * 384, lambda: tuple(world.random.sample(names, copies)))
@@ -92,7 +92,7 @@ def pool(request):
         installed = (load := Counting(table, synopsis, QUERIES)).installed()
         installed.__enter__()
         request.addfinalizer(lambda: installed.__exit__(None, None, None))
-        cluster = Watched(world, load, machines)
+        cluster = Watched(world, load, machines, coordinators, planners)
         world.run(world.now + 1)
         return cluster
 
@@ -201,6 +201,38 @@ def test_work_that_is_delegated_to_a_paused_relay_is_soon_assigned_anew(pool):
     assert not cluster.node.planner.pool.has(old)
     cluster.world.run(cluster.world.now + 6)
     assert job.snapshots[job.progress.version].exact
+
+
+def test_the_relays_of_a_cell_share_the_planners(pool):
+    cluster = pool(workers=128, size=32, coordinators=2, planners=2)
+    pools = [cluster.world.nodes[name].planner.pool for name in cluster.planners]
+    used = [cell for each in pools for cell in each.cells.values() if cell.riders]
+    assert len(used) == len({cell.relay for cell in used}) == 4 * 4
+    assert sum(len(cell.riders) for cell in used) == 4 * 128
+    assert cluster.finish("scan").exact
+
+
+@pytest.mark.parametrize(("since", "is_kept"), [(1.0, True), (30.0, False)])
+def test_a_relay_that_has_lately_been_late_is_waited_for_longer(pool, since, is_kept):
+    cluster = pool()
+    world, cell = cluster.world, cluster.cells[0]
+    for outage, rest in (0.95, since), (1.7, 0.0):
+        world.run(cell.heard + 0.49)
+        world.cuts.add((cell.relay, "c0.p0"))
+        world.run(world.now + outage)
+        world.cuts.clear()
+        world.run(world.now + rest)
+    assert cluster.node.planner.pool.has(cell) == is_kept
+
+
+def test_a_crowd_waits_for_a_shards_silent_holders_and_scans_no_file(pool):
+    cluster = pool(shards=128)
+    relays, holders = cluster.node.planner.pool.cells, cluster.load.synopsis.shards.holders
+    for name in next(own for own in holders if not relays.keys() & own):
+        cluster.world.nodes[name].pause(4)  # a lone job would turn to the files after 2 s
+    jobs = [cluster.submit(Request("scan"), user) for user in "abcdefgh"]
+    cluster.settle(120)
+    assert all(job.snapshots[job.progress.version].shards for job in jobs)
 
 
 def test_when_all_relays_fall_silent_only_a_few_are_given_up(pool):

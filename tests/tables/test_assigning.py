@@ -98,3 +98,12 @@ async def test_idle_workers_take_over_a_lanes_long_tasks(pool, monkeypatch):
     tasks = [RemoteTask(run, best="a", seconds=0.005) for _ in range(6)]
     await asyncio.wait_for(assign(tasks, lambda: pool, lane=Lane({}).at(0)), 30)
     assert not any(task.error for task in tasks)
+
+
+async def test_calls_aside_from_a_lane_neither_wait_nor_hold_up_others(pool):
+    def batch(own):
+        return assign([RemoteTask(lambda _: together.wait())], lambda: {"a": pool["a"]}, lane=own)
+
+    lane, together = Lane({}), asyncio.Barrier(5)
+    lanes = lane.aside, lane.at(0, 0), lane.aside, lane.at(0, 1), lane.aside
+    await asyncio.wait_for(asyncio.gather(*map(batch, lanes)), 30)

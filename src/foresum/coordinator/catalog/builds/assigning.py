@@ -49,6 +49,8 @@ DELAY_SECONDS = 20.0
 MOST_COPIES, MOST_REFUSALS, MOST_FAILURES, CANDIDATES = 3, 2, 8, 16
 LANE_CALLS = 2
 """A worker has so many of a lane's calls at once, so that one computes while another fetches."""
+ASIDE = -1
+"""The rank of the calls that are not counted among those."""
 LANE_PATIENCE = 3
 """Such calls also give way to others, so one is late only after so many times as long."""
 LONG_SECONDS, IDLE_SHARE = 1.5, 2 / 3
@@ -84,6 +86,11 @@ class Lane(NamedTuple):
 
     def at(self, *rank: int) -> "Lane":
         return Lane(self.batches, rank)
+
+    @property
+    def aside(self) -> "Lane":
+        """For calls that mostly wait on the network. They neither wait for others nor delay any."""
+        return self.at(ASIDE)
 
 
 async def assign(
@@ -263,8 +270,10 @@ class _Batch(TaskSet):
         line = self._lines[name]
         if line.running is not None or not line.worker.is_answering or line.rest_until > now:
             return False
-        ranks = self._calls_of(name)
-        return len(ranks) < LANE_CALLS and all(rank[:1] >= self._lane.rank[:1] for rank in ranks)
+        if (own := self._lane.rank[:1]) == (ASIDE,):
+            return True
+        ranks = [rank[:1] for rank in self._calls_of(name) if rank != (ASIDE,)]
+        return len(ranks) < LANE_CALLS and all(rank >= own for rank in ranks)
 
     def _send(self, splits: list[int], machine: Machine, now: float) -> int:
         line, number = self._lines[machine.name], self.dispatcher.enlist(machine)

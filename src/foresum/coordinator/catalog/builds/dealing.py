@@ -18,7 +18,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import accumulate, pairwise
 from math import isqrt
-from typing import Any, Literal, NamedTuple, TypeGuard
+from typing import Any, NamedTuple, TypeGuard
 
 import numpy as np
 from msgspec.structs import replace
@@ -47,10 +47,9 @@ class Incomplete(Exception):
     """A span cannot be made of just the chunks that it must have."""
 
 
-def lane_for(crew: Crew, span: Span, step: Literal["deal", "relay", "write"]) -> Lane:
-    """All dealing goes first, as the views wait for it. Relaying is next, as a span's writes wait
-    for the last of it. Within each step, the newest span goes first."""
-    return crew.shard_lane.at(step != "deal", step == "write", -max(span.chunks, default=0))
+def lane_for(crew: Crew, span: Span, *, is_dealing: bool = False) -> Lane:
+    """All dealing goes first, as the views wait for it. Then the newest span does."""
+    return crew.shard_lane.at(not is_dealing, -max(span.chunks, default=0))
 
 
 _Holders = list[tuple[Worker, Iterable[str]]]
@@ -132,7 +131,7 @@ class Exchange:
     async def begin(self, may_shrink: bool) -> None:
         """Deals all the chunks. Raises `Incomplete`."""
         (whole,) = self._teams
-        await self._replenish(whole, lane_for(self._crew, self.span, "deal"))
+        await self._replenish(whole, lane_for(self._crew, self.span, is_dealing=True))
         if not _size(whole.dealt) or (whole.lacking and not may_shrink):
             raise Incomplete
         whole.chunks = whole.chunks - whole.lacking
@@ -140,18 +139,18 @@ class Exchange:
         self.rows, self._size = sum(each.parcels.rows for each in whole.dealt), _size(whole.dealt)
         if len(self._stored) > self._most_direct:
             self._teams = list(self._teams_of(whole.dealt))
-        await self._relay(lane_for(self._crew, self.span, "relay"))
+        await self._relay()
 
     def mend(self) -> asyncio.Task[None]:
         """Makes again what lost workers had. It raises `Incomplete`, and from then on always does.
 
-        It is outside the lane, as the writes that wait for it may have filled that.
+        Its dealing is outside the lane, as the writes that wait for it may have filled that.
         """
 
         async def run() -> None:
             if not all(await asyncio.gather(*(self._replenish(t, None) for t in self._teams))):
                 raise Incomplete
-            await self._relay(None)
+            await self._relay()
 
         if (last := self._mending) is None or (last.done() and not last.exception()):
             last = self._mending = asyncio.create_task(run())
@@ -233,8 +232,11 @@ class Exchange:
             ]
             yield _Team(ChunkSet(id for each in own for id in each.chunks), own, relays)
 
-    async def _relay(self, lane: Lane | None) -> None:
-        """Makes the relays that are lacking, as far as their dealers last."""
+    async def _relay(self) -> None:
+        """Makes the relays that are lacking, as far as their dealers last.
+
+        They begin at once, as a throttled worker moves bytes in the time that it would sleep.
+        """
 
         async def run(team: _Team, relay: _Relay, size: int, worker: Worker) -> None:
             if not team.is_whole():
@@ -259,7 +261,7 @@ class Exchange:
                 seconds = CHUNK_SECONDS + self._share(relay.parts, size) / RELAYED_BYTES_S
                 make = partial(run, team, relay, size)
                 tasks.append(RemoteTask(make, (), relay.best, seconds, "relaying shards"))
-        await crew.assign(tasks, lane=lane)
+        await crew.assign(tasks, lane=crew.shard_lane.aside)
 
     def _share(self, parts: Parts, size: int) -> int:
         return size * (parts.end - parts.first) // self._starts[-1]

@@ -159,7 +159,7 @@ class _Making:
         self._crew, self._live, self._full = crew, crew.workers.live, full
         self._shards, self._id = shards, partial(shards.sharding.segment_id, span.name)
         self._rows = span.rows / shards.sharding.count + 1
-        self._homes, self.holders, self._lane = homes, homes.holders, lane_for(crew, span, "write")
+        self._homes, self.holders, self._lane = homes, homes.holders, lane_for(crew, span)
         self._batches: list[_Batch] = []
         self._copies = defaultdict[int, list[Worker]](list)
         self._facts: dict[int, Facts] = {}

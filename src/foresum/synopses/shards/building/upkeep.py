@@ -42,8 +42,6 @@ MERGED_SHARE, VIEWS_SHARE = 0.5, 0.04
 built are guessed to take the second share of the table's."""
 STRETCH = 1.15
 """A design may need this much of the room. The oldest chunks then shed a column to fit."""
-UNDERESTIMATE = 1.25
-"""If a design would overrun by proving so many times its size, one span is made first to see."""
 log = logging.getLogger(__name__)
 
 
@@ -171,13 +169,10 @@ class Keeper:
         """Takes steps 3 to 6. If a span is too large for memory, it lowers the limit and fails."""
         try:
             waiting, at_once = spans.to_deal(self._shards, self.rows), self._executor.spans_at_once
-            is_tight = UNDERESTIMATE * self._shards.design.row_bytes > most_row_bytes
-            step = 1 if is_tight else at_once
-            while waiting:
-                self._add(waiting[:step])
+            for start in range(0, len(waiting), at_once):
+                self._add(waiting[start : start + at_once])
                 if spans.row_bytes(self._shards) > most_row_bytes:
                     return True
-                waiting, step = waiting[step:], at_once
             lacking = [s for s in reversed(self._shards.spans) if spans.is_lacking(self._shards, s)]
             lacking = list(filter(self._is_to_deal_again, lacking))
             others = [span for span in self._shards.spans if span not in lacking]
@@ -275,7 +270,9 @@ class Keeper:
         size = span.size * sum(self.rows.get(id, 0) for id in live) / max(span.rows, 1)
         for into in {shed: oldest, span.shed: live - oldest}, {shed: live}:
             new = [self._begin(chunks, names) for names, chunks in into.items() if chunks]
-            made = [self._executor.merge(self._shards, each, [span]) or {} for each in new]
+            with ThreadPoolExecutor(self._executor.spans_at_once) as threads:
+                merge = partial(self._executor.merge, self._shards, parts=[span])
+                made = [facts or {} for facts in threads.map(merge, new)]
             if not all(made):
                 return False
             if len(new) == 1 or sum(f.size for facts in made for f in facts.values()) < size:

@@ -49,7 +49,7 @@ DELAY_SECONDS = 20.0
 MOST_COPIES, MOST_REFUSALS, MOST_FAILURES, CANDIDATES = 3, 2, 8, 16
 LANE_CALLS = 2
 """A worker has so many of a lane's calls at once, so that one computes while another fetches."""
-ASIDE = -1
+ASIDE = 1 << 32
 """The rank of the calls that are not counted among those."""
 LANE_PATIENCE = 3
 """Such calls also give way to others, so one is late only after so many times as long."""

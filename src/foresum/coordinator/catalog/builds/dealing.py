@@ -48,8 +48,12 @@ class Incomplete(Exception):
 
 
 def lane_for(crew: Crew, span: Span, *, is_dealing: bool = False) -> Lane:
-    """All dealing goes first, as the views wait for it. Then the newest span does."""
-    return crew.shard_lane.at(not is_dealing, -max(span.chunks, default=0))
+    """All dealing goes first, as the views wait for it, and the newest span leads in each step.
+
+    Spans are dealt one after another, so that each is relayed while the next is dealt.
+    """
+    age = -max(span.chunks, default=0)
+    return crew.shard_lane.at(age) if is_dealing else crew.shard_lane.at(1, age)
 
 
 _Holders = list[tuple[Worker, Iterable[str]]]

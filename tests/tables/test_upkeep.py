@@ -1,6 +1,7 @@
 """Who builds a table's samples, with two coordinators on one ledger and builds held by hand."""
 
 import asyncio
+from math import inf
 
 import pytest
 from msgspec.structs import replace
@@ -15,9 +16,10 @@ from foresum.model.catalog.entry import Entry
 from foresum.model.catalog.purge import PURGE_CLEARED
 from foresum.model.errors import QueryError, Unavailable
 from foresum.model.plan import Aggregate
-from foresum.model.synopses.rollup import WHOLE, Rollup
+from foresum.model.synopses.rollup import WHOLE, Demand, Rollup
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.tuning import RollupTuning
+from foresum.synopses.rollups.layout import demand_key
 from tests.tables.rig import add, write
 
 
@@ -29,14 +31,15 @@ class Scene:
         self.first, self.second = (
             upkeep.Upkeep(self.entries, workers, Traffic(RollupTuning())) for _ in range(2)
         )
-        self.views = {}
+        self.views, self.wanted = {}, []
         self.builds: list[asyncio.Future[str]] = []
 
     async def build(self, workers, table, wanted, previous, conclude, **_):
+        self.wanted.append(wanted)
         self.builds.append(asyncio.get_running_loop().create_future())
         marks = [await asyncio.shield(self.builds[-1])] * len(table.chunks)
         summaries = table.summaries.append_column("id", [table.ids]).append_column("by", [marks])
-        await conclude(Synopsis(summaries, views=self.views))
+        await conclude(Synopsis(summaries, views=self.views, chosen_at=int(table.sizes.sum())))
 
     async def publish(self, table) -> None:
         entry, revision = await self.entries.read("t")
@@ -78,6 +81,22 @@ async def test_a_build_under_way_is_left_alone(scene, monkeypatch):
     scene.builds[0].set_result("first")
     await scene.look(scene.second, until=lambda entry: entry.sampled)
     assert (len(scene.builds), await scene.marks()) == (1, ["first"])
+
+
+async def test_a_repair_leaves_a_newly_joined_id_to_the_next_review(scene):
+    scene.builds[0].set_result("first")
+    entry = await scene.look(scene.first, until=lambda entry: entry.sampled)
+    traffic, key = scene.first._traffic, demand_key("t", scene.table.layout)
+    traffic.note("job", 1.0, Demand(key, (), (), 1.0, (), joined=("x",)))
+    scene.first._watches[entry.lineage].lack.note({"pack"}, since=-inf)
+    await scene.look(scene.first, until=lambda _: scene.builds[1:])
+    scene.builds[1].set_result("repair")
+    traffic.insist(entry)
+    await scene.look(scene.first, until=lambda _: scene.builds[2:])
+    assert [(each.review, each.joined) for each in scene.wanted[1:]] == [
+        (False, None),
+        (True, ("x",)),
+    ]
 
 
 @pytest.mark.parametrize(("only", "is_kept"), [(None, True), ("t.x <> 7", False)])

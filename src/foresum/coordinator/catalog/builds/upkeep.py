@@ -346,7 +346,8 @@ class Upkeep:
         is_due, tuning = self._traffic.is_due(entry), self._traffic.tuning
         ids = set(shared := await self._shared(entry)).union(*(each.joined for each in demands))
         is_outgrown = previous is None or table.sizes.sum() > MOST_GROWTH * previous.chosen_at
-        is_new = is_due or is_outgrown or ids - set(entry.joined) or is_news(entry, shared)
+        # An id that only jobs have joined on waits for a review, or a repair would read all files.
+        is_new = is_due or is_outgrown or is_news(entry, shared)
         joined = tuple(sorted(ids)) if is_new else None
         wanted = Wanted(entry.seed, entry.rollups, demands, is_due, tuning, joined, shared)
         built = replace(entry, reviewed=newest) if wanted.review else entry

@@ -65,7 +65,7 @@ take 6.1%.
 
 - Each coordinator's front process still has a link to every worker, and pings it once a second.
 - Gathers, reduces and fragments go through tunnels one by one, so a planner still pays for each.
-- One relay carries all planners' traffic for its cell, on a core that it shares with its executors.
+- A relay shares its core with its executors.
 
 ## Cells on 100 real machines
 
@@ -105,7 +105,7 @@ turn. These are medians in seconds, from two runs.
 | Trunks | 0.10, 0.12 | 0.041, 0.040 |
 | Both | 0.12, 0.12 | 0.002, 0.002 |
 
-In that burst a relay's process took 10 to 17 s of CPU, and the usual worker's 2.4. A standing plan knew nothing of that, so it now counts on 60% of a relay's
+In that burst a relay's process took 10 to 17 s of CPU, and the usual worker's 2.4. A standing plan knew nothing of that, so it was made to count on 60% of a relay's
 speed. That share is a guess, and its gain was not measured. Other placements go by measured speeds already.
 
 | Weighed or tried | Why not |
@@ -121,8 +121,37 @@ own. That was a quarter of the planner's samples. The jobs now take turns at mak
 
 ### What one machine could not show
 
-A worker with tiny chunks takes 55 MB when idle and 145 to 190 MB after a build, so 256 of them passed the 35 GB that was free, and were stopped twice. With
+A worker with tiny chunks takes 55 MB when idle and 145 to 190 MB after a build, so 256 of them passed the 35 GB that the run could have, and were stopped twice. With
 144, two jobs a second ended with no failure, also after seven workers, one of them a relay, and a coordinator had been lost. Those answers were not checked.
 
 A crowd of 600 is beyond such a pool. With the coordinators on the workers' twelve cores, all jobs ended, but took 90 s. With the members on six cores, partly shared with
-another pool, they fell silent for over 8 s, and 412 jobs were not done after two minutes. So no burst has been timed before and after these changes.
+another pool, they fell silent for over 8 s, and 412 jobs were not done after two minutes. So no burst was timed before and after these changes.
+
+## Cells on 496 real machines
+
+This pool had 16 cells of 21 to 39 members, 10,000 chunks and twelve planners, with the changes above. Two jobs a second had a p95 to ready of 1.2 s. But 600 at once had a p50 of 6.2 s and a p95 of
+31, and in a crowd of plain jobs, 53 jobs that cost the pool 4 s took 8 to 11. So credit and order had not been the whole cause.
+
+**A few relays were the tail.** Of about 240 slowest calls that went to cells in the mixed crowd, 169 were to two of the sixteen. Such a call took 20 s, where a single read through the same relay was away for 2.
+The relays that were examined had no idle time:
+
+| Share of a relay's one core in a crowd | |
+| --- | --- |
+| Its own process, of which a third was writing to sockets | 26 to 46% |
+| The machine's network tunnel, interrupts and other services | About 27% |
+| Stolen by the host | About 17% |
+| Its executors | 7 to 34% |
+
+So I was wrong that a relay has two thirds of its core, and that its CPU mattered less than its credit. Three more faults followed from that load.
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| One relay carried all of a cell's traffic, and its standby none | | A cell has four relays, and the planners take turns at them. A planner still uses one for each cell. A standing plan counts on 85% of each. |
+| A cell's read took ten times as long as a single one | By the code, the scheduler had 4 ms in each turn of the loop, however long the turn, and checks came before news. | News goes first. A scheduler that is behind gets as long as the rest of the turn took. Its orders to a member go in one write a turn. |
+| 18 jobs lost a cell whose relay was alive | It was silent for 1.5 s | The limit grows with the lateness of its recent beats, up to 4.5 s. |
+| Ten jobs then scanned their files, 64 GB in all | Both holders of one shard were silent. A job waited only as long as its scan would take on an idle pool. | It waits for that time multiplied by the jobs on its planner. A lone job waits as before. |
+
+Smaller cells would also spread the load. But a planner would then send and hear more for each job, and merges would gain less. Four relays cost links instead: 64 to each planner here, and 376 at 3,000 workers.
+
+Two things showed in profiles. Judging races took 18% of a planner, as each of a job's 300 duplicates had all the others weighed again. Now an outcome that ends no race is only set aside. And a
+relay spent 5% of its time counting the bytes of the same runs at every check.

@@ -39,7 +39,7 @@ and 8 million visits with two ids. Rollups were off, and `quick_scan` was 0.01 s
 
 So six of these kinds would lose their early answers. The ad log's samples and excerpts take 68 MB, beside 945 for its shards.
 
-**A key sample of the shards' own key gained nothing here.** It is kept since it is ready before the shards are, and a first wave grows with a table's shards.
+**A key sample of the shards' own key gained nothing here.** It is kept since it is ready before the shards are, and a large table's shards have up to four times the rows of these.
 That is the one to delete next, if a large table shows the same.
 
 Two earlier runs had the default `quick_scan`, and the second began from a restart. In those the three sums cost 0.3 to 1.7 times as much with samples as without, and in the second
@@ -51,7 +51,7 @@ and both ids are small integers under one seed. Over 60 new seeds, 118 of 120 su
 ## The composer's tests hid two lost early answers
 
 The composer bounds a query over its stages. It resolved stars, aliases and `USING`, though the printer writes none. Its tests gave it queries as an analyst writes them,
-so they tried only rules that no job reached. They now go through the printer, and two failed at once. Both kinds had early answers in 0.3.0.
+so they tried only rules that no job reached. They now go through the printer, and two of the failures were real. Both kinds had early answers in 0.3.0.
 
 - `SELECT (SELECT m FROM g WHERE j = 1) / (SELECT m FROM g WHERE j = 0)`. With no `FROM`, the binder joins the first subquery to nothing, and its check for a second row was read as an
   aggregation of estimates. `with_first_subquery` makes it a subquery again.

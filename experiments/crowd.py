@@ -4,6 +4,8 @@
     export PYTHONPATH=experiments/mimed_scans:benchmarks/scale:$PYTHONPATH
     python experiments/crowd.py FOLDER tiny WORKERS PLANNERS SECONDS [shallow]
 
+It needs `benchmarks/scale` as of commit 4742e76c, so run it there.
+
 The workers mime their sweeps, so no answer is checked. They are kept to half the cores, and the
 coordinators and clients have the rest. The table has a three-hundredth of the real one's rows, so
 jobs ask for 50%. What is still running after SECONDS is cancelled; 0 only adds the table.

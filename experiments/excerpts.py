@@ -48,7 +48,7 @@ VARIANTS = {
     "all": {},
     "no files": {"estimate.distinct.FILE_SHARE": 0, "estimate.distinct.FEW_FILES": 0},
     "one depth": {"estimate.distinct.KeyReads._span": one_depth},
-    "no rounding": {"excerpts.needs.is_only_compared": lambda *_: False},
+    "no rounding": {"synopses.excerpts.needs.is_only_compared": lambda *_: False},
     "no excerpts": {"estimate.study.excerpts_for": lambda *_: []},
     "summaries only": {
         "estimate.study.excerpts_for": lambda *_: [],

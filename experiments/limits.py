@@ -33,7 +33,7 @@ if __name__ == "__main__":
         for deadline in (0.7, 3, 5, 10, 30):
             run(db, deadline=deadline)
         for share in (0.05, 0.3, 0.7, 0.9):
-            run(db, max_cost=round(share * cost, 4))
+            run(db, max_cost=float(f"{share * cost:.3g}"))
         print("behind ten other jobs:")
         for n in range(10):
             foresum.connect(cluster.url, f"user{n}").submit(f"{SQL} LIMIT {n + 50}", reuse=False)

@@ -88,7 +88,7 @@ with tempfile.TemporaryDirectory() as scratch:
     engine, store = Engine(), PackStore(Path(scratch))
     table = survey_here(engine, "events", sys.argv[1])
     synopsis = build_here(engine, ChunkSource(Path()), table, 1, store)
-    pack = max(synopsis.packs, key=lambda pack: pack.rows)
+    pack = max(synopsis.packs_of("estimate"), key=lambda pack: pack.rows)
     compare_encodings(table.layout, rows_of(store.fetch_bytes(pack.id), pack.chunks))
     names = [column.name for column in table.layout.columns]
     compare_reads(engine, store, [pack], names, literal(f"{scratch}/pack.parquet"))

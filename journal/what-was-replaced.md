@@ -81,5 +81,6 @@ Older entries also have older words. A *grant* is a scan's task, a *brief* a job
 
 ## Scripts
 
-Two benchmarks and three experiments called functions whose arguments or homes had changed, and are mended. One experiment and the three patches now name the commit that they need.
-The others were checked with mypy, and for the names that they patch. They were not all run to their ends.
+Two benchmarks and six experiments used functions whose arguments or homes had changed, and are mended. Two experiments and the three patches now name the commit that they need.
+All were checked with mypy, which missed four, as they patch or pick by name, or import by path. So 75 were also started on a table of a million rows, for 40 s each. Of those, 31 ended in that time.
+A few need more data than that. Those that need root, S3, a second release or many workers were not started.

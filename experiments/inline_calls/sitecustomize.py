@@ -16,7 +16,7 @@ from foresum.planner.compute import checkpoint, computations
 engine = cache(Engine)
 
 
-def submit(self, computation, _):
+def submit(self, computation, *_):
     result = self._loop.create_future()
     try:
         result.set_result(computation.function(engine(), *computation.args))

@@ -235,6 +235,18 @@ def test_a_crowd_waits_for_a_shards_silent_holders_and_scans_no_file(pool):
     assert all(job.snapshots[job.progress.version].shards for job in jobs)
 
 
+def test_a_crowd_spares_the_relays_and_one_job_does_not(pool):
+    cluster = pool(shards=128)
+    known = cluster.node.planner.pool
+    jobs = [cluster.submit(Request("scan"), f"user {n}") for n in range(12)]
+    while not known.is_crowded and cluster.unfinished():
+        cluster.world.run(cluster.world.now + 0.001)
+    assert {name for name, m in known.machines.items() if m.cpu < 0.6} == known.cells.keys()
+    cluster.settle(120)
+    assert all(job.snapshots[job.progress.version].shards for job in jobs)
+    assert cluster.finish("scan").exact and {m.cpu for m in known.machines.values()} == {0.6}
+
+
 def test_when_all_relays_fall_silent_only_a_few_are_given_up(pool):
     cluster = pool(workers=64)
     before = set(cluster.cells)

@@ -68,6 +68,13 @@ class PlannerTuning(Section, frozen=True):
     crowd_users: int = 8
     """With so many users waiting on the median worker, every job is swept."""
 
+    # Crowds in a pool that has cells
+    relay_crowd: int = 8
+    busy_relay_cpu: float = 0.45
+    """With so many jobs on a planner, a relay's own tasks are taken to get so much of its core."""
+    crowd_hedged_share: float = 0.1
+    """Then what cells owe of a job's shards is duplicated only once it is down to this share."""
+
     # Deadlines and costs
     deadline_reserve: float = 0.2
     """The share of a deadline that is kept for the last fold, and for surprises."""

@@ -62,8 +62,9 @@ class Machine:
     cell: "Cell | None" = None
     """Its work can be delegated to this cell."""
     name: str = field(init=False)
+    """It is copied from `hello`, as a pass over a large pool mostly waits for memory."""
     cpu: float = field(init=False)
-    """These two are copied from `hello`, as a pass over a large pool mostly waits for memory."""
+    """The share of a core that its tasks can have: its class's, unless it is a busy relay."""
 
     def __post_init__(self) -> None:
         self.name, self.cpu = self.hello.name, self.hello.machine.cpu
@@ -171,6 +172,8 @@ class Pool:
         """When workers have lately left. Those that leave together count once."""
         self.cells: dict[str, Cell] = {}
         """By relay."""
+        self.is_crowded = False
+        """Whether it has cells, and the planner has so many jobs that their relays are busy."""
         self.chores: deque[Steps[None]] = deque()
         """What jobs that have ended have yet to tell the workers."""
         self.recruits = Recruits()
@@ -208,6 +211,18 @@ class Pool:
             self.names.remove(name)
             self._classes -= Counter([self.machines[name].hello.machine])
         return self.machines.pop(name, None)
+
+    def heed_crowd(self, jobs: int) -> None:
+        """A relay's reports cannot show that a crowd which has just come will take its core."""
+        was, self.is_crowded = (
+            self.is_crowded,
+            bool(self.cells) and jobs >= self._tuning.relay_crowd,
+        )
+        if self.is_crowded != was:
+            for name, machine in self.machines.items():
+                is_busy = self.is_crowded and name in self.cells
+                most = self._tuning.busy_relay_cpu if is_busy else inf
+                machine.cpu = min(machine.hello.machine.cpu, most)
 
     def do_chore(self) -> float:
         """Take one step of the `chores`. Returns when the next is due."""

@@ -60,7 +60,7 @@ def _find(table: Table, machines: dict[str, Machine], found: dict[int, str]) -> 
     seeds, keys = np.frombuffer(digests, "<u4"), _mix(_mix(table.ids + np.uint32(1)))
     if is_long:
         yield
-    speeds = np.array([machines[name].cpu for name in names])
+    speeds = np.array([machines[name].hello.machine.cpu for name in names])
     shares, loads = ROOM * sizes.sum() * speeds / speeds.sum(), np.zeros(len(names))
     if is_long:
         yield
@@ -96,7 +96,7 @@ def _find(table: Table, machines: dict[str, Machine], found: dict[int, str]) -> 
         machines,
         lambda machine: waits[machine.name],
         (lambda at: table.chunks[at].holders) if table.is_local else None,
-        speed=lambda machine: machine.cpu,
+        speed=lambda machine: machine.hello.machine.cpu,
         each_step=CHUNKS_A_STEP // 4,
     )
     for name, own in rest.assignments.items():

@@ -33,8 +33,6 @@ LEAST_STANDING = 512
 STEP_SHARDS = 512
 """One step sends about so many, or plans four times as many."""
 PLAN_SECONDS, PLANS_KEPT, CELLS_HELPED = 30.0, 16, 2
-RELAY_SHARE = 0.85
-"""Of its speed, that a plan counts on in a relay. In a crowd, relaying takes the rest."""
 
 Shares = dict[str, list[int]]
 
@@ -48,9 +46,8 @@ class _StandingPlan:
         steps = defaultdict[str, float](lambda: inf)
         for name, machine in pool.usable(now).items():
             kind = machine.hello.machine
-            steps[name] = (kind.price / kind.cpu if is_thrifty and kind.price else 1.0) / kind.cpu
-        for name in pool.cells:
-            steps[name] /= RELAY_SHARE
+            weight = kind.price / kind.cpu if is_thrifty and kind.price else 1.0
+            steps[name] = weight / machine.cpu
         self.making: Steps[None] | None = self._make(steps)
 
     def _make(self, steps: defaultdict[str, float]) -> Steps[None]:
@@ -122,7 +119,11 @@ class CellShardReads(ShardReads):
         """The jobs that want it before it is made take turns at making it."""
         pool, holders = self.dispatcher.pool, self.catalog.holders
         plans, now = _plans.setdefault(pool, LRUCache(PLANS_KEPT)), self._context.shared.clock()
-        key = self.path.read.generation, (is_thrifty := not self.dispatcher.is_urgent)
+        key = (
+            self.path.read.generation,
+            pool.is_crowded,
+            (is_thrifty := not self.dispatcher.is_urgent),
+        )
         if not ((plan := plans.get(key)) and now < plan.until and plan.holders == holders):
             plan = plans[key] = _StandingPlan(holders, pool, is_thrifty, now)
         while plan.making:
@@ -173,9 +174,15 @@ class CellShardReads(ShardReads):
         return attempt.due if isinstance(attempt.machine, Cell) else super()._due(attempt)
 
     def _speculate(self, late: list[Attempt], now: float) -> None:
-        """What is left of a cell's read goes to many holders, so a check helps only a few cells."""
+        """What is left of a cell's read goes to many holders, so a check helps only a few cells.
+
+        In a crowd most members are late, and duplicates would only lengthen every queue.
+        """
         cells = sorted((a for a in late if isinstance(a.machine, Cell)), key=self._due)
         others = [attempt for attempt in late if not isinstance(attempt.machine, Cell)]
+        if cells and self.dispatcher.pool.is_crowded:
+            owed = sum(len(a.left) for a in self.attempts.values() if isinstance(a.machine, Cell))
+            cells = cells if owed <= self._tuning.crowd_hedged_share * len(self._members) else []
         super()._speculate(cells[:CELLS_HELPED] + others, now)
 
     def _learn(self, attempt: Attempt, splits: BitMap, outcome: Outcome, now: float) -> None:

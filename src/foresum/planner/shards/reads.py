@@ -269,7 +269,7 @@ class ShardReads(RacingSet):
     def seconds(self, machine: Machine) -> float:
         """What one shard takes there."""
         alone = costs.machine_seconds(machine.hello.machine, self.path.cpu, self.path.read.size)
-        return self.pace * alone / machine.speed_ratio
+        return self.pace * alone * machine.hello.machine.cpu / machine.speed
 
     def _shunned(self, now: float) -> set[str]:
         able, usable = self.machines(now), self.dispatcher.usable(now)

@@ -35,3 +35,19 @@ So the old correction added more noise than it removed. The new one gains little
 On a quiet machine and other seeds, predictions then ran 1.2 to 1.4 times too high for ads once the synopses had been chosen again. So jobs that read older synopses now weigh less,
 and an error counts up to twice the usual. By hundreds, the cost was then within a factor of two for 80, 90 and 89% on ads, and 87, 93 and 96% on parcels, with 16 workers.
 On 20 throttled workers it was 80, 81 and 88%, and the time 82, 90 and 90%, with a median of 0.94 to 1.09 times the real one. So the aim is met for some warmed tables, and missed overall, at 87%.
+
+## Three shapes that the model had wrong
+
+The raw predictions for 694 drill-downs were held against their tasks' CPU, as wall time on a busy machine is mostly noise. The largest errors on the high side had three causes:
+
+- The values of two keys were multiplied, though a campaign has one advertiser. The lesser keys now count by their root.
+- A filter such as `bid > 20` was taken to keep every row. It now keeps 0.4 of them. A distinct count under a `FILTER` keeps a tenth of its values.
+- A top N by the shards' own key sends only each shard's best, so its groups cost a quarter as much.
+
+| Jobs over shards alone, with the raw model within a factor of two of their CPU | Ads, 208 | Parcels, 197 |
+| --- | --- | --- |
+| Before | 76% | 77% |
+| After, on the jobs that were fitted | 81% | 79% |
+
+Most of the misses that remain are on the low side, and no model of the query would find them. One job in nine took 40 to 450 ms more CPU than predicted, and over twice as much, where a whole job
+usually takes 5 to 50. The excess often comes in steps of about 65 ms, where a worker runs two tasks at once. So the likely cause is an executor's first call. That was not confirmed.

@@ -4,12 +4,14 @@ The figures order jobs on the workers until a shard has been measured, and `EXPL
 journal/predicting-cost.md says how the constants were fitted.
 """
 
+import re
 from collections.abc import Collection, Sequence
-from math import prod
+from math import prod, sqrt
 from typing import NamedTuple
 
 import pyarrow.compute as pc
 
+from foresum.fold import race_of
 from foresum.model import costs
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
@@ -26,15 +28,20 @@ is taken to meet that share to these powers."""
 TIME_SHARE, FILTERED_SHARE = 0.05, 0.1
 """So much is read of a time, of which most jobs want the day or hour, and of a column that only
 aggregates with a FILTER use."""
+TAIL_SHARE = 0.4
+"""A filter that asks for values above some number is taken to meet this share of the leaves."""
 ROW_BYTES = 0.4
 """These are read of each row that is met, to test it."""
 COLUMN_CPU, KEPT_CPU, GROUP_CPU = 1e-9, 1e-8, 5e-8
 """For each value that is used, each that is kept to be counted or sorted, and each group."""
+RACED_CPU = 1.2e-8
+"""For each group by the shards' own key under a top N, as a shard sends only its best."""
 DECODED_CPU, TEXT_KEY_CPU = 6e-8, 3e-8
 """For each row that the loop leaves to DuckDB, and each whose key is a text that the plan uses."""
 USUAL_VALUES, USUAL_PERIODS = 1000, 100
 """A column that the summaries do not tell of has so many values, and any other key so many."""
 KEPT_VALUES = ("count_distinct", "quantile_cont", "quantile_disc", "holistic")
+_TAIL = re.compile(r" >=? [1-9]")
 
 
 class Effort(NamedTuple):
@@ -56,7 +63,8 @@ def effort_of(
     count, key = shards.sharding.count, shards.sharding.key
     names = {column("t", name).sql: name for name in plan.columns}
     rows = sum(s.rows * _share_of(s, chunks, named) * share_met(s, count, named) for s in spans)
-    rows /= count
+    has_tail = _TAIL.search(plan.filter or "") and " OR " not in (plan.filter or "")
+    rows *= (TAIL_SHARE if has_tail else 1.0) / count
 
     def values(name: str | None) -> float:
         if name is None:
@@ -65,10 +73,13 @@ def effort_of(
 
     kept = rows * prod(map(values, named)) ** -ROW_SKEW
     keys = [names.get(each.sql) for each in plan.keys]
-    groups = min(kept, prod(values(name) for name in keys if name not in named))
+    *others, widest = sorted([1.0, *(values(name) for name in keys if name not in named)])
+    groups = min(kept, widest * sqrt(prod(others)))  # keys are seldom independent
+    group_cpu = RACED_CPU if key and key.name in keys and race_of(plan) else GROUP_CPU
     size = rows * ROW_BYTES * bool(names)
-    cpu = len(spans) * costs.SEGMENT_CPU + rows * costs.SHARD_ROW_CPU + groups * GROUP_CPU
-    cpu += kept * KEPT_CPU * keeps_values(plan)
+    cpu = len(spans) * costs.SEGMENT_CPU + rows * costs.SHARD_ROW_CPU + groups * group_cpu
+    keepers = (each for each in plan.aggregates if each.function in KEPT_VALUES)
+    cpu += kept * KEPT_CPU * max((FILTERED_SHARE if a.filter else 1.0 for a in keepers), default=0)
     cpu += kept * TEXT_KEY_CPU * bool(key and key.type == "VARCHAR" and key.name in plan.columns)
     widths = _widths(shards.design)
     for sql, name in names.items():

@@ -37,7 +37,7 @@ rows, that took a funnel from 82 tasks to 46, and retention from 66 tasks and 2.
 
 ## The 30 queries
 
-Seven are ready in a third of their exact time, where the aim was 12. All 30 exact answers were right, and 386 of 388 ready bounds held.
+At first, seven were ready in a third of their exact time, where the aim was 12. All 30 exact answers were right, and 386 of 388 ready bounds held.
 
 | Queries | Route | Ready and exact, s; or what blocks it |
 | --- | --- | --- |
@@ -83,6 +83,26 @@ Three smaller rules came with it:
 | Spend by day without repeats, likewise | 0.6 | 5.0 |
 
 None of the four was early before. Their cases in the `auctions` suite were ready on all of 200 seeds, and held 96.3 to 99.7% of their bounds. Those of series count the exact rows too.
+With 200 further seeds, every case of `auctions` and `journeys` held, the lowest at 95.3%. A daily sum with rare large spenders is rightly never ready.
+
+Reach and frequency was late for another reason. Half its chunks came from shards and half from files, and it waited a second for the shards before it read any sample. A distinct count gains nothing
+from that wait. It is now ready in 0.7 s of 4.6, and was in 1.7 of 5.9.
+
+### Why the other twenty are not ready in a third of their time
+
+| Queries | What blocks it |
+| --- | --- |
+| Retention for listed ages; sessions by day | The tiny first days depend on other days' rows, so a filter cannot single them out. Nor can a slice show which pairs of cohort and age are absent. |
+| Orphans and reconciliation by day | A day has about 2,900 orphans, and the stored sixteenth has 180. By calculation that gives ±15%. |
+| Clicked spend; win rate with surplus | The dearest auction, times its matches. At a thirty-second of the keys they were 7.6 and 95 times too wide. |
+| Device switches; frequency histogram; cap violations | They need the heavy users' rows, with columns that only thin shards have, and those rows are too many to keep there. |
+| Last touch; first touch | An inner step goes by the conversion, and the join by the user. |
+| Last click, in two forms; organic sales | Values have a Pareto tail, and too few of the small tables' rows are in shards. |
+| One campaign's day | An hour has too few clicks. |
+| Two joins of totals | Rollups make them exact in 0.3 s. |
+| Daily delivery | It is ready in 0.47 s of 1.03. Its tiny days need about 30 files, after two rounds of samples. |
+| Opt-outs | The deepest samples leave it 1.17 times too wide, and it is exact in 0.5 s. |
+| Spend without bots | It is ready in 2.1 s of 3.7, as a first stage counts every user. To apply its `HAVING` in each shard would give about 1.2 of 2.8, by calculation, and was not built. |
 
 ## How often the bounds hold
 

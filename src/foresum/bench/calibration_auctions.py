@@ -65,6 +65,8 @@ _QUERIES = {
     "click rate of each day": f"SELECT i.ts::DATE, {_RATE} {_LEFT} {_SOUND} GROUP BY 1",
     "click rate of days with late rows": f"SELECT i.seen::DATE, count(*), {_RATE}, avg(i.price) "
     f"{_LEFT} {_SOUND} GROUP BY 1",
+    "large spenders of days with late rows": "SELECT i.seen::DATE, sum(c.value) "
+    f"{_LEFT} {_SOUND} GROUP BY 1",
     "repeats of days with late rows": "SELECT seen::DATE, count(*) - count(DISTINCT auction_id) "
     "FROM events GROUP BY 1",
     "auctions of days with late rows": "SELECT day, count(*) "

@@ -150,3 +150,15 @@ constant broke no ties, that `HAVING` reads the clock before an alias, and that 
 | `last(x)` of a sorted subquery, under `ROLLUP` | DuckDB gives our answer unless its optimizer is off. It is no longer asked. |
 | `SELECT DISTINCT geo.zip ... ORDER BY zip`, twice | It has no one answer. It was refused as a mistake, and is now refused as unsupported. |
 | `SELECT 1, entropy(k) + 1 ... GROUP BY ROLLUP (1)`, twice | DuckDB takes the second 1 for the key, and makes the total null. We keep it a number. It is no longer asked. |
+
+## Routes through shards
+
+The tables above have a few hundred rows and four shards. No job on them is scouted, has waves or slices, or goes through cells. `tests/differential/sharded.py` has two
+linked logs of 320,000 and 107,000 rows, with bots, null ids and late rows. `scouting_bar=0` has even their top Ns scouted. A job's log tells which routes it took, and a run counts those.
+
+Its exact answers were all right from the first run. What it found came from asking at a confidence of 1 - 10⁻⁹, and holding every early snapshot to the exact answer. A calibration
+suite must allow one miss in twenty, and so passes over a fault in a few cells. At this confidence any miss is a fault, and its first 2,000 queries led to
+[four](bug-limits-crossed-their-estimates.md). The bounds are then too wide to show a small bias, so the suites are still needed.
+
+A job that copies another, which is then cancelled, resumes from a snapshot as after a failover. That needs no node to be killed, so three jobs in ten are set up that way.
+The first checker matched rows by their keys alone, and took a `ROLLUP`'s total for its null group. Those queries now show `grouping()` too.

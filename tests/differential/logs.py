@@ -11,6 +11,7 @@ import duckdb
 from tests.differential.queries import Query
 
 KINDS = ("top", "top", "totals", "totals", "staged", "by_key", "by_key", "joined", "joined")
+KINDS += ("series",)
 ROWS = 40_000
 """In a file of `shown`. The clicks have a third as many."""
 _SHOWN = """
@@ -196,3 +197,22 @@ class Asker:
             *[self._summed(f"{left} {tested}", f"l.{key}")] * 4,
             f"SELECT count(*) FROM (SELECT {key} FROM {left} {operation} SELECT {key} FROM {rows})",
         )
+
+    def _series(self) -> str:
+        """Late rows make a tiny first day, which is counted in full beside a slice."""
+        key, more = self.pick("auction_id", "auction_id", "user_id"), self.pick("", "AND r.bid > 0")
+        clicks = "clicks" if key == "auction_id" else self._keys("clicks", key)
+        joined = (
+            f"{self.pick('', 'LEFT', 'LEFT', 'FULL')} JOIN {clicks} r ON l.{key} = r.{key} {more}"
+        )
+        calls = ["count(*)", f"count(DISTINCT l.{key})", "avg(l.delay)", "sum(l.delay)"]
+        source, *calls = self.pick(
+            *[(f"shown l {joined}", *calls, "count(r.ts) / count(*)")] * 3,
+            (f"shown l {self.pick('SEMI', 'ANTI')} JOIN clicks USING ({key})", *calls),
+            (f"(SELECT DISTINCT {key}, ts, delay, device FROM shown) l", *calls),
+            ("shown l", f"count(*) - count(DISTINCT {key})"),
+        )
+        day = self.pick("l.ts::DATE", "date_trunc('day', l.ts)", "l.ts::TIMESTAMPTZ::DATE")
+        where = self.pick("true", "true", "l.device <> 'tv'", "l.ts < '2026-11-04 00:20'")
+        rest = f"FROM {source} WHERE {where} GROUP BY k ORDER BY k"
+        return f"SELECT {day} AS k, {self.pick(*calls)} {rest}"

@@ -146,7 +146,7 @@ So I was wrong that a relay has two thirds of its core, and that its CPU mattere
 
 | Seen | Cause | Change |
 | --- | --- | --- |
-| One relay carried all of a cell's traffic, and its standby none | | A cell has four relays, and the planners take turns at them. A planner still uses one for each cell. A standing plan counts on 85% of each. |
+| One relay carried all of a cell's traffic, and its standby none | | A cell has four relays, and the planners take turns at them. A planner still uses one for each cell. A standing plan counted on 85% of each, until the change below. |
 | A cell's read took ten times as long as a single one | By the code, the scheduler had 4 ms in each turn of the loop, however long the turn, and checks came before news. | News goes first. A scheduler that is behind gets as long as the rest of the turn took. Its orders to a member go in one write a turn. |
 | 18 jobs lost a cell whose relay was alive | It was silent for 1.5 s | The limit grows with the lateness of its recent beats, up to 4.5 s. |
 | Ten jobs then scanned their files, 64 GB in all | Both holders of one shard were silent. A job waited only as long as its scan would take on an idle pool. | It waits for that time multiplied by the jobs on its planner. A lone job waits as before. |
@@ -155,3 +155,31 @@ Smaller cells would also spread the load. But a planner would then send and hear
 
 Two things showed in profiles. Judging races took 18% of a planner, as each of a job's 300 duplicates had all the others weighed again. Now an outcome that ends no race is only set aside. And a
 relay spent 5% of its time counting the bytes of the same runs at every check.
+
+### Three crowds
+
+The same 600 jobs ran at once after each step, once each, while the pool shrank from 496 workers to 487. Times are seconds to ready. No job failed, and the 28 checked answers of each run were right.
+The changes within a step were not timed by themselves, and two runs of the first code on different jobs gave a p50 of 6.2 and 4.6, so small differences prove nothing.
+
+| Code | p50 | p95 | All exact | Cost to ready | Reads of shards | 600 plain jobs: p50 | p95 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| One relay, with trunks | 6.2 | 30.8 | 44 | 7.2 | 49,715 | 2.4 | 8.0 |
+| Four relays, and the other changes above | 5.9 | 27.4 | 43 | 5.6 | 73,914 | 2.6 | 6.4 |
+| Relays spared in a crowd, and fewer duplicates | 5.6 | 24.7 | 38 | 4.6 | 31,181 | 2.7 | 5.9 |
+
+I had expected four relays to gain far more. No cell was lost again, and no job fell back to its files. The slowest read of a job that rollups answer was away for 0.2 s at the median, where it had been
+1.3. But it then waited 1.6 s in its worker's queue, where it had waited 0.07. Three in four of those workers were fast ones, and nearly all of those were now relays. So the wait had moved and not gone.
+Cells also reported their parts sooner, which let each job duplicate more.
+
+The last step does two things once a planner has eight jobs. It takes a relay's tasks to get 0.45 of a core, in all placement. And it duplicates what cells owe only when that is down to a tenth of the job's shards.
+The wait fell to 1.3 s, and from 0.8 to 0.2 in the plain crowd. It costs something where relaying is free: in the simulation, 48 jobs at once on 248 workers were exact in 8.7 s at p95, against 8.3.
+
+**The aims of 3 and 20 s are missed.** What limits them:
+
+- A job that prunes every chunk takes 1.7 s at the median in this crowd, all of it in the clients and coordinators.
+- Reads of rollups still gather on fast workers, which were the slowest call in two jobs of three. Twelve planners place a crowd within two seconds, each with little news of the others. A few such reads are still away for 8 s, and
+  why was not found.
+- The jobs on shards are the tail, and their work until ready is about 16 s of the whole pool. Each still makes 176 reads, against 36 on a calm pool.
+
+A bare scan read 3,000 to 4,600 chunks a second. A probe of every chunk ran beside it for 1.5 s. I guessed that placing the probe held up the planner, but that takes 0.11 s for 10,000 chunks. The probe is such a
+table's first estimate, so it was left, and a scan without it was not timed.

@@ -110,6 +110,7 @@ def watch(
 @click.option("--lakes", is_flag=True, help="Delete and update rows of lakes, and rename columns.")
 @click.option("--copies", is_flag=True, help="Keep writing results by COPY TO.")
 @click.option("--builds", "rebuilds", is_flag=True, help="Keep building a table, and check repair.")
+@click.option("--recounts", is_flag=True, help="In the end, verify some early snapshots.")
 @click.option("--restores", default=0, help="Keep taking backups, and restore so many in the end.")
 @jobs_option
 @seed_option
@@ -132,6 +133,7 @@ def run(
     lakes: bool,
     copies: bool,
     rebuilds: bool,
+    recounts: bool,
     restores: int,
     jobs: int,
     seed: int,
@@ -195,7 +197,7 @@ def run(
         copier.check_leavings()
         if rebuilds:
             builds.check_repair(cluster.access, record)
-        if waves:
+        if recounts:
             recount_some(cluster.access, record, tables, seed)
         for _ in backups.restore_each(scene):
             _read_back([*definers, load])

@@ -56,6 +56,7 @@ class Load:
         self.errors = [0.005, 0.02, 0.1]
         """Each job's target is one of these."""
         self.queries = list(USUAL)
+        self._explored: list[str] = []
         self._long_queries = ["margins", "premium", "reach", "slow_extremes"]
         self._access, self._record, self._changers, self._seed = access, record, changers, seed
         self._tables = [*tables, changes.PINNED] if changers else tables
@@ -72,15 +73,15 @@ class Load:
         """Adds the jobs that have early answers or scouts, if the shards are set to give waves."""
         if waves:
             self.errors += [0.3, 0.3]
-            more = [*SCOUTED, *(SLICED if joins else ())]
-            self.queries += 2 * more
-            self._long_queries += more
+            self._explored = [*SCOUTED, *(SLICED if joins else ())]
+            self.queries += self._explored
+            self._long_queries += self._explored
 
     @contextmanager
     def running(self, jobs: int) -> Iterator[None]:
         """The faults belong inside the block. Leaving it finishes the jobs and reads them back."""
         threads = (
-            jobs + BROWSERS + 2 * len(self._coordinators) + 2 * WRITERS + len(self._changers) + 3
+            jobs + BROWSERS + 2 * len(self._coordinators) + 2 * WRITERS + len(self._changers) + 4
         )
         with ThreadPoolExecutor(threads) as pool:
             analysts = [pool.submit(self._analyse, number, self.queries) for number in range(jobs)]
@@ -91,6 +92,7 @@ class Load:
             witnessing = self._coordinators, self._record, self._news, self._over, self._seed
             probers.append(pool.submit(auditing.witness, *witnessing))
             analysts += [pool.submit(self._change, changer) for changer in self._changers]
+            analysts += [pool.submit(self._explore)] if self._explored else []
             if self._changers and jobs:
                 analysts += [pool.submit(self._ask_followed), pool.submit(self._scan_followed)]
             try:
@@ -146,6 +148,15 @@ class Load:
     ) -> None:
         """Runs one job to its end."""
         self._run_python(client, query, self._options(query, table, dice), db)
+
+    def _explore(self) -> None:
+        """Takes the queries of `widen` in turn, each at least twice, on tables that have shards."""
+        dice = random.Random(f"{self._seed} explorer")
+        with self._access.connect() as db:
+            for number, query in enumerate(itertools.cycle(self._explored)):
+                if self._ending.is_set() and number >= 2 * len(self._explored):
+                    return
+                self.ask("explorer", db, dice, dice.choice(["shared", "local"]), query)
 
     def _ask_followed(self) -> None:
         """The same few questions again and again, so that reuse meets the changes too."""

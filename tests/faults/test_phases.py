@@ -16,3 +16,11 @@ def test_no_promise_breaks_for_joins_lakes_and_copies(chunks, tmp_path):
     assert verdict["broken"] == {}
     assert verdict["met"].keys() >= {"a COPY of rows by Python", "a lake's window by Python"}
     assert verdict["met"].keys() >= {"a join by fragments", "a lake's window by a lookup"}
+
+
+def test_no_promise_breaks_for_scouts_slices_and_builds(chunks, tmp_path):
+    loads = "--shards", "--waves", "--joins", "--builds", "--jobs", "0"
+    verdict = run(chunks, tmp_path, *loads, "--only", "kill in a wide query", "--faults", "2")
+    assert verdict["broken"] == {}
+    assert verdict["met"].keys() >= {"scouted a top N", "counted a slice of its keys"}
+    assert verdict["met"]["the repair of every table by Python"]

@@ -51,3 +51,6 @@ The raw predictions for 694 drill-downs were held against their tasks' CPU, as w
 
 Most of the misses that remain are on the low side, and no model of the query would find them. One job in nine took 40 to 450 ms more CPU than predicted, and over twice as much, where a whole job
 usually takes 5 to 50. The excess often comes in steps of about 65 ms, where a worker runs two tasks at once. So the likely cause is an executor's first call. That was not confirmed.
+
+On seeds that were not fitted, with six workers and a load of about 20, the cost on ads was within a factor of two for 80, 84 and 93%, by hundreds. At a load of about 90 it was 67, 78 and 78%, and on
+parcels 73, 85 and 88%. So the aim is still missed, and these runs show no gain over the earlier 87%, which had other pools and seeds.

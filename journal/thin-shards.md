@@ -88,7 +88,10 @@ With 200 further seeds, every case of `auctions` and `journeys` held, the lowest
 Reach and frequency was late for another reason. Half its chunks came from shards and half from files, and it waited a second for the shards before it read any sample. A distinct count gains nothing
 from that wait. It is now ready in 0.7 s of 4.6, and was in 1.7 of 5.9.
 
-### Why the other twenty are not ready in a third of their time
+### Why the others are not ready in a third of their time
+
+In one run on a quiet machine with 16 workers, 11 of the 30 were, so the aim of 12 is missed. All 30 were right, and 441 of 451 ready bounds held. The opt-outs were among the 11 there, but are
+borderline. This table is from six workers of a busy machine.
 
 | Queries | What blocks it |
 | --- | --- |

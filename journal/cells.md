@@ -179,7 +179,7 @@ The wait fell to 1.3 s, and from 0.8 to 0.2 in the plain crowd. It costs somethi
 - A job that prunes every chunk takes 1.7 s at the median in this crowd, all of it in the clients and coordinators.
 - Reads of rollups still gather on fast workers, which were the slowest call in two jobs of three. Twelve planners place a crowd within two seconds, each with little news of the others. A few such reads are still away for 8 s, and
   why was not found.
-- The jobs on shards are the tail, and their work until ready is about 16 s of the whole pool. Each still makes 176 reads, against 36 on a calm pool.
+- The jobs on shards are the tail, and their work until ready is about 13 s of the whole pool. Each still makes 176 reads, against 36 on a calm pool.
 
 A bare scan read 3,000 to 4,600 chunks a second. A probe of every chunk ran beside it for 1.5 s. I guessed that placing the probe held up the planner, but that takes 0.11 s for 10,000 chunks. The probe is such a
 table's first estimate, so it was left, and a scan without it was not timed.

@@ -160,6 +160,7 @@ relay spent 5% of its time counting the bytes of the same runs at every check.
 
 The same 600 jobs ran at once after each step, once each, while the pool shrank from 496 workers to 487. Times are seconds to ready. No job failed, and the 28 checked answers of each run were right.
 The changes within a step were not timed by themselves, and two runs of the first code on different jobs gave a p50 of 6.2 and 4.6, so small differences prove nothing.
+Before the third run the shards were dealt again, with a sort that was chosen from traffic which included these jobs. So its gains, above all in cost, are not the code's alone.
 
 | Code | p50 | p95 | All exact | Cost to ready | Reads of shards | 600 plain jobs: p50 | p95 |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -9,8 +9,8 @@ from foresum.model.synopses.placement import COPIES, Site, place_shards
 from foresum.model.synopses.shards import Shards
 from foresum.model.table import Chunk
 
-BATCH_BYTES = 128 << 20
-"""Each worker sends and receives about so much between two commits."""
+BATCH_BYTES = 512 << 20
+"""Each worker sends and receives about so much between two commits. Planners must load each."""
 
 Disks = Mapping[str, Set[str]]
 """The ids of what each worker has on its disk, if it has said."""

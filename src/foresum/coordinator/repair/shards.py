@@ -113,6 +113,12 @@ class ShardRepair(Rounds):
             if is_unable:
                 self._full[name] = None
 
+        def is_hopeful(name: str) -> bool:
+            """A worker would wait far longer for a source that is gone, and hold up the round."""
+            sources = filter(None, wanted[name].values())
+            has_sources = all(any(map(self._answers, own)) for own in sources)
+            return self._answers(name) and has_sources
+
         crew, live = Crew(self._workers, Troubles(), entry.lineage), self._workers.live
         wanted, sizes = defaultdict[str, dict[str, dict[str, str]]](dict), Counter[str]()
         arrived: dict[str, set[str]] = {}
@@ -123,7 +129,7 @@ class ShardRepair(Rounds):
                     wanted[name][id] = addresses(self._workers, [*filter(self._answers, having)])
         tasks = {n: asyncio.create_task(fetch(n, live[n])) for n in wanted if n in live}
         try:
-            while awaited := [t for n, t in tasks.items() if self._answers(n) and not t.done()]:
+            while awaited := [t for n, t in tasks.items() if not t.done() and is_hopeful(n)]:
                 await asyncio.wait(awaited, timeout=ROUND_SECONDS)
         finally:
             for task in tasks.values():

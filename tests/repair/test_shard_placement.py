@@ -78,6 +78,14 @@ def test_quotas_come_before_partners():
     assert furthest_from_quota(placed, pool) <= 1.5
 
 
+def test_a_fast_worker_gets_its_share_by_way_of_those_that_are_at_theirs():
+    pool = {name: Site(name, weight=0.15) for name in "abcd"} | {"fast": Site("fast")}
+    before = [("fast", "a")] * 7 + [("fast", "b")] * 5 + [("c", "d")] * 4
+    placed = place_shards(16, pool, 1, before)
+    assert sum("fast" in held for held in placed) >= 15
+    assert placed == place_shards(16, pool, 1, placed)
+
+
 def test_tiny_pools_hold_what_they_can():
     assert place_shards(2, {}, 1) == [(), ()]
     assert place_shards(2, {"a": Site("h")}, 1) == [("a",), ("a",)]

@@ -61,7 +61,7 @@ def place_shards(
     quotas, partners = _quotas(count, takers, pool, domains), _partners(files, domains)
     deal = _Deal(draw.sample(shards, count), pool, domains, quotas, partners)
     deal.fill(draw)
-    while (partners and deal.level(to_partners=True)) or deal.level(to_partners=False):
+    while (partners and deal.level(to_partners=True)) or deal.level(False) or deal.unblock():
         pass
     return [tuple(sorted(held, key=lambda name: -pool[name].weight)) for held in shards]
 
@@ -152,6 +152,18 @@ class _Deal:
                     has_moved = True
                     break
         return has_moved
+
+    def unblock(self) -> bool:
+        """Gives a copy to a worker that is far short, from any that could then take another's.
+
+        Such a worker may share every shard of those that are above their quotas.
+        """
+        taker = min(self._quotas, key=self._excess, default=None)
+        if taker is None or self._excess(taker) > -2:
+            return False
+        givers = (name for name in self._quotas if self._excess(name) > self._excess(taker) + 1)
+        own = ((name, [held for held in self._shards if name in held]) for name in givers)
+        return any(self._pass(holding, name, taker, to_partners=False) for name, holding in own)
 
     def _turns(self, sign: int) -> list[str]:
         """The workers above their quotas, or below, once for each copy, the furthest first."""

@@ -38,7 +38,7 @@ def test_heavy_keys_may_take_a_value_past_all_that_light_ones_have(call, light, 
 
     values = light * (1 if call == "avg(n)" else 0.5) * np.resize([0.99, 1.01], BATCHES)
     slices = [totals([], [1], [heavy], True), totals([3], [50] * BATCHES, values, False)]
-    answer, _ = estimate_slices(engine, outer, {}, Request(sql), 4, slices, 0)
+    answer = estimate_slices(engine, outer, {}, Request(sql), 4, slices, 0).answer
     (row,) = answer.cells.to_pylist()
     assert float(row["v0"]) == pytest.approx(truth)
     assert row["lo0"] < truth - 0.01 and truth + 0.01 < row["hi0"]
@@ -62,6 +62,6 @@ def test_batches_that_tie_by_chance_do_not_settle_a_total(call):
     _, outer = sliced(engine, sql := f"SELECT {call} FROM {BY_USER('a')}")
     columns = [np.arange(BATCHES), *[np.full(BATCHES, 3.0)] * (len(outer.names) - 1)]
     slices = [Totals(ChunkSet([3]), pa.table(columns, outer.names))]
-    answer, _ = estimate_slices(engine, outer, {}, Request(sql), 4, slices, 0)
+    answer = estimate_slices(engine, outer, {}, Request(sql), 4, slices, 0).answer
     (row,) = answer.cells.to_pylist()
     assert row["lo0"] < 0.9 * float(row["v0"])

@@ -172,6 +172,8 @@ class ShardWaves:
         context, runs, chunks = self._context, self._runs, self._shards.chunks
         if runs.held or sum(len(each.chunks) for each in self._digests) < len(self._asked):
             self._end(now, "its state is too large to estimate")
+        elif sum(bool(shards_in(each.chunks) - self._first) for each in self._digests) < 2:
+            self._end(now, "too few shards could be drawn to estimate from")
         elif self._routes.is_quick(now, WAVE_DELAY):
             self._end(now, QUICK)
         elif len(runs.inline) + len(chunks) >= self._listener.chunks_wanted():

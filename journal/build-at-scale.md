@@ -80,3 +80,44 @@ given 6 s just before.
 A review begins by itself after 30 jobs. An operator who plays a few hundred and then waits for the table pays for a second. `follows_traffic = false` leaves only that one.
 
 A builder's claim also lasts 1 ms longer for each chunk. Some steps held its event loop for over 2 s on 20,000 chunks, and the limit was 5.
+
+## On 496 machines
+
+The provider lent no more than 500. With 10,000 chunks, adding took 26 s, samples 58 more, the first build 396 and the rebuild 249. Nothing failed. But the
+first build's chores were only 130 s of the pool.
+
+| Where the time went | What changed | Gain |
+| --- | --- | --- |
+| One span went alone for 95 s, to prove the design's size | Up to four go together. If the design is too large, they are all merged again at once, which is no slower. | About 55 s, computed from the log |
+| Relays waited until all dealing was done | They begin at once, beside the lane's two calls | **None alone:** 247 s against 240 in the model, as all spans were dealt side by side and ended together |
+| | And spans are dealt in turn | 209 s against 240 in the model, from the first deal to the end |
+| Shedding a column made two merges in series | They run together | About 8 s, from the log |
+
+These changes have not run on separate machines.
+
+**A loss of two machines seemed to rebuild everything,** for 215 s. I first guessed that they shared a shard and a file. They shared neither, and the repair read 31 chunks. But a job had
+joined on an id, and the next build of any kind made thin shards and a census for it. That now waits for a review.
+
+**With 25 machines and a coordinator cut off, shards had two copies after 134 s, and files after 112.** Two more machines had just died, so four files and a shard had no copy. A round of
+repair that was under way waited 50 s for a source that had gone, and seven commits followed. A round now gives up such a fetch, and moves four times as much. That was not timed again.
+
+Submits took 1 to 5 s in that run. I could not reproduce it: on 48 local workers with 10,000 chunks, the loss of 1,000 files' and 422 shards' copies left them under 0.3 s. The stalls were on both
+live coordinators. They began when the lost shard sent jobs to scan every file. Each of some 15 new synopses also cost each planner about 0.3 s, going by 17,000 packs on a faster machine.
+
+The simulation found a placement that stayed uneven. A fast worker was already paired with all that had too many shards, so none could pass it one. It now takes one from a third.
+
+## What a change in the traffic builds again
+
+`experiments/changing_traffic.py` ran once, on 16 chunks and three workers. Each turn has 300 jobs. The first build took 59 CPU seconds.
+
+| Turn | The jobs' CPU, s | The rebuild's CPU, s | New shards, of 950 MB | New views, MB |
+| --- | --- | --- | --- | --- |
+| The first traffic | 19 | 93 | 950 | 77 |
+| The same kind | 14 | 33 | 0 | 15 |
+| Again | 25 | 28 | 0 | 0 |
+| More jobs that name a device | 14 | 45 | 472 | 0 |
+| All filter by publisher | 13 | 62 | 945 | 0 |
+| The same kind | 9 | 23 | 0 | 0 |
+
+So steady traffic rebuilds nothing, and about 25 s are the choice itself. **The first review still builds nearly everything, and a shift in the filters still sorts every shard.** To sort only the newest
+spans would slow the jobs that read the whole table, which are the dearest. It was not built. On 496 machines the first review also dealt every span again, as it does for a new column.

@@ -71,3 +71,31 @@ and 58 cancelled jobs gave none.
 
 `experiments/state_under_churn.py` ran on 40 cheap workers, beside the last doubling. A job that lost its owner at 80% did 19%, 8%
 and 0% more work. A fourth ended before its owner was lost. With a worker lost every 0.6 s, jobs took 1.42, 1.50 and 1.42 times as long.
+
+## Measured again, with shards on workers that share files
+
+The machine's load was 30 to 110. Every answer was right.
+
+| | Result |
+| --- | --- |
+| 40 replaced in 330 s, half with no notice; 661 jobs | p95 to ready 0.83 s calm, and 0.82 meanwhile. No job failed, and nothing was short. |
+| 40 replaced in waves of 12; 381 jobs | 0.83 and 0.85 s. One job said that two new workers' files were not yet counted. |
+| `replacing_workers.py`: 12 workers, one in 12 s; and in waves of 4 | No file was short. |
+| The same, one in 4 s | **Four files were left short, and a job waited over 60 s.** Copying begins after 5 s, and a drain waits only for last copies, so neighbours leave too close together. |
+| Doubling 4 to 8 slow workers, 5 million rows each after | 1.77, 1.68 and 1.74 |
+| Doubling 8 to 16 cheap workers, 0.75 million rows each | **1.12 and 1.03** |
+| Large state, losing its owner at 80% | 15% more work, twice. In six more tries the job had ended first. |
+| Large state, losing a worker every 0.6 s | 0.72, **1.98**, 1.22, 1.02, **1.68** and 1.14 times as long. The aim is 1.5. |
+| `faults slow`: p95 as usual, and after 15 s | 0.110 and 0.198; 0.116 and 0.194; **0.193 and 0.392**, just over twice |
+
+A first run of the first row ended early, as a worker's process had gone with nothing in its log. I did not find what ended it.
+
+One of 2,648 jobs in the first large doubling failed with a division by zero, and its log was not kept. None of 6,252 more did. The likeliest place is a wave with only one batch of drawn shards, which
+has no variance. Such a job now counts all its shards. That cause is not proved.
+
+**The small table's doubling is not limited by repair.** A pool that had 16 workers from the start did 21.7 jobs a second, as 8 did 22 to 25. All were busy, and a job's cost rose from 0.32 to 0.56 s of a worker.
+Two of the 40 questions group by two ids, and were over half of the cost. On 8 workers their state is small enough for the planner to merge, which no class throttles. On 16 each worker has nearly as many
+groups, so the cheap workers shuffle them. Windows' edges also go to the files, as a call to 16 holders is predicted to cost more.
+
+I guessed that the calls' fixed cost was the cause, and tried giving a small read in a crowd to as few holders as have its shards. The gain was 1.29, but only as 8 workers did less: 16 did 26 jobs a second either way.
+It was not kept.

@@ -49,4 +49,4 @@ The 200 old reproductions ran at `d46758b7`, and 187 passed, as many as in [the 
 | 2 | They report their bug, as they do on 0.3.0. A restarted coordinator waits for a dead one until it is written off. A second worker of one name does not join, and the script counts its files as missing. |
 | 1 | It reports that an absent worker with no files leaves answers fresh, which is intended. |
 | 6 | In a refusal: two that read the engine's settings, integer `/` over Postgres, a stale `CREATE TABLE AS`, a raw write, and a false footer. |
-| 4 | They showed nothing. One looks for held state at its old path. One cannot subtract an exact answer's decimal from a float. One waits for a worker that does not join. The last, on a statement under a reused job id, was stopped after 900 s with no output. |
+| 4 | They showed nothing. One looks for held state at its old path. One cannot subtract an exact answer's decimal from a float. One waits for a worker that does not join. The last, on a statement under a reused job id, was stopped after 900 s: it repeats a raw write without `Foresum-Since` until that is accepted. |

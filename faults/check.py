@@ -18,7 +18,7 @@ from typing import Any
 from faults import backups, changes, purges, statements
 from faults.auditing import unrecorded
 from faults.oracle import Oracle
-from faults.queries import LEARNT, QUERIES, SLICED, table_in
+from faults.queries import LEARNT, QUERIES, table_in
 from faults.record import (
     EXCUSED,
     Asked,
@@ -314,10 +314,6 @@ class _Contents:
         values = [f"values.{column}" for column in (*query.keys, *query.measures)]
         bounds = [f"{side}.{column}" for side in ("low", "high") for column in query.measures]
         subtotals = [f"subtotal.{column}" for column in query.sums]
-        if exact and name in SLICED and rows.column_names == [*values, "headline"]:
-            for bound in bounds:  # a join that has no slices gives its one answer with no bounds
-                cells = rows[f"values.{bound.partition('.')[2]}"]
-                rows = rows.add_column(rows.num_columns - 1, bound, cells)
         if rows.column_names != [*values, *bounds, *subtotals, "headline"]:
             yield "counted_once", f"its columns, bounds and subtotals are {rows.column_names}"
             return

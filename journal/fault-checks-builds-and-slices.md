@@ -51,7 +51,7 @@ The simulation broke nothing in 3,300 new schedules: 1,200 plain, 1,200 with sha
 | `verify` said that an early median differed. No fault was needed. | Each read gave its own bins, and they were never merged, so the estimate moved by up to a bin with how the reads were split. | Bins are merged. |
 | `verify` said that an early distinct count differed. A script found this, by recounting 84 estimates with no faults. | With no key sample, the count is the most ids that any one read saw. It is a true lower bound, but cannot be made again. | `verify` passes over such a count. To send the ids would cost what the exact answer does. |
 | A join had columns for its bounds only if its tables had shards by its key. | They came from the plan of its slices. | They follow from the query. |
-| A window's job waited for good for a file's one holder, though repair had made a live copy. | A job is moved to a file's new holders when its message says that it waits. A job of fragments said so in other words. | None yet. |
+| A window's job waited for good for a file's one holder, though repair had made a live copy. | A job is moved to a file's new holders when its message says that it waits. A job of fragments said so in other words. | Both messages count. |
 | A worker froze for good, with its process alive and its port open. | **Not known.** It had just begun to relay, lost a peer, and seen a paused rider wake. It was also the one worker under libfaketime. No stack was taken. | None. The pool wrote it off and copied its files and shards again. |
 
 The new harness was wrong in three ways. Its builder waited for a build while the load still held the pool, and then made jobs after

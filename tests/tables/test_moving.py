@@ -24,6 +24,7 @@ from foresum.coordinator.catalog.sources.following import Following
 from foresum.coordinator.jobs.moving import resumable
 from foresum.model.catalog.entry import Entry
 from foresum.model.codec import ChunkSet
+from foresum.model.config import Limits
 from foresum.model.errors import ChunkError, Unavailable
 from foresum.model.job import Job, Request
 from foresum.model.snapshot import Answer, Manifest, Run
@@ -111,6 +112,24 @@ def test_a_job_stops_waiting_for_a_worker_whose_files_were_restored_on_another(
         assert table.refresh(forget_absent=True).info.chunks == 6
         eventually(lambda: job.refresh().state == "exact")
     assert [tuple(row.values()) for row in job.snapshot().values.to_pylist()] == truth
+
+
+def test_so_does_a_job_of_fragments(tmp_path, name):
+    sql = "SELECT sum(d) FROM (SELECT x - lag(x) OVER (PARTITION BY day ORDER BY x) AS d FROM {})"
+    with foresum.LocalCluster(tmp_path, workers=3, planners=1, limits=Limits(lookup_mb=0)) as pool:
+        first, second, last = (node.folder / "chunks" / name for node in pool.nodes[1:])
+        for day, folder in enumerate([first, last]):
+            write(folder / f"{day}.parquet", {"day": np.full(ROWS, day), "x": np.arange(ROWS)})
+        with foresum.connect(pool.url) as db:
+            table = db.add_table(name, f"workers:{name}", samples=False)
+            pool.nodes[-1].kill()
+            eventually(lambda: len(db.pool().workers) == 2)
+            job = db.submit(sql.format(name))
+            eventually(lambda: "waiting for a worker that can read" in job.refresh().message)
+            shutil.copytree(last, second)
+            table.refresh(forget_absent=True)
+            eventually(lambda: job.refresh().state == "exact")
+            assert job.snapshot().values[0].to_pylist() == [2 * (ROWS - 1)]
 
 
 @pytest.mark.filterwarnings("ignore:.*new version")

@@ -13,6 +13,7 @@ from foresum.coordinator.jobs.ownership import Ownership, Tenure
 from foresum.coordinator.jobs.store import JobStore
 from foresum.model.errors import Fenced, TableError
 from foresum.planner.status import AWAITING_HOLDERS
+from foresum.scheduler.fragments.execution import AWAITING_READER
 from foresum.system import Background
 
 LOOK_SECONDS = 1.0
@@ -33,7 +34,8 @@ class Stranded:
 
     def _waits(self, tenure: Tenure) -> bool:
         status = self._store.running.get(tenure.job.id)
-        return status is not None and AWAITING_HOLDERS in status.progress.message
+        message = status.progress.message if status else ""
+        return AWAITING_HOLDERS in message or AWAITING_READER in message
 
     async def _watch(self, tenure: Tenure) -> None:
         move = partial(self._moves.from_retired, tenure.job, tenure.epoch)

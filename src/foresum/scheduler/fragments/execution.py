@@ -16,6 +16,8 @@ from foresum.scheduler.fragments.shaping import Shaper
 from foresum.scheduler.fragments.stage import SILENCE, Outputs
 from foresum.scheduler.pool import Machine
 
+AWAITING_READER = "waiting for a worker that can read"
+
 
 class FragmentExecution:
     """An `Execution`. It has no I/O and no clock. A refusal is a `QueryError` from `step`."""
@@ -80,7 +82,7 @@ class FragmentExecution:
         if not busy:
             return ""
         if files := [path for stage in busy for path in stage.stranded_files()]:
-            return f"waiting for a worker that can read {files[0]}"
+            return f"{AWAITING_READER} {files[0]}"
         done, wanted = sum(len(s.done) for s in busy), sum(len(s.wanted) for s in busy)
         number, count = busy[-1].program.fragment + 1, len(self._work.graph.fragments)
         setbacks = [f"trying again: {stage.setback}" for stage in busy if stage.setback]

@@ -162,3 +162,13 @@ suite must allow one miss in twenty, and so passes over a fault in a few cells. 
 
 A job that copies another, which is then cancelled, resumes from a snapshot as after a failover. That needs no node to be killed, so three jobs in ten are set up that way.
 The first checker matched rows by their keys alone, and took a `ROLLUP`'s total for its null group. Those queries now show `grouping()` too.
+
+## The run for 0.4.0
+
+At fbc5fff7, from seed 7000000, 30,750 queries ran: 16,000 of `joined`, 1,500 each of its writers `nests` and `drills`, 1,000 of it on clusters, 7,000 of `nested`, 2,500 of the
+variants and 1,250 of `sharded`. Two were reported, both by `nested`. Each had DuckDB's rows, in another order that SQL allows. The checker still takes such an order for total.
+
+| Seed | Why the order was open |
+| --- | --- |
+| 7001005 | Under `GROUP BY ALL`, a column that only `HAVING` names is a key too. So rows tied on all the keys that were shown. |
+| 7001012 | `SELECT DISTINCT geo.zip ... ORDER BY zip` sorts by a column that it does not show, and any of a row's values may stand for it. |

@@ -63,3 +63,11 @@ Reading only the missing range of the hash from the files would not help, since 
 - **Preparing took 3 minutes,** against 8 to 11 before on 100 machines. Each machine writes 20 chunks and fetches the rest, and the compiled loops are copied in, which saves 200 s.
 - A query whose part on any machine has over 100,000 groups is not checked, so the sample has no wide job and few distinct counts. `large.py` adds one large distinct count, which matched.
 - A wrong guess: the likeliest failure was thought to be the build, whose exchange had never crossed 500 machines. It ran at the first try, in twice the time of 100 machines.
+
+## Cutting the power
+
+One kernel cannot show whether writes were synced, so this took ten small machines: three coordinators, six workers and a client, running `faults.hosts` at f494a221 with seed 5201. In 170 s of load the power
+of one coordinator was cut, then of all three, then of all the workers, and then of all nine. Each cut dropped the writes that had not been synced, and the programs were started again 3 to 6 s later.
+
+The record has 1,896 jobs, 2,915 snapshots, 593 writes of tables and 33,651 calls, of which 3,269 had no answer. It includes 188 joins by fragments, shards, cells, uploads and views, but no `COPY`, which needs a shared
+folder. The checker found no promise broken. This was one run.

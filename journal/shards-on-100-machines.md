@@ -20,6 +20,9 @@ that with cells of 25 and the limit for direct dealing lowered to 50.
 
 **The seventh question.** The tuning saw the records of one table and one traffic. Do its gains hold on new seeds of both?
 
+**The eighth question** repeats the fifth, whose exact retention table failed. Does that self-join of 2.9 billion rows now end, rightly, and do its early bounds hold?
+One machine has neither the users for 2% nor the disk for that exchange.
+
 ## What the first two runs showed
 
 Both had 3.0 billion rows in 130 GB, two copies, TLS, and three coordinators of eight cores with three planners each. Each load ran once. The two runs had different

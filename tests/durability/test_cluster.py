@@ -7,6 +7,7 @@ import tarfile
 from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
+import urllib3
 
 import foresum
 from foresum.blobs import FEW_BLOBS
@@ -38,6 +39,15 @@ def paused(*nodes):
 
 def named(cluster, name):
     return next(node for node in cluster.nodes if node.name == name)
+
+
+def are_coordinators_healthy(cluster):
+    """`cluster.wait()` also needs the workers, and a paused one is soon dropped as silent."""
+    urls = [f"http://{each.host}:{each.port}/health" for each in cluster.config.coordinators]
+    assert all(node.is_running for node in cluster.nodes)
+    with suppress(urllib3.exceptions.HTTPError):
+        return all(urllib3.request("GET", u, retries=False, timeout=5).status == 200 for u in urls)
+    return False
 
 
 def blobs_of(node, job):
@@ -79,12 +89,12 @@ def test_a_job_outlives_a_killed_planner_a_paused_owner_and_a_killed_one(cluster
         for pid in named(cluster, before.owner).pids[1:]:  # its planner and its etcd
             os.kill(pid, signal.SIGKILL)
         eventually(is_adopted)
-        cluster.wait()
+        eventually(lambda: are_coordinators_healthy(cluster))
 
         before = job.refresh()
         with paused(named(cluster, before.owner)):
             eventually(is_adopted)
-        cluster.wait()
+        eventually(lambda: are_coordinators_healthy(cluster))
 
         before = job.refresh()
         owner = named(cluster, before.owner)

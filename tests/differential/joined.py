@@ -31,6 +31,7 @@ from foresum.model.config import Limits
 from tests.differential import nested
 from tests.differential.joining import Joiner, random_tables
 from tests.differential.nesting import Nester, optimizing
+from tests.differential.orders import Orders
 from tests.differential.queries import KINDS, Analysts
 from tests.plan.runner import Runner
 from tests.sql.messy import LOOKUPS, TRUE_HOURS, difference, messy_chunk
@@ -48,6 +49,7 @@ class Case(NamedTuple):
     features: frozenset[str] = frozenset()
     params: dict | None = None
     time_zone: str = "UTC"
+    orders: Orders | None = None
 
 
 def joins(seed: int):
@@ -61,7 +63,8 @@ def nests(seed: int):
         duck, lookups = nested.write_tables(Path(name), seed)
         large = {n: list(map(pq.read_table, sorted(Path(name, n).iterdir()))) for n in nested.LARGE}
     queries = iter(Nester(seed, duck).query, None)
-    return large, lookups, (Case(q.sql, q.truth, True, q.is_ordered) for q in queries)
+    cases = (Case(q.sql, q.truth, True, q.is_ordered, orders=q.orders) for q in queries)
+    return large, lookups, cases
 
 
 def drills(seed: int):
@@ -155,6 +158,8 @@ def _judge(duck, ask: Ask, case: Case, truth: pa.Table) -> tuple[str, str]:
     if not case.is_determined:
         return "same twice", ""
     if complaint := difference(one, truth, case.is_ordered):
+        if case.orders and not case.orders.difference(duck, one, truth):
+            return "in another allowed order", ""
         with optimizing(duck):
             if not difference(one, _truth(duck, case), case.is_ordered):
                 return "as DuckDB with its optimizer only", ""

@@ -138,6 +138,8 @@ def run_round(seed: int, queries: int, site=at_a_desk) -> tuple[Counter, list[st
                 try:
                     found, stages = ask(query.sql)
                     complaint = difference(found, truth, query.is_ordered, least=0)
+                    if complaint and query.orders:
+                        complaint = query.orders.difference(duck, found, truth)
                     counts.update(query.features if stages > 1 else ())
                 except Exception as error:
                     what, *is_refused = _REFUSAL.split(str(error))

@@ -7,13 +7,14 @@ the manual settles what DuckDB leaves open, a text has both spellings: `«ours¦
 import random
 import re
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial, reduce
 from typing import NamedTuple
 
 import duckdb
 
 from foresum.engine import quote
+from tests.differential.orders import Orders
 
 NAMES = ["k", "K", "price", "id", "name", "zip", "n", "É", "é", "_k0", "_0", "_m0", "k0", "a0", "t"]
 NAMES += ["k_1", "localtime", "current_date", "pivot", "c0", "v0", "geo", "count_star()", "l0"]
@@ -31,6 +32,7 @@ _TIED = re.compile(
     r"(?:list|string_agg|first|any_value)\((?!DISTINCT).*?( ORDER BY .*)?«¦(.*)»(.*)"
 )
 """A call whose order the manual settles: its own sort key, what is added, and its FILTER."""
+_FIRST_KEY = re.compile(r' ORDER BY ((?:"[^"]*")+|\d+)')
 _RELATION = re.compile(r'\b[elr]\d+\.(?=")')
 
 
@@ -39,6 +41,8 @@ class Nested(NamedTuple):
     truth: str
     is_ordered: bool
     features: frozenset[str]
+    orders: Orders | None
+    """Set if it is sorted, and yet has several right orders."""
 
 
 class Ref(NamedTuple):
@@ -85,14 +89,15 @@ class Nester:
         """One that DuckDB binds."""
         while True:
             self._ctes, self._features, self._count = [], set(), 0
-            self._is_large, self._paired = False, []
+            self._is_large, self._paired, self._orders = False, [], None
             try:
                 sql, is_ordered = self._top()
                 self._columns(sql)
                 sql = self._without_idle(self._with(sql))
             except (duckdb.Error, IndexError):
                 continue
-            return Nested(spelled(sql, 1), spelled(sql, 2), is_ordered, frozenset(self._features))
+            features = frozenset(self._features)
+            return Nested(spelled(sql, 1), spelled(sql, 2), is_ordered, features, self._orders)
 
     def _without_idle(self, sql: str) -> str:
         """Of a pair, a call that nothing reads breaks no tie. DuckDB's optimizer tells which."""
@@ -300,7 +305,18 @@ class Nester:
         if self.maybe(0.3):
             return sql, False
         others = [] if distinct else [self._value(refs)]
-        return sql + self._order(sql, others, self._places(sql)) + self._limit(), True
+        order, limit = self._order(sql, others, self._places(sql)), self._limit()
+        if distinct and (key := self._unshown_key(sql, order)):
+            listed = self._with(sql.replace(f"{items} FROM", f"{items}, {key} FROM", 1) + order)
+            self._orders = Orders(spelled(listed, 2), int(limit.partition("OFFSET")[2] or 0))
+        return sql + order + limit, True
+
+    def _unshown_key(self, sql: str, order: str) -> str:
+        """The first sort key, unless DuckDB plans it as it does one of the positions."""
+        key = _FIRST_KEY.match(order)[1]
+        texts = [self._with(f"{sql} ORDER BY {each}") for each in (key, *self._places(sql))]
+        own, *others = (self._duck.sql(f"EXPLAIN (FORMAT json) {t}").fetchall() for t in texts)
+        return "" if own in others else key
 
     def _call(self, refs: list[Ref], source: Source) -> str:
         x, whole, number = self._of(refs), self._whole(refs), self._of(refs, *NUMBERS)
@@ -392,9 +408,17 @@ class Nester:
         if self.maybe(0.25):
             name = quote(self.pick(*(n for n, _ in self._columns(sql) if not n.isdigit())))
             sql += f" HAVING {self.pick('count(*) > 2', f'{name} IS NOT NULL', f'{name} IS NULL')}"
+            places += self._unshown_group(sql, name) if grouping == "ALL" else []
         if "ROLLUP" in grouping or "1" in keys or "'x'" in keys:
             return sql, [], []
         return sql, ["count(*)", *keys], places
+
+    def _unshown_group(self, sql: str, name: str) -> list[str]:
+        """Under GROUP BY ALL, a column that only HAVING names is a key too, and breaks ties."""
+        with suppress(duckdb.BinderException):
+            self._columns(f"{sql} ORDER BY min({name})")
+            return [f"min({name})"]  # The bare name would be taken for a column of the answer.
+        return []
 
     def _respelled(self, key: str, place: str) -> str:
         bare = _RELATION.sub("", key)

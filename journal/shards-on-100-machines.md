@@ -73,3 +73,11 @@ the code. In a burst just after B's, the host took a quarter to a half of the co
 - **Early joins** were ready in 0.8 to 1.8 s, at under 2% of the exact cost. The exact retention table failed on the zero id, which only one side of its join excluded.
   Such a condition now reaches both sides. On those tables, 60 drill-downs in a minute had a p95 of 16 s, and then 8.5 s beside a large join and a sessionization.
   They had no warm-up, so that pair does not show what the join costs them. All 122 answers were right.
+- **Early joins again,** at aefc2059, had a new seed of data, 96 workers, and coordinators of four cores with two planners. No machine was lost. Preparing took 14 minutes, the add 30 s and the build 809 s.
+  The exact retention table now ends, and all three exact answers were right. Being ready cost under 1% of being exact.
+
+  | Query | Seconds to ready, in three runs | To exact, in the third | Its bounds that held |
+  | --- | --- | --- | --- |
+  | Funnel | 1.71, 1.73, 1.13 | 91 | 3 of 3 |
+  | Retention | 2.23, 1.52, 1.34 | 175 | 42 of 46 |
+  | Click rate | 1.78, 1.51, 2.02 | 61 | 20 of 20 |

@@ -26,7 +26,7 @@ from faults.queries import QUERIES
 from faults.raw import Access
 from faults.record import Mishap, Record
 from faults.recounts import recount_some
-from faults.schedule import KINDS, play, possible_kinds
+from faults.schedule import KINDS, USUAL_KINDS, play, possible_kinds
 from faults.settings import CELLS, EXCHANGE, HELD, SHARDS, WAVES, no_lookup, tuned
 from faults.statements import Definer
 from faults.verdicts import judge
@@ -110,6 +110,7 @@ def watch(
 @click.option("--lakes", is_flag=True, help="Delete and update rows of lakes, and rename columns.")
 @click.option("--copies", is_flag=True, help="Keep writing results by COPY TO.")
 @click.option("--builds", "rebuilds", is_flag=True, help="Keep building a table, and check repair.")
+@click.option("--originals", is_flag=True, help="Have workers lose their own files for good.")
 @click.option("--recounts", is_flag=True, help="In the end, verify some early snapshots.")
 @click.option("--restores", default=0, help="Keep taking backups, and restore so many in the end.")
 @jobs_option
@@ -133,6 +134,7 @@ def run(
     lakes: bool,
     copies: bool,
     rebuilds: bool,
+    originals: bool,
     recounts: bool,
     restores: int,
     jobs: int,
@@ -140,8 +142,8 @@ def run(
 ) -> None:
     """Start a cluster, load it, inject seeded faults, and check the record."""
     sandboxed = sandbox.enter()
-    wanted = list(only or KINDS)
-    kinds = [kind for kind in wanted if kind in possible_kinds(sandboxed)]
+    wanted = list(only or (KINDS if originals else USUAL_KINDS))
+    kinds = possible_kinds(sandboxed, wanted)
     if left_out := [kind for kind in wanted if kind not in kinds]:
         click.echo(
             f"Left out, for want of root, nft or libfaketime: {', '.join(left_out)}.", err=True

@@ -42,6 +42,13 @@ BUSY = 20
 """Faults are also counted apart if at least this many jobs were running when they began."""
 CONFIDENCE = 0.95
 """The default, which every job of the load asks for."""
+MISHAPS = {
+    "unfit": "stayed unfit",
+    "exited": "exited unasked",
+    "crashed": "had a segfault",
+    "froze": "froze:",
+    "short": "stayed short of copies:",
+}
 
 
 @dataclass
@@ -83,9 +90,8 @@ def _check(record: Record, events: Sequence[Event], contents: "_Contents") -> Ve
     met = Counter[str]()
 
     findings = list(_submits(calls))
-    findings += [("recovers", f"{m.node} stayed unfit") for m in mishaps if m.kind == "unfit"]
-    findings += [("recovers", f"{m.node} exited unasked") for m in mishaps if m.kind == "exited"]
-    findings += [("recovers", f"{m.node} had a segfault") for m in mishaps if m.kind == "crashed"]
+    of_nodes = (m for m in mishaps if m.kind != "collapsed")
+    findings += [("recovers", f"{m.node} {MISHAPS[m.kind]} {m.detail}".strip()) for m in of_nodes]
     findings += [("overload", m.node) for m in mishaps if m.kind == "collapsed"]
     stopped = {(job.id, "JobStopped") for job in jobs if job.has_failed}  # judged by their endings
     odd = (c for c in calls if c.error not in ("", *EXCUSED) and (c.job, c.error) not in stopped)

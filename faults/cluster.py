@@ -14,14 +14,16 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import psutil
 
-from faults import sandbox
+from faults import frozen, sandbox
 from faults.raw import Access, Failure
 from faults.record import Mishap, Record
 
@@ -47,10 +49,15 @@ class Node:
     words: list[str]
     environment: dict[str, str]
     _starts: list[subprocess.Popen[bytes]] = field(default_factory=list)
+    _expected: dict[subprocess.Popen[bytes], set[int]] = field(default_factory=dict)
 
     @property
     def folder(self) -> Path:
         return self.disk / "state"
+
+    @property
+    def stacks(self) -> Path:
+        return self.log.with_suffix(".stacks")
 
     @property
     def pid(self) -> int:
@@ -59,13 +66,18 @@ class Node:
     def is_running(self) -> bool:
         return self._starts[-1].poll() is None
 
-    def has_exited(self) -> bool:
-        """By itself: now, or in an earlier life that a fault would have hidden."""
-        codes = {process.poll() for process in self._starts}
-        return not self.is_running() or bool(codes - {None, -signal.SIGKILL})
+    def expect_exit(self, code: int = -signal.SIGKILL) -> None:
+        """A fault is about to end it. That excuses nothing if it has ended already."""
+        if self.is_running():
+            self._expected.setdefault(self._starts[-1], set()).add(code)
 
-    def files(self) -> Iterator[Path]:
-        for folder, _, names in os.walk(self.folder):
+    def unasked_exits(self) -> list[int]:
+        """Their codes, also of earlier lives. A kill by anyone but the harness is among them."""
+        ended = (process for process in self._starts if process.poll() is not None)
+        return [p.returncode for p in ended if p.returncode not in self._expected.get(p, ())]
+
+    def files(self, under: str = "") -> Iterator[Path]:
+        for folder, _, names in os.walk(self.folder / under):
             yield from (path for name in names if (path := Path(folder, name)).is_file())
 
     def start(self, **environment: str) -> None:
@@ -120,6 +132,7 @@ def send(pids: Sequence[int], number: signal.Signals) -> None:
 def kill(nodes: Sequence[Node]) -> None:
     """Kills them all at one moment, with their children."""
     for node in nodes:
+        node.expect_exit()
         with contextlib.suppress(ProcessLookupError):
             os.killpg(node.pid, signal.SIGKILL)
     while pids := [pid for node in nodes for pid in node.pids()]:
@@ -188,21 +201,21 @@ class Cluster:
 
     @contextlib.contextmanager
     def running(self, record: Record | None = None) -> Iterator["Cluster"]:
-        """In the end, the nodes that have exited or crashed by themselves go into `record`."""
+        """Nodes that freeze, exit or crash by themselves go into `record`, or else raise."""
+        mishaps: list[Mishap] = []
+        note = record.add if record else mishaps.append
         for node in self.nodes:
             node.start()
         try:
             if not wait_until(lambda: not self.unfit(), 120, 0.2):
                 raise RuntimeError(f"{self.unfit()} did not start: see {self.folder / 'logs'}")
-            yield self
-            for node in self.nodes:
-                if record and node.has_exited():
-                    record.add(Mishap("exited", node.name, time.monotonic()))
-                if record and b"Segmentation fault" in node.log.read_bytes():
-                    record.add(Mishap("crashed", node.name, time.monotonic()))
+            with _watched(self.nodes, note):
+                yield self
         finally:
             kill(self.nodes)
             shutil.rmtree(self.folder / "disks", ignore_errors=True)
+        if mishaps:
+            raise RuntimeError(f"{mishaps}: see {self.folder / 'logs'}")
 
     def operate(self, command: str, file: Path) -> subprocess.Popen[str]:
         """Starts `foresum backup` or `restore`."""
@@ -237,6 +250,28 @@ class Cluster:
             db.add_table("local", "workers:logs", seed=1, rollups=rollups).wait()
             if rollups:
                 db.add_table("plain", str(data), seed=1, rollups=False).wait()
+
+
+@contextlib.contextmanager
+def _watched(nodes: Sequence[Node], note: Callable[[Mishap], None]) -> Iterator[None]:
+    def watch(node: Node) -> None:
+        for text in frozen.freezes(node.pids, node.stacks, over):
+            note(Mishap("froze", node.name, time.monotonic(), text))
+
+    over = threading.Event()
+    with ThreadPoolExecutor(len(nodes)) as pool:
+        watches = [pool.submit(watch, node) for node in nodes]
+        try:
+            yield
+        finally:
+            over.set()
+            for node in nodes:
+                if codes := node.unasked_exits():
+                    note(Mishap("exited", node.name, time.monotonic(), f"with the codes {codes}"))
+                if b"Segmentation fault" in node.log.read_bytes():
+                    note(Mishap("crashed", node.name, time.monotonic()))
+    for each in watches:
+        each.result()
 
 
 def _free_ports(count: int) -> list[int]:

@@ -114,6 +114,8 @@ def kill_nodes(scene: Scene, nodes: list[Node], dice: random.Random) -> Iterator
 @contextmanager
 def kill_process(scene: Scene, nodes: list[Node], dice: random.Random) -> Iterator[str]:
     pid, which = _one_process(nodes[0], dice)
+    if which == "main":
+        nodes[0].expect_exit()
     send([pid], signal.SIGKILL)
     yield which
     if which == "main":

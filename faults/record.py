@@ -214,13 +214,14 @@ class Fault(msgspec.Struct, tag=True):
 class Mishap(msgspec.Struct, tag=True):
     """A node did something of its own accord: it `exited`, or stayed `unfit` with no fault on.
 
-    Or one of its processes `crashed` in compiled code, which a retry would hide. Or the cluster
-    `collapsed` under load, and then `node` says how.
+    Or one of its processes `froze`, or `crashed` in compiled code, which a retry would hide. Or the
+    pool stayed `short` of copies. Or it `collapsed` under load, and then `node` says how.
     """
 
-    kind: Literal["exited", "unfit", "crashed", "collapsed"]
+    kind: Literal["exited", "unfit", "froze", "crashed", "short", "collapsed"]
     node: str
     at: float
+    detail: str = ""
 
 
 class Asked(msgspec.Struct, tag=True):

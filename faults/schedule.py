@@ -12,11 +12,12 @@ lone coordinator keeps its disk.
 import itertools
 import random
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
-from faults import inject
+from faults import frozen, inject, originals
+from faults.beside import PATIENCE
 from faults.cluster import Cluster, Node, wait_until
 from faults.inject import Inject, Scene
 from faults.record import Fault, Mishap, Record
@@ -64,8 +65,13 @@ KINDS = {
     "lose packets": Kind(inject.lose_packets, (2, 5), needs_sandbox=True),
     "full disk": Kind(inject.full_disk, (2, 6), victims="one", needs_sandbox=True),
     "skewed clock": Kind(inject.skew_clock, (6, 10), victims="one"),
+    "lose originals": Kind(originals.lose_originals, (0, 8), "worker", "one"),
+    "replace a worker": Kind(originals.replace_worker, (0, 8), "worker", "one"),
 }
-LOSE_DISKS = {"empty disk", "old disk"}
+LOSE_ORIGINALS = {"lose originals", "replace a worker"}
+"""These are played only on request, as the rounds then wait for repair."""
+USUAL_KINDS = tuple(kind for kind in KINDS if kind not in LOSE_ORIGINALS)
+LOSE_DISKS = {"empty disk", "old disk", *LOSE_ORIGINALS}
 
 
 @dataclass(frozen=True)
@@ -77,8 +83,8 @@ class Blow:
     seed: float
 
 
-def possible_kinds(sandboxed: bool) -> list[str]:
-    kinds = [name for name, kind in KINDS.items() if sandboxed or not kind.needs_sandbox]
+def possible_kinds(sandboxed: bool, wanted: Sequence[str] = USUAL_KINDS) -> list[str]:
+    kinds = [name for name in wanted if sandboxed or not KINDS[name].needs_sandbox]
     return [name for name in kinds if inject.FAKETIME or name != "skewed clock"]
 
 
@@ -92,6 +98,10 @@ def deal(cluster: Cluster, kinds: list[str], seed: int) -> Iterator[list[Blow]]:
         for role in roles[:4]:
             name = next(decks[role], None)
             if name and (victims := _victims(cluster, name, role, blows, dice)):
+                if role == "worker" and name in LOSE_DISKS and LOSE_ORIGINALS & set(kinds):
+                    if _takes_disks(cluster.workers, blows):
+                        continue
+                    victims = victims[:1]
                 times = dice.uniform(0, 2), dice.uniform(*KINDS[name].seconds)
                 blows.append(Blow(name, victims, *times, dice.random()))
         if blows:
@@ -116,7 +126,7 @@ def _victims(
     if (
         name in LOSE_DISKS
         and role == "coordinator"
-        and (not most or _takes_ledger(cluster, others))
+        and (not most or _takes_disks(cluster.coordinators, others))
     ):
         return []
     is_one = KINDS[name].victims == "one" or not most
@@ -124,8 +134,8 @@ def _victims(
     return dice.sample(free, min(len(free), 1 if is_one else dice.randint(1, most)))
 
 
-def _takes_ledger(cluster: Cluster, blows: list[Blow]) -> bool:
-    return any(blow.kind in LOSE_DISKS and blow.nodes[0] in cluster.coordinators for blow in blows)
+def _takes_disks(pool: list[Node], blows: list[Blow]) -> bool:
+    return any(blow.kind in LOSE_DISKS and blow.nodes[0] in pool for blow in blows)
 
 
 def play(scene: Scene, record: Record, kinds: list[str], seed: int, faults: int) -> None:
@@ -137,11 +147,15 @@ def play(scene: Scene, record: Record, kinds: list[str], seed: int, faults: int)
     for node in cluster.workers:
         inject.keep_old_packs(node)
     rounds = deal(cluster, kinds, seed)
+    census = originals.Census(cluster) if LOSE_ORIGINALS & set(kinds) else None
     with ThreadPoolExecutor(4) as pool:
         for number in itertools.count():
             blows = next(rounds)
-            must_be_whole = number % 2 or _takes_ledger(cluster, blows) or faults <= 0
+            must_be_whole = number % 2 or _takes_disks(cluster.coordinators, blows) or faults <= 0
             _restart_exited(cluster, record)
+            needs_copies = _takes_disks(cluster.workers, blows) or faults <= 0
+            if census and needs_copies and not _regain_copies(cluster, record, census):
+                return
             if (must_be_whole and not recover(cluster, record)) or faults <= 0:
                 return
             list(pool.map(lambda blow: _strike(scene, record, blow), blows))
@@ -164,6 +178,14 @@ def _restart_exited(cluster: Cluster, record: Record) -> None:
             node.start()
 
 
+def _regain_copies(cluster: Cluster, record: Record, census: originals.Census) -> bool:
+    if not recover(cluster, record):
+        return False
+    if not (is_regained := wait_until(lambda: not census.short(), PATIENCE, 1)):
+        record.add(Mishap("short", "the pool", time.monotonic(), "; ".join(census.short()[:5])))
+    return is_regained
+
+
 def recover(cluster: Cluster, record: Record) -> bool:
     def is_whole() -> bool:
         _restart_exited(cluster, record)
@@ -171,5 +193,7 @@ def recover(cluster: Cluster, record: Record) -> bool:
 
     if wait_until(is_whole, RECOVERY, 0.2):
         return True
-    record.add(Mishap("unfit", ", ".join(cluster.unfit()), time.monotonic()))
+    record.add(Mishap("unfit", ", ".join(unfit := cluster.unfit()), time.monotonic()))
+    for node in (node for node in cluster.nodes if node.name in unfit):
+        frozen.save_stacks(node.pids(), node.stacks, "it stayed unfit")
     return False

@@ -1,5 +1,7 @@
 """The checks of statements, purges, backups and exits, on made-up records."""
 
+import os
+import signal
 import sys
 from collections import Counter
 from types import SimpleNamespace
@@ -161,12 +163,17 @@ def test_an_exit_is_remembered_after_a_fault_has_restarted_the_node(tmp_path):
         node.start()
         node.kill()
         node.start()
-        assert not node.has_exited()
+        assert not node.unasked_exits()
         node.kill()
         node.start(EXITS="1")
         assert wait_until(lambda: not node.is_running(), 120)
         node.kill()
         node.start()
-        assert node.has_exited()
+        assert node.unasked_exits() == [0]
+        os.kill(node.pid, signal.SIGKILL)  # as the kernel does for want of memory
+        assert wait_until(lambda: not node.is_running(), 120)
+        node.kill()
+        node.start()
+        assert node.unasked_exits() == [0, -signal.SIGKILL]
     finally:
         node.kill()

@@ -315,6 +315,8 @@ class Record:
         rows = digest(table_bytes(table))
         if self._is_new(rows):
             pyarrow.parquet.write_table(table, self._contents / rows, compression="zstd")
+        # A join moves when either of its tables does, and `table_version` is of only one.
+        header["table_version"] = " ".join(sorted(snapshot.manifest.table_names))
         return glance, self._keep(header | {"chunks": self._keep(chunks), "rows": rows})
 
     def content(self, name: str) -> dict[str, Any]:

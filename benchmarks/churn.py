@@ -88,13 +88,21 @@ class Bench:
                 self.db.submit(sql, error=0.5, stop_when_ready=True).wait_ready()
             table.wait()
             yield workers
+            self.check_nodes()
         shutil.rmtree(home)
+
+    def check_nodes(self):
+        """A replaced worker has no folder. Any other exit fails the run, and its log stays."""
+        for node in self.cluster.nodes:
+            if node.folder.exists() and not node.is_running:
+                raise RuntimeError(f"{node.name} has exited by itself: see {node.folder}")
 
     def add_worker(self):
         return self.cluster.add_worker(CLASSES[self.options.machine])
 
     def replace(self, workers, notice):
         """Returns the seconds that the slowest took to leave."""
+        self.check_nodes()
         began = time.monotonic()
         for worker in workers:
             self.add_worker()

@@ -350,6 +350,7 @@ def skew_clock(scene: Scene, nodes: list[Node], dice: random.Random) -> Iterator
         FAKETIME_CACHE_DURATION="1",
         FAKETIME_DONT_FAKE_MONOTONIC="1",
         FAKETIME_FORCE_MONOTONIC_FIX="0",  # or threads spin for the interpreter's lock ever after
+        NO_FAKE_STAT="1",  # or an executor that is ended in `stat` keeps a lock from its whole node
     )
     yield offset
     setting.write_text("+0")

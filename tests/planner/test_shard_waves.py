@@ -128,6 +128,20 @@ def test_a_swollen_shard_joins_the_first_wave(monkeypatch, order, count):
     assert len(asked) == count and (127 in asked) == (order == "significance")
 
 
+@pytest.mark.parametrize(("reachable", "estimates"), [(1, []), (2, [2])])
+def test_one_drawn_shard_has_no_variance_and_so_gives_no_estimate(
+    monkeypatch, reachable, estimates
+):
+    rig = WaveRig(monkeypatch, needs=inf)
+    holders = (("fast",),) * reachable + (("absent",),) * (128 - reachable)
+    synopsis = rig.load.synopsis
+    rig.load.synopsis = replace(synopsis, shards=replace(synopsis.shards, holders=holders))
+    rig.start()
+    assert rig.reads("fast")[0].task.digest
+    rig.answer("fast")
+    assert rig.estimates == estimates
+
+
 def test_an_estimate_waits_for_the_files_that_the_shards_lack(monkeypatch):
     rig = WaveRig(monkeypatch, needs=1, chunks=40, unsharded=1).start()
     rig.answer("cheap")

@@ -110,6 +110,23 @@ def test_a_file_outlives_all_its_originals_until_it_is_written_anew_or_removed(p
     eventually(lambda: not pool.keepers())
 
 
+def test_a_job_is_verified_from_the_copies_that_were_made_after_it(pool):
+    for day in range(12):
+        pool.put([0], f"{day}.parquet", day=np.full(99, day), x=np.arange(99))
+    table, lag = pool.add(), "x - lag(x) OVER (PARTITION BY day ORDER BY x)"
+    jobs = [
+        pool.db.submit(f"SELECT sum(d) FROM (SELECT {d} AS d FROM {pool.name})", reuse=False)
+        for d in ("x", f"x - (SELECT max(x * 2) FROM {pool.name})", lag)
+    ]
+    assert [job.result(90)[0][0].as_py() for job in jobs] == [58_212, -174_636, 1176]
+    pool.put([2, 3], "later.parquet", day=[7], x=[7])
+    assert table.refresh().info.chunks == 13
+    table.alter(copies=2)
+    pool.heal()
+    pool.lose(0)
+    assert [job.verify() for job in jobs] == [[], [], []]
+
+
 @pytest.mark.parametrize("copies", [2, 4])
 def test_a_replica_that_rots_is_made_again_elsewhere_or_in_its_place(pool, copies):
     def contents():

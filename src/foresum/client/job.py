@@ -200,8 +200,10 @@ class Job:
         from foresum.client.verification import Verification
 
         snapshot, compiled = self.snapshot(version), self.compiled()
-        if snapshot.moves < len(compiled.job.left):
-            raise Error(f"snapshot {snapshot.version} cannot be recomputed, as its files have gone")
+        if (moves := len(compiled.job.left) - snapshot.moves) > 0:
+            is_rehomed = moves <= compiled.job.rehomed  # which also pins the newest synopsis
+            why = "its job has moved to newer samples" if is_rehomed else "its files have gone"
+            raise Error(f"snapshot {snapshot.version} cannot be recomputed, as {why}")
         if compiled.plan is None or snapshot.stages:
             return list(StagedVerification(self._transport, self.compiled).faults(snapshot))
         return list(Verification(self._transport, compiled).faults(snapshot))

@@ -5,7 +5,6 @@ process folds and estimates. It runs the same code as the job did, so it catches
 twice or left out, a changed file and a damaged snapshot, but not a fault in the arithmetic.
 """
 
-from collections import defaultdict
 from collections.abc import Container, Iterator
 from itertools import chain
 
@@ -103,7 +102,7 @@ class Verification:
         if manifest.sampled != listed.chunks - manifest.pruned:
             faults.append("it lists other chunks as sampled than its shards cover")
         runs = [fold.empty(engine, plan)] * len(basis.batches)
-        parts = self._by_holders(listed.chunks)
+        parts = self._by_task(listed.chunks)
         for _, states in self._recount([ShardRecount(p, sharding, basis.batches) for p in parts]):
             pairs = zip(runs, states_in(states), strict=True)
             runs = [fold.merge(engine, plan, [old, Run(ChunkSet(), new)]) for old, new in pairs]
@@ -126,20 +125,15 @@ class Verification:
         groups = fold.groups(self._engine, self._plan, self._fold(chunks))
         return any(groups["_rows"].to_pylist())
 
-    def _by_holders(self, ids: ChunkSet) -> list[list[Chunk]]:
-        """Cuts the chunks into those of one task each."""
-        by_holders: dict[tuple[str, ...], list[Chunk]] = defaultdict(list)
-        for id in ids:
-            by_holders[self._table.by_id[id].holders].append(self._table.by_id[id])
-        return [
-            chunks[at : at + CHUNKS_A_TASK]
-            for chunks in by_holders.values()
-            for at in range(0, len(chunks), CHUNKS_A_TASK)
-        ]
+    def _by_task(self, ids: ChunkSet) -> list[list[Chunk]]:
+        """Cuts the chunks into those of one task each. A repair may since have parted any two."""
+        chunks = [self._table.by_id[id] for id in ids]
+        each = 1 if self._table.is_local else CHUNKS_A_TASK
+        return [chunks[at : at + each] for at in range(0, len(chunks), each)]
 
     def _fold(self, scanned: ChunkSet) -> Run:
         """Runs of like size are merged as they come, so that memory follows the answer's size."""
-        tasks: list[Task] = [Scan(chunks, 0, 0) for chunks in self._by_holders(scanned)]
+        tasks: list[Task] = [Scan(chunks, 0, 0) for chunks in self._by_task(scanned)]
         runs = [fold.empty(self._engine, self._plan)]
         for task, state in self._recount(tasks):
             assert isinstance(task, Scan)

@@ -20,6 +20,8 @@ class Rerun(Struct, frozen=True):
     job: Job
     basis: bytes = b""
     """With that of an early snapshot, only its slices are run, and the reply is its cells."""
+    newest: dict[str, str] = {}
+    """By each version that the job pinned, the one that says where its files are now."""
 
 
 def digest_sql(relation: str, width: int) -> str:

@@ -92,6 +92,14 @@ def with_chunks(table: Table, changed: Mapping[int, Chunk]) -> Table:
     return replace(table, chunks=[changed.get(c.id, c) for c in table.chunks]) if changed else table
 
 
+def relocated(chunks: list[Chunk], newer: Table) -> list[Chunk]:
+    """The same chunks, with the copies that a later version of their table knows of."""
+    return [
+        replace(new, shape=old.shape) if (new := newer.by_id.get(old.id)) and new.holders else old
+        for old in chunks
+    ]
+
+
 def carried_over(before: Table, after: Table) -> Table:
     """What a survey made of `before`, with the replicas of the chunks that it kept."""
     changed = {}

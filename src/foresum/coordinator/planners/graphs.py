@@ -212,14 +212,14 @@ class GraphJobs:
         self._host(order, question, prepared)
         return prepared.reads
 
-    async def rerun(self, job: Job, basis: bytes = b"") -> pa.Table:
+    async def rerun(self, job: Job, tables: list[PinnedTable], basis: bytes) -> pa.Table:
         """The answer's checksums, from a run over files that prunes and inherits nothing.
 
         Given an early snapshot's `basis`, it gives that snapshot's cells instead.
         """
         if job.unloads:
             raise QueryError("a COPY keeps no rows to verify. Run its query, and verify that")
-        tables, none = await self.tables(job), ChunkSet()
+        none = ChunkSet()
         floors = {each.version: ChunkStates(each.table.everything, none, none) for each in tables}
         prepared = await self.prepare(job, tables, floors)
         replay = (

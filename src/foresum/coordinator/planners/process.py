@@ -83,6 +83,7 @@ from foresum.sql.postgres.compared import compared_types
 from foresum.sql.syntax.hiding import spell_out_granted
 from foresum.sql.syntax.reads import tables_mentioned
 from foresum.system import Background
+from foresum.tables.replicas import relocated
 from foresum.wire import Handlers, Link, dial, listen
 from foresum.wire.tls import node_context
 
@@ -329,7 +330,12 @@ class PlannerProcess:
         return await self._graphs.prepare(job, await self._graphs.tables(job), {})
 
     async def _rerun(self, _: Link, order: Rerun) -> pa.Table:
-        return await self._graphs.rerun(order.job, order.basis)
+        tables = []
+        for pinned in await self._graphs.tables(order.job):
+            newest = await self.table(order.newest.get(pinned.version, pinned.version))
+            chunks = relocated(pinned.table.chunks, newest)
+            tables.append(pinned._replace(table=replace(pinned.table, chunks=chunks)))
+        return await self._graphs.rerun(order.job, tables, order.basis)
 
     async def _try_alone(self, job: Job, function: Callable[..., T]) -> T | QueryError | None:
         if len(job.pins) != 1:

@@ -152,9 +152,9 @@ class Planners:
     async def outline(self, job: Job) -> Outline:
         return await self.least_busy().link.call(Sketch(job), Outline)
 
-    async def rerun(self, job: Job, basis: bytes = b"") -> pa.Table:
-        """What a second run of a job of fragments gives. See `Rerun`."""
-        return await self.least_busy().link.call(Rerun(job, basis), pa.Table)
+    async def rerun(self, order: Rerun) -> pa.Table:
+        """What a second run of a job of fragments gives."""
+        return await self.least_busy().link.call(order, pa.Table)
 
     def attach(self, link: Link, number: int) -> None:
         self.attached[number] = Planner(link)

@@ -22,8 +22,9 @@ from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.workers import Workers
 from foresum.model.codec import ChunkSet, decode, encode, table_to_bytes
+from foresum.model.digests import Rerun
 from foresum.model.errors import ChunkError, Denied, NotFound, QueryError, Unavailable
-from foresum.model.job import Job
+from foresum.model.job import Job, Pin
 from foresum.model.messages.api import Compiled
 from foresum.model.messages.service import GetPlan, RunRecount, Stowed
 from foresum.model.messages.tasks import KeyProbe, KeyRead, Read, Recount, Repeatable, ShardRecount
@@ -33,6 +34,7 @@ from foresum.model.synopses.shards import Sharding
 from foresum.model.synopses.synopsis import Pack, Synopsis
 from foresum.model.table import Table
 from foresum.sql.expressions.expression import column
+from foresum.tables.replicas import relocated
 
 
 class Inputs(NamedTuple):
@@ -66,10 +68,13 @@ class RecountAnswers:
         self._access.require_whole(ask.caller, job)
         has_published = self._store.status(ask.id).progress.version > 0
         if has_published and not ask.stage and (await self._last(ask.id)).fragments:
-            return bytes(table_to_bytes(await self._planners.rerun(job, ask.task)))
+            newest = {pin.table: (await self._newest(pin)).table for pin in job.pins}
+            return bytes(table_to_bytes(await self._planners.rerun(Rerun(job, ask.task, newest))))
         if (plan := inputs.compiled.plan) is None:
             raise QueryError("bad request: name one of the job's stages")
         task, live = _checked(ask.task, plan, inputs), self._workers.live
+        if job.table:
+            task = await self._relocated(task, await self._newest(job.pins[0]))
         items = task.packs if isinstance(task, Read) else task.chunks
         able = set(live).intersection(*(item.holders for item in items if item.holders))
         if not able:
@@ -83,6 +88,24 @@ class RecountAnswers:
             with suppress(ChunkError):  # its copy may have gone since the job ran
                 return await worker.link.call(order, bytes)
         return await last.link.call(order, bytes)
+
+    async def _newest(self, pin: Pin) -> Pin:
+        """It is the same, if its table has been dropped or replaced."""
+        entry = self._access.entry((await self._blobs.versions.head(pin.table, Table)).name)
+        if entry and entry.table and entry.lineage == pin.lineage != "":
+            return replace(pin, table=entry.table, synopsis=entry.synopsis)
+        return pin
+
+    async def _relocated(self, task: Repeatable, newest: Pin) -> Repeatable:
+        """Repairs may have moved its files or packs since the job ran."""
+        load = self._blobs.versions.load
+        if not isinstance(task, Read):
+            return replace(task, chunks=relocated(task.chunks, await load(newest.table, Table)))
+        packs = (await load(newest.synopsis, Synopsis)).packs if newest.synopsis else []
+        now = {pack.id: pack.holders for pack in packs}
+        return replace(
+            task, packs=[replace(p, holders=now.get(p.id, p.holders)) for p in task.packs]
+        )
 
     async def _load(self, visit: Visit, id: str, stage: int) -> tuple[Job, Inputs]:
         await self._store.mirror.sync(since=visit.arrived)

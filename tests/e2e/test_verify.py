@@ -13,6 +13,7 @@ from foresum.model.job import EDITION
 from foresum.model.messages.api import Compiled
 from foresum.model.messages.tasks import Read, Scan
 from foresum.model.table import Chunk
+from tests.waiting import eventually
 
 SPEND = "SELECT region, sum(price_micros) AS spend, avg(bid_cpm) FROM events GROUP BY region"
 
@@ -75,6 +76,19 @@ def test_a_file_rewritten_since_is_named(db, ad_log, tmp_path):
     with pytest.raises(foresum.ChunkError, match=first.name):
         job.verify()
     table.drop()
+
+
+def test_an_estimate_is_verified_after_its_samples_have_been_handed_over(ad_log):
+    with foresum.LocalCluster(workers=1, planners=1) as cluster, foresum.connect(cluster.url) as db:
+        db.add_table("events", ad_log, seed=1, rollups=False).wait()
+        job = db.submit(SPEND, error=0.5, stop_when_ready=True)
+        assert job.wait_ready().chunks.sampled
+        first = cluster.nodes[-1]
+        cluster.add_worker()
+        cluster.wait()
+        db.drain(first.name)
+        eventually(lambda: not first.is_running)
+        assert job.verify() == []
 
 
 def test_a_recount_cannot_name_a_file_outside_the_job(db, shared_cluster, tmp_path):

@@ -17,6 +17,7 @@ from faults.backups import Backups
 from faults.beside import PATIENCE, beside
 from faults.cluster import TABLES, Cluster, wait_until
 from faults.copies import Copier
+from faults.grants import Granter
 from faults.inject import Scene
 from faults.lakes import LAKES, Editor
 from faults.load import Load
@@ -106,6 +107,7 @@ def watch(
 @click.option("--others", is_flag=True, help="Add row queries, lookup joins and a Postgres client.")
 @click.option("--joins", is_flag=True, help="Add joins and windows, with exchanges in two levels.")
 @click.option("--statements", is_flag=True, help="Make and drop tables and views, and cancel jobs.")
+@click.option("--grants", is_flag=True, help="Keep granting and revoking a table, and tokens.")
 @click.option("--purges", is_flag=True, help="Keep planting a value in a table, and purging it.")
 @click.option("--lakes", is_flag=True, help="Delete and update rows of lakes, and rename columns.")
 @click.option("--copies", is_flag=True, help="Keep writing results by COPY TO.")
@@ -130,6 +132,7 @@ def run(
     others: bool,
     joins: bool,
     statements: bool,
+    grants: bool,
     purges: bool,
     lakes: bool,
     copies: bool,
@@ -150,6 +153,8 @@ def run(
         )
     if not kinds:
         raise click.UsageError("There is no fault left to inject.")
+    if grants and not sandboxed:
+        raise click.UsageError("Without root, the cluster has no tokens for --grants.")
     path = os.pathsep.join([str(Path(__file__).parent / "plants"), *sys.path])
     cluster = Cluster(
         out,
@@ -181,6 +186,7 @@ def run(
         definers = [Definer(cluster.access, record, data, n, seed) for n in range(4 * statements)]
         clients = {name: client for each in definers for name, client in each.clients().items()}
         clients |= {"the canceller": load.cancel_some} if statements else {}
+        clients |= {"the granter": Granter(cluster, record).keep_granting} if grants else {}
         clients |= {"the purger": Purger(cluster, record).keep_purging} if purges else {}
         clients |= {"the taker of backups": backups.keep_taking} if restores else {}
         for mode in LAKES if lakes else ():

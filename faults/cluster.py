@@ -170,9 +170,7 @@ class Cluster:
         self.access = Access(f"http://{url}")
         if sandboxed:
             sandbox.command(*FORESUM, "certificates", self._secrets, *hosts)
-            token = sandbox.command(
-                *FORESUM, "token", "root", "--operator", "--certificates", self._secrets
-            )
+            token = self.token("root", "--operator")
             self.access = Access(f"https://{url}", token, str(self._secrets / "ca.pem"))
 
         self.coordinators = [
@@ -216,6 +214,9 @@ class Cluster:
             shutil.rmtree(self.folder / "disks", ignore_errors=True)
         if mishaps:
             raise RuntimeError(f"{mishaps}: see {self.folder / 'logs'}")
+
+    def token(self, user: str, *options: str) -> str:
+        return sandbox.command(*FORESUM, "token", user, *options, "--certificates", self._secrets)
 
     def operate(self, command: str, file: Path) -> subprocess.Popen[str]:
         """Starts `foresum backup` or `restore`."""

@@ -28,6 +28,16 @@ rejected: when two columns of one type swap names, the table's columns look unch
 
 In `id` mode, a stored field with no id was at first an error. Spark writes `_change_type` so, and it is now passed over.
 
+**A rename could open a hidden column.** Grants list names, so once `country` and a hidden `email` had swapped theirs, a grantee read the addresses. A test of lakes
+together with grants found it. A version now keeps its columns' field ids, and the commit that takes such a rename also takes that name out of the grant.
+
+| Option | Verdict |
+| --- | --- |
+| Compare each file's names before and after | It misses a rename whose files were all rewritten before the next refresh. |
+| Let the grant follow its column to the new name, as in Postgres | Jobs record what they read by name, so the grantee could then open old jobs that read `email`. |
+| Take out any name whose id changes | A lake that is replaced each night, with new ids, would lose its grants each night. |
+| **Take out a name that a column outside the grant has taken** | Chosen. It never widens a grant, and it also closes a running job that moves to the new names. |
+
 ## Checks
 
 Of the test tables of delta-kernel-rs and duckdb-iceberg, 19 with deletes or renames gave the rows that deltalake or pyiceberg

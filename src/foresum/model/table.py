@@ -276,6 +276,8 @@ class Table(Struct, frozen=True, dict=True, weakref=True):
     """The id that the next new file will get."""
     reader: ReaderOptions = ReaderOptions()
     """What was stated about its files, which a refresh applies to new ones."""
+    field_ids: tuple[str, ...] = ()
+    """What its lake knows each column by, if that outlasts a rename. 0.3.0 stored none."""
 
     @cached_property
     def ids(self) -> npt.NDArray[np.uint32]:

@@ -45,7 +45,7 @@ from foresum.model.table import (
 from foresum.tables import ambiguity, partitions, summaries
 from foresum.tables.inspection import Findings, Hashed, Inspect, inspect
 from foresum.tables.lakes.commit import Declared
-from foresum.tables.lakes.evolution import declared_columns, uncovered, zoneless
+from foresum.tables.lakes.evolution import declared_columns, field_ids, uncovered, zoneless
 from foresum.tables.lakes.finding import Source
 from foresum.tables.misreading import was_misread
 from foresum.tables.schema import stated_types, unify
@@ -434,7 +434,8 @@ class Survey:
         ambiguity.refuse_rounding(engine, layout, chunks, whole)
         layout = replace(layout, notes=tuple(ambiguity.notes(layout, chunks, whole).items()))
         whole = whole.combine_chunks()
-        return Table(self._name, layout, chunks, whole, next_id=next_id, reader=self._reader)
+        table = Table(self._name, layout, chunks, whole, next_id=next_id, reader=self._reader)
+        return replace(table, field_ids=field_ids(self._declared))
 
 
 def _one_format(paths: set[str], stated: FileFormat | None) -> FileFormat:

@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from foresum.engine import Engine, quote
 from foresum.model.errors import TableError
-from foresum.model.table import Column, Logged, Shape
+from foresum.model.table import Column, Logged, Shape, Table
 from foresum.tables.conversion import field_paths, fields_of, members_of, unquoted
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.schema import RESERVED, UNTYPED_PART, is_temporal
@@ -140,6 +140,22 @@ def renamed(
             columns, named(stored, declared.columns.schema, columns, ""), strict=True
         )
     )
+
+
+def field_ids(declared: Declared | None) -> tuple[str, ...]:
+    if declared is None or (not declared.has_ids and declared.mapping == "none"):
+        return ()
+    return tuple(_declared_key(declared, field) for field in declared.columns.schema)
+
+
+def former_names(before: Table, after: Table) -> dict[str, str]:
+    """What columns were called in an earlier version. One with no ids had its files' own names."""
+    if not before.field_ids:
+        pairs = (zip(shape.columns, shape.written, strict=False) for shape in after.layout.shapes)
+        had = {column.name for column in before.layout.columns}
+        return {new.name: old.name for each in pairs for new, old in each if old.name in had}
+    was, now = (dict(zip(t.field_ids, t.layout.columns, strict=False)) for t in (before, after))
+    return {column.name: was[id].name for id, column in now.items() if id in was}
 
 
 def _declared_key(declared: Declared, field: pa.Field) -> str:

@@ -1,0 +1,73 @@
+"""A lake's hidden column stays hidden when it takes a name that was granted."""
+
+import pyarrow as pa
+import pytest
+from msgspec.structs import replace
+
+import foresum
+from foresum.engine import Engine
+from foresum.tables.lakes.evolution import former_names
+from tests.tables.deleting import LAKES
+from tests.tables.rig import add
+from tests.waiting import eventually
+
+ROWS = pa.table({"n": [1, 2], "country": ["DE", "US"], "email": ["a@secret", "b@secret"]})
+SWAP = [{"country": "email", "email": "country"}]
+IN_TURN = [{"country": "region"}, {"email": "country"}]
+
+
+def lake_in(folder, mode):
+    folder.mkdir(exist_ok=True)
+    lake = LAKES[mode](folder / "lake", ROWS.schema, mode)
+    lake.append(ROWS)
+    return lake
+
+
+@pytest.mark.parametrize(
+    ("mode", "renames", "way"),
+    [
+        ("name", SWAP, "refresh"),
+        ("id", IN_TURN, "refresh"),
+        ("parquet", SWAP, "follow"),
+        ("parquet", IN_TURN, "replace"),
+    ],
+)
+def test_a_grant_loses_a_name_that_a_hidden_column_takes(secured, tmp_path, mode, renames, way):
+    root, lake, name = secured.root, lake_in(tmp_path, mode), f"renamed_{mode}_{way}"
+    options = {"private": True, "samples": False, "pinned": way != "follow"}
+    table = root.add_table(name, lake.source, **options)
+    given = {"ann": ["n", "country"], "bob": ["country"], "cy": ["country", "email"], "di": None}
+    for user, columns in given.items():
+        root.grant(name, user, columns=columns)
+    ann, bob, cy, di = (secured.connect(secured.token(user)) for user in given)
+    (earlier := ann.submit(sql := f"FROM {name} ORDER BY ALL")).result()
+
+    for names in renames:
+        lake.rename(names)
+        if way == "refresh":
+            table.refresh()
+        elif way == "replace":
+            root.add_table(name, lake.source, replace=True, **options)
+        eventually(lambda: root.submit(sql).result().column_names == lake.names)
+
+    assert ann.submit(sql).result().to_pydict() == {"n": [1, 2]}
+    for reader in cy, di:
+        assert reader.submit(sql).result()["country"] == ROWS["email"]
+    with pytest.raises(foresum.Denied):
+        bob.submit(sql)
+    with pytest.raises(foresum.Denied):  # a running job may move to the new names
+        ann.job(earlier.id).result()
+
+
+@pytest.mark.parametrize("mode", ["parquet", "name"])
+def test_a_column_is_known_by_its_id_when_every_file_is_new(tmp_path, mode):
+    old, new, engine = lake_in(tmp_path / "a", mode), lake_in(tmp_path / "b", mode), Engine()
+    new.rename(*SWAP)
+    assert former_names(add(engine, old.source), add(engine, new.source)) == {"n": "n"} | SWAP[0]
+
+
+def test_a_table_that_was_stored_without_ids_had_the_names_of_its_files(tmp_path):
+    lake, engine = lake_in(tmp_path, "parquet"), Engine()
+    before = replace(add(engine, lake.source), field_ids=())
+    lake.rename(*SWAP)
+    assert former_names(before, add(engine, lake.source)) == {"n": "n"} | SWAP[0]

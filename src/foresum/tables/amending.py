@@ -68,6 +68,5 @@ def splice(table: Table, before: Table, after: Table) -> Table | None:
         shares = old.shares
     notes = tuple((dict(new.notes) | dict(old.notes)).items())
     layout = replace(old, shapes=tuple(numbers), shares=shares, notes=notes)
-    return replace(
-        table, layout=layout, chunks=chunks + fresh, summaries=rows, next_id=after.next_id
-    )
+    table = replace(table, layout=layout, chunks=chunks + fresh, summaries=rows)
+    return replace(table, next_id=after.next_id, field_ids=after.field_ids or table.field_ids)

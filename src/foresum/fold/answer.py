@@ -11,6 +11,7 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.fold.limbs import Floats
+from foresum.fold.plain import plain_rows
 from foresum.fold.rollup import group_types, roll_up
 from foresum.fold.runs import state_of
 from foresum.fold.values import groups, groups_of
@@ -56,8 +57,9 @@ def answer_of(
         state = state_of(later[0], engine.query(onward_sql(plan, later[0]), _groups=groups))
         groups = groups_of(later[0], roll_up(engine, later[0], state))
         return answer_of(engine, later, groups, request, lookups)
-    query = engine.query_whole if plan.is_part else engine.query
-    rows = query(rows_sql(plan), _groups=groups, **(lookups or {}))
+    if (rows := plain_rows(engine, plan, groups, headline_sizes(plan))) is None:
+        query = engine.query_whole if plan.is_part else engine.query
+        rows = query(rows_sql(plan), _groups=groups, **(lookups or {}))
     cells = rows.select(range(len(plan.outputs)))
     if rows.num_columns == cells.num_columns:
         chosen = first_rows(len(rows), plan, request)
@@ -83,7 +85,7 @@ def rows_sql(plan: Plan) -> str:
     relation = typed_groups(plan, "_groups")
     if plan.outer is not None:
         return f"WITH _all_groups AS (FROM {relation}) FROM ({plan.outer})"
-    return answer_sql(plan, relation, sizes_sql(plan) if plan.limit is None else ())
+    return answer_sql(plan, relation, sizes_sql(plan) if headline_sizes(plan) else ())
 
 
 def typed_groups(plan: Plan, name: str) -> str:
@@ -133,6 +135,11 @@ def size_columns(plan: Plan) -> list[str]:
 def sizes_sql(plan: Plan) -> list[str]:
     """A listing has none, so its headline is its first rows."""
     return [f"{name}::DOUBLE AS size_{name}" for name in size_columns(plan) if not plan.listing]
+
+
+def headline_sizes(plan: Plan) -> list[str]:
+    """Those of its `size_columns` that follow the answer in `rows_sql`."""
+    return size_columns(plan) if plan.limit is None and not plan.listing else []
 
 
 def sizes_of(table: pa.Table) -> Floats:

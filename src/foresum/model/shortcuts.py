@@ -155,6 +155,10 @@ _SPARED = _AGGREGATION - _VARIANCES - _VALUES | _TOP | {"Aggregate.function=coun
 SPARING = Shortcut(Plan, safe=_SPARED, unsafe=PRUNING.safe - _SPARED, name="sparing")
 """A read of shards leaves out rows that add nothing to any aggregate."""
 
+_COMPUTED = features("Plan.", "having qualify outer has_windows window_keys")
+PLAIN = Shortcut(Plan, safe=PRUNING.safe - _COMPUTED, unsafe=_COMPUTED, name="plain")
+"""A small answer is picked from its groups and sorted by Arrow, in DuckDB's place."""
+
 REUSE = Shortcut(
     Job,
     safe=features("Job.", "id user submitted request table synopsis lookups edition format stale")

@@ -9,7 +9,7 @@ import pytest
 
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
-from foresum.synopses.shards.segments import Segment, grouping, pairs, totalling, tree
+from foresum.synopses.shards.segments import Segment, counting, grouping, pairs, totalling, tree
 from tests.scan.files import random_table
 from tests.scan.test_kernel import ZONES, Queries
 from tests.segments.rig import Sharded
@@ -56,6 +56,7 @@ def test_random_queries_on_random_segments_get_duckdbs_bits(tmp_path, monkeypatc
     if seed % 2:
         monkeypatch.setattr(grouping, "FEW_CELLS", 64)
         monkeypatch.setattr(grouping, "SLOTS_A_ROW", 0 if seed % 4 == 3 else 1000)
+        monkeypatch.setattr(counting, "MOST_WORDS", 300)
         monkeypatch.setattr(pairs, "FEW_WORDS", 0)
         monkeypatch.setattr(pairs, "FIRST_ROOM", tree.MOST_ROWS + 100)
         monkeypatch.setattr(totalling, "PIECE_PART", 2**16)

@@ -53,6 +53,13 @@ def number_groups(
     return number_rows(keys.combine_chunks().columns, ends)
 
 
+def changes(words: npt.NDArray[Any]) -> Flags:
+    """Whether each differs from the one before it. The first does."""
+    flags = np.ones(len(words), np.bool_)
+    np.not_equal(words[1:], words[:-1], out=flags[1:])
+    return flags
+
+
 def _number(keys: list[pa.ChunkedArray], ends: Sequence[int]) -> tuple[Positions, Positions]:
     columns = _packed([words for key in keys for words in _words(key)])
     if loops.are_worthwhile(len(columns[0])):

@@ -9,13 +9,12 @@ the rows and removes their repeats. Rows that do not fit are left to `cutting` a
 from dataclasses import dataclass
 
 import numpy as np
-import numpy.typing as npt
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from foresum.fold.compact import narrowed
 from foresum.fold.cutting import Arranged, Places
-from foresum.fold.numbering import Words, as_integers, has_integers
+from foresum.fold.numbering import Words, as_integers, changes, has_integers
 from foresum.fold.sections import Section
 from foresum.fold.state import are_plain
 
@@ -87,11 +86,11 @@ class Sorter:
         section, words, weights = self._section, self._sorted(places), None
         if section.shares:
             weight = self._fields[section.weight]
-            firsts = np.flatnonzero(_changes(words >> np.uint64(self._fields[section.value].shift)))
+            firsts = np.flatnonzero(changes(words >> np.uint64(self._fields[section.value].shift)))
             weights = np.add.reduceat(weight.read(words).to_numpy(), firsts, dtype=np.int64)
             words = words[firsts]
         else:
-            words = np.compress(_changes(words), words)
+            words = np.compress(changes(words), words)
         columns = {name: self._fields[name].read(words) for name in section.keys}
         if weights is not None:
             columns[section.weight] = narrowed(pa.chunked_array([weights]))
@@ -101,10 +100,10 @@ class Sorter:
     def counted(self) -> pa.Table:
         """Each group's keys, and the number of its distinct values in each `n{i}`."""
         section, words = self._section, self._sorted()
-        is_new = _changes(words)
+        is_new = changes(words)
         shift = np.uint64(self._fields[section.value].top.bit_length())
         words >>= shift
-        firsts = np.flatnonzero(_changes(words))
+        firsts = np.flatnonzero(changes(words))
         counts, groups = np.add.reduceat(is_new, firsts, dtype=np.int64), words[firsts] << shift
         keys = {n: self._fields[n].read(groups) for n in section.keys if n != section.value}
         return pa.table(keys | {f"n{i}": counts for i in section.aggregates})
@@ -139,10 +138,3 @@ def _field(column: pa.ChunkedArray, shift: int) -> _Field | None:
         return None
     least, most = (end.as_py() or 0 for end in pc.min_max(integers).values())
     return _Field(column, integers, least, most - least + (integers.null_count > 0), shift)
-
-
-def _changes(words: Words) -> npt.NDArray[np.bool_]:
-    """Whether each is the first of its value."""
-    flags = np.ones(len(words), np.bool_)
-    np.not_equal(words[1:], words[:-1], out=flags[1:])
-    return flags

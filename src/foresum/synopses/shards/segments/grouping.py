@@ -2,7 +2,8 @@
 
 Each key is made a small index. If all their combinations are few for the rows, a group's number is
 those indexes side by side. Otherwise that number is itself numbered: by a table with a slot for
-every combination if that is affordable, or else by a hash table.
+every combination if that is affordable, or else by a hash table. Groups that only count their rows
+may be *sorted* instead, and then have no table at all.
 """
 
 from collections.abc import Callable
@@ -21,6 +22,7 @@ from foresum.scan.kernel.formulas import Formula
 from foresum.synopses.shards.segments import lowering
 from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments.assembly import Assembly, Value
+from foresum.synopses.shards.segments.counting import WordCounts
 from foresum.synopses.shards.segments.forms import ranks_of
 from foresum.synopses.shards.segments.keys import Keys
 
@@ -72,12 +74,20 @@ class _Directory:
 
 class Grouping:
     def __init__(
-        self, code: Assembly, keys: list[Formula], shard_key: str | None, width: int, tables: int
+        self,
+        code: Assembly,
+        keys: list[Formula],
+        shard_key: str | None,
+        width: int,
+        tables: int,
+        may_sort: bool = False,
     ) -> None:
         """Each group will have about `width` totals, in each of so many `tables` in turn."""
         self._code, self._shard_key = code, shard_key
         self.is_by_shard = False
         """Whether a group's number means another key in each shard."""
+        self.sorted: WordCounts | None = None
+        """If the groups are sorted, this has their numbers and rows, and they have no totals."""
         self._numberings: list[Numbering | _Directory] = []
         self._slots = 0
         """The last numbering is a `_Directory` of this size, unless that is 0."""
@@ -96,6 +106,8 @@ class Grouping:
             self._steps = [(place, None) for place in range(len(keys))]
             sizes = [index.size for index in self._indexes]
             self._terms = [(x.value, prod(sizes[i + 1 :])) for i, x in enumerate(self._indexes)]
+        elif may_sort and not self._lent and self._size <= m.TOP:
+            self._terms, self.sorted = [], WordCounts(code, self._packed(), rows_met())
         else:
             self._terms = [(self._hashed(), 1)]
             fits = len(self._lent) == 1 and self._size * SLOT_ROOM <= code.source.shelf.room
@@ -105,15 +117,18 @@ class Grouping:
         for value, _ in self._terms:
             code.emit(m.KEY, value, x=value.low)
             self._instructions.append(code.code[-1])
-        code.emit(m.COUNT_ROWS)
+        if self.sorted is None:
+            code.emit(m.COUNT_ROWS)
 
     def __len__(self) -> int:
-        """Every group's number is less than this."""
+        """Every group's number is less than this. Of sorted groups, there are at most so many."""
+        if self.sorted is not None:
+            return len(self.sorted)
         return self._size if self._last is None else len(self._numberings[self._last])
 
     @property
     def is_dense(self) -> bool:
-        return self._last is None
+        return self._last is None and self.sorted is None
 
     def space(self, cells: int) -> None:
         """Puts groups so many totals apart."""
@@ -124,9 +139,14 @@ class Grouping:
         self._numberings = [Numbering() for _ in self._lent]
         if self._slots:
             self._numberings[-1] = _Directory(self._slots)
+        if self.sorted is not None:
+            self.sorted.clear()
 
     def make_room(self) -> int:
         """Gives the most groups that there can be before the loop is next `FULL`."""
+        if self.sorted is not None:
+            self.sorted.make_room()
+            return len(self.sorted)
         for numbering, lent in zip(self._numberings, self._lent, strict=True):
             lent[:] = numbering.lend(2 * m.LEAF_ROWS)
         return self._size if self._last is None else int(self._lent[self._last][4])
@@ -207,10 +227,15 @@ class Grouping:
         )
 
     def _hashed(self) -> Value:
-        code, packed = self._code, None
         if len(self._indexes) == len(self._lent) == 1:
             self._steps, self._last = [(0, None)], 0
             return self._indexes[0].value
+        packed = self._packed()
+        self._last, self._is_renumbered = len(self._lent), True
+        return self._number(packed)._replace(low=0)
+
+    def _packed(self) -> Value:
+        code, packed = self._code, None
         for place, index in enumerate(self._indexes):
             own, numbering = index.value, None
             if own.low:
@@ -222,5 +247,4 @@ class Grouping:
             packed = lowering.exact(code, [packed, own], "+") if packed else own
             self._steps.append((place, numbering))
         assert packed
-        self._last, self._is_renumbered = len(self._lent), True
-        return self._number(packed)._replace(low=0)
+        return packed

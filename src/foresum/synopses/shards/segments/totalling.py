@@ -77,7 +77,8 @@ class Pass:
         measures = program.measures if self._is_first else ()
         keys = [*program.keys, *([] if grouped is None else [program.values[grouped]])]
         width = 1 + sum(WIDTHS[each.function] for each in measures)
-        self._groups = Grouping(code, keys, key, width, tables)
+        may_sort = grouped is not None and not measures
+        self._groups = Grouping(code, keys, key, width, tables, may_sort)
         self._race = leaders.race_of(plan) if self._owns_keys and self._groups.is_by_shard else None
         self._measures = Measures(code, plan, measures)
         self._pairs = {
@@ -163,6 +164,8 @@ class Pass:
     def _make_room(self) -> None:
         if (cells := self._groups.make_room() * self._lanes * self._width) > self._cells:
             raise Unsupported("more groups than memory should hold")
+        if self._groups.sorted is not None:
+            return
         self._totals, state = grown(self._totals, cells), self._code.state
         state[m.TOTALS] = address_of(self._totals)
         state[m.LANE_STRIDE] = self._width * (self._lanes > 1)
@@ -213,6 +216,9 @@ class Pass:
 
     def _filled(self) -> tuple[Int64s, Int64s]:
         """Gives the groups that have rows, and their totals. With no keys there is always one."""
+        if self._groups.sorted is not None:
+            groups, rows = self._groups.sorted.counted()
+            return groups, rows[None]
         lanes = self._totals.reshape(-1, self._lanes, self._width)[: len(self._groups)]
         totals = lanes.sum(axis=1) if self._lanes > 1 else lanes[:, 0]
         for place in self._measures.extremes if self._lanes > 1 else ():

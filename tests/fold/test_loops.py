@@ -5,7 +5,7 @@ import pyarrow as pa
 import pytest
 
 from foresum.engine import Engine
-from foresum.fold import loops, texts
+from foresum.fold import loops, numbering, texts
 from foresum.fold.compact import compact
 from foresum.fold.cutting import arrange, places
 from foresum.fold.numbering import number_rows
@@ -67,6 +67,21 @@ def test_rows_are_cut_and_numbered_by_their_keys_however_those_are_encoded(keys)
         chosen, numbers = number_rows(arranged.select(keys).columns, stretches)
         assert len(chosen) == len(set(tuples))
         assert [tuples[row] for row in chosen[numbers]] == tuples
+
+
+@pytest.mark.usefixtures("_either_way")
+@pytest.mark.parametrize("keys", KEYS)
+def test_rows_that_come_in_runs_are_numbered_as_any_others(keys, monkeypatch):
+    parts = [table(seed).take(np.arange(400).repeat(8)) for seed in (1, 2, 1)]
+    rows = stack([compact(part, part.column_names) for part in parts]).select(keys)
+    met, number = [], numbering._number
+    monkeypatch.setattr(numbering, "_number", lambda k, e: met.append(len(k[0])) or number(k, e))
+    for some, ends in (rows, ()), arrange(rows, places(Engine(), rows, keys, 0, 16), 16):
+        chosen, numbers = number_rows(some.columns, ends)
+        tuples = list(zip(*some.to_pydict().values(), strict=True))
+        assert len(chosen) == len(set(tuples))
+        assert [tuples[row] for row in chosen[numbers]] == tuples
+    assert min(met) < len(rows) / 2
 
 
 def test_texts_whose_hashes_collide_stay_apart(monkeypatch):

@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from foresum.fold import loops, texts
 from foresum.fold.limbs import array_of
@@ -23,6 +24,9 @@ Words = npt.NDArray[np.uint64]
 
 _MULTIPLIER = 0xD6E8FEB86659FD93
 """Unrelated to the hash that cuts partitions, whose rows would otherwise share slots."""
+LEAST_RUN_ROWS, GLANCE_ROWS, MOST_FIRSTS = 20_000, 2_000, 0.5
+"""Of so many rows, so many are glanced at. If at most this share of those begin a run of equal
+rows, only the first of each run is numbered."""
 
 
 def number_rows(
@@ -32,6 +36,36 @@ def number_rows(
 
     It is quicker if told the `ends` of stretches of rows that share no key with each other.
     """
+    if (firsts := _firsts_of_runs(keys)) is None:
+        return _number_texts(keys, ends)
+    stops = firsts.searchsorted(ends).tolist()
+    chosen, numbers = _number_texts([key.take(firsts) for key in keys], stops)
+    return firsts.take(chosen), numbers.repeat(np.diff(firsts, append=len(keys[0])))
+
+
+def _firsts_of_runs(keys: list[pa.ChunkedArray]) -> Positions | None:
+    """Where each run of equal rows begins, if a glance shows that most rows are within one."""
+    if (rows := len(keys[0])) < LEAST_RUN_ROWS:
+        return None
+    if _begin_runs([key.slice(rows // 2, GLANCE_ROWS) for key in keys]).mean() > MOST_FIRSTS:
+        return None
+    return np.flatnonzero(_begin_runs(keys))
+
+
+def _begin_runs(keys: list[pa.ChunkedArray]) -> Flags:
+    flags = np.zeros(len(keys[0]), np.bool_)
+    for key in keys:
+        if key.type in texts.TEXT_TYPES:
+            flags[1:] |= pc.not_equal(key[1:], key[:-1]).fill_null(True).to_numpy()
+        else:
+            for words in _words(key):
+                flags |= changes(words)
+    flags[0] = True
+    return flags
+
+
+def _number_texts(keys: list[pa.ChunkedArray], ends: Sequence[int]) -> tuple[Positions, Positions]:
+    """Many texts are numbered by their hashes."""
     if long := [
         key for key in keys if key.type in texts.TEXT_TYPES and loops.are_worthwhile(len(key))
     ]:

@@ -35,6 +35,7 @@ from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
 from foresum.model.table import Chunk, Layout
 from foresum.scan import stream_rows
+from foresum.scan.columns import key_types, value_types
 from foresum.scan.guard import sparing_excluded_rows
 from foresum.scan.source import ChunkSource
 
@@ -77,9 +78,14 @@ class Shuffle:
         return self.cut(layout, pieces, ChunkSet(chunk.id for chunk in chunks), most)
 
     def hold(self, run: Run) -> Held:
-        writer = self._writer()
+        """A section that has all the run's keys is already grouped."""
+        writer, keys = self._writer(), key_types(self.plan) | value_types(self.plan)
         for section in state_sections(self.plan):
-            writer.add(section, take_apart(section, run.state))
+            rows = take_apart(section, run.state)
+            if section.keys == keys:
+                writer.cut(section, section.narrow(stack([section.compact(rows)])))
+            else:
+                writer.add(section, rows)
         return self._label(writer.close(), run.chunks)
 
     def gather(self, task: Gather, inputs: list[Extent]) -> Run | Held:

@@ -97,7 +97,9 @@ def _count(
         taken.append(piece)
         if (room := room - piece.nbytes) < 0:
             break
-    if room >= 0:
+    # To merge the pieces of a run that must be held would only be undone by cutting it.
+    is_held = scan.is_compiled and len(taken) > 1 and max(map(len, taken)) > order.task.inline_rows
+    if room >= 0 and (order.task.digest or not is_held):
         run = Run(units_of(shards), scan.gather(taken))
         if sharding := order.task.digest:
             made.digests.append(Run(run.chunks, digest(engine, order.spec.plan, run, sharding)))

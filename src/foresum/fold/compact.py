@@ -80,7 +80,8 @@ def _is_worth_codes(column: pa.ChunkedArray) -> bool:
     kinds = pa.types.is_integer, pa.types.is_boolean
     if len(column) < _TRIED_ROWS or any(is_a(column.type) for is_a in kinds):
         return False
-    return len(pc.unique(column[:_TRIED_ROWS])) <= _MOST_CODES // 2
+    spread = column.take(np.arange(_TRIED_ROWS) * len(column) // _TRIED_ROWS)  # it may be sorted
+    return len(pc.unique(spread)) <= _MOST_CODES // 2
 
 
 def _coded(codes: pa.Array, dictionary: pa.Array) -> pa.DictionaryArray:

@@ -12,8 +12,8 @@ from collections.abc import Sequence
 import numpy as np
 import pyarrow as pa
 
+from foresum import native
 from foresum.engine import Engine
-from foresum.fold import loops
 from foresum.fold.compact import plain
 from foresum.fold.interpolation import between
 from foresum.fold.limbs import Integers, array_of
@@ -30,6 +30,9 @@ from foresum.scan.columns import (
     value_numbers,
     value_types,
 )
+
+LEAST_RANKED = 300
+"""A process that ranks fewer values than this need not load the compiled loops."""
 
 
 def roll_up(engine: Engine, plan: Plan, state: pa.Table) -> pa.Table:
@@ -62,7 +65,7 @@ def by_loops(
     values = {i: f"d{value_numbers(plan)[i]}" for i in valued}
     ranked = [name for i, name in values.items() if plan.aggregates[i].function in QUANTILES]
     kinds = key_types(plan) | {name: value_types(plan)[name] for name in values.values()}
-    is_worthwhile = loops.are_worthwhile(len(rows)) if ranked else len(rows)
+    is_worthwhile = len(rows) >= LEAST_RANKED and native.is_ready() if ranked else len(rows)
     if not (is_worthwhile and can_add_up(rows, kinds, extreme_types(plan))):
         return None
     if any(plan.aggregates[i].formula for i in valued):

@@ -1,7 +1,7 @@
 """The stages in which large state becomes the answer. A task does one, for some partitions.
 
-    total    values, or grouping sets → totals, cut again by group
-    finish   whole groups, merged → those that could be in the answer
+    total    distinct values, or grouping sets → totals, cut again by group
+    finish   whole groups, merged, with their quantiles → those that could be in the answer
     window   groups, cut again by the keys that their windows share → the same, with those values
     answer   all the groups that are left, or a range of their order → rows
 
@@ -89,9 +89,15 @@ def step_at(stages: list[Stage], place: int) -> int:
     return stages[:place].count("finish") - (stages[place] in ("window", "answer"))
 
 
+def _is_cut_by_group(plan: Plan) -> bool:
+    """Whether all that is known of a group is in one partition of the state."""
+    is_plain = plan.keys and plan.grouping_sets is None
+    return bool(is_plain) and all(s.value not in s.hashed for s in state_sections(plan))
+
+
 def _stages(plan: Plan) -> list[Stage]:
     needs: dict[Stage, object] = {
-        "total": not plan.keys or plan.grouping_sets is not None or value_numbers(plan),
+        "total": not _is_cut_by_group(plan),
         "finish": True,
         "window": plan.window_keys,
         "answer": plan.order or plan.is_cut if plan.window_keys else not is_unordered(plan),
@@ -115,7 +121,7 @@ class Reducer:
             return self._total(totaller, rows)
         blank, stages = groups_of(plan, totaller.blank[:0]), _stages(plan)
         if self.task.stage == "finish":
-            loads = self._merged(rows, totaller.blank[:0], "total" in stages)
+            loads = self._merged(totaller, rows, "total" in stages)
             if "window" in stages:
                 return self._cut_for_windows(loads, blank)
             return self._pass_on(plan, loads, blank)
@@ -132,16 +138,17 @@ class Reducer:
     def _total(self, totaller: Totaller, rows: Rows) -> Partition:
         writer, totals = self.new_writer(), totals_section(self.merger.plan)
         writer.add(totals, totaller.blank)
-        for section in state_sections(self.merger.plan):
-            for part in totaller.totals(section, rows(section.name)):
-                writer.add(totals, part)
+        for part in totaller.of_state(rows):
+            writer.add(totals, part)
         return self._hold(writer.close(), totaller.blank)
 
-    def _merged(self, rows: Rows, blank: pa.Table, is_totalled: bool) -> Iterator[pa.Table]:
+    def _merged(self, totaller: Totaller, rows: Rows, is_totalled: bool) -> Iterator[pa.Table]:
         """Whole groups, a memoryful at a time. Sums are rounded while their limbs are in cache."""
-        merger, plan = self.merger, self.merger.plan
-        section = totals_section(plan) if is_totalled else state_sections(plan)[0]
-        for load in merger.loads(section, rows(section.name)):
+        merger, plan, blank = self.merger, self.merger.plan, totaller.blank[:0]
+        has_values = not is_totalled and value_numbers(plan)
+        section = totals_section(plan) if is_totalled or has_values else state_sections(plan)[0]
+        found = map(section.compact, totaller.of_state(rows)) if has_values else rows(section.name)
+        for load in merger.loads(section, found):
             parts = (
                 section.combine(merger.engine, *part) for part in merger.in_cache(section, load)
             )

@@ -4,7 +4,7 @@ All copies of a distinct value are in one partition, so its counts add. All of a
 in one, so the others have no value for it.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 
 import numpy as np
@@ -14,7 +14,7 @@ from foresum.fold.cutting import morsels
 from foresum.fold.merging import Merger
 from foresum.fold.rollup import by_loops, group_types, roll_up
 from foresum.fold.runs import empty
-from foresum.fold.sections import Section, padded
+from foresum.fold.sections import Section, padded, state_sections
 from foresum.fold.sorting import Sorter
 from foresum.fold.state import stack
 
@@ -30,8 +30,12 @@ class Totaller:
         )
         """The totals of no rows. They have the groups that are there even then."""
 
-    def totals(self, section: Section, parts: Iterable[pa.Table]) -> Iterator[pa.Table]:
-        """Keys may repeat in them."""
+    def of_state(self, rows: Callable[[str], Iterable[pa.Table]]) -> Iterator[pa.Table]:
+        """Gives the totals of every section's `rows`. Keys may repeat in them."""
+        for section in state_sections(self._plan):
+            yield from self._totals(section, rows(section.name))
+
+    def _totals(self, section: Section, parts: Iterable[pa.Table]) -> Iterator[pa.Table]:
         if section.values is None:
             for part in parts:
                 has_sets = self._plan.grouping_sets is not None

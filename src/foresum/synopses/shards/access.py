@@ -37,6 +37,7 @@ WARM_ROWS, COLD_ROW_CPU = 5_000_000, 1e-7
 """Rows of a rollup beyond so many seldom stay decoded, and to decode one takes so long."""
 BYTE_CPU = 6e-9
 """Most classes of machine read a byte in the time that they compute for so long."""
+WHOLE_CALL_CPU = costs.SHARD_CALL_CPU + costs.QUERY_CPU
 Conditions = Sequence[tuple[str, str]]
 
 
@@ -89,7 +90,9 @@ def choose(
         return None, "the query lists rows that a few files should have"
     path = _path(inquiry, shards, spans, chunks, named)
     calls = max(0, min(len(shards.held), shards.sharding.count) - len(chunks))
-    if calls * costs.SHARD_CALL_CPU > path.files_cpu:
+    table = inquiry.table
+    size = table.sizes[places_of(table.ids, chunks)].sum() * table.layout.share(plan.columns)
+    if calls * costs.SHARD_CALL_CPU > path.files_cpu and calls * WHOLE_CALL_CPU > size * BYTE_CPU:
         return None, f"{len(chunks):,} files cost less than a call to every holder of shards"
     return path, limit
 
@@ -116,7 +119,7 @@ def undercut(
 
     def seconds(path: ShardPath) -> float:
         cpu, count = path.cpu + decoding_cpu(program, path.read.rows), shards.sharding.count
-        calls = min(len(shards.held), count) * (costs.SHARD_CALL_CPU + costs.QUERY_CPU)
+        calls = min(len(shards.held), count) * WHOLE_CALL_CPU
         return calls + count * max(cpu, path.read.size * BYTE_CPU)
 
     narrower = choose(inquiry, left, conditions)[0] if left else None

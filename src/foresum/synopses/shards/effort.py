@@ -17,6 +17,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
 from foresum.model.sql.types import INTEGERS, is_moment
 from foresum.model.synopses.shards import Design, Shards, Span
+from foresum.model.table import Column
 from foresum.sql.expressions.expression import column
 from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.shards.segments.machine import LEAF_ROWS
@@ -29,9 +30,11 @@ TIME_SHARE, FILTERED_SHARE = 0.05, 0.1
 """So much is read of a time, of which most jobs want the day or hour, and of a column that only
 aggregates with a FILTER use."""
 TAIL_SHARE = 0.4
-"""A filter that asks for values above some number is taken to meet this share of the leaves."""
-ROW_BYTES = 0.4
-"""These are read of each row that is met, to test it."""
+"""A filter that asks for values above some number is taken to keep this share of the rows. They lie
+in nearly every block, so it spares no bytes."""
+ROW_BYTES, MOST_TESTED = 0.15, 1.0
+"""These are read of each row that is met: for the leaf's bounds, and at most to test a column."""
+KEY_SHARE = 0.85
 COLUMN_CPU, KEPT_CPU, GROUP_CPU = 1e-9, 1e-8, 5e-8
 """For each value that is used, each that is kept to be counted or sorted, and each group."""
 RACED_CPU = 1.2e-8
@@ -64,7 +67,8 @@ def effort_of(
     names = {column("t", name).sql: name for name in plan.columns}
     rows = sum(s.rows * _share_of(s, chunks, named) * share_met(s, count, named) for s in spans)
     has_tail = _TAIL.search(plan.filter or "") and " OR " not in (plan.filter or "")
-    rows *= (TAIL_SHARE if has_tail else 1.0) / count
+    met, tail = rows / count, TAIL_SHARE if has_tail else 1.0
+    rows = met * tail
 
     def values(name: str | None) -> float:
         if name is None:
@@ -76,15 +80,17 @@ def effort_of(
     *others, widest = sorted([1.0, *(values(name) for name in keys if name not in named)])
     groups = min(kept, widest * sqrt(prod(others)))  # keys are seldom independent
     group_cpu = RACED_CPU if key and key.name in keys and race_of(plan) else GROUP_CPU
-    size = rows * ROW_BYTES * bool(names)
+    size = met * ROW_BYTES * bool(names)
     cpu = len(spans) * costs.SEGMENT_CPU + rows * costs.SHARD_ROW_CPU + groups * group_cpu
     keepers = (each for each in plan.aggregates if each.function in KEPT_VALUES)
     cpu += kept * KEPT_CPU * max((FILTERED_SHARE if a.filter else 1.0 for a in keepers), default=0)
     cpu += kept * TEXT_KEY_CPU * bool(key and key.type == "VARCHAR" and key.name in plan.columns)
-    widths = _widths(shards.design)
+    widths, first = _widths(shards.design, key), max(sorted(named), key=values, default=None)
     for sql, name in names.items():
-        used = kept * _share_used(plan, sql)
-        size, cpu = size + used * widths.get(name, 1.0), cpu + used * COLUMN_CPU
+        used, width = kept * _share_used(plan, sql), widths.get(name, 1.0)
+        tested = (met if name == first else kept / tail) * min(width, MOST_TESTED)
+        tested *= sql in (plan.filter or "")
+        size, cpu = size + max(tested, used / tail * width), cpu + used * COLUMN_CPU
     return Effort(rows, size, cpu)
 
 
@@ -118,9 +124,12 @@ def _share_used(plan: Plan, sql: str) -> float:
     return max((FILTERED_SHARE if each.filter else 1.0 for each in users), default=0.0)
 
 
-def _widths(design: Design) -> dict[str, float]:
+def _widths(design: Design, key: Column | None) -> dict[str, float]:
+    """A design does not list the key or its most useful column. The key has most of their bytes."""
     known = dict(design.spare)
     rest = max(0.0, design.row_bytes - sum(known.values()))
+    if key and known:
+        known[key.name], rest = KEY_SHARE * rest, (1 - KEY_SHARE) * rest
     usual = rest / max(1, len(design.columns) - len(known))
     return {
         each.name: known.get(each.name, usual) * (TIME_SHARE if is_moment(each.type) else 1.0)

@@ -66,6 +66,17 @@ def test_a_windows_edge_passes_a_crowd_of_reads():
     assert sum(rig.ended(job) < rig.ended("edge") for job in JOBS) <= 1
 
 
+@pytest.mark.parametrize("job", ["own", "other"])
+def test_a_rollup_pauses_a_short_read_of_shards_only_for_another_job(job):
+    rig = Rig()
+    rig.assign("own", "sweep", READ, urgent=True)
+    rig.run(0.001)
+    task = RollupRead(read(100).packs, ChunkSet(), Rollup((), (), "", 1, ()), [])
+    rig.assign(job, "early", task, urgent=True)
+    rig.run(0.002)
+    assert len(rig.paused) == (job == "other")
+
+
 def test_the_small_folds_of_a_large_job_give_way():
     rig = Rig()
     rig.assign("job", "sweep", scan(range(40)), urgent=True)

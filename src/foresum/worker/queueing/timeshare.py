@@ -30,6 +30,7 @@ from foresum.worker.work import (
     Resume,
     Slice,
     Turn,
+    Work,
 )
 
 ROUNDING = 1e-6
@@ -87,10 +88,13 @@ class Timeshare:
         if first is None or current is None or current.result is not None:
             return first
         # A pause takes another executor, which is not worth it for a trifle or for an equal.
+        # Nor does a job gain if its rollup passes its own short read of shards.
         running = current.leader
         is_short = max(current.predicted, current.paid) <= self._tuning.short_cpu / 2
         is_equal = self._queue.place(running)[:2] == self._queue.place(first)[:2]
+        is_own = isinstance(first, Work) and [work.job for work in current.works] == [first.job]
         is_peer = running.is_urgent == first.is_urgent and running.is_early >= first.is_early
+        is_peer |= is_own and first.is_closing and is_short and not current.chunks
         return running if is_peer and (is_equal or (is_short and not current.chunks)) else first
 
     def _build_that_is_owed(self, first: Turn) -> Turn | None:

@@ -160,6 +160,20 @@ def test_a_prospect_follows_the_filter_and_the_groups(bench):
 
 
 @pytest.mark.parametrize(
+    ("where", "least", "most"),
+    [
+        ("delay < 150", 0.8, 1),
+        ("delay > 10", 0.8, 1),
+        ("delay > 30 AND delay <= 90", 0.3, 0.7),
+        ("delay > 400", 0.1, 0.2),
+        ("net > 5", 0.1, 0.2),
+    ],
+)
+def test_a_prospect_judges_a_comparison_by_its_columns_mean(bench, where, least, most):
+    assert least < prospect_of(bench, f"WHERE {where}").rows / prospect_of(bench, "").rows <= most
+
+
+@pytest.mark.parametrize(
     ("key", "groups"), [("user_id % 2", 2), ("hash(user_id) % 10", 10), ("band", 4)]
 )
 def test_a_prospect_knows_the_groups_of_a_remainder_and_of_a_lookup(bench, key, groups):

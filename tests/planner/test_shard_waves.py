@@ -11,6 +11,7 @@ from foresum.estimate.shards import Forecast, Prospect
 from foresum.model.messages.tasks import ShardsCounted
 from foresum.model.snapshot import Answer, Run
 from foresum.model.synopses.shards import Facts, tabulate
+from foresum.model.tuning import PlannerTuning
 from foresum.planner.compute import computations
 from foresum.planner.shards import routes as shard_routes
 from foresum.planner.shards import waves as shard_waves
@@ -116,6 +117,19 @@ def test_a_cheap_job_has_no_waves(monkeypatch):
     rig = WaveRig(monkeypatch, needs=1, rows=1000).start()
     assert len(rig.asked("fast") + rig.asked("cheap")) == 128
     assert not any(order.task.digest for order in rig.reads("fast"))
+
+
+@pytest.mark.parametrize(
+    ("part", "suits", "is_sampled"), [(0.4, True, False), (0.7, True, True), (0.7, False, False)]
+)
+def test_a_job_too_quick_for_a_wave_may_still_try_the_samples(monkeypatch, part, suits, is_sampled):
+    monkeypatch.setattr(Prospect, "suits_samples", lambda *_: suits)
+    seconds = part * PlannerTuning().quick_scan
+    monkeypatch.setattr(shard_routes.ShardRoutes, "exact_seconds", lambda *_: seconds)
+    rig = WaveRig(monkeypatch, 20, share=0.2)
+    rig.compute = lambda: None
+    rig.start()
+    assert len(rig.asked("fast") + rig.asked("cheap")) == (0 if is_sampled else 128)
 
 
 @pytest.mark.parametrize(("order", "count"), [("significance", 9), ("random", 8)])

@@ -7,7 +7,7 @@ the planner's own process, so it matches the plan's canonical text and parses no
 import re
 from collections.abc import Iterator, Mapping
 from functools import reduce
-from math import inf, log, prod
+from math import exp, inf, log, prod
 from typing import NamedTuple
 
 import numpy as np
@@ -40,7 +40,7 @@ that share of the shards, only ids need a margin, and may also serve a top N of 
 FEW_GROUPS, MANY_GROUPS = 64, 2_000
 """Samples cost the least for so few groups. Of so many, some are taken to stay unseen."""
 USUAL_VALUES, USUAL_SHARE, HEADLINE_SHARE = 8, 0.15, 0.9
-"""A key that nothing tells of has so many values, and a comparison keeps this share of the rows."""
+"""A key that nothing tells of has so many values, and a comparison keeps at least this share."""
 SKEWED = 100
 """A column whose greatest value is so many times its mean weighs on the samples."""
 TELLING = 30
@@ -50,6 +50,7 @@ _ITEM = re.compile(r"'([^']*)'|(-?\d{1,18})")
 _ITEMS = rf"(?:{_ITEM.pattern})(?:, (?:{_ITEM.pattern})){{0,999}}+"
 _LISTING = re.compile(rf"\({_NAME} (?:= |IN \()({_ITEMS})\)")
 _COMPARISON = re.compile(rf"\({_NAME} [<>]=? -?\d")
+_END = re.compile(rf"\({_NAME} ([<>])=? (-?\d+(?:\.\d+)?)\)")
 _UNIT = re.compile(r"date_trunc\('(\w+)|AS (DATE)\)$")
 _REMAINDER = re.compile(r"\(.* % ([1-9]\d{0,8})\)")
 _SECONDS = {"second": 1, "minute": 60, "hour": 3_600, "day": 86_400, "DATE": 86_400}
@@ -124,6 +125,8 @@ class Spread(NamedTuple):
     """From a time's least value to its greatest."""
     shares: Mapping[str, Floats] = {}
     """By the SQL of a lookup's column, the share of its rows that has each value, largest first."""
+    means: Mapping[str, float] = {}
+    """Of a number's magnitude."""
 
 
 class _Part(NamedTuple):
@@ -193,7 +196,7 @@ class Prospector:
         """Gives what the filter's condition on each column keeps."""
         where = "" if " OR " in (self._plan.filter or "") else self._plan.filter or ""
         for name in _COMPARISON.findall(where):
-            yield column("t", name).sql, _single(USUAL_SHARE, 1)
+            yield column("t", name).sql, _single(self._share_within(name, where), 1)
         for name in self._flags(where):
             yield column("t", name).sql, _single(self._mean(name), self._mean(name))
         for name, listed, *_ in _LISTING.findall(where):
@@ -206,6 +209,18 @@ class Prospector:
                 share = np.full(len(items), min(values**-0.6, 1 / len(items)))
                 part = _Part(share, np.ones(len(items)))
             yield column("t", name).sql, part._replace(groups=len(items))
+
+    def _share_within(self, name: str, where: str) -> float:
+        """Gives what a column's comparisons keep, if its values fall off exponentially."""
+        lows, kept = self._catalog.fact("low", name), 1.0
+        low = -1.0 if lows is None else float(lows.min())
+        if low < 0 or not 0 < (scale := self._spread.means.get(name, 0.0) - low) < inf:
+            return USUAL_SHARE
+        ends = [each[1:] for each in _END.findall(where) if each[0] == name]
+        for symbol, number in ends:
+            above = exp(min(low - float(number), 0) / scale)
+            kept -= above if symbol == "<" else 1 - above
+        return max(kept, USUAL_SHARE) if ends else USUAL_SHARE
 
     def _told(self, own: Floats, known: Floats) -> _Part:
         """The largest keys' rows are taken for a sample. The least peak is mostly chance."""

@@ -39,6 +39,7 @@ from foresum.planner.shards.reads import ShardReads
 from foresum.scheduler.placement import without
 from foresum.scheduler.pool import Machine
 from foresum.sql.pruning.summary import Summaries
+from foresum.synopses.shards.effort import USUAL_VALUES
 from foresum.synopses.shards.scouting import contest_of
 
 LEAST_GAIN = 3
@@ -89,12 +90,14 @@ class ShardRoutes:
     def choose(self, now: float, can_estimate: bool, least: int) -> Route:
         """A wave has `least` shards or more."""
         delay = WAVE_DELAY / (DISTINCT_EFFORT if self._context.plan.counts_distinct else 1)
-        if self.is_quick(now, delay):
+        if self.is_quick(now, min(delay, WAVE_DELAY / 2)):
             return Route("exact", QUICK)
         prospect = self._prospect()
         route = (
             self._by_need(prospect, least, now) if can_estimate else self._unbounded(prospect, now)
         )
+        if route.way != "samples" and self.is_quick(now, delay):  # they cost far less than a wave
+            return Route("exact", QUICK)
         if not self._is_worth_scouting(prospect, now):
             return route
         first = Route("samples", route.why) if route.way == "samples" else Route("exact")
@@ -193,7 +196,19 @@ def spread_of(table: Table, summaries: pa.Table, plan: Plan, chunks: ChunkSet) -
         for name in plan.columns
         if is_moment(newest.types[name])
     }
-    return Spread({name: most_values(newest, name) for name in plan.columns}, seconds)
+    means = {
+        name: np.nansum(newest.table[mass].to_numpy()) / np.nansum(newest.rows)
+        for name in plan.columns
+        if (mass := newest.name("mass", name))
+    }
+    return Spread({name: _values_of(newest, name) for name in plan.columns}, seconds, means=means)
+
+
+def _values_of(known: Summaries, name: str) -> float | None:
+    """A text whose values most chunks do not list has too many of them."""
+    listed = known.name("values", name) if known.types[name] == "VARCHAR" else None
+    is_unlisted = listed and 2 * known.table[listed].null_count > len(known.table)
+    return USUAL_VALUES if is_unlisted else most_values(known, name)
 
 
 def shares_in_lookups(plan: Plan, lookups: Mapping[str, pa.Table]) -> dict[str, Floats]:

@@ -14,6 +14,8 @@ from faults.record import Asked, Call, Record
 
 EACH = 2
 """So many snapshots are drawn for each query."""
+REFUSALS = {"lost samples": "are no longer stored", "newer samples": "has moved to newer samples"}
+"""Those that the manual allows. One that says that files have gone is never right here."""
 
 
 def recount_some(access: Access, record: Record, tables: Sequence[str], seed: int) -> None:
@@ -36,8 +38,8 @@ def recount_some(access: Access, record: Record, tables: Sequence[str], seed: in
                     faults = db.job(job).verify(version)
                     outcome = "wrong" if faults else "right"
                 except Exception as error:
-                    if "are no longer stored" in str(error):  # a fault took them
-                        record.add(Asked("lost samples", "no recount", "right"))
+                    if causes := [cause for cause, said in REFUSALS.items() if said in str(error)]:
+                        record.add(Asked(causes[0], "no recount", "right"))
                         continue
                     outcome, faults = "failed", [repr(error)]
                 detail = f"version {version} of job {job} ({queries[job]}): {faults}"

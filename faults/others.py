@@ -28,6 +28,8 @@ SCREENS = pa.table({"device": ["tv", "mobile", "desktop"], "inches": [55, 6, 24]
 QUERIES = {
     "newest rows": "SELECT auction_id, user_id FROM {} ORDER BY ts DESC, auction_id LIMIT 500",
     "filtered rows": "SELECT auction_id, country FROM {} WHERE clicked ORDER BY 1, 2",
+    "busy users": "SELECT user_id, count(*), sum(latency_ms) FROM {} GROUP BY 1 "
+    "HAVING count(*) > 20 ORDER BY 1",
     "a lookup join": "SELECT inches, count(*), sum(price_micros) FROM {} "
     "JOIN screens USING (device) GROUP BY 1 ORDER BY 1",
 }
@@ -38,6 +40,8 @@ JOINS = {
     "FROM {0} c ASOF JOIN {0} e ON c.user_id = e.user_id AND c.ts > e.ts WHERE c.clicked "
     "GROUP BY 1 ORDER BY 1",
     "sessions": "SELECT user_id, count_if(gap > INTERVAL 30 MINUTE) FROM (SELECT user_id, "
+    "ts - lag(ts) OVER (PARTITION BY user_id ORDER BY ts) AS gap FROM {0}) GROUP BY 1 ORDER BY 1",
+    "sessions by day": "SELECT ts::DATE, count_if(gap > INTERVAL 30 MINUTE) FROM (SELECT ts, "
     "ts - lag(ts) OVER (PARTITION BY user_id ORDER BY ts) AS gap FROM {0}) GROUP BY 1 ORDER BY 1",
 }
 """These run as graphs of fragments."""

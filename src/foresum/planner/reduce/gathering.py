@@ -245,11 +245,15 @@ class Gathering(TaskSet):
         may_thin = self._brackets is None and self._may_thin(stocks, rows, size, len(machines))
         batches = self._thinning(stocks, machines) if self._brackets or may_thin else []
         if not batches and self.sketches() is None:
-            if len(stocks) > 2 * self.dispatcher.tuning.planner.placed_chunks:
-                yield
-            self._began, batches = now, self._merging(stocks, rows, size)
+            yield from self._pause(stocks)
+            self._began, batches = now, (yield from self._merging(stocks, rows, size))
         if batches:
             self._add_batches(batches)
+
+    def _pause(self, stocks: dict[str, Stock]) -> Steps[None]:
+        """Ends the step, if the holders are many."""
+        if len(stocks) > 2 * self.dispatcher.tuning.planner.placed_chunks:
+            yield
 
     def _thinning(self, stocks: dict[str, Stock], machines: dict[str, Machine]) -> list[Batch]:
         """To sketch the runs that have not had their try, or once there are brackets, thin them."""
@@ -278,7 +282,7 @@ class Gathering(TaskSet):
         is_late = peak > THINNING_COST * rows / max(1, workers) + self._tuning.thinned_rows
         return is_late or peak * size > self._tuning.task_bytes * rows
 
-    def _merging(self, stocks: dict[str, Stock], rows: int, size: int) -> list[Batch]:
+    def _merging(self, stocks: dict[str, Stock], rows: int, size: int) -> Steps[list[Batch]]:
         def batch(names: list[str], sent: int = -1) -> Batch:
             runs = list(chain.from_iterable(stocks[name].runs for name in names))
             return Batch(
@@ -291,6 +295,7 @@ class Gathering(TaskSet):
             own = (name for name, stock in stocks.items() if holders > 1 and len(stock.runs) > 1)
             return [batch([name]) for name in own if stocks[name].size > tuning.task_bytes]
         groups = groups_of(stocks)
+        yield from self._pause(stocks)
         sent = -1 if self._brackets else self.dispatcher.tuning.planner.digest_rows // len(groups)
         largest = max(sum(stocks[name].size for name in group) for group in groups)
         pieces = 1
@@ -300,7 +305,11 @@ class Gathering(TaskSet):
             2 * count <= pieces * self.span or largest * self.span > tuning.task_bytes * count
         ):
             self.span //= 2
-        return [batch(group, sent if self.span == count else -1) for group in groups]
+        batches = []
+        for group in groups:
+            yield from self._pause(stocks)
+            batches.append(batch(group, sent if self.span == count else -1))
+        return batches
 
     def _add_batches(self, batches: list[Batch]) -> None:
         count = self.dispatcher.partitions

@@ -36,7 +36,10 @@ together with grants found it. A version now keeps its columns' field ids, and t
 | Compare each file's names before and after | It misses a rename whose files were all rewritten before the next refresh. |
 | Let the grant follow its column to the new name, as in Postgres | Jobs record what they read by name, so the grantee could then open old jobs that read `email`. |
 | Take out any name whose id changes | A lake that is replaced each night, with new ids, would lose its grants each night. |
-| **Take out a name that a column outside the grant has taken** | Chosen. It never widens a grant, and it also closes a running job that moves to the new names. |
+| **Take out a name that a column outside the grant has taken** | Chosen. It never widens a grant. |
+
+That left two leaks. An Iceberg table that is advanced by naming a newer metadata file changes its source, so a replace now compares ids whatever the source. And a new grant of the
+name `email` opened the old jobs that had read the addresses. So a guard counts renames, and a grant of some columns opens only jobs with the present count.
 
 ## Checks
 

@@ -55,8 +55,21 @@ def test_a_grant_loses_a_name_that_a_hidden_column_takes(secured, tmp_path, mode
         assert reader.submit(sql).result()["country"] == ROWS["email"]
     with pytest.raises(foresum.Denied):
         bob.submit(sql)
-    with pytest.raises(foresum.Denied):  # a running job may move to the new names
+    root.grant(name, "ann", columns=lake.names)
+    with pytest.raises(foresum.Denied):  # its names meant other columns, or it may move to those
         ann.job(earlier.id).result()
+    assert di.job(earlier.id).result()["country"] == ROWS["country"]
+
+
+def test_a_rename_is_noticed_when_the_table_is_replaced_from_another_source(secured, tmp_path):
+    root, name = secured.root, "renamed_elsewhere"
+    old, new = lake_in(tmp_path / "a", "parquet"), lake_in(tmp_path / "b", "parquet")
+    root.add_table(name, old.source, private=True, samples=False)
+    root.grant(name, "ann", without=["email"])
+    new.rename(*SWAP)
+    root.add_table(name, new.source, samples=False, replace=True)
+    ann = secured.connect(secured.token("ann"))
+    assert ann.submit(f"FROM {name}").result().column_names == ["n"]
 
 
 @pytest.mark.parametrize("mode", ["parquet", "name"])

@@ -205,6 +205,8 @@ class Access:
     def _may_see(self, caller: Caller, seen: Seen) -> bool:
         if (allowed := self._allowed_pinned(caller, seen.table, seen.guard)) is None:
             return True
+        if (live := self._live_guard(seen.table)) and live.renames != seen.guard.renames:
+            return False
         return bool(allowed) and seen.columns is not None and allowed.issuperset(seen.columns)
 
     def _may_read(self, caller: Caller, name: str, guard: Guard) -> bool:

@@ -22,7 +22,7 @@ def guard_after(old: Entry | None, new: Entry, user: str, private: bool) -> Guar
     is_other = old.source != new.source or (old.is_lookup and old.lookup != new.lookup)
     owner = was.owner if was.private else new.uploader or user
     if is_other and (was.private or (private and old.is_lookup)):
-        return Guard(was.id, owner, private, was.era + 1, never_shared=private, is_traced=True)
+        was = replace(was, era=was.era + 1, never_shared=True, is_traced=True)
     return replace(was, owner=owner, private=private, never_shared=was.never_shared and private)
 
 

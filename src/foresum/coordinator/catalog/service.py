@@ -34,7 +34,7 @@ from foresum.coordinator.catalog.entries import OWNER, TABLES, Entries
 from foresum.coordinator.catalog.health import count_short_shards
 from foresum.coordinator.catalog.history import may_share_files
 from foresum.coordinator.catalog.lookups import Lookups
-from foresum.coordinator.catalog.renames import grants_after
+from foresum.coordinator.catalog.renames import with_renames
 from foresum.coordinator.catalog.sources import pausing, surveying
 from foresum.coordinator.catalog.sources.following import Following
 from foresum.coordinator.catalog.sources.looking import Looker
@@ -168,10 +168,11 @@ class Catalog:
             private = bool(old and old.guard.private) if asked.private is None else asked.private
             guard = guard_after(old, entry, caller.user, private)
             left = await histories.after_end(old) if old else {}
-            if before and old and old.source == blank.source:
-                after = await self.refresher.table(entry)
-                left |= await grants_after(self._entries, name, before, after)
             new = changed(entry, version=version, guard=guard)
+            if before:
+                after = await self.refresher.table(entry)
+                new, grants = await with_renames(self._entries, new, before, after)
+                left |= grants
             return await attempt.commit(new, revision, beside=left)
 
         try:

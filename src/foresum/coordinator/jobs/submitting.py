@@ -507,7 +507,7 @@ class Submits:
             entries[name] = await self._catalog.following.for_job(
                 entry, with_rows or entry.name not in main
             )
-            if entries[name].guard != entry.guard:
+            if replace(entries[name].guard, renames=entry.guard.renames) != entry.guard:
                 raise Fenced(f"{name} has been replaced")
         if [
             entry.name for entry in large_of(entries)[:1]

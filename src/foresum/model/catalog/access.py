@@ -52,6 +52,8 @@ class Guard(Struct, frozen=True, omit_defaults=True):
     """Whether this era began under a release that keeps a private guard when its table goes."""
     shows: "tuple[Seen, ...]" = ()
     """Of a table that is given at submit: what one must be able to read, to be given its rows."""
+    renames: int = 0
+    """How often its lake has renamed columns. A job's names are those of its own guard."""
 
 
 class Source(NamedTuple):

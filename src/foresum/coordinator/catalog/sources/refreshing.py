@@ -19,7 +19,7 @@ from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.history import Histories
 from foresum.coordinator.catalog.lookups import Lookups
-from foresum.coordinator.catalog.renames import grants_after
+from foresum.coordinator.catalog.renames import with_renames
 from foresum.coordinator.catalog.sources import surveying
 from foresum.coordinator.catalog.sources.looking import Looker, Looks
 from foresum.coordinator.catalog.sources.surveying import Surveyed, in_brief
@@ -264,7 +264,8 @@ class Refresher:
                     stored, before, found.table, entry.synopsis
                 )
                 new = replace(new, synopsis=carried)
-            beside = history | await grants_after(self._entries, entry.name, before, found.table)
+            new, beside = await with_renames(self._entries, new, before, found.table)
+            beside |= history
             if attempt:
                 message = f"{in_brief(found.left_out, '; ')}. All other changes were taken"
                 error = TableError(message) if found.left_out else None

@@ -60,7 +60,10 @@ class PlannerNode(Process):
         except Exception as failure:
             error = failure
         self.call_later(self.computing_time(), end)
-        return SimpleNamespace(result=result, cancel=result.cancel)
+        began = self.world.now
+        return SimpleNamespace(
+            result=result, cancel=result.cancel, sent=0, cpu_so_far=lambda: self.world.now - began
+        )
 
     def computing_time(self) -> float:
         """Of the computation that has just been made."""

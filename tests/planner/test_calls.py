@@ -8,6 +8,7 @@ from contextlib import closing
 from pathlib import Path
 
 import psutil
+import pyarrow as pa
 import pytest
 
 from foresum.coordinator.planners.calls import COMPILING, CallQueue
@@ -139,3 +140,33 @@ async def test_a_jobs_call_waits_out_a_fault_of_the_machine(tmp_path):
     with closing(Executors(tmp_path / "spill", 512, 128)) as executors:
         queue = CallQueue(executors, PlannerTuning(failure_rest=0.01))
         assert await ask(queue, "ann", spill, tmp_path / "tries") == "sorted"
+
+
+def work(_, seconds: float, _table=None) -> int:
+    until = time.thread_time() + seconds
+    while time.thread_time() < until:
+        pass
+    return os.getpid()
+
+
+@pytest.fixture
+async def patient_queue(tmp_path):
+    with closing(Executors(tmp_path / "spill", 512, 128)) as executors:
+        yield CallQueue(executors, PlannerTuning(quick_call=0.05, slow_call=600))
+
+
+async def test_no_executor_is_added_for_calls_that_are_late_without_working(patient_queue):
+    calls = [ask(patient_queue, user, nap, 0.3) for user in "abcd"]
+    assert len(set(await asyncio.gather(*calls))) == 2
+
+
+async def test_no_executor_is_added_while_the_others_take_in_a_large_table(patient_queue):
+    table = pa.table({"x": pa.repeat(1, 12_000_000)})
+    loads = (Computation("", user, COMPILING, work, (0.2, table), (table,)) for user in "abc")
+    assert len(set(await asyncio.gather(*(patient_queue.submit(x, 600.0) for x in loads)))) == 2
+
+
+async def test_an_executor_is_added_beside_calls_that_work_for_long(patient_queue):
+    endless = [ask(patient_queue, user, spin) for user in "ab"]
+    assert await asyncio.wait_for(ask(patient_queue, "c", echo, 1), 60) == 1
+    assert all(call.cancel() for call in endless)

@@ -57,6 +57,8 @@ class Call(Generic[T]):
         self.result: asyncio.Future[T] = asyncio.get_running_loop().create_future()
         self.cpu = 0.0
         """The seconds of CPU that it took, once it has a result."""
+        self.sent = 0
+        """The bytes that its executor had to be sent."""
         self.result.add_done_callback(self._let_go)
 
     def cpu_so_far(self) -> float:
@@ -298,6 +300,7 @@ class _Executor:
         call.result.add_done_callback(lambda _: self._abandon(call))
         try:
             message = self._known.compose((function, args), reused, readable)
+            call.sent = message.size
             if message.size < THREADED_BYTES:
                 message.send(self._socket)
             else:

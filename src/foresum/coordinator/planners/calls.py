@@ -3,7 +3,8 @@
 Most calls take milliseconds, so only a few run at once: those that jobs need to be ready first, and
 users in turn. One that runs for longer stops counting, and another executor starts beside it. On a
 starved machine all calls are slow, and new executors, which must be sent every table, would only
-make them slower. So a call is long only if it also takes several times as long as compiles now do.
+make them slower. So a call is long only if it also takes several times as long as compiles now do,
+and has spent its time at work: not in waiting for a core or for this loop, nor in loading a table.
 Memory limits how many there can be, so when none is left the newest slow call is ended and put off.
 It starts again, never to be put off again, when the slow calls leave room for the quick ones.
 
@@ -30,6 +31,8 @@ COMPILING, FINISHING, LEAD = "compiling", "finishing", 1.0
 """Their calls go up to so many seconds ahead of estimates, of which a job may need many. A submit
 and the workers wait for the first, and the second is the last thing that a job needs."""
 UNUSUAL, RECENT = 8, 15
+LOADED_BYTES_A_SECOND = 100e6
+"""Of CPU. An executor takes in a table's summaries, and indexes them, at least so quickly."""
 STALLED = 5
 """A call that lasts so many times its limit of CPU, without reaching it, is started again."""
 Meter = Callable[[float], None]
@@ -50,6 +53,8 @@ class Ticket:
     ends: float = inf
     tries: int = 0
     rests_until: float = 0.0
+    is_working: bool = False
+    """Whether the present try has had more CPU than a quick call takes."""
     is_slow: bool = False
     """Whether it has been put off."""
 
@@ -106,12 +111,18 @@ class CallQueue:
         self._timer = None
         for ticket, call in self._running.items():
             _read_meter(ticket, call)
+            quick = self._tuning.quick_call + call.sent / LOADED_BYTES_A_SECOND
+            if not ticket.is_working and self._loop.time() - ticket.began >= quick:
+                ticket.is_working = call.cpu_so_far() >= quick
         self._dispatch()
 
     def _start_next(self, now: float) -> bool:
         tuning = self._tuning
         long = min(max(tuning.quick_call, UNUSUAL * median(self._compiles)), tuning.slow_call)
-        if sum(now - ticket.began < long for ticket in self._running) >= tuning.executors:
+        quick = (
+            now - t.began < (long if t.is_working else tuning.slow_call) for t in self._running
+        )
+        if sum(quick) >= tuning.executors:
             return False
         refused: set[tuple[str, bool]] = set()
         for ticket in sorted(self._waiting, key=self._place):
@@ -154,7 +165,7 @@ class CallQueue:
             return
         ticket.began = self._served[ticket.user] = now
         ticket.ends, ticket.metered = now + STALLED * ticket.seconds, 0.0
-        wanted = ticket.computation
+        wanted, ticket.is_working = ticket.computation, False
         try:
             call = self._executors.start(
                 _within, ticket.seconds, wanted.function, *wanted.args, reused=wanted.reused

@@ -3,16 +3,16 @@
 import asyncio
 import os
 import shutil
-from contextlib import aclosing
+from contextlib import aclosing, asynccontextmanager
 from types import SimpleNamespace
 
 import pytest
 import urllib3
+from msgspec import json
 
 import foresum
 from foresum.ledger import EtcdLedger, Mirror
 from foresum.ledger.process import ending
-from foresum.ledger.protobuf import watched
 from foresum.model.errors import Unavailable
 from tests.ledger.rig import insist, kill, recovered, replicas, revive
 from tests.waiting import eventually
@@ -123,15 +123,24 @@ async def test_no_read_trusts_etcds_read_index(tmp_path):
 
 def tamper(ledger, change):
     """Pass each result of the ledger's watches through `change`, which drops it by giving None."""
-    feed = ledger._grpc.feed
+    post = ledger._post
 
-    async def tampered(path, message):
-        async with aclosing(feed(path, message)) as results:
-            async for result in results:
-                if not watched(result).events or (result := await change(result)):
-                    yield result
+    @asynccontextmanager
+    async def tampered(method, body, timeout):
+        async def readline(**options):
+            while line := await response.content.readline(**options):
+                result = json.decode(line).get("result", {})
+                if "events" not in result:
+                    return line
+                if result := await change(result):
+                    return json.encode({"result": result})
+            return line
 
-    ledger._grpc.feed = tampered
+        async with post(method, body, timeout) as response:
+            watched = SimpleNamespace(content=SimpleNamespace(readline=readline))
+            yield watched if method == "watch" else response
+
+    ledger._post = tampered
 
 
 async def test_a_mirror_whose_watch_skips_revisions_reads_everything_again(tmp_path):

@@ -1,7 +1,6 @@
-"""The replicated ledger: one etcd member.
+"""The replicated ledger: one etcd member, spoken to through its JSON gateway.
 
-Commits and the watch go by gRPC. Other calls are rare, and use the member's JSON gateway, in which
-keys and values travel in base64, and fields that are zero or empty are left out.
+Keys and values travel in base64, and the gateway leaves out fields that are zero or empty.
 Every request asks for a leader, so that a member cut off from the quorum refuses at once, and
 ends its watches, where it would otherwise go silent.
 
@@ -17,23 +16,21 @@ import asyncio
 import re
 import ssl
 from base64 import b64decode, b64encode
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
-from contextlib import aclosing, suppress
+from collections.abc import AsyncIterator, Mapping, Sequence
+from contextlib import asynccontextmanager, suppress
 from typing import Any, NamedTuple
 
 import aiohttp
 from msgspec import json
 
-from foresum.ledger import grpc, protobuf
 from foresum.ledger.base import SYNC_TRIES, Record, Update, extra_seconds, retried
-from foresum.ledger.sealing import TAG, Damaged, unseal
+from foresum.ledger.sealing import TAG, Damaged, seal, unseal
 from foresum.ledger.sockets import socket_folder
 from foresum.model.errors import Unavailable
 from foresum.system import fair_timeout
-from foresum.wire.tls import for_http2
 
 CALL_SECONDS, SLOW_SECONDS = 5.0, 600.0
-UNTIMED = aiohttp.ClientTimeout()
+FOR_EVER, UNTIMED = aiohttp.ClientTimeout(connect=5), aiohttp.ClientTimeout()
 KEYS_A_PAGE = 2000
 NO_KEY = "\0"
 
@@ -52,8 +49,12 @@ def _key(key: str) -> dict[str, str]:
 
 
 def _span(prefix: str) -> dict[str, str]:
-    first, last = protobuf.ends_of(prefix)
-    return {"key": _text(first), "range_end": _text(last)}
+    """No key holds the byte 0xff, which is not UTF-8."""
+    return {"key": _text(prefix.encode() or b"\0"), "range_end": _text(prefix.encode() + b"\xff")}
+
+
+def _put(key: str, value: bytes) -> dict[str, str]:
+    return _key(key) | {"value": _text(seal(key.encode(), value))}
 
 
 class Page(NamedTuple):
@@ -94,12 +95,11 @@ class EtcdLedger:
             self._url, connector = "http://localhost", aiohttp.UnixConnector(path, limit=256)
         headers = {"Grpc-Metadata-hasleader": "true"}
         self._session = aiohttp.ClientSession(connector=connector, headers=headers)
-        self._address, self._tls, self._grpc = address, tls, grpc.Client(self._dial)
         self.doubt = ""
         """Why this member is not to be believed for now. Every call is refused meanwhile."""
         self.damage: asyncio.Queue[Damaged] = asyncio.Queue()
         """What reads have met, for its supervisor."""
-        self.unsealed: dict[tuple[bytes, int], int] = {}
+        self.unsealed: dict[tuple[bytes, str], int] = {}
         """The hash of each value that has no checksum, by key and revision, as first read."""
 
     async def get(self, key: str) -> Record | None:
@@ -112,28 +112,30 @@ class EtcdLedger:
     async def commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str] = ()
     ) -> int | None:
-        seconds = CALL_SECONDS + extra_seconds(put)
-        reply = await self._call(protobuf.TXN, protobuf.txn(expect, put, delete), seconds)
-        return protobuf.committed(reply)
+        compare = [_key(k) | {"target": "MOD", "mod_revision": str(at)} for k, at in expect.items()]
+        success = [{"request_put": _put(k, value)} for k, value in put.items()]
+        success += [{"request_delete_range": _span(k) if k[-1] == "/" else _key(k)} for k in delete]
+        body = {"compare": compare, "success": success}
+        reply = await self._ask("kv/txn", body, CALL_SECONDS + extra_seconds(put))
+        return int(reply["header"]["revision"]) if reply.get("succeeded") else None
 
     async def revision(self) -> int:
-        return await self.pad(0)
+        return int((await self.request("kv/deleterange", _key(NO_KEY)))["header"]["revision"])
 
-    async def pad(self, size: int) -> int:
+    async def pad(self, size: int) -> None:
         """Add to the log an entry of about so many bytes, which changes nothing."""
-        nothing = protobuf.deletion(NO_KEY * (1 + size))
-        return protobuf.revision_in(await self._call(protobuf.DELETE_RANGE, nothing, CALL_SECONDS))
+        await self.request("kv/deleterange", _key(NO_KEY * (1 + size)))
 
     async def watch(self) -> AsyncIterator[Update]:
         revision, everything = await self._read("", is_slow=True)  # a page may be very large
         yield Update(revision, everything)
-        self._require_trust()
-        feed = self._grpc.feed(protobuf.WATCH, protobuf.watch_from(revision + 1))
-        async with aclosing(feed):
-            async for reply in feed:
-                if (result := protobuf.watched(reply)).is_cancelled:
+        create = {"create_request": _span("") | {"start_revision": str(revision + 1)}}
+        async with self._post("watch", create, FOR_EVER) as response:
+            while line := await response.content.readline(max_line_length=1 << 30):
+                result = json.decode(line).get("result")
+                if result is None or result.get("canceled"):
                     break
-                if result.events:
+                if "events" in result:
                     update = await self._following(revision, result)
                     revision = update.revision
                     yield update
@@ -175,32 +177,30 @@ class EtcdLedger:
             self._entry(*pair)
 
     def _entry(self, key: str, value: str, revision: str) -> tuple[str, Record]:
-        return self._record(b64decode(key), b64decode(value), int(revision))
-
-    def _record(self, name: bytes, stored: bytes, revision: int) -> tuple[str, Record]:
+        name, stored = b64decode(key), b64decode(value)
         try:
             if stored and not stored.endswith(TAG):
                 self._require_unchanged(name, revision, hash(stored))
-            return name.decode(errors="replace"), Record(unseal(name, stored), revision)
+            return name.decode(errors="replace"), Record(unseal(name, stored), int(revision))
         except Damaged as damage:
             self.doubt = str(damage)
             self.damage.put_nowait(damage)
             raise
 
-    def _require_unchanged(self, key: bytes, revision: int, digest: int) -> None:
+    def _require_unchanged(self, key: bytes, revision: str, digest: int) -> None:
         if self.unsealed.setdefault((key, revision), digest) != digest:
             raise Damaged(f"the record {key!r} has changed since it was first read")
 
-    async def _following(self, revision: int, result: protobuf.Watched) -> Update:
+    async def _following(self, revision: int, result: Any) -> Update:
         """A watch's result, if it holds all that came after `revision`. Each has some event."""
         records: dict[str, Record | None] = {}
         last = revision
-        for event in result.events:
-            key, record = self._record(event.key, event.value, event.revision)
+        for event in result["events"]:
+            key, record = self._entry(*_pair(event["kv"]))
             if record.revision not in (last, last + 1):
                 raise Unavailable(f"etcd's watch skipped from revision {last} to {record.revision}")
-            records[key], last = None if event.is_deletion else record, record.revision
-        if result.revision > revision + 1:  # it was read from the history
+            records[key], last = None if event.get("type") == "DELETE" else record, record.revision
+        if int(result["header"]["revision"]) > revision + 1:  # it was read from the history
             await self._range(_key(NO_KEY), revision)  # refused if a compaction has passed it
         return Update(last, records)
 
@@ -229,37 +229,23 @@ class EtcdLedger:
         return await self.request("kv/range", {**query, **at})
 
     async def _ask(self, method: str, body: Mapping[str, object], seconds: float) -> Any:
-        self._require_trust()
-        url, data = f"{self._url}/v3/{method}", json.encode(body)
         try:
-            async with (
-                fair_timeout(seconds),
-                self._session.post(url, data=data, timeout=UNTIMED) as response,
-            ):
-                if not response.ok:
-                    raise Unavailable(f"the ledger refused: {(await response.text()).strip()}")
+            async with fair_timeout(seconds), self._post(method, body, UNTIMED) as response:
                 return json.decode(await response.read())
-        except (aiohttp.ClientError, OSError) as error:
-            raise Unavailable(f"cannot reach the ledger: {str(error) or 'timed out'}") from error
-
-    async def _call(self, path: str, message: bytes, seconds: float) -> bytes:
-        self._require_trust()
-        try:
-            async with fair_timeout(seconds):
-                return await self._grpc.call(path, message)
         except TimeoutError as error:
             raise Unavailable("cannot reach the ledger: timed out") from error
 
-    async def _dial(
-        self, protocol: Callable[[], grpc.Connection]
-    ) -> tuple[asyncio.Transport, grpc.Connection]:
-        loop, (host, _, port) = asyncio.get_running_loop(), self._address.rpartition(":")
-        async with fair_timeout(CALL_SECONDS):
-            if self._tls:
-                tls = for_http2(self._tls)
-                return await loop.create_connection(protocol, host, int(port), ssl=tls)
-            return await loop.create_unix_connection(protocol, str(socket_folder() / self._address))
-
-    def _require_trust(self) -> None:
+    @asynccontextmanager
+    async def _post(
+        self, method: str, body: Mapping[str, object], timeout: aiohttp.ClientTimeout
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
         if self.doubt:
             raise Unavailable(f"this coordinator's ledger is not served, as {self.doubt}")
+        url = f"{self._url}/v3/{method}"
+        try:
+            async with self._session.post(url, data=json.encode(body), timeout=timeout) as response:
+                if not response.ok:
+                    raise Unavailable(f"the ledger refused: {(await response.text()).strip()}")
+                yield response
+        except (aiohttp.ClientError, OSError) as error:
+            raise Unavailable(f"cannot reach the ledger: {str(error) or 'timed out'}") from error

@@ -10,8 +10,6 @@ from foresum.model.errors import Denied, Error
 
 AUTHORITY, CERTIFICATE, KEY = "ca.pem", "node.pem", "node.key"
 
-_http2: dict[ssl.SSLContext, ssl.SSLContext] = {}
-
 
 def is_loopback(host: str) -> bool:
     try:
@@ -40,19 +38,7 @@ def node_context(certificates: str | None, *, server: bool) -> ssl.SSLContext | 
     """None where the cluster has no certificates, and so is all on loopback."""
     if certificates is None:
         return None
-    context = _context(Path(certificates), server)
-    if not server:
-        _http2[context] = _context(Path(certificates), server)
-        _http2[context].set_alpn_protocols(["h2"])
-    return context
-
-
-def for_http2(context: ssl.SSLContext) -> ssl.SSLContext:
-    """The twin of a client's `node_context`. One context cannot ask for two protocols in turn."""
-    return _http2.get(context, context)
-
-
-def _context(folder: Path, server: bool) -> ssl.SSLContext:
+    folder = Path(certificates)
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname = False  # any node of the cluster is as trusted as any other
     context.verify_mode = ssl.CERT_REQUIRED

@@ -67,7 +67,7 @@ VARIANTS = {
         without="rollups,kernel", job={"reuse": False}, is_sharded=True, is_held=True
     ),
     "held state": Variant(job={"reuse": False}, is_held=True),
-    "no fusing": Variant(without="fusing"),
+    "no fusing, none plain": Variant(without="fusing,plain"),
     "no kernel": Variant(without="kernel"),
     "no pruning": Variant(without="pruning"),
 }

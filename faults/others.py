@@ -30,6 +30,7 @@ QUERIES = {
     "filtered rows": "SELECT auction_id, country FROM {} WHERE clicked ORDER BY 1, 2",
     "busy users": "SELECT user_id, count(*), sum(latency_ms) FROM {} GROUP BY 1 "
     "HAVING count(*) > 20 ORDER BY 1",
+    "medians": "SELECT publisher_id, median(latency_ms) FROM {} GROUP BY 1 ORDER BY 1",
     "a lookup join": "SELECT inches, count(*), sum(price_micros) FROM {} "
     "JOIN screens USING (device) GROUP BY 1 ORDER BY 1",
 }

@@ -71,9 +71,6 @@ class Catalog:
 
     require = read
 
-    async def sync(self) -> None:
-        """Its records are never behind."""
-
     async def load(self, blob: str, kind: type) -> object:
         return self.synopses[int(blob)] if kind is Synopsis else self.table
 

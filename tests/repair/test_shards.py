@@ -1,16 +1,14 @@
 """Shards are copied again as workers come and go, whatever dies meanwhile."""
 
-import asyncio
 import shutil
 from collections import Counter
-from types import SimpleNamespace
 
 import pytest
 
 from foresum.coordinator.catalog.health import count_short_shards
 from foresum.coordinator.repair import resharding, rounds
 from foresum.coordinator.repair.shards import ShardRepair
-from foresum.model.catalog.entry import TABLES, Entry
+from foresum.model.catalog.entry import Entry
 from foresum.model.errors import DiskFull
 from foresum.model.pieces import FetchBackground
 from foresum.model.synopses.placement import Site
@@ -81,27 +79,6 @@ async def test_new_workers_get_their_share_and_a_running_job_keeps_its_holders(s
     assert not count_short_shards(scene.first, scene.disks())
     scene.pins = set()
     assert len(set((await scene.settle()).values())) == 1
-
-
-async def test_a_round_is_not_done_again_for_want_of_news_of_its_own_commit(scene, monkeypatch):
-    mirror, seen, repair = SimpleNamespace(), asyncio.Queue(), scene.repair.repair
-
-    async def sync():
-        mirror.records = await scene.entries.ledger.list(TABLES)
-
-    async def noted(entry):
-        seen.put_nowait(entry.synopsis)
-        return await repair(entry)
-
-    await scene.round()
-    await scene.pool.hosts["a"].die()
-    await sync()
-    mirror.sync, scene.repair._mirror = sync, mirror
-    monkeypatch.setattr(scene.repair, "repair", noted)
-    running = asyncio.create_task(scene.repair.run())
-    first, second = await seen.get(), await seen.get()
-    running.cancel()
-    assert first != second == (await scene.entry()).synopsis
 
 
 async def test_a_dead_worker_an_emptied_disk_and_a_lost_segment_are_made_good(scene):

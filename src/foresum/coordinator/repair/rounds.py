@@ -85,9 +85,6 @@ class Rounds(ABC):
                     log.warning("cannot repair the synopses of %s", why, exc_info=is_bug)
             for name in leaving.keys() - busy:
                 leaving[name].set()
-            with suppress(Unavailable):
-                if busy:  # or the next round may not see this one's commit, and plan it all again
-                    await self._mirror.sync()
             with suppress(TimeoutError):
                 pause = min(ROUND_SECONDS + 9 * (time.process_time() - began), GONE_SECONDS)
                 await wait_for(self._wake.wait(), ROUND_SECONDS / 10 if busy else pause)

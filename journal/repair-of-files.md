@@ -44,3 +44,11 @@ unmounted. Of that table's 230 answers, 227 were fresh and right, and 3 said tha
 - A pinned table is repaired after a disk is replaced, but is stale until it is refreshed.
 - Replicas are not moved to new workers, nor off a host that has two.
 - Copies are not charged to a machine class's throttle, and nothing ran on more than ten workers.
+
+## Verifying a job after a repair
+
+The fault harness found that `verify` failed once a file's holders had all been replaced, as a recount asked only those that the job had pinned. The same was true of packs, and of a job of fragments.
+A recount now keeps the job's chunks, and takes their holders from the table's newest version. To use that whole version would not do, as it may have gained files. A task has just one file
+of a `workers:` table, since files that shared their holders may no longer share any.
+
+A snapshot from before its job moved to new holders is still refused. The move pins the newest synopsis and lets the old one go, so a replay could report a difference that is no fault.

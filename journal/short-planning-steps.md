@@ -53,3 +53,21 @@ no more than noise. **The aim of 10 ms is still missed,** by about one step in a
 The 16 long steps had eight causes: placing a deep read of samples, looking for idle machines to steal for, affinity, a priority scan, planning gathers,
 levelling reduces, encoding a burst of those, and a job's last lines of log. Each is one pass over the pool or over some hundreds of tasks. To cut them all would
 put yields into code that now sees a still pool, and would save another job 10 ms at most, so it was not done.
+
+## On a quiet machine
+
+Each load ran three times at aefc2059, on cores of its own, while other cores ran three trials of slow coordinators.
+
+| Load | Longest step, ms | Steps over 10 ms | Heartbeats, of a core |
+| --- | --- | --- | --- |
+| `--jobs 8 --rate 2 --copies 2` | **13.1, 13.0, 14.0** | 1 of about 7,300 in each | 1.8, 1.5, 1.5% |
+| The same with `--shards 8192` | 8.2, 6.9, 6.2 | None | 1.6, 1.5, 1.3% |
+| `--jobs 1 --only wide` | **14.1, 10.0, 12.6** | 2, 1 and 2 of 13,000 | **2.2**, 1.9, **2.1%** |
+
+So most of the long steps had been the busy machine's. Sampled runs showed two that stand out.
+
+One planned all of a wide job's gathers. It now makes one group's in a step. A first try paused only between its passes over the holders, which left a step of 11.7 ms. Old and new then ran side by side, three times each,
+at a load of about 120. The longest step went from 16.3, 18.7 and 15.5 ms to 12.2, 11.7 and 11.8, and the job's simulated time from 13.6, 13.3 and 12.4 s to 13.3, 14.4 and 13.3. One more run of the new code, at a load of 60,
+had no step over 8.4 ms. It has not run on the quiet machine.
+
+The other places a deep read of samples, and is left. A read's placement decides how many rows each worker may send, so it would have to pause before any of it is sent, and then check the pool again.

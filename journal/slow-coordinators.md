@@ -84,3 +84,16 @@ answer, before the fault and then from 15 s into it. The first is probably infla
 
 Each call still crosses the stalled machine twice, and waits up to 95 ms each time. So without a load balancer, a job that usually
 takes under 0.3 s is not back within twice that.
+
+## On a quiet machine
+
+One case on a busy machine had given 2.03 times the usual p95. So `python -m faults slow --seconds 20` ran at aefc2059 with three new seeds at once, on seven cores each. The figures are p95 to ready in seconds:
+as usual, in the first 15 s, and after those.
+
+| Seed | c0 stalled | c1 stalled, the leader | c2 stalled |
+| --- | --- | --- | --- |
+| 71 | 0.165, 0.27, 0.159 | 0.157, 0.87, 0.147 | 0.169, 0.16, 0.135 |
+| 72 | 0.164, 1.22, 0.171 | 0.158, 0.62, 0.146 | 0.188, 1.30, 0.132 |
+| 73 | 0.168, 0.19, 0.160 | 0.159, 1.12, 0.144 | 0.197, 0.23, 0.123 |
+
+The worst of the nine is 1.04 times, so nothing was changed. A limit of 320 s ended all three runs before the harness gave its verdict, so they show times and not that the answers were right.

@@ -52,3 +52,8 @@ A reducer falls back to the copy by itself, unless it has already taken some row
 | After, against calm runs a minute earlier | 1.30, 1.04, 0.99; and 1.73, 1.49 while the machine's load rose to 74 |
 
 The two kept options were not measured apart.
+
+## On a quiet machine
+
+Two of [six runs on a busy machine](shard-repair.md) had missed the aim of 1.5. The experiment ran again at aefc2059, with 32 cores to itself. With a worker lost every 0.6 s, its three jobs took 1.44, 1.30
+and 1.24 times as long. Those that lost their owner at 80% did 1%, 8% and 13% more work, and a fourth was ended by its first owner. Every answer was right, and nothing was changed.

@@ -53,7 +53,7 @@ Both used a partition that was later healed, so the workers did not lose their d
 **One lost shard is dear.** Every job that needed it counted all its chunks from the files, and so needed the four lost files too, although the other 4,095 shards held nearly all of those files' rows.
 Reading only the missing range of the hash from the files would not help, since it takes the same bytes. Estimating with that shard left out would keep such jobs ready early. It was not built.
 
-**Slow submits during repair are not explained.** They took 1 to 5 s in the minute after the cut, in both tests. One machine did not reproduce them. Each commit of a repair makes every planner load the table again, which is the guess.
+**Slow submits during repair are not explained.** They took 1 to 5 s in the minute after the cut, in both tests. One machine did not reproduce them, and [loading the table again](submits-during-repair.md), which was the guess, costs too little by itself.
 
 ## What else it showed
 

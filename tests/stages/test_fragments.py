@@ -50,10 +50,45 @@ def test_the_answer_is_duckdbs_and_verifies(check, name):
     assert job.verify() == []
 
 
-def test_a_pivot_with_no_list_is_refused_where_ties_could_choose_its_values(db):
-    rows = "FROM events QUALIFY row_number() OVER (PARTITION BY user_id) = 1"
-    with pytest.raises(foresum.QueryError, match="List its values with IN"):
-        db.submit(f"PIVOT ({rows}) ON device USING count(*) GROUP BY region").result(60)
+@pytest.mark.parametrize(
+    "sql",
+    [
+        """PIVOT (SELECT device, lag(device) OVER (PARTITION BY user_id ORDER BY ts, auction_id)
+            AS previous FROM events) ON device""",
+        """PIVOT (FROM events QUALIFY row_number() OVER (PARTITION BY user_id ORDER BY auction_id)
+            = 1) ON upper(DEVICE), won USING sum(price_micros), count(*) GROUP BY Region""",
+        """WITH top AS (SELECT e.device, o.region FROM events e JOIN older o USING (user_id)
+            ORDER BY e.auction_id, o.auction_id LIMIT 500)
+            FROM (PIVOT top ON device) JOIN (SELECT region, count(*) FROM top GROUP BY 1)
+            USING (region)""",
+        """PIVOT (SELECT user_id, ts AS later, region FROM older) o ASOF JOIN
+            (SELECT user_id AS id, ts, min(device) AS device FROM events GROUP BY ALL) e
+            ON user_id = id AND later >= ts ON device USING max(ts) GROUP BY region""",
+    ],
+)
+def test_a_pivot_with_no_list_takes_rows_that_an_order_has_chosen(check, sql):
+    job = check(sql)
+    assert job.snapshot().manifest.fragments
+    assert job.verify() == []
+
+
+TIED = """WITH once AS (SELECT hour(ts) AS hour, auction_id, won, campaign_id, bid_cpm
+    FROM events QUALIFY row_number() OVER (PARTITION BY hour(ts)) = 1) """
+
+
+@pytest.mark.parametrize("measure", ["count(auction_id)", "count(*) FILTER (won IS NOT NULL)"])
+def test_a_pivots_columns_are_those_of_the_rows_that_won_their_ties(db, measure):
+    rows = db.submit(f"{TIED} PIVOT once ON campaign_id USING {measure} GROUP BY hour").result(60)
+    totals = [pc.sum(column).as_py() for column in rows.columns[1:]]
+    assert min(totals) >= 1
+    assert sum(totals) == len(rows) == 24
+
+
+def test_each_use_of_a_pivoted_cte_has_the_same_winners(db):
+    cells = "UNPIVOT (PIVOT once ON campaign_id USING count(*) GROUP BY hour) ON * EXCLUDE hour"
+    sql = f"""{TIED} SELECT count(auction_id) AS n, count(won) AS m FROM ({cells}) c JOIN once
+        ON c.hour = once.hour AND c.name = campaign_id::TEXT AND c.value = 1"""
+    assert db.submit(sql).result(60).to_pylist() == [{"n": 24, "m": 24}]
 
 
 def test_the_snapshot_lists_each_tables_chunks(check):

@@ -60,6 +60,10 @@ class _Outgrown(QueryError):
     """A stage's result is too large to pass through the coordinator."""
 
 
+class _Uncut(QueryError):
+    """Stages cannot run the rest of the query, which had no plan until a PIVOT's values were in."""
+
+
 class Host(Protocol):
     """The planner's process."""
 
@@ -172,17 +176,17 @@ class StagedJob:
             await self._host.send(Conclude(job.id, epoch, "failed", cause.split("\n\nLINE ")[0]))
 
     async def _run_stages(self) -> None:
-        """If a result is too large to pass on, the job begins again as a graph of fragments."""
+        """If stages turn out not to serve, the job begins again as a graph of fragments."""
         try:
             while not await self._advance():
                 await self._wait()
-        except _Outgrown as outgrown:
+        except (_Outgrown, _Uncut) as reason:
             self.release()
             order = replace(self._order, last=self._last, spent=self._cost, retry_after=0.0)
             try:
                 await self._patiently(self._host.start_graph, order)
-            except QueryError:
-                raise outgrown from None
+            except QueryError as refusal:
+                raise (reason if isinstance(reason, _Outgrown) else refusal) from None
 
     def release(self) -> None:
         for stage in self.stages.values():
@@ -203,8 +207,11 @@ class StagedJob:
         ending = self._ending
         while not ending and await self._take_results():
             if len(self.stages) < len(self._course.script.stages) or not self._course.names:
-                args = self._question, self._results
-                self._course = await self._compute(COMPILING, scripts.course_of, *args)
+                args = scripts.course_of, self._question, self._results
+                course = await self._compute(COMPILING, scripts.attempt, *args)
+                if isinstance(course, QueryError):
+                    raise _Uncut(str(course)) if course.is_unsupported else course
+                self._course = course
                 await self._start_due()
         is_over = await self._offer()
         if self._job.request.stop_when_ready and self._publisher.is_enough:

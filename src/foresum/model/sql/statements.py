@@ -194,6 +194,7 @@ def _marked(tokens: list[Token]) -> list[Token]:
 def _unlisted(tokens: list[Token], start: int) -> Iterator[tuple[int, int]]:
     """The first and the last token of each item after ON that has no IN."""
     depth, first, is_on, is_listed = 0, start, False, False
+    joins = 0  # so many of the source's joins still lack their conditions
     for at, token in enumerate([*tokens[start:], Token("sign", ")")], start):
         word = token.name if token.kind != "quoted" else ""
         depth += (word in ("(", "[", "case")) - (word in (")", "]", "end"))
@@ -204,5 +205,6 @@ def _unlisted(tokens: list[Token], start: int) -> Iterator[tuple[int, int]]:
         if is_last or (word == "for" and depth == 1 and not is_on):  # the standard's own form
             return
         is_listed |= is_on and depth == 0 and word == "in"
-        if depth == 0 and word == "on" and not is_on:
-            first, is_on = at + 1, True
+        if depth == 0 and not is_on:
+            first, is_on = at + 1, word == "on" and joins <= 0
+            joins += (word == "join") - (word in ("on", "using", "cross", "natural", "positional"))

@@ -115,3 +115,22 @@ def test_a_run_that_spared_rows_is_not_kept_for_the_next_job(events, may_spare):
     recorder.add(Run(units_of(events.shards), state), is_finishing=False)
     kept = decode(partials.keep(events.engine, recorder, none), partials.Kept)
     assert [each.run.chunks for each in kept.runs] == [events.chunks] * (not may_spare)
+
+
+@pytest.mark.parametrize(
+    ("rest", "drops"),
+    [
+        ("k HAVING count(*) > 0.5 * 17", True),
+        ("k, kind HAVING count(price) BETWEEN 2 AND 3 ORDER BY 2 DESC, 1 LIMIT 7", True),
+        ("k HAVING count(*) FILTER (rare) = 0", True),
+        ("k HAVING count(*) < 2", True),
+        ("k HAVING count(*) > 8 OR k = 7", False),
+        ("k HAVING count(*) > 8 OR sum(price) > 0", False),
+        ("shop HAVING count(*) > 200", False),
+    ],
+)
+def test_a_shard_drops_the_whole_groups_whose_counts_fail_the_having(events, rest, drops):
+    plan = events.plan(f"SELECT min(k), sum(price) FROM events GROUP BY {rest}")
+    events.compare_answer(plan)
+    kept, every = (len(events.scan(plan, owns_keys=x).state(events.shards)) for x in (True, False))
+    assert (kept < every) == drops

@@ -16,6 +16,7 @@ from foresum.fold.answer import (
     typed_groups,
 )
 from foresum.fold.blocks import Block, Extent, select
+from foresum.fold.floors import floor_of
 from foresum.fold.leaders import race_of
 from foresum.fold.reducing import Partition, finish_digests, has_twins, stages_of, step_at
 from foresum.fold.runs import empty, merge, run_of
@@ -35,6 +36,7 @@ __all__ = [
     "finish",
     "finish_digests",
     "first_rows",
+    "floor_of",
     "groups",
     "has_twins",
     "headline",

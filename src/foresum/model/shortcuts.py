@@ -151,6 +151,10 @@ LEADERS = Shortcut(
 )
 """A top N drops the groups that are proved to rank lower, before they are moved."""
 
+_TESTED = _TOP | features("Plan.", "having outer")
+FLOORS = Shortcut(Plan, LEADERS.safe | _TESTED, LEADERS.unsafe - _TESTED, name="floors")
+"""A shard drops the ids whose counts fail the HAVING, before they are moved."""
+
 _SPARED = _AGGREGATION - _VARIANCES - _VALUES | _TOP | {"Aggregate.function=count_distinct"}
 SPARING = Shortcut(Plan, safe=_SPARED, unsafe=PRUNING.safe - _SPARED, name="sparing")
 """A read of shards leaves out rows that add nothing to any aggregate."""

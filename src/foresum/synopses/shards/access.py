@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from foresum.engine import Engine
-from foresum.fold import race_of
+from foresum.fold import floor_of, race_of
 from foresum.model import costs
 from foresum.model.codec import ChunkSet
 from foresum.model.messages.tasks import RollupRead, ShardRead
@@ -145,7 +145,7 @@ def _path(
     is_alone = len(chunks) + len(inquiry.pruned) == len(table.chunks)
     key = sharding.key.name if sharding.key and is_alone else ""
     is_grouped = any(each.sql == column("t", key).sql for each in plan.keys)
-    key = key if plan.counts_distinct or (is_grouped and race_of(plan)) else ""
+    key = key if plan.counts_distinct or (is_grouped and (race_of(plan) or floor_of(plan))) else ""
     listed = chunks.union(*(span.chunks & inquiry.pruned for span in spans))
     read = ShardRead(
         sharding.name,

@@ -6,10 +6,10 @@ from functools import partial
 import numpy as np
 import pyarrow as pa
 
-from foresum.fold import leaders
+from foresum.fold import floors, leaders
 from foresum.fold.state import SPARED
 from foresum.model.plan import Plan
-from foresum.native import Int64s, address_of
+from foresum.native import Flags, Int64s, address_of
 from foresum.scan.columns import key_types, value_numbers, value_types
 from foresum.scan.decode import Unsupported, arrow_type
 from foresum.scan.decode.numbering import grown
@@ -79,7 +79,9 @@ class Pass:
         width = 1 + sum(WIDTHS[each.function] for each in measures)
         may_sort = grouped is not None and not measures
         self._groups = Grouping(code, keys, key, width, tables, may_sort)
-        self._race = leaders.race_of(plan) if self._owns_keys and self._groups.is_by_shard else None
+        has_whole_groups = self._owns_keys and self._groups.is_by_shard
+        self._race = leaders.race_of(plan) if has_whole_groups else None
+        self._floor = floors.floor_of(plan) if has_whole_groups else None
         self._measures = Measures(code, plan, measures)
         self._pairs = {
             j: self._count_keys(value)
@@ -202,9 +204,10 @@ class Pass:
         return groups, columns
 
     def _table(self, groups: Int64s, totals: Columns, keys: Keys) -> pa.Table:
-        if self._race:
-            is_whole = self._groups.are_light(groups, keys)
-            kept = np.flatnonzero(~leaders.are_beaten(self._race, _table(totals), is_whole))
+        if self._race or self._floor:
+            kept = np.flatnonzero(
+                ~self._are_out(_table(totals), self._groups.are_light(groups, keys))
+            )
             groups, totals = groups[kept], {name: each.take(kept) for name, each in totals.items()}
         columns = self._keys(groups, keys) | (totals if self._is_first else {})
         for j in self._pairs:
@@ -213,6 +216,12 @@ class Pass:
             is_valid = pa.chunked_array([columns[f"d{j}"]]).is_valid().to_numpy()
             columns[f"w{j}"] = totals["_rows"] * is_valid
         return _table(columns)
+
+    def _are_out(self, rows: pa.Table, is_whole: Flags) -> Flags:
+        if self._race:
+            return leaders.are_beaten(self._race, rows, is_whole)
+        assert self._floor
+        return self._floor.are_refused(self._code.source.shelf.engine, rows, is_whole)
 
     def _filled(self) -> tuple[Int64s, Int64s]:
         """Gives the groups that have rows, and their totals. With no keys there is always one."""

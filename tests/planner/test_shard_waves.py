@@ -22,6 +22,8 @@ from tests.planner.test_shards import ShardRig
 class WaveRig(ShardRig):
     """Its job is ready once it has `needs` shards. A fast and a cheap worker each hold all 128."""
 
+    late = 0
+
     def __init__(self, monkeypatch, needs, rows=10**10, share=0.01, **options):
         super().__init__(
             [("fast", "cheap")] * 128, rows=rows, fast="fast", cheap="cheap", **options
@@ -35,6 +37,7 @@ class WaveRig(ShardRig):
         self.estimates.append(count := sum(len(each.chunks) for each in digests))
         answer = Answer(pa.table({}), [], count >= self.needs)
         forecast = Forecast(0 if self.needs == inf else max(self.needs - count, 0))
+        forecast = Forecast(late=self.late - count) if self.late else forecast
         return (
             Estimate(answer, chunks, b"", False, 1),
             forecast,
@@ -106,6 +109,21 @@ def test_the_prospect_sizes_the_first_wave_and_a_hopeless_one_holds_nothing_back
     tasks = [order.task for order in rig.reads("fast") + rig.reads("cheap")]
     assert sum(len(task.shards) for task in tasks) == asked
     assert sum(len(task.shards) for task in tasks if task.digest) == digested
+
+
+@pytest.mark.parametrize(("rows", "estimates"), [(10**10, [8, 96]), (5 * 10**8, [8])])
+def test_a_slow_job_that_needs_most_shards_has_a_late_wave(monkeypatch, rows, estimates):
+    rig = WaveRig(monkeypatch, 90, rows).start()
+    rig.late = 96
+    rig.answer("cheap")
+    rig.answer("fast")
+    assert sorted(rig.asked("fast") + rig.asked("cheap")) == list(range(128))
+    reads = rig.reads("fast") + rig.reads("cheap")
+    rest = [shard for order in reads if not order.task.digest for shard in order.task.shards]
+    for name in "cheap", "fast":
+        rig.answer(name, without=rest)
+    assert rig.estimates == estimates
+    assert (rig.last.answer.ready, rig.last.exact) == (len(estimates) > 1, False)
 
 
 def test_workers_are_told_the_work_until_ready_and_not_that_of_one_wave(monkeypatch):

@@ -90,13 +90,15 @@ class DealtTable:
         )
         more //= 2 if count <= FEW_SHARDS else 1
         more = int(FIRST_SHARE * count) if seed % 2 and not first_wave else more
+        is_late = False
         while more:
             batches = np.array_split(
                 order[done : done + more], min(more, NEW_BATCHES) if done else more
             )
             digests += [self._digest(job, batch.tolist()) for batch in batches]
             estimate, forecast = estimator.estimate(exact, digests, first)
-            done, more = done + more, forecast.shards
+            done, more = done + more, 0 if is_late else forecast.shards or forecast.late
+            is_late = bool(forecast.late)
             yield estimate.answer, (done + len(first)) / count
 
     def _digest(self, job: Rehearsal, shards: list[int]) -> Run:

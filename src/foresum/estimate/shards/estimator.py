@@ -40,6 +40,9 @@ from foresum.scan.columns import value_numbers
 MOST_SHARE, MOST_LATER = 0.5, 0.95
 """A job that needs more of its shards to be ready had better count them all. One that has gone on
 past its first wave seldom gives up, or the runs that were ready would be just the lucky ones."""
+LATE_SHARE, LATE_HOPE = 0.75, 2
+"""A slow job that counts them all is estimated once more at this share, unless its bounds are then
+forecast to be over so many times too wide. A forecast from a few shards is that rough."""
 FIRST_SHARE = 1 / 8
 """A first wave has at most this share of the shards, unless that is under `FIRST_WAVE`."""
 NEW_BATCHES = 8
@@ -66,6 +69,8 @@ class Forecast(NamedTuple):
     """So many more shards would. Zero says that no wave is worth asking for."""
     samples: tuple[float, float] = (math.inf, math.inf)
     """The row samples would, for so many seconds of a core and so many bytes."""
+    late: int = 0
+    """If no wave is worth waiting for, so many more shards still might."""
 
 
 class ShardEstimator(Question):
@@ -123,7 +128,9 @@ class ShardEstimator(Question):
             verdict = verdict.in_part()
         elif verdict.findings and not verdict.answer.ready:
             more = self._more_shards(tally, sample, verdict.shortfall, verdict.findings.choice)
-            forecast = Forecast(more, self._sample_cost(self._sample_rate(tally, verdict.findings)))
+            late = 0 if more else self._late_shards(tally, sample, verdict.findings.choice)
+            rate = self._sample_rate(tally, verdict.findings)
+            forecast = Forecast(more, self._sample_cost(rate), late)
         basis = encode(ShardBasis(batches, first))
         return Estimate(
             verdict.answer, self._chunks, basis, not verdict.answer.ready, verdict.shortfall
@@ -193,6 +200,14 @@ class ShardEstimator(Question):
             frame / (1 + odds(trial) / max(then * x, 0.1) ** (1 / power)) for x in (1, MARGIN)
         )
         return 0 if needed > most else min(max(math.ceil(wanted), now * 5 // 4 + 1), most) - now
+
+    def _late_shards(self, tally: ShardTally, sample: Sample, like: Choice) -> int:
+        frame, now = int(sample.frame.sum()), int(sample.sizes.sum())
+        if now > MOST_SHARE * frame or (more := int(LATE_SHARE * frame) - now) < 1:
+            return 0
+        batches = int(np.count_nonzero(sample.sizes)) + min(more, NEW_BATCHES)
+        then = self._judge(tally.foreseen(now + more, batches), like).shortfall
+        return more if then <= LATE_HOPE else 0
 
     def _sample_cost(self, rate: float) -> tuple[float, float]:
         rates = self._recipe.rates.get("estimate", []) if self._recipe else []

@@ -4,7 +4,8 @@
 shards, and about as many at random as the job is guessed to need. Its estimate tells how many more
 would make the job ready, or that the row samples would for less, or that nothing would. The other
 shards are held back until then, and go to cheap machines if the job is ready. Every shard of a wave
-is part of the exact answer.
+is part of the exact answer. A slow job that needs most of its shards has a *late* wave, which holds
+nothing back.
 
 A wave is fixed before it is read, and is estimated only once all of it is in. Small shards finish
 first, so to go by those that have come would bias the answer.
@@ -59,6 +60,8 @@ FEW_SHARDS = 64
 FIRST_MARGIN = 1.5
 """The first wave has so many times the guess, as a second costs more than a few shards too many."""
 MOST_WAVES = 4
+LATE_DELAY = 10
+"""A job has a late wave only if its other shards take so many of `quick_scan`."""
 
 
 class ShardWaves:
@@ -81,7 +84,7 @@ class ShardWaves:
         self._phase: Phase = "new" if shards.chunks else "over"
         self._asked = self._missing = self._first = ChunkSet()
         self._digests: list[Run] = []
-        self._waves, self._is_computing = 0, False
+        self._waves, self._is_computing, self._is_released = 0, False, False
         self._outdoes = False
         """Whether a wave has been shown, and the samples could not make the job ready either."""
         self._until = inf
@@ -212,8 +215,18 @@ class ShardWaves:
             self._sample(now, "the row samples should make it ready for less than shards")
         elif has_wave:
             self._ask(forecast.shards, now)
+        elif forecast.late and self._may_wait_long(now):
+            self._ask(forecast.late, now)
+            self._release(now)
+            self._waves = MOST_WAVES
         else:
             self._end(now, "no sample of the shards would make it ready")
+
+    def _may_wait_long(self, now: float) -> bool:
+        """Whether the shards that are still held back are slow enough for a late wave to pay."""
+        slow = LATE_DELAY * self._context.shared.tuning.planner.quick_scan
+        is_free = not (self._is_released or self._routes.is_crowded)
+        return is_free and self._routes.exact_seconds(now) > slow
 
     def _sample(self, now: float, why: str) -> None:
         self._phase, self._rounds.resting, self._rounds.put_off = "samples", -inf, -inf
@@ -260,6 +273,7 @@ class ShardWaves:
     def _release(self, now: float) -> None:
         self._context.dispatcher.need = self._shards.need(now)
         self._shards.release()
+        self._is_released = True
 
     def _ask(self, count: int, now: float) -> None:
         shards, machines = self._shards, self._routes.holders(now)

@@ -35,7 +35,7 @@ QUERIES = {
 def duck(tmp_path_factory):
     folder, duck = tmp_path_factory.mktemp("early"), duckdb.connect()
     (folder / "events").mkdir()
-    SUITES["users"].write(folder / "events")
+    SUITES["journeys"].write(folder / "events")
     duck.execute(f"CREATE VIEW events AS FROM '{folder}/events/*.parquet'")
     duck.execute(
         "CREATE VIEW sales AS SELECT user_id::INT user_id, ts, price FROM events WHERE value > 0"
@@ -68,6 +68,29 @@ def test_a_job_is_ready_early_is_verified_and_ends_exact(db, duck, name):
     lows, highs = early.low.columns[-1].to_pylist(), early.high.columns[-1].to_pylist()
     assert all(low <= row[-1] <= high for low, row, high in zip(lows, wanted, highs, strict=True))
     assert job.result().columns[-1].to_pylist() == pytest.approx([row[-1] for row in wanted])
+    assert job.verify() == []
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["sessions of days with late rows and bursts", "cohorts at listed ages", "rows in each bucket"],
+)
+def test_small_groups_do_not_hold_up_a_series_or_a_histogram(db, duck, name):
+    sql = JOURNEYS[name].replace("cohort < '2026-01-03'", "true") + " ORDER BY ALL"  # not in stages
+    job = db.submit(sql, error=0.8, confidence=0.9999, seed=1)
+    early, wanted = job.wait_ready(), duck[0].sql(sql).fetchall()
+    assert not early.exact, [event.text for event in job.log()]
+    assert job.verify(early.version) == []
+    lows, highs = early.low.columns[-1].to_pylist(), early.high.columns[-1].to_pylist()
+    assert all(low <= row[-1] <= high for low, row, high in zip(lows, wanted, highs, strict=True))
+    assert [tuple(row.values()) for row in job.result().to_pylist()] == wanted
+
+
+def test_ids_that_fail_a_having_in_their_shards_leave_the_answer_whole(db, duck):
+    sql = "SELECT user_id, count(*) FROM events GROUP BY 1 HAVING count(*) > 150 ORDER BY 1"
+    job = db.submit(sql)
+    assert [tuple(row.values()) for row in job.result().to_pylist()] == duck[0].sql(sql).fetchall()
+    assert not any("failed" in event.text for event in job.log())
     assert job.verify() == []
 
 

@@ -57,7 +57,10 @@ def sliced(engine, sql):
             "SELECT max(n), max(m)::INT FROM (SELECT count(*) n, sum(abs(x)) m FROM t GROUP BY u)"
         )
         rows, mass = engine.query(most, t=LARGE[name]).to_pylist()[0].values()
-        facts[name] = KeyFacts("u", rows, {"x": Amount(-2, 3, mass), "t": Amount(0, 60)})
+        most = "SELECT max(n) FROM (SELECT count(*) n FROM t GROUP BY u, seen_at::DATE)"
+        daily = {"seen_at": engine.query(most, t=LARGE[name])[0][0].as_py()}
+        amounts = {"x": Amount(-2, 3, mass), "t": Amount(0, 60)}
+        facts[name] = KeyFacts("u", rows, amounts, daily=daily)
     return slice_tree(tree, facts, "UTC", lambda sql: engine.query(sql, **SMALL)[0][0].as_py())
 
 
@@ -97,6 +100,11 @@ PAIRS = "(SELECT DISTINCT u, g FROM {})".format
         f"SELECT n > 7, count(*) c FROM {BY_USER('a')} GROUP BY 1 HAVING c > 1 ORDER BY 1 LIMIT 1",
         "SELECT count(*), sum(x) FROM a WHERE NOT EXISTS (FROM b WHERE b.u = a.u AND b.g = a.g)",
         "SELECT count(*) FROM a WHERE u IN (SELECT u FROM b WHERE x > 0)",
+        *(
+            f"SELECT {key}, sum(s), sum(n), sum(s) FILTER (n > 1) FROM "
+            "(SELECT count(*) n, sum(x) FILTER (t > 20) s FROM a GROUP BY u, g) GROUP BY 1"
+            for key in ("least(n, 3)", "least(2, s)", "greatest(s, 0)")
+        ),
         *(
             f"SELECT {key}, count(*), sum(x) FROM (FROM a QUALIFY row_number() "
             f"OVER (PARTITION BY {by} ORDER BY t) {test}) GROUP BY 1"
@@ -150,6 +158,27 @@ def test_keys_add_up_to_the_answer_and_each_is_within_its_bound(engine, sql):
     )
     first = int("name" in sql)
     np.testing.assert_allclose(found[:, first:].astype(float), wanted[:, first:].astype(float))
+
+
+@pytest.mark.parametrize(
+    ("period", "rows", "is_tighter"),
+    [
+        ("seen_at::DATE", "(FROM a QUALIFY rank() OVER (PARTITION BY u ORDER BY t) > 0)", True),
+        ("date_trunc('day', a.seen_at)", "a SEMI JOIN b USING (u)", True),
+        ("date_trunc('week', a.seen_at)", "a SEMI JOIN b USING (u)", False),
+        ("a.seen_at::DATE", "a JOIN b USING (u)", True),
+        ("b.seen_at::DATE", "a JOIN b USING (u)", True),
+        ("b.seen_at::DATE", "a LEFT JOIN b USING (u)", False),
+    ],
+)
+def test_a_day_allows_only_for_the_rows_that_a_key_has_in_one(engine, period, rows, is_tighter):
+    own, overall = (
+        sliced(engine, f"SELECT {key}, count(*) FROM {rows} GROUP BY 1")[1].key_rows
+        for key in (period, f"year({period})")
+    )
+    most = f"SELECT max(n) FROM (SELECT count(*) n FROM {rows} GROUP BY u, {period})"
+    assert engine.query(most, **LARGE)[0][0].as_py() <= own
+    assert (own < overall) == is_tighter
 
 
 @pytest.mark.parametrize(
@@ -236,33 +265,87 @@ def test_an_aggregate_is_known_to_be_empty_where_the_keys_prove_it(engine, value
     assert engine.query(answer)[1].to_pylist() == [None if is_known else 7, 7]
 
 
+WINDOWED = "(FROM a QUALIFY {} OVER (PARTITION BY u ORDER BY {}, t) > 0)".format
+
+
 @pytest.mark.parametrize(
-    ("day", "rows", "has_edges"),
+    ("day", "rows", "edges"),
     [
-        ("a.seen_at::DATE", "a LEFT JOIN b USING (u)", True),
-        ("date_trunc('day', b.seen_at)", "a JOIN b USING (u)", True),
-        ("a.seen_at::DATE", "a ANTI JOIN b ON a.u = b.u AND a.seen_at < b.seen_at", True),
-        ("seen_at::DATE", "(SELECT DISTINCT u, seen_at FROM a)", True),
-        ("first::DATE", "(SELECT min(seen_at) AS first FROM a GROUP BY u)", False),
-        ("b.seen_at::DATE", "a ASOF JOIN b ON a.u = b.u AND a.t > b.t", False),
+        ("a.seen_at::DATE", "a LEFT JOIN b USING (u)", 2),
+        ("date_trunc('day', b.seen_at)", "a JOIN b USING (u)", 2),
+        ("a.seen_at::DATE", "a ANTI JOIN b ON a.u = b.u AND a.seen_at < b.seen_at", 2),
+        ("seen_at::DATE", "(SELECT DISTINCT u, seen_at FROM a)", 2),
+        ("first::DATE", "(SELECT min(seen_at) AS first FROM a GROUP BY u, g)", 1),
+        ("first", "b JOIN (SELECT u, min(seen_at)::DATE AS first FROM a GROUP BY u) USING (u)", 1),
+        ("last::DATE", "(SELECT max(seen_at) AS last FROM a GROUP BY u)", 0),
+        ("first::DATE", "(SELECT min(seen_at) AS first FROM a GROUP BY u HAVING count(*) > 7)", 0),
+        ("b.seen_at::DATE", "a ASOF JOIN b ON a.u = b.u AND a.t > b.t", 0),
+        ("seen_at::DATE", "(FROM a QUALIFY row_number() OVER (PARTITION BY u ORDER BY t) = 1)", 0),
+        *(("seen_at::DATE", WINDOWED(x, "seen_at"), 1) for x in ("lag(x)", "lag(x, 2)", "sum(x)")),
+        ("date_trunc('day', seen_at)", WINDOWED("3 - row_number()", "seen_at"), 1),
+        *(
+            ("seen_at::DATE", WINDOWED(call, "seen_at"), 0)
+            for call in ("lead(x)", "lag(x, -1)", "lag(x, g)", "ntile(3)", "cume_dist()")
+        ),
+        ("seen_at::DATE", WINDOWED("lag(x)", "seen_at DESC"), 0),
+        ("seen_at::DATE", WINDOWED("lag(x)", "seen_at NULLS FIRST"), 0),
         (
             "seen_at::DATE",
-            "(FROM a QUALIFY row_number() OVER (PARTITION BY u ORDER BY t) = 1)",
-            False,
+            "(FROM a QUALIFY sum(x) OVER (PARTITION BY u ORDER BY seen_at, t "
+            "ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING) > 0)",
+            0,
         ),
     ],
 )
-def test_the_edges_of_a_series_are_its_other_groups_whole(engine, day, rows, has_edges):
+def test_the_edges_of_a_series_are_its_other_groups_whole(engine, day, rows, edges):
     totals, outer = sliced(engine, sql := f"SELECT {day} AS day, count(*) FROM {rows} GROUP BY 1")
-    assert (outer.period is not None) == has_edges
-    if has_edges:
+    assert (outer.period is not None) + outer.has_last_edge == edges
+    if edges:
         unit = 1 if outer.plan.keys[0].type == "DATE" else 86_400 * 10**6
-        graph = cut(edges := edge_totals(totals, outer.period, Core(unit, 3 * unit)))
-        found = engine.query(f"SELECT #2, #4 FROM ({tree_sql(edges)}) ORDER BY 1", **LARGE)
-        is_core = "coalesce(day BETWEEN '1970-01-02' AND '1970-01-04', false)"
-        wanted = engine.query(f"FROM ({sql}) WHERE NOT {is_core} ORDER BY 1", **LARGE)
-        assert found.columns == wanted.columns and len(found) > 1
-        assert any('"seen_at" IS NULL' in (f.scan.filter or "") for f in graph.fragments if f.scan)
+        core, is_core = Core(unit, 3 * unit), "day BETWEEN '1970-01-02' AND '1970-01-04'"
+        if not outer.has_last_edge:
+            core, is_core = Core(2 * unit, None), "day >= '1970-01-03' OR day IS NULL"
+        graph = cut(tree := edge_totals(totals, outer.period, core, "UTC"))
+        found = engine.query(f"SELECT #2, #4 FROM ({tree_sql(tree)}) ORDER BY 1", **LARGE)
+        wanted = engine.query(f"FROM ({sql}) WHERE ({is_core}) IS NOT true ORDER BY 1", **LARGE)
+        assert found.columns == wanted.columns and len(found) >= edges
+        test = '"seen_at" IS NULL' if outer.has_last_edge else "1970-01-03"
+        assert any(test in (f.scan.filter or "") for f in graph.fragments if f.scan)
+
+
+COHORTS = "(SELECT u, g, min(seen_at)::DATE AS first, max(seen_at) AS last FROM a GROUP BY ALL) c"
+
+
+@pytest.mark.parametrize(
+    ("keys", "rows", "count"),
+    [
+        ("first, seen_at::DATE - first AS age", f"b JOIN {COHORTS} USING (u)", 6 + 5 + 3),
+        ("first, last::DATE - first AS age", COHORTS, 6 + 5 + 3),
+        ("seen_at::DATE - first AS age", f"b JOIN {COHORTS} USING (u)", 3),
+        ("first, seen_at::DATE - first AS age", f"b JOIN {COHORTS} ON b.u = c.u AND x > 0", 14),
+        ("coalesce(seen_at::DATE - first, 9) AS age", f"b LEFT JOIN {COHORTS} USING (u)", None),
+    ],
+)
+def test_a_grid_has_every_row_that_a_series_can_have(engine, keys, rows, count):
+    sql = f"SELECT {keys}, count(DISTINCT c.u) AS n FROM {rows} WHERE age IN (0, 1, 3, 9)"
+    grid = sliced(engine, sql := f"{sql} GROUP BY ALL")[1].grid
+    assert bool(grid) == bool(count)
+    if grid:
+        days = {name: pa.table({name: np.arange(6).astype("M8[D]")}) for name in grid.origins}
+        possible = engine.query(f"SELECT DISTINCT * FROM ({grid.sql})", **days)
+        assert len(possible) == count
+        assert not engine.query(
+            f"SELECT * EXCLUDE n FROM ({sql}) EXCEPT FROM p", p=possible, **LARGE
+        )
+
+
+@pytest.mark.parametrize(
+    ("key", "most"),
+    [("least(n, 4)", 4), ("greatest(m, 1)", 3), ("least(m, 1)", 4), ("least(n, m)", 0), ("m", 0)],
+)
+def test_a_histogram_has_a_known_number_of_buckets_if_none_is_null(engine, key, most):
+    outer = sliced(engine, f"SELECT {key}, count(*), sum(n) FROM {BY_USER('a')} GROUP BY 1")[1]
+    assert outer.groups_sql == (f"SELECT {most}" if most else "")
 
 
 @pytest.mark.parametrize("kind", [pa.int32(), pa.string(), pa.dictionary(pa.int32(), pa.string())])

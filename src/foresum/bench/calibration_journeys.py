@@ -1,8 +1,29 @@
 """Funnels, retention and sessions, over the table whose users were built to fool a sample."""
 
+from pathlib import Path
+
+import numpy as np
+import pyarrow.parquet as pq
+
 from foresum.bench.calibration_slices import WHOLE
 from foresum.bench.calibration_suite import Case
 from foresum.bench.calibration_users import USERS_SUITE
+
+
+def _write(folder: Path) -> None:
+    """In `seen`, one row in 300 is up to a day late. And each busy user of the first chunk, but
+    for the very busiest, has all their rows in one day, so that day's peak is their whole size."""
+    USERS_SUITE.write(folder)
+    paths, chance = sorted(folder.iterdir()), np.random.default_rng(19)
+    ids, counts = np.unique(pq.read_table(paths[0])["user_id"].drop_null(), return_counts=True)
+    bursting, day = ids[np.argsort(-counts, kind="stable")[50:250]], 86_400 * 10**6
+    for path in paths:
+        times = (rows := pq.read_table(path))["ts"].to_numpy()
+        late = (chance.random(len(rows)) < 1 / 300) * chance.integers(0, day, len(rows))
+        burst = np.datetime64("2026-01-03", "us") + times.view(np.int64) % day
+        seen = np.where(np.isin(rows["user_id"], bursting), burst, times - late)
+        pq.write_table(rows.append_column("seen", [seen]), path)
+
 
 _FIRST = "SELECT user_id, min(ts) AS ts FROM events GROUP BY 1"
 _WON = "SELECT user_id, min(e.ts) AS ts FROM events e JOIN saw USING (user_id)"
@@ -15,6 +36,12 @@ _GAPS = "(SELECT *, ts - lag(ts) OVER (PARTITION BY user_id ORDER BY ts) AS gap 
 _SESSIONS = "count_if(gap IS NULL OR gap > INTERVAL 30 MINUTE)"
 _USERS = "(SELECT user_id, count(*) AS n, sum(value) AS spent FROM events GROUP BY 1)"
 _TEAMS = "(SELECT DISTINCT team, user_id FROM events WHERE team < 4)"
+_COHORTS = (
+    "SELECT first::DATE AS cohort, seen::DATE - cohort AS age, count(DISTINCT user_id) FROM events "
+    "JOIN (SELECT user_id, min(seen) AS first FROM events GROUP BY 1) USING (user_id) "
+    "WHERE {} GROUP BY ALL"
+).format
+_EXPOSURES = "(SELECT count(*) AS n FROM events GROUP BY user_id, team)"
 _QUERIES = {
     "funnel": _STEPS + "SELECT (SELECT count(*) FROM saw), (SELECT count(*) FROM won), "
     "(SELECT count(*) FROM bought)",
@@ -41,6 +68,18 @@ _QUERIES = {
     "spend of returning users": f"SELECT sum(spent) FROM {_USERS} WHERE n > 1",
     "sessions by outcome": f"SELECT won, {_SESSIONS} FROM {_GAPS} GROUP BY 1",
     "sessions of each day": f"SELECT ts::DATE, {_SESSIONS} FROM {_GAPS} GROUP BY 1",
+    "sessions of days with late rows and bursts": f"SELECT seen::DATE, {_SESSIONS}, count(*) "
+    f"FROM {_GAPS.replace('ts', 'seen', 3)} WHERE user_id > 0 GROUP BY 1",
+    "new users of days with late rows": "SELECT first::DATE, count(*) "
+    "FROM (SELECT min(seen) AS first FROM events WHERE seen < '2026-01-04' GROUP BY user_id) "
+    "GROUP BY 1",
+    "cohorts at listed ages": _COHORTS("age IN (0, 2, 5) AND cohort < '2026-01-03'"),
+    "cohorts, of which one key alone has some ages": _COHORTS(
+        "age IN (0, 2, 3) AND cohort < '2026-01-03' AND (age < 3 OR user_id % 9000 = 1)"
+    ),
+    "rows in each bucket": f"SELECT least(n, 3), count(*), sum(n) FROM {_EXPOSURES} GROUP BY 1",
+    "rows in buckets that a slice may miss": f"SELECT least(n, 40), sum(n) FROM {_EXPOSURES} "
+    "WHERE n < 40 GROUP BY 1",
     "new users of each day": f"SELECT ts::DATE, count(*) FROM ({_FIRST}) GROUP BY 1",
     "rows for each session": f"SELECT count(*) / {_SESSIONS} FROM {_GAPS}",
     "rows past a daily cap": "SELECT count(*), sum(price) FROM (FROM events QUALIFY "
@@ -57,4 +96,6 @@ _QUERIES = {
     "JOIN (FROM events WHERE team = 2) b USING (user_id)",
 }
 
-JOURNEYS = USERS_SUITE._replace(cases=[Case(*each, modes=(WHOLE,)) for each in _QUERIES.items()])
+JOURNEYS = USERS_SUITE._replace(
+    write=_write, cases=[Case(*each, modes=(WHOLE,)) for each in _QUERIES.items()]
+)

@@ -78,7 +78,8 @@ class SlicedRehearsal:
             return self._counted[wanted]
         tree, period, shards = self._tree, self.slices.outer.period, self._dealt.shards
         if wanted.core and period is not None:
-            tree, rows = edge_totals(tree, period, wanted.core) or tree, pa.concat_tables(shards)
+            tree = edge_totals(tree, period, wanted.core, self.plan.time_zone) or tree
+            rows = pa.concat_tables(shards)
         else:
             own = self.slices.slice_of("events", wanted.ranges, wanted.has_heavy)
             numbers = own.shards(self._dealt.catalog.sharding)

@@ -155,6 +155,8 @@ class Project(Rel):
 @dataclass(eq=False)
 class Filter(Rel):
     conditions: list[Expr]
+    is_narrow: bool = False
+    """Whether it is known to keep few rows, whatever its conditions look like."""
 
     @property
     def reads(self) -> list[Expr]:

@@ -133,7 +133,7 @@ def _run_edges(
 ) -> Execution | None:
     """`whole` has the exact answer's scans. A replay has none, and reads files at any cost."""
     scans = _scans(job, prepared if whole else prepared._replace(sharded={}), tables)
-    if whole and not are_edges_cheap(scans, whole):
+    if whole and not are_edges_cheap(prepared.graph, scans, whole):
         then(None)
         return None
     return FragmentExecution(host.dispatcher, prepared.graph, scans, job.lookups, most, then)

@@ -5,7 +5,9 @@ shard for each batch of each range. The estimator of shards then serves as it is
 """
 
 from collections.abc import Iterable
+from contextlib import suppress
 from functools import partial
+from math import prod
 from typing import NamedTuple
 
 import numpy as np
@@ -14,21 +16,27 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from foresum.engine import Engine
+from foresum.estimate.formulas import Evaluator
+from foresum.estimate.reach import Design
 from foresum.estimate.shards.digests import totals_digest
 from foresum.estimate.shards.estimator import ShardEstimator
-from foresum.estimate.tally import Scanned, floats
+from foresum.estimate.tally import Scanned, Tally, floats
 from foresum.fold import empty
 from foresum.model.codec import ChunkSet
+from foresum.model.errors import QueryError
 from foresum.model.job import Request
 from foresum.model.snapshot import Answer, Run
 from foresum.model.synopses.shards import Extent, Facts, Sharding, Shards, Span, tabulate
 from foresum.model.table import Chunk, Column, Layout, Table
 from foresum.model.units import units_of
+from foresum.plan.expressions import Expr, escaped, listed
 from foresum.plan.slicing import BATCH_BITS, Core, Outer
+from foresum.sql import key_values
 
 BATCHES = 1 << BATCH_BITS
 SMALL_PERIOD = 0.5
 """A period at either end of a series is an edge if it has under this share of the usual rows."""
+MOST_COMBINATIONS = 1_000_000
 
 
 class Totals(NamedTuple):
@@ -78,6 +86,7 @@ def estimate_slices(
     core = _core_of(pa.concat_tables(each.rows for each in named if not each.has_heavy), period)
     if not (core and core.fits(outer.plan.keys[period].type)):
         return found
+    core = core if outer.has_last_edge else Core(core.first, None)
     # This trial takes the edges for empty, so it must not be shown.
     trial = estimate([*named, Totals(ChunkSet(), named[0].rows[:0], core=core)])
     is_cheaper = not found.more or found.more > 2 * trial.more + sum(len(x.ranges) for x in slices)
@@ -115,31 +124,61 @@ def _estimate(
     digests, first = [], ChunkSet()
     for ranges, rows, has_heavy, _ in (each for each in slices if each is not edges):
         if edges and edges.core and period is not None:
-            low, high, times = *edges.core, _periods(rows, period)
-            rows = rows.filter(pc.and_(pc.greater_equal(times, low), pc.less_equal(times, high)))
+            rows = rows.filter(_are_in(edges.core, _periods(rows, period)))
         first |= ChunkSet(_shards(ranges, range(BATCHES)) if has_heavy else ())
         for batch in range(BATCHES):
             groups = rows.filter(pc.equal(rows["_batch"], batch))
             digests.append(Run(units_of(_shards(ranges, [batch])), totals_digest(plan, groups)))
     if edges and edges.core and period is not None:
-        key = plan.keys[period]
-        start, end = edges.core.bounds(key.type)
-        tests = plan.filter, f"({key.sql} >= {start.sql})", f"({key.sql} <= {end.sql})"
-        plan = replace(plan, filter=" AND ".join(filter(None, tests)))
-    if plan.is_series and outer.groups_sql:
-        seen = pa.concat_tables(each.rows for each in slices)
-        sql = f"SELECT count(*) = ({outer.groups_sql}) FROM (SELECT DISTINCT k0 FROM seen)"
-        if engine.query(sql, seen=seen)[0][0].as_py():  # no row of the series is missing
-            plan, request = replace(plan, is_series=False), replace(request, headline="all")
+        key = Expr(escaped(plan.keys[period].sql), plan.keys[period].type)
+        tests = [test.sql for test in edges.core.tests(key)]
+        if edges.core.last is None and ends[f"g{period}"].has_nulls:
+            tests = [f"({test} OR ({key.sql} IS NULL))" for test in tests]
+        plan = replace(plan, filter=" AND ".join(filter(None, [plan.filter, *tests])))
     estimator = _Estimator(engine, plan, request, table, None, {}, catalog, table.everything)
     estimator.edges = edges.rows.drop_columns("_batch") if edges else None
+    estimator.has_all_groups = _has_all_groups(engine, outer, table, slices)
     estimate, forecast = estimator.estimate(empty(engine, outer.plan), digests, first, unread)
     return Outlook(estimate.answer, -(-forecast.shards // BATCHES))
 
 
+def _are_in(core: Core, times: pa.ChunkedArray) -> pa.ChunkedArray:
+    is_later = pc.greater_equal(times, core.first)
+    if core.last is None:
+        return is_later.fill_null(True)
+    return pc.and_(is_later, pc.less_equal(times, core.last))
+
+
+def _has_all_groups(engine: Engine, outer: Outer, table: Table, slices: list[Totals]) -> bool:
+    """Whether the query's own form shows that the slices have missed no group."""
+    tables = {"seen": pa.concat_tables(each.rows for each in slices)}
+    sql = f"SELECT count(*) = ({outer.groups_sql}) FROM (SELECT DISTINCT k0 FROM seen)"
+    if grid := outer.grid:
+        where = " AND ".join(x for each in grid.origins.values() for x in each.conditions)
+        plan = replace(outer.plan, keys=grid.parts, filter=where or None)
+        parts = key_values(engine, plan, table.layout, table.summaries, np.ones(1, np.bool_))
+        lists = [each.values.unique() for each in parts if each and not each.is_unknown.any()]
+        if len(lists) < len(parts) or prod(map(len, lists)) > MOST_COMBINATIONS:
+            return False
+        tables |= {name: pa.table({name: x}) for name, x in zip(grid.origins, lists, strict=True)}
+        keys = [Expr(f"k{i}", key.type) for i, key in enumerate(outer.plan.keys)]
+        edges = (x.core.lacks(keys[outer.period or 0]).sql for x in slices if x.core)
+        possible = f"FROM ({grid.sql}) WHERE {next(edges, 'false')} IS NOT true"
+        sql = f"SELECT NOT EXISTS ({possible} EXCEPT SELECT {listed(keys)} FROM seen)"
+    elif not outer.groups_sql:
+        return False
+    with suppress(QueryError):  # a key may fail on values that no row has together
+        return bool(engine.query(sql, **tables)[0][0].as_py())
+    return False
+
+
 class _Estimator(ShardEstimator):
+    has_all_groups = False
     edges: pa.Table | None = None
     """These groups have been counted in full, and the plan's filter keeps the sample from them."""
+
+    def screen(self, tally: Tally, design: Design, is_shortlisted: bool) -> Evaluator:
+        return super().screen(tally, design, is_shortlisted or self.has_all_groups)
 
     def _exact_part(self, run: Run) -> Scanned:
         none = super()._exact_part(run)

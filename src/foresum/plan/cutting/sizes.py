@@ -74,7 +74,8 @@ class Sizes:
             most = self._count(rel, [each.most for each in below])
             likely = self._count(rel, [each.likely for each in below])
             if isinstance(rel, Filter):
-                likely *= math.prod(map(self._kept_by, rel.conditions))
+                kept = math.prod(map(self._kept_by, rel.conditions))
+                likely *= _KEPT["="] if rel.is_narrow else kept
             if isinstance(rel, Join) and rel.kind in ("INNER", "SEMI"):
                 likely = most * math.prod(each.likely / max(each.most, 1) for each in below)
                 likely /= 1 + any(pair.operator not in EQUALITIES for pair in rel.pairs)

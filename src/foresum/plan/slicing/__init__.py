@@ -4,8 +4,9 @@ If every join, window and inner aggregation of a query has one key in common, th
 the outer aggregation on its own. A range of the key's hash is then a sample. `locality` finds that
 key and the most that one key can add, with the help of `amounts`. `totals` rewrites the query to
 give totals by batch of keys, and describes the outer aggregation as a `Plan` for the estimator.
-`series` finds which groups there can be, and `fragments` cuts the totals for the workers.
-`absence` finds the groups in which an aggregate is empty, and `edges` counts a series' small ends.
+`series` and `grids` find which groups there can be, and `fragments` cuts the totals for workers.
+`absence` and `histograms` find what a group's keys prove of its aggregates, and `edges` counts a
+series' small ends.
 """
 
 from foresum.plan.slicing.amounts import Amount

@@ -1,23 +1,32 @@
 """Finds the groups in which an aggregate can have no rows, which no sample could show."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import reduce
+from typing import TypeVar
 
 from foresum.plan.expressions import Call, Expr, columns_in, compared, constant
 from foresum.plan.slicing.amounts import is_null
-from foresum.plan.tree import Aggregate, Filter, Project, Sort
+from foresum.plan.tree import Aggregate, Filter, Project, Rel, Sort
+
+T = TypeVar("T", Expr, Call)
 
 _STRICT = ("+", "-", "*", "/", "cast")
 """These give null for any operand that is null."""
 
 
-def empty_where(rel: Aggregate, call: Call) -> Expr | None:
-    """Gives a condition on the aggregation's keys, under which the call has no rows to count."""
-    (below,), keys = rel.inputs, list(rel.keys)
+def beneath(rel: Aggregate, values: Iterable[T]) -> tuple[Rel, list[T]]:
+    """Gives the operator that makes the aggregation's rows, and the values by its columns."""
+    (below,), found = rel.inputs, list(values)
     while isinstance(below, Project | Filter | Sort):
         if isinstance(below, Project):
-            call, keys = call.given(below.items), [x.given(below.items) for x in keys]
+            found = [x.given(below.items) for x in found]
         below = below.inputs[0]
+    return below, found
+
+
+def empty_where(rel: Aggregate, call: Call) -> Expr | None:
+    """Gives a condition on the aggregation's keys, under which the call has no rows to count."""
+    (below, keys), (_, (call,)) = beneath(rel, rel.keys), beneath(rel, [call])
     calls = below.calls if isinstance(below, Aggregate) else {}
     names = {x: key for x, key in zip(keys, rel.keys, strict=True) if columns_in([x])}
 

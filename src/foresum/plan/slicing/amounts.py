@@ -43,6 +43,10 @@ def is_null(x: Expr) -> bool:
     return x.name == "constant" and x.sql.startswith(("NULL", "CAST(NULL "))
 
 
+def _is_fixed(x: Expr) -> bool:
+    return x.name == "constant" and not is_null(x)
+
+
 def branches(args: Sequence[T]) -> list[T]:
     """Gives the results among the arguments of a CASE."""
     return [*args[1::2], *args[len(args) // 2 * 2 :]]
@@ -70,7 +74,8 @@ def amount_of_call(call: Call, columns: Mapping[Expr, Amount], rows: float) -> A
     """Bounds an aggregate over disjoint parts of one key's rows, or a window's call over them."""
     args, found = [amount_of(arg, columns, rows) for arg in call.args], Amount()
     if call.name in _COUNTS:
-        found = Amount(0.0, rows, rows)
+        has_a_row = call.name == "count_star" and not (call.filter or call.frame)
+        found = Amount(float(has_a_row), rows, rows)
     elif call.name == "sum":
         low, high, mass = args[0]
         found = Amount(0.0 if low >= 0 else -mass, 0.0 if high <= 0 else mass, mass)
@@ -101,7 +106,12 @@ def _computed(x: Expr, args: list[Amount]) -> Amount:
             return Amount(min(corners), max(corners), mass)
         case "/", [a, b] if b.low > 0 and b.high < inf:
             return _computed(Expr("", "", name="*"), [a, Amount(1 / b.high, 1 / b.low)])
-        case "coalesce" | "least" | "greatest", [_, *_]:
+        case "least" | "greatest" as name, [_, *_]:  # any other argument may be null
+            ends = [either(args), *(a for a, y in zip(args, x.args, strict=True) if _is_fixed(y))]
+            if name == "least":
+                return ends[0]._replace(high=min(each.high for each in ends))
+            return ends[0]._replace(low=max(each.low for each in ends))
+        case "coalesce", [_, *_]:
             return either(args)
         case "case", [_, *_]:
             return either(branches(args))

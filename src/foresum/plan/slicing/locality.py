@@ -33,6 +33,8 @@ from foresum.plan.tree import (
     adding,
 )
 
+_WITHIN_A_DAY = ("'day'", "'hour'", "'minute'")
+
 
 class NoSlice(Exception):
     """The query has no early answer. The message says why, as a clause."""
@@ -58,6 +60,8 @@ class KeyFacts(NamedTuple):
     amounts: Mapping[str, Amount] = {}
     has_nulls: bool = True
     """Whether any row's key may be null."""
+    daily: Mapping[str, float] = {}
+    """By column of times, the most rows that one key has in a day."""
 
 
 Ask = Callable[[str], float]
@@ -82,6 +86,8 @@ class Local:
     """These columns are the key or else null, as that of an outer join's padded side is."""
     numbers: Mapping[Expr, frozenset[Expr]] = field(default_factory=dict)
     """Each of these columns numbers the rows of a key that agree in some other columns."""
+    daily: Mapping[Expr, float] = field(default_factory=dict)
+    """By column of times or dates, the most rows that one key has in a day, or with a null."""
 
     def is_key(self, x: Expr) -> bool:
         is_widened = x.form.startswith("CAST({}") and {x.type, x.args[0].type} <= INTEGERS
@@ -97,7 +103,16 @@ class Local:
 
     def rows_by(self, columns: Iterable[Expr]) -> float:
         """Gives the most rows of one key that agree in these columns."""
-        return 1.0 if self.grain is not None and self.grain <= {*columns} else self.rows
+        known = set(columns)
+        if self.grain is not None and self.grain <= known:
+            return 1.0
+        return min([self.rows, *map(self.rows_a_day, known)])
+
+    def rows_a_day(self, x: Expr) -> float:
+        is_day = x.name == "cast" and x.type == "DATE"
+        if is_day or (x.name == "date_trunc" and x.args[0].sql in _WITHIN_A_DAY):
+            return self.rows_a_day(x.args[-1])
+        return self.daily.get(x, inf)
 
 
 class Localizer:
@@ -156,9 +171,9 @@ class Localizer:
             if names.keys() >= {number, *within}
         }
         masked = frozenset(column for column, x in items.items() if below.is_key_or_null(x))
-        return Local(
-            Project([below.rel], items), key, aliases, below.rows, amounts, grain, masked, numbers
-        )
+        daily = {column: n for column, x in items.items() if (n := below.rows_a_day(x)) < inf}
+        rel = Project([below.rel], items)
+        return Local(rel, key, aliases, below.rows, amounts, grain, masked, numbers, daily)
 
     def _scan(self, scan: Scan) -> Local:
         facts = self._facts[scan.table]
@@ -166,7 +181,8 @@ class Localizer:
         if not keys:
             raise WrongKey(f"the query does not go by {scan.table}.{facts.column}")
         amounts = {c: facts.amounts.get(name, Amount()) for c, name in scan.names.items()}
-        return Local(scan, keys[0], frozenset(keys), facts.rows, amounts)
+        daily = {c: facts.daily[name] for c, name in scan.names.items() if name in facts.daily}
+        return Local(scan, keys[0], frozenset(keys), facts.rows, amounts, daily=daily)
 
     def _join(self, join: Join) -> Local:
         if not all(map(self.is_large, join.inputs)):
@@ -206,7 +222,9 @@ class Localizer:
             grain = None if grain is None or right.grain is None else grain | right.grain
         aliases = left.aliases | right.aliases if join.kind == "INNER" else left.aliases
         rows = min(left.rows * matches, right.rows * copies if join.kind == "INNER" else inf)
-        return Local(rel, left.key, aliases, rows, amounts, grain, masked)
+        daily = {column: n * matches for column, n in left.daily.items()}
+        daily |= {column: n * copies for column, n in right.daily.items() if join.kind == "INNER"}
+        return Local(rel, left.key, aliases, rows, amounts, grain, masked, daily=daily)
 
     def _lookup(self, join: Join) -> Local:
         """Every slice has the whole of the small side, whose own rows must not be kept."""

@@ -24,7 +24,7 @@ from foresum.plan.tree import (
     Values,
 )
 
-_PADDED = {"LEFT": [1], "SINGLE": [1], "RIGHT": [0], "FULL": [0, 1]}
+PADDED = {"LEFT": [1], "SINGLE": [1], "RIGHT": [0], "FULL": [0, 1]}
 
 
 class Origin(NamedTuple):
@@ -61,7 +61,7 @@ class Tracer:
                 case Filter(inputs=[Scan()]):
                     self._conditions += rel.conditions
                 case Join():
-                    self._padded.update(*(rel.inputs[n].columns for n in _PADDED.get(rel.kind, ())))
+                    self._padded.update(*(rel.inputs[n].columns for n in PADDED.get(rel.kind, ())))
 
     def origin_of(self, key: Expr, name: str) -> Origin | None:
         """Its SQL calls the column `t."name"`."""

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import replace
+from itertools import product
 from math import inf, isnan
 from typing import NamedTuple
 
@@ -24,6 +25,8 @@ from foresum.plan.expressions import (
 from foresum.plan.slicing.absence import empty_where
 from foresum.plan.slicing.amounts import Amount
 from foresum.plan.slicing.edges import UNITS, Core, edge_totals
+from foresum.plan.slicing.grids import Grid, grid_of
+from foresum.plan.slicing.histograms import most_buckets, summed_by
 from foresum.plan.slicing.locality import Ask, KeyFacts, Local, Localizer, NoSlice, Unbounded
 from foresum.plan.slicing.series import Origin, Tracer, is_series
 from foresum.plan.tree import (
@@ -44,6 +47,7 @@ BATCH_BITS = 4
 MOST_CELLS = 60_000
 """The totals have no more rows × columns, so that they come in one message."""
 _ONE = constant("CAST(1 AS DOUBLE)", "DOUBLE")
+_ROWS = Call("count_star", (), "BIGINT")
 
 
 class Outer(NamedTuple):
@@ -66,8 +70,17 @@ class Outer(NamedTuple):
     """A series has a further column for each key whose values the summaries can list."""
     groups_sql: str
     """Or it may have this query, which gives the most groups that there can be."""
+    grid: Grid | None = None
+    """Or this may list them."""
     period: int | None = None
-    """The place of a series' key whose first and last values `edge_totals` can count."""
+    """The place of a series' key whose first values `edge_totals` can count."""
+    has_last_edge: bool = False
+    """Whether it can count the last values too."""
+
+    @property
+    def knows_groups(self) -> bool:
+        """Whether a slice may be able to show that it has missed no group."""
+        return bool(len(self.origins) == len(self.plan.keys) or self.groups_sql or self.grid)
 
 
 class _Measure(NamedTuple):
@@ -141,6 +154,8 @@ def slice_tree(
     )
     tracer = Tracer(tree, facts)
     groups_sql = tracer.count_of(arms[0].keys) if has_series else ""
+    if reader.most_groups:
+        groups_sql = f"SELECT {reader.most_groups}"
     if reader.is_list:
         has_series, groups_sql = True, f"SELECT {len(arms)}"
     origins = {n: own for n, x in keys.items() if has_series and (own := tracer.origin_of(x, n))}
@@ -167,9 +182,13 @@ def slice_tree(
     totals, most = _totals(replace(tree, ctes=ctes), arms, is_distinct)
     names = [column.name for column in totals.columns]
     outer = Outer(names, most, plan, amounts, key_rows, counts_keys, origins, groups_sql)
+    if has_series and not outer.knows_groups:
+        outer = outer._replace(grid=grid_of(tracer, arms[0].rows.rel, arms[0].keys))
     times = (i for i, (name, x) in enumerate(keys.items()) if name in origins and x.type in UNITS)
-    periods = (i for i in times if edge_totals(totals, i, Core(0, 0)))
-    return totals, outer._replace(period=next(periods, None))
+    for last, period in product((0, None), times):
+        if edge_totals(totals, period, Core(0, last), time_zone):
+            return totals, outer._replace(period=period, has_last_edge=last is not None)
+    return totals, outer
 
 
 class _Reader:
@@ -183,6 +202,8 @@ class _Reader:
         self.cut: Limit | None = None
         self.has_windows = self.is_list = False
         """A *list* has a row for each arm, as a funnel's steps do under UNION ALL."""
+        self.most_groups = 0
+        """A histogram has no more. It is 0 for any other query."""
 
     def is_measure(self, x: Expr) -> bool:
         return any(part.name == "aggregate" for part in x.walk())
@@ -255,15 +276,20 @@ class _Reader:
 
     def _aggregate(self, rel: Aggregate) -> dict[Expr, Expr]:
         rows, first = self._localizer.of(rel.inputs[0]), sum(len(a.measures) for a in self.arms)
-        measures = {
-            i: _measure(call, rows, rel.keys) for i, call in enumerate(rel.calls.values(), first)
-        }
+        calls, summed = list(rel.calls.values()), {c: summed_by(rel, c) for c in rel.calls.values()}
+        calls += [_ROWS] * (any(summed.values()) and _ROWS not in calls)
+        measures = {i: _measure(call, rows, rel.keys) for i, call in enumerate(calls, first)}
         if any(map(rows.is_key_or_null, rel.keys)):
             raise NoSlice("it has a group for each key")
         self.arms.append(_Arm(rows, rel.keys, measures))
+        self.most_groups = most_buckets(rel, rows.amount(rel.keys[0])) if rel.keys else 0
         values = {key: Expr(f"k{i}", key.type) for i, key in enumerate(rel.keys)}
         for i, (column, call) in enumerate(rel.calls.items(), first):
             value = Expr(f"a{i}", column.type, name="aggregate")
+            if buckets := summed[call]:
+                count = Expr(f"a{first + calls.index(_ROWS)}", _ROWS.type, name="aggregate")
+                parts = buckets.is_inner.given(values), values[buckets.key], count, value
+                value = Expr("(CASE WHEN {} THEN ({} * {}) ELSE {} END)", value.type, parts, "CASE")
             if call.name != "count_if" and (is_empty := empty_where(rel, call)):
                 none = "0" if call.name.startswith("count") else "NULL"
                 form = f"(CASE WHEN {{}} THEN {none} ELSE {{}} END)"
@@ -314,7 +340,7 @@ def _totals(tree: Tree, arms: list[_Arm], counts_keys: bool) -> tuple[Tree, int]
     same = dict(zip(values[0][::-1], columns[::-1], strict=True))  # so equal calls are made once
     arguments = (columns if arms[1:] else [same[x] for x in values[0]])[-len(measures) :]
     every = Call("count", (key,), "BIGINT", is_distinct=True)
-    calls = {"_rows": every if counts_keys else Call("count_star", (), "BIGINT")}
+    calls = {"_rows": every if counts_keys else _ROWS}
     for (i, measure), x in zip(measures.items(), arguments, strict=True):
         calls[f"a{i}"] = count = Call("count", (x,), "BIGINT", is_distinct=measure.is_distinct)
         if measure.function != "count":

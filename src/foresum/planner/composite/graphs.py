@@ -135,7 +135,8 @@ def prepare_edges(
     tree, own = _bound(job, by_name, lookups), {name: each[1:] for name, each in by_name.items()}
     engine.use_time_zone(zone)
     totals, plan = plan_slices(tree, own, job.request, engine, lookups)
-    edges = None if plan.outer.period is None else edge_totals(totals, plan.outer.period, core)
+    assert plan.outer.period is not None
+    edges = edge_totals(totals, plan.outer.period, core, zone)
     assert edges
     scans, sharded = _scans(engine, graph := cut(edges, zone), by_name, floors)
     return PreparedGraph(graph, scans, {}, Outline([], [], pa.table({})), sharded)

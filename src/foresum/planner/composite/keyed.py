@@ -8,26 +8,31 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from foresum.estimate.gamma import Floats
+from foresum.estimate.shards.reach import by_bucket
 from foresum.estimate.shards.slices import Ends
 from foresum.model.codec import ChunkSet
 from foresum.model.fragments import TableRead
 from foresum.model.messages.exchange import ShardRows
 from foresum.model.plan import Plan
 from foresum.model.sql.types import INTEGERS, is_moment
-from foresum.model.synopses.shards import Facts, heavy_list, marks_in
+from foresum.model.synopses.shards import Facts, Shards, heavy_list, marks_in
 from foresum.model.synopses.slices import HEAVY_SHARE, KeySlice
 from foresum.model.synopses.synopsis import Synopsis
-from foresum.model.table import Table
+from foresum.model.table import Column, Table
 from foresum.plan.slicing import (
     Amount,
     KeyFacts,
 )
 from foresum.sql.pruning.summary import Summaries
+from foresum.synopses.shards import peaks
 from foresum.synopses.shards.access import SHARDS
 from foresum.synopses.shards.census import largest_key
 
 LEAST_SHARDS = 16
 """Fewer whole shards are too coarse to be sampled."""
+DAYS_MET = {"TIMESTAMP": 1, "TIMESTAMP WITH TIME ZONE": 3}
+"""By type, a day in any zone lies within so many days of UTC."""
+MOST_DAYS = 4000
 
 
 class KeyedTable:
@@ -119,7 +124,27 @@ class KeyedTable:
             amounts[name] = ends._replace(mass=min(x + ends.in_rows(n).mass for x, n in outside))
         rows = most("key_rows") + rows_outside(shards.chunks if shards else none)
         rows = min(rows, largest.key_rows + rows_outside(counted)) if counted else rows
-        return KeyFacts(self.key, max(rows, 1.0), amounts, known.has_nulls(self.key))
+        daily = {
+            name: _rows_a_day(shards, known, name) + rows_outside(shards.chunks)
+            for name, kind in known.types.items()
+            if shards and kind in DAYS_MET
+        }
+        return KeyFacts(self.key, max(rows, 1.0), amounts, known.has_nulls(self.key), daily)
+
+
+def _rows_a_day(shards: Shards, known: Summaries, name: str) -> float:
+    """Gives the most rows that a light key has in one day of the column, from its hours' peaks."""
+    kind, seconds = known.types[name], known.seconds(name)
+    own = (span.peaks for span in shards.spans if Column(name, kind) in span.columns)
+    tables = [each for each in own if each is not None]
+    first, last = seconds.low.min(initial=inf) // 86_400, seconds.high.max(initial=-inf) // 86_400
+    if len(tables) < len(shards.spans) or not 0 <= last - first < MOST_DAYS:
+        return inf
+    hours = np.arange(int(first - 1) * 24, int(last + 2) * 24) * 3_600_000_000
+    times = pa.chunked_array([pa.array(hours, pa.timestamp("us")), pa.nulls(1, pa.timestamp("us"))])
+    hourly = by_bucket(tables, name, peaks.ROWS)[peaks.buckets_of(times)]
+    days = np.convolve(hourly[:-1].reshape(-1, 24).sum(axis=1), np.ones(DAYS_MET[kind]))
+    return float(max(days.max(), hourly[-1], 1))
 
 
 def heavy_lists(tables: list[KeyedTable]) -> Iterator[bytes]:

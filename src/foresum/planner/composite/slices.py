@@ -22,6 +22,7 @@ from foresum.estimate.shards.slices import Outlook, Totals, estimate_slices
 from foresum.estimate.terms import aggregates_in
 from foresum.model.codec import ChunkSet, decode
 from foresum.model.errors import QueryError
+from foresum.model.fragments import FragmentGraph
 from foresum.model.job import Request
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer
@@ -52,6 +53,8 @@ SPARE = 1.75
 all the ranges that are left if it is forecast to need up to so many times as many."""
 MOST_EDGES = 1 / 3
 """A series' edges are counted only if the chunks that may hold them have this share of the rows."""
+SIFTING = 1 / 3
+"""A row costs this share of the usual if it is read only to be tested against a few keys."""
 
 
 class Slice(Struct, frozen=True):
@@ -100,12 +103,17 @@ def _fit(edges: list[Slice], plan: SlicePlan) -> bool:
     if not edges or (period := plan.outer.period) is None:
         return not edges
     core, kind = edges[0].core, plan.outer.plan.keys[period].type
-    return bool(core and core.fits(kind) and edges == [Slice(ChunkSet(), core=core)])
+    is_own = core and core.fits(kind) and (core.last is not None) == plan.outer.has_last_edge
+    return bool(is_own and edges == [Slice(ChunkSet(), core=core)])
 
 
-def are_edges_cheap(edges: Mapping[int, TableScan], whole: Mapping[int, TableScan]) -> bool:
-    few, every = (sum(c.size for s in scans.values() for c in s.chunks) for scans in (edges, whole))
-    return few <= MOST_EDGES * every
+def are_edges_cheap(
+    graph: FragmentGraph, edges: Mapping[int, TableScan], whole: Mapping[int, TableScan]
+) -> bool:
+    """`edges` has the scans of that graph, and `whole` those of the exact answer."""
+    costs = {id: SIFTING if graph.fragments[id].output.filter else 1 for id in edges}
+    few = sum(costs[id] * chunk.size for id, scan in edges.items() for chunk in scan.chunks)
+    return few <= MOST_EDGES * sum(chunk.size for scan in whole.values() for chunk in scan.chunks)
 
 
 def is_worth_slicing(dispatcher: Dispatcher, scans: Mapping[int, TableScan]) -> bool:

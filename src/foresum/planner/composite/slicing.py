@@ -83,7 +83,7 @@ class SlicePlan(NamedTuple):
     thin: dict[int, list[ShardRows]]
     """By fragment, the thin shards that can serve its scan."""
     ends: dict[str, Ends]
-    """For each of `outer.origins`."""
+    """For each of `outer.origins`, and of its grid's."""
     tiers: tuple[int, ...] = ()
     """The ranges below the first of these numbers cost least to read, and so on. Those from the
     last one up would cost too much."""
@@ -182,10 +182,11 @@ def _plan(
         first = swollen(largest, int(MOST_FIRST * (1 << bits)))
     facts = {name: each.facts(bits, heavy, first) for name, each in keyed.items()}
     totals, outer = slice_tree(tree, facts, zone := request.time_zone, ask)
-    ends = {name: keyed[each.table].ends(each.column) for name, each in outer.origins.items()}
+    origins = outer.origins | (outer.grid.origins if outer.grid else {})
+    ends = {name: keyed[each.table].ends(each.column) for name, each in origins.items()}
     if isinstance(request.headline, int):
         outer = outer._replace(plan=replace(outer.plan, is_series=False))
-    elif outer.plan.is_series and len(ends) < len(outer.plan.keys) and not outer.groups_sql:
+    elif outer.plan.is_series and not outer.knows_groups:
         raise NoSlice("nothing tells which rows the series can have, and a slice may miss one")
     has_heavy = heavy or first or any(each.known.has_nulls(each.key) for each in keyed.values())
     needs_heavy = bool(has_heavy) and not outer.counts_keys

@@ -62,27 +62,35 @@ class HeldShards:
         wanted = read.slice
         is_cut = wanted and not all(wanted.has_all_of(read.sharding, n) for n in read.shards)
         slicer = slices.Slicer(wanted) if wanted and is_cut else None
+        homes = set(wanted.homes(read.sharding) if wanted and read.kind == "light" else read.shards)
 
         def rows() -> Iterator[pa.RecordBatch]:
             try:
                 for number in read.shards:
                     if not read.chunks <= (own := shelf.shard(number).select(read.spans)).chunks:
                         raise segments.Lacking(number)
-                    source = Source(shelf, [own], read.chunks, columns, self.meter)
-                    yield from map(kept, decoding.marked(source, conditions, key))
+                    if number in homes:
+                        source = Source(shelf, [own], read.chunks, columns, self.meter)
+                        yield from map(kept, decoding.marked(source, conditions, key))
             except (segments.Damaged, segments.Lacking) as error:
                 if isinstance(error, segments.Damaged):
                     error.path.unlink(missing_ok=True)  # so that it is made again
                 raise PiecesMissing(f"shard {number} is absent or damaged", [PREFIX]) from error
 
         def kept(batch: pa.RecordBatch) -> pa.RecordBatch:
+            if read.kind == "spread":  # so the slicer has few keys to hash
+                batch = _with_lean_texts(batch.filter(batch[SPREAD]))
             batch = slicer(batch) if slicer else batch
-            if read.kind != "all":
-                batch = batch.filter(pc.xor(batch[SPREAD], read.kind == "light"))
-            return pa.RecordBatch.from_arrays(list(map(_lean, batch.columns)), schema=batch.schema)
+            if read.kind == "light":
+                batch = batch.filter(pc.invert(batch[SPREAD]))
+            return _with_lean_texts(batch)
 
         schema = decoding.marked_schema(Source(shelf, [], read.chunks, columns, self.meter))
         return Batches(schema, read.rows * len(read.shards), rows)
+
+
+def _with_lean_texts(batch: pa.RecordBatch) -> pa.RecordBatch:
+    return pa.RecordBatch.from_arrays(list(map(_lean, batch.columns)), schema=batch.schema)
 
 
 def _lean(values: pa.Array) -> pa.Array:

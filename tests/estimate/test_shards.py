@@ -189,8 +189,9 @@ def test_a_long_list_of_ids_does_not_hold_up_the_planner(bench, end):
     assert prospect_of(bench, f"WHERE site_id IN ({ids}, {end})").rows > 0
 
 
-def test_bounds_of_joins_and_windows_hold(folder):
-    bench = Bench("journeys", folder)
+def test_bounds_of_joins_and_windows_hold(tmp_path):
+    SUITES["journeys"].write(tmp_path)
+    bench = Bench("journeys", tmp_path)
     trials = [bench.trial_of_waves(case, "slices", seed) for seed, case in enumerate(bench.cases)]
     assert sum(trial.ready is not None for trial in trials) > 9
     assert not misses_too_often([trial.first for trial in trials if trial.first])

@@ -38,7 +38,7 @@ _USERS = "(SELECT user_id, count(*) AS n, sum(value) AS spent FROM events GROUP 
 _TEAMS = "(SELECT DISTINCT team, user_id FROM events WHERE team < 4)"
 _COHORTS = (
     "SELECT first::DATE AS cohort, seen::DATE - cohort AS age, count(DISTINCT user_id) FROM events "
-    "JOIN (SELECT user_id, min(seen) AS first FROM events GROUP BY 1) USING (user_id) "
+    "JOIN (SELECT user_id, min(seen) AS first FROM events GROUP BY 1, kind) USING (user_id) "
     "WHERE {} GROUP BY ALL"
 ).format
 _EXPOSURES = "(SELECT count(*) AS n FROM events GROUP BY user_id, team)"

@@ -53,8 +53,8 @@ SPARE = 1.75
 all the ranges that are left if it is forecast to need up to so many times as many."""
 MOST_EDGES = 1 / 3
 """A series' edges are counted only if the chunks that may hold them have this share of the rows."""
-SIFTING = 1 / 3
-"""A row costs this share of the usual if it is read only to be tested against a few keys."""
+MOST_SIFTED = 2 / 3
+"""The share may be this with the rows that are read only to be tested against a few keys."""
 
 
 class Slice(Struct, frozen=True):
@@ -111,9 +111,10 @@ def are_edges_cheap(
     graph: FragmentGraph, edges: Mapping[int, TableScan], whole: Mapping[int, TableScan]
 ) -> bool:
     """`edges` has the scans of that graph, and `whole` those of the exact answer."""
-    costs = {id: SIFTING if graph.fragments[id].output.filter else 1 for id in edges}
-    few = sum(costs[id] * chunk.size for id, scan in edges.items() for chunk in scan.chunks)
-    return few <= MOST_EDGES * sum(chunk.size for scan in whole.values() for chunk in scan.chunks)
+    sizes = {id: sum(chunk.size for chunk in scan.chunks) for id, scan in edges.items()}
+    every = sum(chunk.size for scan in whole.values() for chunk in scan.chunks)
+    joined = sum(size for id, size in sizes.items() if not graph.fragments[id].output.filter)
+    return joined <= MOST_EDGES * every and sum(sizes.values()) <= MOST_SIFTED * every
 
 
 def is_worth_slicing(dispatcher: Dispatcher, scans: Mapping[int, TableScan]) -> bool:

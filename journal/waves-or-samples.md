@@ -94,3 +94,18 @@ and four throttled workers of a busy machine. Times are seconds, from one of tho
 
 A remainder now has as many even groups as its divisor, and a condition has two. A lookup's column has the shares that it has in the lookup's first 500 rows. The first two queries
 are ready from the samples again. To try the samples for every unknown key was not built: most such keys are the buckets of a histogram, whose small groups would pay for a round in vain.
+
+## A late wave
+
+The rows of the users in a segment had still lost something. In 0.3.0 each counted chunk narrowed the samples' bounds, so such a job became ready during its sweep. A shard
+narrows nothing in the row samples, and a job that needed over half of its shards was never estimated again.
+
+To let the row samples estimate only the unread shards would need the key's hash in every sample, and was not built. To raise the half would hold back the shards of every
+hopeless job. So a slow job in no crowd now asks for digests of three quarters of its shards, and releases the rest at once. These are three runs each, in turn, with 56 chunks of
+600,000 rows on four throttled workers of a busy machine.
+
+| Asked | 0.3.0: ready over exact | Now |
+| --- | --- | --- |
+| ±2% | Never early | Never early |
+| ±2.5% | Never early | 0.72, 0.77, 0.80 |
+| ±3% | 0.84, 0.86, 0.81 | 0.69, 0.81, 0.82 |

@@ -172,7 +172,7 @@ REUSE = Shortcut(
     | features("Loan.", "takers givers")
     | features("Job.", "origins")
     | features("Pin.", "table synopsis lineage follows")
-    | features("Guard.", "id owner private era never_shared is_traced shows")
+    | features("Guard.", "id owner private era never_shared is_traced shows renames")
     | features("Seen.", "table guard columns")
     | features("Request.", "sql params time_zone seed reuse stop_when_ready allow_stale")
     | features("Request.", "error confidence targets headline simultaneous")

@@ -1,5 +1,7 @@
 """A lake's hidden column stays hidden when it takes a name that was granted."""
 
+from contextlib import suppress
+
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
@@ -42,13 +44,17 @@ def test_a_grant_loses_a_name_that_a_hidden_column_takes(secured, tmp_path, mode
     ann, bob, cy, di = (secured.connect(secured.token(user)) for user in given)
     (earlier := ann.submit(sql := f"FROM {name} ORDER BY ALL")).result()
 
+    def is_followed():
+        with suppress(foresum.Stale):  # as it is between a new metadata file and its hint
+            return root.submit(sql).result().column_names == lake.names
+
     for names in renames:
         lake.rename(names)
         if way == "refresh":
             table.refresh()
         elif way == "replace":
             root.add_table(name, lake.source, replace=True, **options)
-        eventually(lambda: root.submit(sql).result().column_names == lake.names)
+        eventually(is_followed)
 
     assert ann.submit(sql).result().to_pydict() == {"n": [1, 2]}
     for reader in cy, di:

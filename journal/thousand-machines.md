@@ -71,3 +71,5 @@ of one coordinator was cut, then of all three, then of all the workers, and then
 
 The record has 1,896 jobs, 2,915 snapshots, 593 writes of tables and 33,651 calls, of which 3,269 had no answer. It includes 188 joins by fragments, shards, cells, uploads and views, but no `COPY`, which needs a shared
 folder. The checker found no promise broken. This was one run.
+
+**Asked again,** after later changes to the catalog's commits, to `verify` and to early joins: does the same test still find every write synced?

@@ -11,7 +11,7 @@ import duckdb
 from tests.differential.queries import Query
 
 KINDS = ("top", "top", "totals", "totals", "staged", "by_key", "by_key", "joined", "joined")
-KINDS += ("series",)
+KINDS += ("series", "frequent", "cohorts")
 ROWS = 40_000
 """In a file of `shown`. The clicks have a third as many."""
 _SHOWN = """
@@ -216,3 +216,37 @@ class Asker:
         where = self.pick("true", "true", "l.device <> 'tv'", "l.ts < '2026-11-04 00:20'")
         rest = f"FROM {source} WHERE {where} GROUP BY k ORDER BY k"
         return f"SELECT {day} AS k, {self.pick(*calls)} {rest}"
+
+    def _frequent(self) -> str:
+        """A shard may test a HAVING on a count, and a histogram's keys bound its counts."""
+        keys = self.pick("user_id", "user_id", "user_id, device", "ts::DATE, user_id", "site")
+        count = self.pick("count(*)", "count(*)", "count(price)", "count(*) FILTER (won)")
+        having = self.pick("n > 3", "n > 12", "n = 1", "n < 2", "n BETWEEN 2 AND 4", "n % 2 = 0")
+        having = self.pick(having, having, having, "true", f"{having} OR m > 2000")
+        measure = self.pick("sum(price)", "max(delay)", "count(DISTINCT shop)", "median(price)")
+        groups = (
+            f"SELECT {count} AS n, {keys}, {measure} AS m FROM shown WHERE {self._filter()} "
+            f"GROUP BY {keys} HAVING {having}"
+        )
+        bucket = self.pick("0", "least(n, 3)", "least(n, 20)", "greatest(least(n, 5), 2)")
+        calls = self.pick("count(*)", "count(*), sum(n)", "count(*), sum(m)")
+        return self.pick(
+            f"{groups} ORDER BY n DESC, {keys} LIMIT 50",
+            *[f"SELECT {bucket} AS k, {calls} FROM ({groups}) GROUP BY k ORDER BY k"] * 2,
+        )
+
+    def _cohorts(self) -> str:
+        """A series' first days may be counted apart only through steps that look back in time."""
+        rows, way = f"FROM shown WHERE {self._where()}", self.pick("min", "min", "max")
+        step = self.pick("lag", "lag", "lead")
+        gap = f"abs(epoch(ts - {step}(ts) OVER (PARTITION BY user_id ORDER BY ts, row_id)))"
+        users = f"(SELECT user_id, {way}(ts)::DATE AS k {rows} GROUP BY 1)"
+        ages = self.pick("true", "age IN (0, 1, 3)", "age IN (0, 1) AND k < '2026-11-03'")
+        sql = self.pick(
+            "SELECT ts::DATE AS k, count_if(gap IS NULL OR gap > 1800) "
+            f"FROM (SELECT ts, {gap} AS gap {rows})",
+            f"SELECT k, count(*) FROM {users}",
+            "SELECT k, ts::DATE - k AS age, count(DISTINCT user_id) "
+            f"FROM {self.pick(*TABLES)} JOIN {users} USING (user_id) WHERE {ages}",
+        )
+        return f"{sql} GROUP BY ALL ORDER BY ALL"

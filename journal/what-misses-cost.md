@@ -16,7 +16,7 @@ busy, and one job's CPU varied by up to twice between runs. Costs are in million
 | Merging large state | 10,100 | 6,100 |
 | Scans of files | 9,400 | 3,800 |
 
-Seven of the 235 misses on ads group by two ids, and were 38% of the cost. The scans on ads were of five chunks that had shed a float to fit the budget.
+Of the 235 misses on ads, seven that group by two ids were 38% of the cost. The scans on ads were of five chunks that had shed a float to fit the budget.
 
 **The roofline.** On seed 2, the bytes alone would be charged 0.22 of 0.3.0's exact cost on ads. The shards' bytes would be charged 0.13 on parcels. So the aim of 0.25 needs CPU to be almost free.
 The aim for readiness is further off. A table of 32 chunks has too few rows for a sample to put most of these jobs within 2%, and its smallest wave is an eighth of it.
@@ -75,3 +75,10 @@ release matched DuckDB's. The figures are shares of 0.3.0's, and then each seed'
 
 **Both aims are missed, and the other jobs on parcels are still dearer.** An edge now takes four or more calls where 0.3.0's block took one, which is the likely cause. Extremes and quantiles on
 parcels cost 1.33 times as much (0.60, 1.35, 2.07), and that was not traced. Seeds differ by more than these changes gain, so this table cannot be compared with the one from seed 91.
+
+Against aefc2059 there was only one run of each, with seed 412, on five cores of a busy machine. Its load was 30 to 60 for the old code, and rose to 100 for the new, so these say little. All answers matched.
+
+| As a share of aefc2059's | Ads | Parcels |
+| --- | --- | --- |
+| Misses: cost to be ready; cost to be exact; time to be exact | 0.90; 0.91; 1.03 | 1.01; 1.01; 1.12 |
+| The other jobs, likewise | 1.07; 1.13; 0.99 | 0.63; 0.63; 0.94 |

@@ -73,3 +73,4 @@ The record has 1,896 jobs, 2,915 snapshots, 593 writes of tables and 33,651 call
 folder. The checker found no promise broken. This was one run.
 
 **Asked again,** after later changes to the catalog's commits, to `verify` and to early joins: does the same test still find every write synced?
+It does. At b7ce4a2c, with seed 6201, the same four cuts fell in 240 s of load. The record has 3,259 jobs, 4,997 snapshots, 938 writes of tables, 301 joins by fragments and 52 recounts. No promise was broken.

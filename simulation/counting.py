@@ -297,7 +297,8 @@ class Counting:
         query = self.query(plan)
         chunks = ChunkSet() if task.scouts else task.chunks - self._pruned_at_once(plan)
         rows = query.rows * len(chunks) * len(shards) // self._shard_count
-        return Run(units_of(shards), State(parts_of(shards, chunks), min(rows + 1, query.groups)))
+        rows = 0 if task.scouts else min(rows + 1, query.groups)
+        return Run(units_of(shards), State(parts_of(shards, chunks), rows))
 
     def _is_scouted(self, routes: ShardRoutes) -> bool:
         return self.query(routes._context.plan).is_scouted

@@ -293,7 +293,9 @@ class Runner:
         if not shards:
             return ShardRuns([], [], [])
         run = load.count_shards(work.job.spec.plan, task, shards)
-        made, digests = self._send_or_hold(work, run), [run] if task.digest or task.scouts else []
+        if task.scouts:  # as in the product, their blank run is never held
+            return ShardRuns([run], [], [run])
+        made, digests = self._send_or_hold(work, run), [run] if task.digest else []
         self._keep(work, made)
         if isinstance(made, Held):
             return ShardRuns([], [made], digests)
@@ -305,7 +307,8 @@ class Runner:
         if not isinstance(made, Run):
             return made if weight(made) <= most else load.hold_table(made, self._node.name)
         is_small = weight(made.state) <= most and len(made.state) <= load.most_inline
-        return made if is_small else load.hold(work.job.spec, made, self._node.name)
+        is_sent = is_small or not len(made.state)
+        return made if is_sent else load.hold(work.job.spec, made, self._node.name)
 
     def _keep(self, work: Work, made: object) -> None:
         if isinstance(made, Held):

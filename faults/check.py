@@ -380,8 +380,10 @@ class _Changing:
             yield from found
             if any(whole["moves"] < moves for whole in part.wholes(self._record)):
                 yield "stale", "it does not say that it has moved to another version"
-            if before and edition and not self._had_to_move(parts[moves - 1], before, edition):
-                yield "stale", f"it went from edition {before.number} to {edition.number}"
+            if before and edition:
+                last = parts[moves - 1]
+                if not (self._is_rehomed(last, part) or self._had_to_move(last, before, edition)):
+                    yield "stale", f"it went from edition {before.number} to {edition.number}"
             before = edition
         met["moved after its first snapshot"] += len(parts) > 1
         ended = min((c.received for c in job.calls if c.state == "failed"), default=inf)
@@ -389,6 +391,14 @@ class _Changing:
         lost = editions.lost(job.sent - changes.FRESH_SECONDS, ended)
         may_fail = len(lost) > changes.MOVES and any(file in said for file in lost)
         yield from _course(job, self._record, may_fail and bool(job.versions))
+
+    def _is_rehomed(self, last: _Job, part: _Job) -> bool:
+        """Whether it says that only its files' holders changed, and both parts fit one edition."""
+        if part.changing != changes.OWN or not part.wholes(self._record)[0].get("rehomed"):
+            return False
+        both = copy(last)
+        both.versions = last.versions | part.versions
+        return any(not list(self._against(both, edition)) for edition in self._fresh(last))
 
     def _had_to_move(self, part: _Job, newest: Edition, to: Edition) -> bool:
         """Until they have scanned a rewritten file, snapshots fit the editions on both sides.

@@ -317,6 +317,7 @@ class Record:
             pyarrow.parquet.write_table(table, self._contents / rows, compression="zstd")
         # A join moves when either of its tables does, and `table_version` is of only one.
         header["table_version"] = " ".join(sorted(snapshot.manifest.table_names))
+        header["rehomed"] = snapshot.manifest.rehomed
         return glance, self._keep(header | {"chunks": self._keep(chunks), "rows": rows})
 
     def content(self, name: str) -> dict[str, Any]:

@@ -36,6 +36,25 @@ ratio of the two times.
 - The first `HAVING` rule read a column that a state may leave out. Its tasks failed, the job fell back on the files, and the answer was right but five times late.
   The test now reads the job's log as well.
 
+## On new seeds
+
+`joins.py --workers 16 --error 0.1` ran once on each of three new seeds at 192 chunks, on 16 cores of a machine of 32. The other 16 wrote data and ran eight throttled workers
+for part of that time. The code before these rules was not run there. All 90 answers were right.
+
+| Seed | Ready in a third of their time | Bounds held | Exact time over DuckDB's | Sessions: ready, exact, s | Retention |
+| --- | --- | --- | --- | --- | --- |
+| 901 | 13 | 540 of 558 | 1.55 | 2.31, 7.11 | 2.19, 7.26 |
+| 902 | 12 | 544 of 558 | 1.53 | 2.11, 6.83 | 2.02, 5.98 |
+| 903 | **11** | 545 of 556 | 1.49 | 1.91, 5.36 | 2.04, 5.76 |
+
+Sessions and retention are always early, but lie on the line, so **the aim of 12 is met only by luck**. The first waits for its heavy keys. The second waits while DuckDB tests
+every row against the first cohorts' users. To test each shard's dictionary of keys instead is the next thing to try.
+
+The other two rules added no query:
+
+- The histogram was never early. A fresh table's whole shards lack its columns. On the seed that the rule was made on, they had them.
+- The `HAVING` rule spares the merge, which was 0.4 s of the 2.2 until ready. The rest of that stage reads the shards, so spend without bots was still ready only at 0.44 of its time on five workers.
+
 ## What was not built
 
 | Query | Why |

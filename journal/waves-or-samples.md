@@ -109,3 +109,6 @@ hopeless job. So a slow job in no crowd now asks for digests of three quarters o
 | ±2% | Never early | Never early |
 | ±2.5% | Never early | 0.72, 0.77, 0.80 |
 | ±3% | 0.84, 0.86, 0.81 | 0.69, 0.81, 0.82 |
+
+With 112 full chunks, in one run of each, 13 of the week's queries are ready early, where 0.3.0 has 10. The segment's is early on both. The only one that is early
+on 0.3.0 alone asks for the first and last time. On the 56 chunks it is exact in 0.04 s, where 0.3.0 was ready in 0.29.

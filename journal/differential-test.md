@@ -166,9 +166,54 @@ The first checker matched rows by their keys alone, and took a `ROLLUP`'s total 
 ## The run for 0.4.0
 
 At fbc5fff7, from seed 7000000, 30,750 queries ran: 16,000 of `joined`, 1,500 each of its writers `nests` and `drills`, 1,000 of it on clusters, 7,000 of `nested`, 2,500 of the
-variants and 1,250 of `sharded`. Two were reported, both by `nested`. Each had DuckDB's rows, in another order that SQL allows. The checker still takes such an order for total.
+variants and 1,250 of `sharded`. Two were reported, both by `nested`. Each had DuckDB's rows, in another order that SQL allows.
 
 | Seed | Why the order was open |
 | --- | --- |
 | 7001005 | Under `GROUP BY ALL`, a column that only `HAVING` names is a key too. So rows tied on all the keys that were shown. |
 | 7001012 | `SELECT DISTINCT geo.zip ... ORDER BY zip` sorts by a column that it does not show, and any of a row's values may stand for it. |
+
+Both were reproduced and checked by hand. The first is in the manual's order, once the unshown key counts. The second sorts each row by its least `zip`.
+
+| Option for the checker | Outcome |
+| --- | --- |
+| Compare such queries in no order, or stop asking them | A sort that was ignored would pass. |
+| Sort by `min(zip)` in the second case | It would hold the engine to a choice that the manual does not make. |
+| **Add the unshown key to the ties, in the first case** | One order passes, as before. A first version asked only if the name binds in the source, and wrote a nested aggregate for some names. Such a query would have been skipped in silence. |
+| **Accept the orders that some choice of a key for each row gives, in the second** | `orders.py` does so under `LIMIT` and `OFFSET` too, and a test holds it to brute force. Seeds write the same queries as before. |
+
+## The last run for 0.4.0
+
+At b7ce4a2c, 31,000 queries ran from new seeds. None had a wrong answer, and one was reported.
+
+| Test | First seed | Queries | Remarks |
+| --- | --- | --- | --- |
+| `joined` | 9100000 | 15,000 | SQL leaves a choice in 3,748, so those were only held to the same bits twice. |
+| `nested` | 9101000 | 7,500 | 27 were refused for a `UHUGEINT`, and one was reported. |
+| `joined`, with `nests` | 9102000 | 1,500 | |
+| `joined`, with `drills` | 9103000 | 2,000 | 6 were refused. |
+| The variants | 9104000 | 2,500 | DuckDB answered 2,295. |
+| `sharded`, now with frequencies and cohorts | 9105000 | 1,500 | 598 had estimates. |
+| `joined`, on clusters | 9106000 | 1,000 | SQL leaves a choice in 241. |
+
+Seed 9101017 has two `arg_max_null` calls of one column under two names, over rows that tie. Each gave the greatest tied value, [as was decided](one-front-end.md). The checker
+takes the names for two columns, and expects another of the tied rows. That is not mended.
+
+| Other checks at that commit | Result |
+| --- | --- |
+| The outside cases | All 160 passed. |
+| The week's queries, on 112 chunks of 300,000 rows | 72 of 74 were right. `read_csv` and `CREATE MACRO` are refused. |
+| The 30 joins and windows, on 48 chunks | All were right, and 19 of 20 bounds held. |
+| The 200 old reproductions | 190 passed, after four scripts and their kit were updated. One lost a race, and the other nine [ended as before](checking-old-bugs-and-needless-staleness.md). |
+
+The reproduction of steady deletion ran out of its 150 s at a load of over 100 on 32 cores. That is [a race which a starved job can lose](bug-steady-deletion-failed-long-jobs.md).
+In four later pairs of runs it ended after 22 to 40 moves, and on 0.3.0 after 5 to 40.
+
+## Features in combination
+
+On commits shortly before that, about 1,900 everyday queries ran over lakes whose rows were being deleted, with shards, views, hidden columns, purges and `verify`. They went through
+Python, HTTP, the command, `COPY` and four Postgres clients. No answer was wrong, and no bound missed at a confidence of 1 - 10⁻⁹. A scripted case found
+[that a rename opened a hidden column](lake-deletes-and-renames.md#renames). After its fix, 23 ways of taking such a rename showed nothing hidden.
+
+At df5bc882, TPC-H's 22 and TPC-DS's 99 queries were right at scale 1. Of the public test tables, 21 of Delta Lake and 8 of Iceberg gave their libraries' rows. The Iceberg ones
+have relative paths, which are refused, so they were first given absolute ones.

@@ -3,7 +3,7 @@
 An executor's engine is also confined, in case some text gets past the checks of `sql`: no setting
 but the time zone can change, and it opens files only in the folders of those it has been allowed.
 DuckDB fixes that list at the lock, so the lock waits for the first query, and a file in a further
-folder costs a new connection.
+folder costs a new connection. That is given the same time zone, predicates and optimizers.
 """
 
 import os
@@ -37,6 +37,7 @@ MOST_FOLDERS = 8
 """Past this, neighbours give way to their parent, so a table of many folders reconnects seldom."""
 _CHECK_SPILLS = "SET force_mbedtls_unsafe = true; SET temp_file_encryption = true"
 """DuckDB checks what it has spilled only by the tag of its cipher, which need keep no secret."""
+_KEEP_JOIN_ORDER = "SET disabled_optimizers = 'join_order'"
 _DAMAGED_SPILL = "Invalid Input Error: Computed AES tag differs"
 _ERRORS = {
     name.lower(): getattr(duckdb, name) for name in dir(duckdb) if name.endswith("Exception")
@@ -109,6 +110,9 @@ class Engine:
         """The folders in which it may open files, if it is confined."""
         self._remembered: dict[tuple[str, str], Any] = {}
         self._remembered_bytes = 0
+        self._predicates: dict[str, tuple[str, Callable[[pa.ChunkedArray], pa.Array]]] = {}
+        """By name, the type and test of each that is in force."""
+        self._keeps_join_order = False
         self._connect()
 
     def warm(self) -> None:
@@ -152,9 +156,13 @@ class Engine:
         self._db.close()
         self._connect()
         self.use_time_zone(time_zone or "UTC")
+        for name in self._predicates:
+            self._declare(name)
+        if self._keeps_join_order:
+            self._db.execute(_KEEP_JOIN_ORDER)
 
     def _connect(self) -> None:
-        self._is_locked, self._predicates = False, dict[str, Any]()
+        self._is_locked, self._declared = False, set[str]()
         self._db = duckdb.connect(
             config={
                 "threads": 1,
@@ -257,9 +265,11 @@ class Engine:
         """For SQL that has been planned. With no counts of distinct values, DuckDB might first
         join two large inputs by a key that has few."""
         try:
-            self.execute("SET disabled_optimizers = 'join_order'")
+            self._keeps_join_order = True
+            self.execute(_KEEP_JOIN_ORDER)
             yield
         finally:
+            self._keeps_join_order = False
             self._optimize_fully()
 
     @contextmanager
@@ -267,21 +277,26 @@ class Engine:
         self, name: str, type: str, test: Callable[[pa.ChunkedArray], pa.Array]
     ) -> Iterator[None]:
         """Meanwhile SQL may call the test, on one value. DuckDB runs it where it is written."""
+        try:
+            self._predicates[name] = type, test
+            self._declare(name)
+            yield
+        finally:
+            self._predicates.pop(name, None)
+
+    def _declare(self, name: str) -> None:
+        """DuckDB cannot drop a function, so it stays and looks its test up."""
         tests = self._predicates
-        if name not in tests:  # DuckDB cannot drop a function, so it stays and looks its test up.
+        if name not in self._declared:
             self._db.create_function(
                 name,
-                lambda x: tests[name](x),
-                [type],
+                lambda x: tests[name][1](x),
+                [tests[name][0]],
                 "BOOL",
                 type=duckdb.func.ARROW,
                 side_effects=True,
             )
-        try:
-            tests[name] = test
-            yield
-        finally:
-            tests[name] = None
+            self._declared.add(name)
 
     def _optimize_fully(self) -> None:
         try:

@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import faulthandler
 import json
 import logging
 import os
@@ -94,6 +95,15 @@ class Background:
     def cancel(self) -> None:
         for task in self._tasks:
             task.cancel()
+
+
+async def vital(work: Awaitable[T]) -> T:
+    """For a background task without which this process would seem well, and not do its job."""
+    try:
+        return await work
+    except Exception:
+        logging.getLogger(__name__).exception("a task has failed, so its process ends")
+        os._exit(1)
 
 
 def die_with(parent: int) -> None:
@@ -240,7 +250,8 @@ class JsonLines(logging.Formatter):
 
 
 def log_as_json(name: str) -> None:
-    """Send this process's log to standard error."""
+    """Send this process's log to standard error, with its stacks if compiled code crashes."""
+    faulthandler.enable(2)
     handler = logging.StreamHandler()
     handler.setFormatter(JsonLines(name))
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)

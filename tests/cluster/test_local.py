@@ -170,3 +170,16 @@ def test_a_planner_that_was_forked_is_replaced_when_it_dies():
         eventually(lambda: not planner.is_running())
         assert db.submit("SELECT 2").result()[0].to_pylist() == [2]
         assert [PROGRAM in each.cmdline() for each in coordinator.children()] == [True]
+
+
+def test_a_vital_task_that_dies_ends_its_process_and_says_why():
+    script = """
+import asyncio
+from foresum.system import Background, vital
+async def main():
+    Background().start(vital(asyncio.to_thread(int, "a bug")))
+    await asyncio.Event().wait()
+asyncio.run(main())
+"""
+    ended = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
+    assert ended.returncode == 1 and "a bug" in ended.stderr

@@ -26,8 +26,9 @@ from foresum.model.codec import ChunkSet, decode
 from foresum.model.config import Config, Limits, Member
 from foresum.model.errors import QueryError, Unavailable
 from foresum.model.job import Request
-from foresum.model.messages.control import Publish, Start, Stop
+from foresum.model.messages.control import NameTables, Publish, Start, Stop
 from foresum.model.snapshot import Answer, Manifest, Page
+from foresum.sql import table_names
 
 ANN, BOB = (Caller(user, False, False) for user in ("ann", "bob"))
 COUNT = Request("SELECT count(*) FROM events")
@@ -91,6 +92,9 @@ class PlannerLink:
         self.starts: list[Start] = []
         self.stops: list[Stop] = []
         self.send = self.stops.append
+
+    async def call(self, order: NameTables, _):
+        return table_names(order.sql)
 
     def begin_call(self, start, _):
         reply = asyncio.Future()

@@ -2,6 +2,7 @@
 
 from contextlib import closing
 
+import duckdb
 import pytest
 
 from foresum.engine import Engine
@@ -25,7 +26,8 @@ async def test_nor_is_one_taken_for_a_full_disk(tmp_path):
 
 
 def break_the_engine(_):
-    raise QueryError("FATAL Error: Failed: database has been invalidated because of a fatal error")
+    said = "FATAL Error: Failed: database has been invalidated because of a fatal error"
+    raise QueryError(said) from duckdb.FatalException(said)
 
 
 async def test_an_engine_that_a_query_breaks_is_no_fault_of_the_machine(tmp_path):

@@ -1,6 +1,7 @@
 """A small table may change while its rows are read for a join."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -9,6 +10,8 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
+from foresum.blobs import Blobs, LocalBlobStore
+from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.lookups import Lookups
 from foresum.model.catalog.entry import Entry
 from foresum.model.codec import ChunkSet
@@ -36,10 +39,31 @@ async def test_it_is_read_again_only_if_it_has_lost_files(step, joined):
         return True
 
     entries = SimpleNamespace(load=load, require=require, write=write, blobs=AsyncMock())
+    entries.drafted = lambda *_: nullcontext()
     lookups = Lookups(entries, None, 1)
     lookups._read = read
     entry = await lookups.complete(state.entry)
     assert (entry.table, entry.lookup) == (joined, f"rows of {joined}")
+
+
+async def test_rows_that_a_refresh_overtakes_do_not_stay_in_memory(tmp_path):
+    entries = Entries(None, blobs := Blobs(LocalBlobStore(tmp_path), [], None))
+    entries.require = AsyncMock(return_value=(Entry(name="users", table="new"), 1))
+    entries.load = AsyncMock(return_value=SimpleNamespace(everything=ChunkSet()))
+    lookups = Lookups(entries, None, 1)
+    lookups._read = lambda *_: entries.put(b"rows")
+    entry = await lookups.complete(Entry(name="users", table="old"))
+    assert await blobs.get(entry.lookup) == b"rows"
+    assert not blobs.drafts and not blobs.held
+
+
+async def test_drafts_are_bounded_by_their_bytes_and_one_under_way_is_kept(tmp_path):
+    entries = Entries(None, blobs := Blobs(LocalBlobStore(tmp_path), [], None))
+    data = bytes(100 << 20)
+    with entries.drafted("upload", b"rows"):
+        for number in range(100):
+            blobs.drafts[str(number)] = {str(number): data}
+        assert len(blobs.drafts) == 5 and await blobs.get_or_draft("upload") == b"rows"
 
 
 def test_a_join_is_answered_while_files_keep_coming(db, tmp_path):

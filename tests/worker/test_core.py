@@ -1,12 +1,13 @@
 """The worker's decisions, in made-up time."""
 
+import errno
 import random
 
 import pytest
 from msgspec.structs import replace
 from pytest import approx
 
-from foresum.model.errors import ChunkError, Crashed, OutOfMemory, QueryError
+from foresum.model.errors import ChunkError, Crashed, NotFound, OutOfMemory, QueryError, Unavailable
 from foresum.model.machine import CLASSES
 from foresum.model.messages.tasks import (
     Failed,
@@ -140,6 +141,9 @@ def test_a_batch_too_large_for_memory_is_halved():
         (OutOfMemory(), "query"),
         (QueryError(), "query"),
         (OSError(), "transient"),
+        (Unavailable(), "transient"),
+        (OSError(errno.ENAMETOOLONG, ""), "internal"),
+        (NotFound(), "internal"),
         (TypeError(), "internal"),
     ],
 )

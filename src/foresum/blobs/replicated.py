@@ -37,8 +37,9 @@ RECENT_BLOBS = 256
 SLOWEST_BYTES_S = 1e6
 STRAGGLING_BYTES = 256 << 20
 """The most that is held in memory for copies that nobody waits for any more."""
-DRAFTS = 256, 600.0
-"""How many are kept, and for how many seconds."""
+DRAFT_BYTES, DRAFT_SECONDS = 512 << 20, 600.0
+FEWEST_DRAFTS, MOST_DRAFTS = 2, 256
+"""So many are kept however large they are, and no more however small."""
 HEDGE_SECONDS = 0.25
 FETCH_SECONDS = 60.0
 BATCH_BLOBS, BATCH_BYTES = 64, 2 << 20
@@ -77,6 +78,10 @@ def _size(copies: Mapping[str, bytes | memoryview]) -> int:
     return sum(map(len, copies.values()))
 
 
+def _weight(draft: Mapping[str, bytes | memoryview]) -> int:
+    return min(max(_size(draft), DRAFT_BYTES // MOST_DRAFTS), DRAFT_BYTES // FEWEST_DRAFTS)
+
+
 class Peer:
     def __init__(self, address: str, tls: ssl.SSLContext | None) -> None:
         self.quick, self.bulk = Channel(address, tls), Channel(address, tls, width=4)
@@ -97,8 +102,12 @@ class Blobs:
         }
         self._recent: OrderedDict[str, bytes] = OrderedDict()
         self._threads = ThreadPoolExecutor(16, "blobs"), ThreadPoolExecutor(4, "large-blobs")
-        self.drafts: TTLCache[str, Mapping[str, bytes | memoryview]] = TTLCache(*DRAFTS)
+        self.drafts: TTLCache[str, Mapping[str, bytes | memoryview]] = TTLCache(
+            DRAFT_BYTES, DRAFT_SECONDS, getsizeof=_weight
+        )
         """Blobs that are not yet stored, in sets, each under the id that a commit is to name."""
+        self.held: dict[str, bytes | memoryview] = {}
+        """Drafts whose commits are under way, and which nothing may push out."""
         self.versions = Versions(self.get_or_draft)
         self._straggling = 0
         self._background = Background()
@@ -145,7 +154,7 @@ class Blobs:
 
     async def get_or_draft(self, id: str) -> bytes | memoryview:
         drafted = next((blobs[id] for blobs in self.drafts.values() if id in blobs), None)
-        return drafted or await self.get(id)
+        return self.held.get(id) or drafted or await self.get(id)
 
     async def ids(self) -> set[str]:
         """The blobs on this coordinator's disk."""

@@ -10,6 +10,7 @@ itself is killed, each node sees its lifeline close and kills its own processes.
 """
 
 import gc
+import logging
 import os
 import select
 import signal
@@ -28,7 +29,7 @@ from foresum import native
 from foresum.cluster.launch import run_coordinator, run_worker
 from foresum.cluster.processes import LOG, Launch, Session, kill
 from foresum.model.errors import Error
-from foresum.system import forgo_pandas
+from foresum.system import JsonLines, forgo_pandas
 
 WORKER_NICENESS = 7
 """Of each worker's session. A coordinator, or the user's own program, then outweighs five."""
@@ -41,12 +42,13 @@ def main() -> None:
         import_module(f"foresum.{module}")
     native.is_ready()
     gc.freeze()  # or each node's collector would write to, and so copy, the shared pages
-    signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # the kernel reaps the nodes
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # or the kernel might discard how a node ended
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
-    lifeline, sessions = os.pipe(), {}
+    lifeline, sessions, launched = os.pipe(), {}, dict[int, Launch]()
     try:
         # A copy of the user's process may hold the pipe open, so its end alone proves nothing.
         while os.getppid() == parent:
+            _log_deaths(launched)
             if not select.select([sys.stdin], [], [], 0.2)[0]:
                 continue
             if not (line := sys.stdin.buffer.readline().strip()):
@@ -54,18 +56,34 @@ def main() -> None:
             launch = msgspec.json.decode(line, type=Launch)
             if not (pid := os.fork()):
                 _become(launch, lifeline)
-            sessions[launch.name] = Session(pid)
+            sessions[launch.name], launched[pid] = Session(pid), launch
             os.write(1, b"%d\n" % pid)
     finally:
         kill(sessions.values())
+        for pid in launched:
+            os.waitpid(pid, os.WNOHANG)
         os.killpg(0, signal.SIGKILL)  # itself, and any compiler that `native` has started
+
+
+def _log_deaths(launched: dict[int, Launch]) -> None:
+    """A node that is killed, as for want of memory, cannot say so itself."""
+    with suppress(ChildProcessError):
+        while (ended := os.waitpid(-1, os.WNOHANG))[0]:
+            launch, code = launched.pop(ended[0], None), os.waitstatus_to_exitcode(ended[1])
+            if launch and code < 0:
+                said = f"the node was ended by signal {-code} ({signal.strsignal(-code)})"
+                fields = {"name": __package__, "levelname": "ERROR", "msg": said}
+                line = JsonLines(launch.name).format(logging.makeLogRecord(fields))
+                with suppress(OSError):  # its folder may be on its way out, so no log is made
+                    log = os.open(Path(launch.folder, LOG), os.O_WRONLY | os.O_APPEND)
+                    with os.fdopen(log, "w") as file:
+                        print(line, file=file)
 
 
 def _become(launch: Launch, lifeline: tuple[int, int]) -> NoReturn:
     try:
         os.setsid()
         os.umask(0o077)  # for the log
-        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         os.close(lifeline[1])
         folder = Path(launch.folder)

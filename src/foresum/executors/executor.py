@@ -1,5 +1,6 @@
 """The program of an executor: take a call, run it, reply, and again until it is killed."""
 
+import errno
 import os
 import pickle
 import select
@@ -14,16 +15,22 @@ from functools import cache, lru_cache
 from pathlib import Path
 from typing import Any, NamedTuple, NoReturn
 
+import duckdb
+
 from foresum.engine import Engine
 from foresum.executors.confinement import cap_memory
 from foresum.executors.messages import Message, Received
 from foresum.executors.sizes import anonymous_bytes
 from foresum.model.disks import MOST_RESERVE, RESERVE_SHARE, OutOfDisk
-from foresum.model.errors import Crashed, Error, OutOfMemory, QueryError, Unavailable
+from foresum.model.errors import (
+    CALLERS_FAULTS,
+    Crashed,
+    Error,
+    OutOfMemory,
+    QueryError,
+    Unavailable,
+)
 
-DISK_FAULT, LOST_STATE = "IO Error", "FATAL Error"
-"""How DuckDB's message begins when it cannot spill, and when it refuses all further queries. A
-query that breaks it does so every time, so that counts as a crash and is not waited out."""
 SPILL_LIMIT = "Out of Memory Error: failed to offload data block"
 """How DuckDB's message begins once it has spilled to 90% of the room on the disk."""
 TIDY_MS = 1000
@@ -98,7 +105,7 @@ def _reply(
     private_mb = _private_mb(time.process_time() // SIZING_CPU)
     is_unexpected = error is not None and not isinstance(error, Error | OSError)
     is_spent = is_unexpected or isinstance(error, OutOfMemory)
-    is_spent |= str(error).startswith((DISK_FAULT, LOST_STATE))
+    is_spent |= _engine_fault(cause) is not None
     is_spent |= isinstance(cause, OutOfMemory)  # DuckDB measures the disk only once
     clock = _cpu_clock()
     return Reply(value, error, clock - began, is_spent, engine.readable, private_mb, clock)
@@ -137,6 +144,19 @@ def _explain_spill(scratch: Path) -> Error:
     return Unavailable(f"a node's disk is full, at {scratch.parent}")
 
 
+def _engine_fault(error: object) -> duckdb.Error | None:
+    """What DuckDB raised, if it could not read or write a file, or refuses all further queries."""
+    while isinstance(error, QueryError):
+        error = error.__cause__
+    return error if isinstance(error, duckdb.IOException | duckdb.FatalException) else None
+
+
+def _is_the_machines(fault: duckdb.Error) -> bool:
+    """DuckDB keeps only the text of a system call's error."""
+    texts = (os.strerror(number) for number in errno.errorcode.keys() - CALLERS_FAULTS)
+    return isinstance(fault, duckdb.IOException) and any(text in str(fault) for text in texts)
+
+
 def _explain(error: Exception) -> Exception:
     """The error as the node should raise it."""
     if isinstance(error, OutOfMemory) and str(error).startswith(SPILL_LIMIT):
@@ -144,9 +164,10 @@ def _explain(error: Exception) -> Exception:
     if isinstance(error, MemoryError | OutOfMemory) and not isinstance(error, OutOfDisk):
         detail = str(error).partition("\n")[0] or "an allocation was refused"
         return OutOfMemory(f"the query needs more memory than it may have ({detail})")
-    if isinstance(error, QueryError) and str(error).startswith(DISK_FAULT):
-        return Unavailable(str(error))
-    if isinstance(error, QueryError) and str(error).startswith(LOST_STATE):
+    if fault := _engine_fault(error):
+        if _is_the_machines(fault):
+            return Unavailable(str(error))
+        # A query may cause any other each time, so it has only the few tries of a crash.
         return Crashed(str(error).partition("\n\n")[0])  # without its stack trace
     if isinstance(error, Error):
         return error

@@ -16,7 +16,14 @@ from typing import Any
 
 import pyarrow as pa
 
-from foresum.executors.shared import Shared, lenders, mapped, memory_file, write_to, writer_to
+from foresum.executors.shared import (
+    Shared,
+    lenders,
+    memory_file,
+    most_open_files,
+    write_to,
+    writer_to,
+)
 
 INLINE_BYTES = 96 << 10
 ALIGNMENT = 64
@@ -59,7 +66,7 @@ class Message(pickle.Pickler):
         if id(value) in lenders:
             return getattr, (lenders[id(value)], "table")
         if isinstance(value, Shared):
-            if len(self._shared) == MOST_FILES:
+            if not value.file or len(self._shared) >= min(MOST_FILES, most_open_files() // 4):
                 return Shared.of, (value.data,)
             self._shared.append(value)
             return _shared, (len(self._shared) - 1,)
@@ -70,7 +77,7 @@ class Message(pickle.Pickler):
         return _table if isinstance(value, pa.Table) else _bytes, (len(self._bulk) - 1,)
 
     def send(self, end: socket.socket) -> None:
-        files = [shared.file.fileno() for shared in self._shared]
+        files = [shared.file.fileno() for shared in self._shared if shared.file]
         if self.size <= INLINE_BYTES:
             self._write(sink := pa.BufferOutputStream())
             if sink.tell() <= INLINE_BYTES:
@@ -100,7 +107,7 @@ class Received(pickle.Unpickler):
         if flags & socket.MSG_CTRUNC:
             raise OSError("this process has too many open files")
         if datagram == IN_A_FILE:
-            data = mapped(files[-1].file)
+            data = files[-1].buffer
         else:
             data = pa.allocate_buffer(len(datagram))  # which is aligned, as Arrow's readers expect
             memoryview(data).cast("B")[:] = datagram

@@ -1,6 +1,11 @@
-"""Data that a node and its executors all read from one copy in memory."""
+"""Data that a node and its executors all read from one copy in memory.
+
+Each takes a file descriptor in every process that has it. However much its caches keep, a process
+gives them only a share of its descriptors. Past that the data is mapped, and crosses as a copy.
+"""
 
 import os
+import resource
 import tempfile
 import weakref
 from functools import cached_property
@@ -10,6 +15,16 @@ import pyarrow as pa
 
 lenders: dict[int, "Shared"] = {}
 """By the `id` of the table that each has lent."""
+LARGE_BYTES = 4 << 20
+SMALL_SHARE, LARGE_SHARE = 1 / 4, 3 / 8
+"""Of the limit on open files. A copy of large data costs most, so some are kept for that."""
+_with_files: "weakref.WeakSet[Shared]" = weakref.WeakSet()
+os.register_at_fork(after_in_child=_with_files.clear)
+
+
+def most_open_files() -> int:
+    soft = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    return 1 << 20 if soft == resource.RLIM_INFINITY else soft
 
 
 def memory_file() -> IO[bytes]:
@@ -41,8 +56,14 @@ class Shared:
     and outlives the one that made it."""
 
     def __init__(self, file: IO[bytes]) -> None:
-        self.file = file
+        self.file: IO[bytes] | None = file
         self.size = os.fstat(file.fileno()).st_size
+        share = LARGE_SHARE if self.size >= LARGE_BYTES else SMALL_SHARE
+        if len(_with_files) < share * most_open_files():
+            _with_files.add(self)
+        else:
+            with file:
+                self.file, self._mapping = None, mapped(file)
 
     @staticmethod
     def of(data: pa.Table | bytes | memoryview) -> "Shared":
@@ -53,7 +74,7 @@ class Shared:
 
     def lend_table(self) -> pa.Table:
         """A table that crosses to other processes as this does, and keeps this for its lifetime."""
-        table = pa.ipc.open_stream(mapped(self.file)).read_all()
+        table = pa.ipc.open_stream(self.buffer).read_all()
         lenders[id(table)] = self
         weakref.finalize(table, lenders.pop, id(table))
         return table
@@ -63,12 +84,17 @@ class Shared:
         return lenders[id(table)]
 
     def __del__(self) -> None:
-        self.file.close()
+        if self.file:
+            self.file.close()
+
+    @property
+    def buffer(self) -> pa.Buffer:
+        return mapped(self.file) if self.file else self._mapping
 
     @property
     def data(self) -> memoryview:
-        return memoryview(mapped(self.file)).cast("B")
+        return memoryview(self.buffer).cast("B")
 
     @cached_property
     def table(self) -> pa.Table:
-        return pa.ipc.open_stream(mapped(self.file)).read_all()
+        return pa.ipc.open_stream(self.buffer).read_all()

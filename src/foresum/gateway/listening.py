@@ -19,7 +19,7 @@ from foresum.gateway.http import server
 from foresum.gateway.identity import Identities
 from foresum.gateway.postgres.server import Postgres
 from foresum.model.config import Config, Member
-from foresum.system import Background
+from foresum.system import Background, vital
 from foresum.wire import tls
 
 AT_ONCE = 16
@@ -70,11 +70,11 @@ async def serve(
                 await asyncio.sleep(REST_SECONDS)
 
     async with server.serve(config, member.name, front, identities) as http:
-        tasks.start(identities.run())
+        tasks.start(vital(identities.run()))
         if len(config.coordinators) > 1:
             tasks.start(follow_detours(front, tls.node_context(config.certificates, server=False)))
         for listener in listeners:
-            tasks.start(accept(listener))
+            tasks.start(vital(accept(listener)))
         try:
             yield
         finally:

@@ -17,6 +17,8 @@ from foresum.model.table import Column
 class Rerun(Struct, frozen=True):
     """To a planner: run the job's graph over all its chunks. The reply is the row of checksums."""
 
+    is_cancellable = True
+
     job: Job
     basis: bytes = b""
     """With that of an early snapshot, only its slices are run, and the reply is its cells."""

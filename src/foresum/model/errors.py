@@ -1,9 +1,17 @@
-"""Every error that the product raises. Each keeps its class across a link and over HTTP."""
+"""Every error that the product raises. Each keeps its class across a link and over HTTP.
 
+One of a class from another module arrives as the nearest of these that it is.
+"""
+
+import errno
 import re
 from collections.abc import Sequence
 
 NO_BLOB = "there is no blob"
+CALLERS_FAULTS = frozenset(
+    (errno.ENAMETOOLONG, errno.EINVAL, errno.EILSEQ, errno.E2BIG, errno.EMSGSIZE, errno.EOVERFLOW)
+)
+"""A system call that fails with one of these was asked for what no machine can do."""
 
 
 class Error(Exception):
@@ -106,6 +114,12 @@ class Fenced(Error):
 
 class JobStopped(Error):
     """The job ended short of the exact answer."""
+
+
+def kind_of(error: BaseException) -> type[BaseException]:
+    """The class by whose name another process is told of it."""
+    own = (kind for kind in type(error).__mro__ if kind.__module__ == __name__)
+    return next(own, type(error))
 
 
 def rebuild(name: str, message: str) -> Error:

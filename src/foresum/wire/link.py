@@ -8,7 +8,8 @@ caller. Sends and calls arrive in order. Replies, pings, beats and a series may 
 The receiver decides when a message may come: see `flow.py`. A large one is counted against it until
 its handler returns, so a slow handler slows its senders. A call waits for its turn while the
 replies to others of its class fill their room. One that its caller gives up on is dropped wherever
-it waits, so that an overload is not prolonged by work that nobody wants.
+it waits, so that an overload is not prolonged by work that nobody wants. A handler that
+has begun runs to its end, as a write must, unless its message's class `is_cancellable`.
 """
 
 import asyncio
@@ -23,7 +24,7 @@ from typing import Any, TypeVar, cast
 from msgspec import Struct
 
 from foresum.model.codec import decode, encode
-from foresum.model.errors import Error, Unavailable, rebuild
+from foresum.model.errors import Error, Unavailable, kind_of, rebuild
 from foresum.system import Background, fair_timeout
 from foresum.wire.accepting import accept
 from foresum.wire.allowance import Hold, rank_of
@@ -81,6 +82,7 @@ class Link(Stream):
         """Of each call that waits to be served: room for its reply, and its own."""
         self._wanted: dict[int, float] = {}
         """When each call's handler began, unless that has ended or the call is withdrawn."""
+        self._cancellable: dict[int, asyncio.Task[None]] = {}
 
     def send(self, message: object) -> None:
         """Send without waiting. On a closed link the message is lost."""
@@ -155,7 +157,7 @@ class Link(Stream):
         for turn, _ in self._turns.values():
             turn.then = None
         super().connection_lost(exc)
-        for number in list(self._turns):
+        for number in [*self._turns, *self._cancellable]:
             self._drop(number)
         for *_, future in self._calls.values():
             if not future.done():
@@ -202,6 +204,8 @@ class Link(Stream):
 
     def _drop(self, number: int) -> None:
         self._wanted.pop(number, None)
+        if task := self._cancellable.pop(number, None):
+            task.get_loop().call_soon(task.cancel)  # it has begun by then, and so cleans up
         _release(*self._turns.pop(number, ()))
         for lane in (SMALL, LARGE_REPLIES):
             self._outgoing[lane].withdraw(number)
@@ -231,7 +235,9 @@ class Link(Stream):
             result = handle(self, decode(body, kind))
             if result is not None and inspect.isawaitable(result):
                 self._wanted[number] = asyncio.get_running_loop().time()
-                self._serving.start(self._serve(name, number, result, hold, turn))
+                task = self._serving.start(self._serve(name, number, result, hold, turn))
+                if number and getattr(kind, "is_cancellable", False):
+                    self._cancellable[number] = task
                 return
             if number:
                 self._reply(name, REPLY, number, result)
@@ -251,6 +257,7 @@ class Link(Stream):
             self._fail(name, number, error)
         finally:
             self._wanted.pop(number, None)
+            self._cancellable.pop(number, None)
             _release(*holds)
 
     def _reply(self, call: bytes, name: bytes, number: int, reply: object) -> None:
@@ -268,7 +275,7 @@ class Link(Stream):
         if not (number and isinstance(error, Error)):
             log.error("a handler failed", exc_info=error)
         if number:
-            self._reply(call, FAILURE, number, (type(error).__name__, str(error)))
+            self._reply(call, FAILURE, number, (kind_of(error).__name__, str(error)))
         else:
             self.close()  # the sender must not go on as if its message had been taken
 

@@ -10,7 +10,15 @@ from collections.abc import Callable
 from functools import partial
 
 from foresum.model.disks import OutOfDisk
-from foresum.model.errors import ChunkError, Crashed, Error, OutOfMemory, QueryError
+from foresum.model.errors import (
+    CALLERS_FAULTS,
+    ChunkError,
+    Crashed,
+    Error,
+    OutOfMemory,
+    QueryError,
+    Unavailable,
+)
 from foresum.model.messages.tasks import Failed, Outcome
 from foresum.model.pieces import PiecesMissing
 from foresum.worker.kinds import kind_of
@@ -53,8 +61,16 @@ def outcome_of(work: Work, error: Exception) -> Callable[..., Outcome]:
         return partial(Failed, "chunk", str(error), error.chunk)
     if isinstance(error, OutOfDisk) and not kind_of(work.task).is_optional:
         return partial(Failed, "disk", str(error))
-    if isinstance(error, Error | OSError):
-        is_fatal = isinstance(error, QueryError) and not kind_of(work.task).is_optional
-        message = str(error) or type(error).__name__
-        return partial(Failed, "query" if is_fatal else "transient", message)
-    return partial(Failed, "internal", repr(error))
+    message = str(error) or type(error).__name__
+    if isinstance(error, QueryError):
+        return partial(Failed, "transient" if kind_of(work.task).is_optional else "query", message)
+    if _may_pass(error):
+        return partial(Failed, "transient", message)
+    return partial(Failed, "internal", message if isinstance(error, Error) else repr(error))
+
+
+def _may_pass(error: Exception) -> bool:
+    """Whether a node, a store or this machine is at fault. Only those are waited out."""
+    if isinstance(error, OSError):
+        return error.errno not in CALLERS_FAULTS
+    return isinstance(error, Unavailable)

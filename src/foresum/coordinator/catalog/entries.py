@@ -146,13 +146,14 @@ class Entries:
     @contextmanager
     def drafted(self, blob: str, data: bytes | memoryview) -> Iterator[None]:
         """As `put`, for one commit. Uploads that were refused must not stay in memory."""
-        self._drafts[blob] = {blob: data}
+        self.blobs.held[blob] = data
         self._holders[blob] += 1
         try:
             yield
         finally:
             self._holders -= Counter([blob])
             if blob not in self._holders:
+                del self.blobs.held[blob]
                 self._drafts.pop(blob, None)
 
     async def _draft(self, value: V, table: Table, like: str | None, are_rows_kept: bool) -> str:

@@ -17,7 +17,7 @@ from foresum.coordinator.workers import Workers
 from foresum.model.arrow.crossing import as_stored
 from foresum.model.catalog.entry import Entry
 from foresum.model.codec import table_to_bytes
-from foresum.model.errors import ChunkError, Unavailable
+from foresum.model.errors import ChunkError, NotFound, Unavailable
 from foresum.model.table import Table
 
 FEW_BYTES = 32 << 20
@@ -49,6 +49,17 @@ class Lookups:
         if not (rows := await self._rows_of(entry.table)):
             return replace(entry, is_deferred=False)
         self._rows_of.cache_invalidate(entry.table)  # until an entry names it, it may be swept
+        try:
+            data = await self._entries.blobs.get_or_draft(rows)
+        except NotFound:  # they were read for a caller who left, and have made way since
+            return await self.complete(entry)
+        with self._entries.drafted(rows, data):
+            entry = await self._name(entry, rows)
+        del data
+        return await self.complete(entry)
+
+    async def _name(self, entry: Entry, rows: str) -> Entry:
+        """The entry with those rows, or else the later one that they do not serve."""
         while True:
             now, revision = await self._entries.require(entry.name)
             if now.table != entry.table and not now.lookup and await self._has_grown(entry, now):
@@ -56,7 +67,7 @@ class Lookups:
                 await self._entries.blobs.put(await self._entries.blobs.get_or_draft(rows), OWNER)
                 return replace(entry, lookup=rows)
             if now.table != entry.table or now.lookup:
-                return await self.complete(now)
+                return now
             if await self._entries.write(whole := replace(now, lookup=rows), revision):
                 return whole
 

@@ -46,14 +46,14 @@ from foresum.ledger import Ledger, Mirror, Record
 from foresum.model.catalog.access import Caller, Grant, Grants
 from foresum.model.catalog.entry import Entry, grants_key
 from foresum.model.catalog.purge import PURGES, Purge
-from foresum.model.codec import decode, encode, table_to_bytes
+from foresum.model.codec import decode, encode
 from foresum.model.config import Config
 from foresum.model.errors import Fenced, NotFound, Refused, TableError, Unavailable
 from foresum.model.job import Job
 from foresum.model.messages.api import NewTable, TableOptions, Waiver
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.system import wait_for
+from foresum.system import vital, wait_for
 from foresum.tables import ON_WORKERS, replicas, settle
 from foresum.tables.erased import Screen
 
@@ -251,8 +251,9 @@ class Catalog:
 
         They are private unless that is stated. Without `replace`, an upload may only be repeated.
         """
-        data, most_mb = table_to_bytes(retyping.readable(rows)), self._limits.lookup_mb
-        if len(data) > most_mb * 2**20:
+        most_mb = self._limits.lookup_mb
+        data = await asyncio.to_thread(retyping.stored, rows, most_mb << 20)
+        if data is None:
             raise Refused(f"{name} is larger than the {most_mb} MB allowed for a lookup")
         if len({column.lower() for column in rows.column_names}) < max(1, rows.num_columns):
             raise TableError(f"{name} must have columns, each with a name of its own")
@@ -361,8 +362,8 @@ class Catalog:
 
         follow(self._mirror.records)
         self._mirror.listeners.append(follow)
-        sweeping = asyncio.create_task(self._upkeep.sweep(pinned))
-        expiring = asyncio.create_task(self._expire_receipts())
+        sweeping = asyncio.create_task(vital(self._upkeep.sweep(pinned)))
+        expiring = asyncio.create_task(vital(self._expire_receipts()))
         try:
             while True:
                 within = 0.0 if self._entries.changed.is_set() else CATCH_UP_SECONDS

@@ -279,6 +279,10 @@ class Ownership:
             await self._resume(tenure)
         except Fenced:
             self._drop(tenure)
+        except Exception:  # or the job would have an owner and no planner
+            log.exception("cannot adopt the job", extra={"job": id})
+            await asyncio.sleep(RETRY_SECONDS)
+            self._drop(tenure)
 
     async def _stand_in(self, tenure: Tenure, stand_in: StandIn) -> None:
         try:
@@ -309,6 +313,9 @@ class Ownership:
             self._drop(tenure)
         except Error as error:
             await self.conclude(Conclude(id, tenure.epoch, "failed", str(error)))
+        except Exception as error:
+            log.exception("cannot resume the job", extra={"job": id})
+            await self.conclude(Conclude(id, tenure.epoch, "failed", f"internal error: {error!r}"))
 
     async def _renew(self, tenure: Tenure, moves: Moves) -> None:
         """Raises `Fenced` once it has moved. Meanwhile it says what it waits for."""

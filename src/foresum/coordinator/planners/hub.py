@@ -22,6 +22,7 @@ from foresum.planner import Planner
 from foresum.planner.outlet import WorkerOrder
 from foresum.planner.stepping import Stepper
 from foresum.scheduler.pool import Cell, Machine
+from foresum.system import vital
 from foresum.wire import Handlers, Link
 from foresum.wire.tunnel import CLOSED, Line, Parcel, Post, Tunnel
 
@@ -72,7 +73,7 @@ class Hub:
         }
 
     async def run(self) -> None:
-        await asyncio.gather(self.stepper.run(), self._watch_relays())
+        await vital(asyncio.gather(self.stepper.run(), self._watch_relays()))
 
     def send(self, name: str, message: WorkerOrder) -> None:
         """A `Delegation` goes to the relay of that name."""

@@ -41,7 +41,6 @@ from foresum.model.messages.control import (
     Sketch,
     SpellOut,
 )
-from foresum.sql import table_names
 from foresum.system import TICK, child, die_with, state_of, wait_for
 from foresum.wire import Link, Ping
 
@@ -50,7 +49,6 @@ STALLED = 1.0
 HUNG = 60.0
 STARTS, STARTS_A_USER = 8, 2
 PRELOADED = 4
-SHORT_TEXT = 2000
 ENDED = "planner %d ended with code %s"
 log = logging.getLogger(__name__)
 
@@ -134,9 +132,7 @@ class Planners:
             await asyncio.to_thread(shutil.rmtree, folder, ignore_errors=True)
 
     async def table_names(self, user: str, sql: str) -> list[str]:
-        """Parsing evaluates nothing, but is slow for a long text, or one with CTEs to expand."""
-        if len(sql) <= SHORT_TEXT and "with" not in sql.lower():
-            return table_names(sql)
+        """In an executor, as even a short text may have a tree of millions of nodes."""
         return await self.least_busy().link.call(NameTables(user, sql), list[str])
 
     async def tables_mentioned(self, user: str, sql: str) -> list[str]:

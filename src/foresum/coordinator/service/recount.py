@@ -6,6 +6,7 @@ checks that a task names just the job's own chunks and samples and holds no SQL 
 name, so a caller can reach no other file.
 """
 
+import asyncio
 import random
 from contextlib import suppress
 from typing import NamedTuple
@@ -35,6 +36,9 @@ from foresum.model.synopses.synopsis import Pack, Synopsis
 from foresum.model.table import Table
 from foresum.sql.expressions.expression import column
 from foresum.tables.replicas import relocated
+
+NO_HOLDER = "no worker that holds what the snapshot lists is connected"
+LOOK_SECONDS = 1.0
 
 
 class Inputs(NamedTuple):
@@ -68,8 +72,7 @@ class RecountAnswers:
         self._access.require_whole(ask.caller, job)
         has_published = self._store.status(ask.id).progress.version > 0
         if has_published and not ask.stage and (await self._last(ask.id)).fragments:
-            newest = {pin.table: (await self._newest(pin)).table for pin in job.pins}
-            return bytes(table_to_bytes(await self._planners.rerun(Rerun(job, ask.task, newest))))
+            return bytes(table_to_bytes(await self._rerun(job, ask.task)))
         if (plan := inputs.compiled.plan) is None:
             raise QueryError("bad request: name one of the job's stages")
         task, live = _checked(ask.task, plan, inputs), self._workers.live
@@ -78,7 +81,7 @@ class RecountAnswers:
         items = task.packs if isinstance(task, Read) else task.chunks
         able = set(live).intersection(*(item.holders for item in items if item.holders))
         if not able:
-            raise Unavailable("no worker that holds what the snapshot lists is connected")
+            raise Unavailable(NO_HOLDER)
         peers = {n: live[n].hello.address for item in items for n in item.holders if n in live}
         workers = [live[name] for name in able]
         workers.sort(key=lambda worker: random.expovariate(worker.hello.machine.cpu))
@@ -88,6 +91,22 @@ class RecountAnswers:
             with suppress(ChunkError):  # its copy may have gone since the job ran
                 return await worker.link.call(order, bytes)
         return await last.link.call(order, bytes)
+
+    async def _rerun(self, job: Job, basis: bytes) -> pa.Table:
+        """The ledger knows nothing of this run, so it lasts only while its caller waits, and
+        never waits for a worker."""
+        newest, tables = {pin.table: (await self._newest(pin)).table for pin in job.pins}, []
+        for versions in newest.items():
+            old, new = [await self._blobs.versions.load(each, Table) for each in versions]
+            tables.append(replace(old, chunks=relocated(old.chunks, new)))
+        run = asyncio.ensure_future(self._planners.rerun(Rerun(job, basis, newest)))
+        try:
+            while (live := self._workers.live) and not any(t.beyond(live) for t in tables):
+                if (await asyncio.wait([run], timeout=LOOK_SECONDS))[0]:
+                    return run.result()
+            raise Unavailable(NO_HOLDER)
+        finally:
+            run.cancel()
 
     async def _newest(self, pin: Pin) -> Pin:
         """It is the same, if its table has been dropped or replaced."""

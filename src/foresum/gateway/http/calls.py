@@ -73,7 +73,8 @@ def binary(body: bytes) -> web.Response:
 
 
 def failure(error: errors.Error, status: int | None = None) -> web.Response:
-    response = reply(Failure.of(error), status or STATUSES.get(type(error), 500))
+    statuses = (STATUSES[kind] for kind in type(error).__mro__ if kind in STATUSES)
+    response = reply(Failure.of(error), status or next(statuses, 500))
     if isinstance(error, errors.Overloaded):
         response.headers["Retry-After"] = str(ceil(error.retry_after))
     return response
@@ -108,6 +109,18 @@ def session(request: web.Request) -> QuerySession:
 
 async def ask(request: web.Request, question: Ask[T]) -> T:
     return await request.app[FRONT].ask(question)
+
+
+async def ask_while_waited_for(request: web.Request, question: Ask[T]) -> T:
+    """For long work that changes nothing. It is withdrawn once its caller has hung up."""
+    work = asyncio.ensure_future(ask(request, question))
+    try:
+        while not (await asyncio.wait([work], timeout=KEEPALIVE_SECONDS))[0]:
+            if not is_waiting(request):
+                raise errors.Unavailable("the caller has hung up")
+        return work.result()
+    finally:
+        work.cancel()
 
 
 def is_waiting(request: web.Request) -> bool:

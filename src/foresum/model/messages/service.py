@@ -224,6 +224,8 @@ class GetPlan(AboutJob[Compiled], frozen=True):
 
 
 class RunRecount(AboutJob[bytes], frozen=True):
+    is_cancellable = True
+
     task: bytes
     stage: int = 0
 

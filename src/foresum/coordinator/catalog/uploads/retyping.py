@@ -7,6 +7,7 @@ import pyarrow as pa
 
 from foresum.coordinator.catalog.uploads import categories
 from foresum.coordinator.catalog.uploads.ordering import in_one_order, is_ordered_text
+from foresum.coordinator.catalog.uploads.sizing import spelt_bytes
 from foresum.model.arrow.intervals import with_intervals
 from foresum.model.arrow.nesting import children, with_children, with_leaves
 from foresum.model.arrow.spelling import types_in
@@ -18,6 +19,19 @@ DECIMAL_DIGITS = 38
 _CODED = pa.DictionaryType, pa.RunEndEncodedType
 _SHELTERING = pa.StructType, pa.ListType, pa.LargeListType, pa.MapType
 """Within any other container, a dictionary is exposed: DuckDB may take it for its indices."""
+
+
+def stored(rows: pa.Table, most_bytes: int) -> memoryview | None:
+    """The bytes of the `readable` rows. None if they are, or would decode to, too many."""
+    changed = (
+        column
+        for column in rows.columns
+        if _has_bad_codes(column.type) or any(map(_is_foreign, types_in(column.type)))
+    )
+    if sum(spelt_bytes(piece) for column in changed for piece in column.chunks) > most_bytes:
+        return None
+    data = table_to_bytes(readable(rows))
+    return data if len(data) <= most_bytes else None
 
 
 def readable(rows: pa.Table) -> pa.Table:

@@ -1,0 +1,106 @@
+"""Every job ends, and none holds up the others."""
+
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import duckdb
+import psutil
+import pyarrow as pa
+import pytest
+
+import foresum
+from foresum.model.config import Limits
+from foresum.model.errors import JobStopped, QueryError, Unavailable
+from tests.waiting import PATIENCE, eventually
+
+
+def write(path, rows):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    duckdb.connect(config={"threads": 1}).execute(f"COPY ({rows}) TO '{path}'")
+
+
+@pytest.fixture(scope="module")
+def out(tmp_path_factory):
+    return tmp_path_factory.mktemp("out")
+
+
+@pytest.fixture(scope="module")
+def cluster(out):
+    limits = Limits(lookup_mb=1)
+    with foresum.LocalCluster(workers=2, planners=1, limits=limits, outputs=[out]) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def db(cluster):
+    with foresum.connect(cluster.url) as db:
+        for number, worker in enumerate(cluster.nodes[1:]):
+            rows = f"SELECT md5(i::TEXT) AS name, i + {number} AS x FROM range(50000) r(i)"
+            write(worker.folder / "chunks" / "logs" / f"{number}.parquet", rows)
+        db.add_table("logs", "workers:logs", samples=False)
+        yield db
+
+
+def test_a_count_by_user_of_many_rows_in_small_files_is_answered(shared_cluster, tmp_path):
+    rows = "SELECT md5((i % 600000)::TEXT) AS user_id FROM range(2400000) r(i)"
+    write(tmp_path / "0.parquet", rows)
+    sql = "SELECT n, count(*) c FROM (SELECT count(*) n FROM middling GROUP BY user_id) GROUP BY n"
+    with foresum.connect(shared_cluster.url) as db:
+        (table := db.add_table("middling", tmp_path, rollups=False)).wait()
+        try:
+            assert db.submit(sql).result().to_pylist() == [{"n": 4, "c": 600_000}]
+        finally:
+            table.drop()
+
+
+def test_a_short_query_with_a_vast_tree_is_not_parsed_by_the_main_process(cluster, db):
+    db.upload("codes", pa.table({"code": [1, 2, 3]}))
+    value, branches = "code", " ".join(f"WHEN {n} THEN {n // 2}" for n in range(14))
+    for _ in range(4):
+        value = f"CASE {value} {branches} END"
+    main = psutil.Process(cluster.nodes[0].pids[0])
+    sizes = [main.memory_info().rss]
+    with ThreadPoolExecutor(1) as thread, suppress(QueryError):
+        job = thread.submit(db.submit, f"SELECT {value} AS team, count(*) FROM codes GROUP BY 1")
+        while not job.done():
+            sizes.append(main.memory_info().rss)
+            time.sleep(0.05)
+        job.result().cancel()
+    assert max(sizes) - sizes[0] < 100 << 20
+
+
+@pytest.mark.parametrize(
+    ("select", "options", "why"),
+    [
+        ("to_seconds(-x) AS delay", "", "negative interval"),
+        ("x, repeat('k', 300) AS k", "(PARTITION_BY (k))", "File name too long"),
+    ],
+)
+def test_a_copy_that_no_worker_could_write_fails(db, out, select, options, why):
+    job = db.submit(f"COPY (SELECT {select} FROM logs) TO '{out}/{len(why)}' {options}")
+    with pytest.raises((JobStopped, QueryError), match=why):
+        job.result(PATIENCE)
+    assert job.refresh().state == "failed"
+
+
+@pytest.mark.parametrize(
+    ("signum", "words"), [(signal.SIGSEGV, "most recent call first"), (signal.SIGKILL, "signal 9")]
+)
+def test_a_worker_that_dies_is_logged_and_no_verify_waits_for_it(cluster, db, signum, words):
+    sql = "SELECT max(d) FROM (SELECT x - lag(x) OVER (PARTITION BY name ORDER BY x) d FROM logs)"
+    (job := db.submit(sql, reuse=False)).wait_exact()
+    worker = cluster.nodes[-1]
+    psutil.Process(pid := worker.pids[0]).rlimit(psutil.RLIMIT_CORE, (0, 0))
+    os.kill(pid, signum)
+    try:
+        eventually(lambda: words in (worker.folder / "node.log").read_text())
+        with foresum.connect(cluster.url, timeout=3) as hasty, pytest.raises(Unavailable):
+            hasty.job(job.id).verify()
+    finally:
+        worker.kill()
+        worker.start()
+        cluster.wait()
+    assert job.verify() == []

@@ -1,0 +1,62 @@
+"""What a caller learns of a failure, and what a handler learns of a caller that has gone."""
+
+import asyncio
+from contextlib import asynccontextmanager, closing
+
+import pytest
+from msgspec import Struct
+
+from foresum.executors.pool import CrowdedOut
+from foresum.gateway.http.calls import failure
+from foresum.ledger.sealing import Damaged
+from foresum.model.errors import OutOfMemory, Unavailable
+from foresum.wire import Ping, dial, listen
+
+
+class Write(Struct):
+    pass
+
+
+class Read(Struct):
+    is_cancellable = True
+
+
+@asynccontextmanager
+async def link_to(handlers):
+    with closing(await listen("127.0.0.1:0", handlers, None)) as server:
+        link = await dial(f"127.0.0.1:{server.sockets[0].getsockname()[1]}", {}, None)
+        with closing(link):
+            yield link
+
+
+@pytest.mark.parametrize(
+    ("raised", "heard", "status"), [(CrowdedOut, OutOfMemory, 400), (Damaged, Unavailable, 503)]
+)
+async def test_an_error_of_any_class_keeps_its_kind(raised, heard, status):
+    def refuse(*_):
+        raise raised("no")
+
+    async with link_to({Write: refuse}) as link:
+        with pytest.raises(heard, match="no"):
+            await link.call(Write(), type(None))
+    response = failure(raised("no"))
+    assert response.status == status and heard.__name__ in response.text
+
+
+@pytest.mark.parametrize("hangs_up", [False, True])
+async def test_only_a_cancellable_handler_ends_with_its_caller(hangs_up):
+    handlers = asyncio.Queue()
+
+    async def wait(*_):
+        handlers.put_nowait(asyncio.current_task())
+        await asyncio.Event().wait()
+
+    async with link_to({Write: wait, Read: wait}) as link:
+        calls = [link.begin_call(message, type(None)) for message in (Write(), Read())]
+        write, read = await handlers.get(), await handlers.get()
+        await link.call(Ping(), type(None))
+        for end in [link.close] if hangs_up else [call.cancel for call in calls]:
+            end()
+        await asyncio.gather(*calls, return_exceptions=True)
+        await asyncio.wait([read], timeout=30)
+        assert read.cancelled() and write.cancel()

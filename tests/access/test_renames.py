@@ -5,6 +5,7 @@ from contextlib import suppress
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
+from pyiceberg.types import StringType
 
 import foresum
 from foresum.engine import Engine
@@ -90,3 +91,33 @@ def test_a_table_that_was_stored_without_ids_had_the_names_of_its_files(tmp_path
     before = replace(add(engine, lake.source), field_ids=())
     lake.rename(*SWAP)
     assert former_names(before, add(engine, lake.source)) == {"n": "n"} | SWAP[0]
+
+
+def test_a_new_column_does_not_inherit_the_grant_of_its_name(secured, tmp_path, name):
+    root, lake = secured.root, lake_in(tmp_path, "parquet")
+    table = root.add_table(name, lake.source, private=True, samples=False, pinned=True)
+    root.grant(name, "ann", columns=["n", "country"])
+    lake.rename(IN_TURN[0])
+    table.refresh()
+    lake._table.update_schema().add_column("country", StringType()).commit()
+    lake.rename({})
+    table.refresh()
+    assert "country" in root.submit(f"FROM {name}").result().column_names
+    ann = secured.connect(secured.token("ann"))
+    assert ann.submit(f"FROM {name}").result().column_names == ["n"]
+
+
+def test_a_remade_table_does_not_pass_on_a_column_that_took_a_name(secured, tmp_path, name):
+    root, lake = secured.root, lake_in(tmp_path, "parquet")
+    table = root.add_table(name, lake.source, private=True, samples=False, pinned=True)
+    remake = f"CREATE OR REPLACE TABLE {name}_m AS SELECT country FROM {name}"
+    root.submit(remake).result()
+    root.grant(f"{name}_m", "bob")
+    root.submit(remake).result()
+    bob = secured.connect(secured.token("bob"))
+    assert len(bob.submit(f"FROM {name}_m").result()) == len(ROWS)
+    lake.rename(*SWAP)
+    table.refresh()
+    root.submit(remake).result()
+    with pytest.raises(foresum.Denied):
+        bob.submit(f"FROM {name}_m")

@@ -18,6 +18,7 @@ Nothing here waits. `service.dispatch` applies it, and catches up with the ledge
 
 import re
 from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
 from difflib import get_close_matches
 from functools import lru_cache
 from itertools import chain
@@ -32,10 +33,11 @@ from foresum.model.catalog.access import EVERYONE, Caller, Grant, Grants, Guard,
 from foresum.model.catalog.entry import TABLES, Entry, closed_key, grants_key, key_of
 from foresum.model.catalog.entry import View as StoredView
 from foresum.model.codec import decode
-from foresum.model.errors import Denied, NotFound
+from foresum.model.errors import Denied, NotFound, QueryError
 from foresum.model.job import ColumnsByTable, Job
 from foresum.model.messages.service import JobAction
 from foresum.model.sql.lexing import statements
+from foresum.model.sql.statements import read_statement
 from foresum.sql.syntax.parse import GIVEN_SCHEMAS, table_key
 
 TableAction = Literal["read", "refresh", "replace", "drop", "share"]
@@ -82,6 +84,21 @@ class Access:
                 entries.append(entry)
                 due += set(entry.view.reads if entry.view else ()).difference(due)
         return entries
+
+    def is_named_by_rows(self, sql: str, reads: Iterable[str]) -> bool:
+        """Whether a query's columns can be found only by reading rows, whose values name them."""
+        return any(map(_finds_values, [sql, *(e.view.sql for e in self.beneath(reads) if e.view)]))
+
+    def guards_of(self, caller: Caller, names: Iterable[str]) -> dict[str, Guard]:
+        """For a job that names these and does not read them. What is not stored is private."""
+        stored = self.beneath(names := list(names))
+        names += chain(*(entry.view.reads for entry in stored if entry.view))
+        guards = {
+            name: given_guard(name, caller, ()) if is_given(name) else _untraced(caller.user)
+            for name in names
+            if self.entry(name) is None
+        }
+        return guards | {entry.name: entry.guard for entry in stored}
 
     def granted_beneath(self, caller: Caller, view: StoredView) -> dict[str, list[str]]:
         given = ((e.name.lower(), self.columns(caller, e)) for e in self.beneath(view.reads))
@@ -233,7 +250,19 @@ class Access:
         live = self._live_guard(name)
         if live and (live.id, live.era) == (pinned.id, pinned.era):
             return live
-        return pinned if pinned.is_traced else Guard(UNTRACED, pinned.owner, private=True)
+        return pinned if pinned.is_traced else _untraced(pinned.owner)
+
+
+def _untraced(owner: str) -> Guard:
+    return Guard(UNTRACED, owner, private=True)
+
+
+@lru_cache(maxsize=1024)
+def _finds_values(sql: str) -> bool:
+    """Whether it has a PIVOT with no list, which `read_statement` marks."""
+    with suppress(QueryError):
+        return "pivot" in sql.lower() and "_unlisted" in read_statement(sql).query.lower()
+    return False
 
 
 def is_given(name: str) -> bool:
@@ -270,7 +299,8 @@ def made_from(
 def _sources(seen: Seen) -> set[Source]:
     """A count of its rows is the empty name. A `*` is for unknown ones, and stands for no other."""
     columns = ["*"] if seen.columns is None else ["", *seen.columns]
-    return {Source(seen.table.lower(), seen.guard.owner, column) for column in columns}
+    table, guard = seen.table.lower(), seen.guard
+    return {Source(table, guard.owner, name, guard.renames if name else 0) for name in columns}
 
 
 def _holder(grant: Grant) -> Caller:

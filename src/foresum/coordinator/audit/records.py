@@ -3,6 +3,7 @@
 A record outlives its job and any purge of its tables, so it holds no value from the data or from
 the query: no string, number, comment, parameter or engine's error. A double-quoted word may be a
 value by mistake, so it is kept only if it names a table or a column that the record lists.
+Values may name the columns of a table that a query made, so no record has those names.
 """
 
 import re
@@ -53,7 +54,7 @@ PIECE = re.compile(
 
 All after a nested comment is one."""
 BEFORE_A_TABLE = {"from", "join", "table", "view", "exists", "describe", "summarize", "pivot"}
-BEFORE_A_TABLE |= {"unpivot", ",", "(", "."}
+BEFORE_A_TABLE |= {"unpivot", "pivot_wider", "pivot_longer", "copy", "desc", "show", ",", "(", "."}
 
 
 def as_put(record: AuditRecord) -> dict[str, bytes]:
@@ -68,14 +69,21 @@ def of_query(caller: Caller, job: Job) -> dict[str, bytes]:
     """For the commit of a job that has been compiled."""
     record = _about(_by(caller, ACTIONS[service.Submit]), job)
     record = replace(record, detail=job.unloads.path[:MOST_TEXT]) if job.unloads else record
-    names = *job.guards, *chain(*job.reads.values())
-    return as_put(replace(record, sql=masked((job.written or job.request).sql, names)))
+    values = _value_names(job)
+    names = *job.guards, *(set(chain(*job.reads.values())) - values)
+    return as_put(replace(record, sql=masked((job.written or job.request).sql, names, values)))
 
 
 def of_statement(caller: Caller, tag: str, table: str, sql: str) -> tuple[tuple[str, bytes], ...]:
     """For the call by which a statement such as CREATE VIEW writes a table."""
     record = replace(_by(caller, tag.lower().replace(" ", "_")), tables=(table,))
     return tuple(as_put(replace(record, sql=masked(sql))).items())
+
+
+def of_made_table(job: Job) -> tuple[tuple[str, bytes], ...]:
+    assert job.makes
+    sql = masked(job.request.sql, values=_value_names(job))
+    return of_statement(job.makes.caller, "CREATE TABLE", job.makes.name, sql)
 
 
 def of_cancel_by_key(job: Job) -> dict[str, bytes]:
@@ -96,7 +104,7 @@ def of_turned_away(ask: service.UsersAsk[Any], why: str) -> AuditRecord:
 def tables_named(sql: str, entry_of: Callable[[str], Entry | None]) -> tuple[str, ...]:
     """Those stored ones that a text may read, by its words alone, as it need not even parse."""
     pairs = pairwise(chain(*statements(sql)))
-    due = [word.name for before, word in pairs if before.name in BEFORE_A_TABLE]
+    due = [word.value for before, word in pairs if before.name in BEFORE_A_TABLE]
     found: dict[str, None] = {}
     for name in filter(is_name, due):
         if (entry := entry_of(name)) and entry.name not in found:
@@ -121,6 +129,11 @@ def of_ask(
     return record
 
 
+def of_values_found(record: AuditRecord) -> AuditRecord:
+    columns = tuple(f"{table}.*" for table in record.tables)
+    return replace(record, action=_action_of(service.DescribeQuery), columns=columns)
+
+
 def refused(record: AuditRecord, why: str) -> AuditRecord:
     detail = ": ".join(filter(None, [record.detail, why[:MOST_TEXT]]))
     return replace(record, outcome="denied", detail=detail)
@@ -134,12 +147,13 @@ def action_of(ask: service.UsersAsk[Any]) -> str:
     return _action_of(type(ask))
 
 
-def masked(sql: str, names: Iterable[str] = ()) -> str:
-    """On one line, with `?` for each value. These `names` are kept even in quotes."""
+def masked(sql: str, names: Iterable[str] = (), values: Iterable[str] = ()) -> str:
+    """On one line, with `?` for each value and these `values`. `names` are kept even in quotes."""
     quoted = {quote(name).lower() for name in names}
+    words = {value.lower() for value in values if quote(value).lower() not in quoted}
 
     def mask(piece: re.Match[str]) -> str:
-        is_kept = piece["name"] or piece[0].lower() in quoted
+        is_kept = (piece["name"] and piece[0].lower() not in words) or piece[0].lower() in quoted
         return piece[0] if is_kept else " " if piece["comment"] else "?"
 
     return " ".join(PIECE.sub(mask, sql).split())
@@ -164,15 +178,21 @@ def _shows_tables(ask: service.AboutJob[Any]) -> bool:
     return is_a_tables or isinstance(ask, service.RunRecount)
 
 
+def _value_names(job: Job) -> set[str]:
+    made = (name.lower() for name, guard in job.guards.items() if guard.is_made)
+    return {column for name in made for column in job.reads.get(name, ())}
+
+
 def _by(caller: Caller, action: str) -> AuditRecord:
     return replace(blank(caller.user, action), token=caller.token.id if caller.token else "")
 
 
 def _about(record: AuditRecord, job: Job) -> AuditRecord:
+    read = job.visible | job.reads
     columns = [
         f"{table}.{column}"
-        for table in job.guards
-        for column in job.reads.get(table.lower(), job.visible.get(table.lower(), "*"))
+        for table, guard in job.guards.items()
+        for column in ("*" if guard.is_made else read.get(table.lower(), "*"))
     ]
     if sum(map(len, columns)) > MOST_COLUMN_TEXT:  # a record must fit in a commit
         columns = [f"{table}.*" for table in job.guards]

@@ -10,12 +10,13 @@ since a folder or a file may be named after any column's value, now or at the ne
 import asyncio
 import hashlib
 import re
+import time
 from collections.abc import Awaitable, Callable, Container, Iterable
 from contextvars import ContextVar
 
 import pyarrow as pa
 from async_lru import alru_cache
-from cachetools import LRUCache
+from cachetools import LRUCache, TTLCache
 
 from foresum.blobs import Blobs
 from foresum.coordinator.access import Access
@@ -25,7 +26,7 @@ from foresum.coordinator.catalog.uploads.trimming import trimmed
 from foresum.model.catalog.access import WITHHELD, Caller
 from foresum.model.catalog.entry import Entry, View
 from foresum.model.codec import encode, table_from_bytes, table_to_bytes
-from foresum.model.errors import Error, TableError
+from foresum.model.errors import Crashed, Error, OutOfMemory, QueryError, TableError
 from foresum.model.job import Loan, Request
 from foresum.model.messages.api import Outline
 from foresum.model.messages.service import TableColumns
@@ -42,6 +43,9 @@ PATH = re.compile(rf"(?i)(?<!\S)(?![\d/'.,]+(?!\S))\S*(?:\S/|/\S|{ENDINGS})")
 """A word that may be part of one. A date or a fraction is not."""
 _is_describing = ContextVar("is_describing", default=False)
 """A view may itself read the list of columns."""
+COSTLY_SECONDS, COSTLY_KEPT_SECONDS = 1.0, 3600.0
+"""A view that takes so long to fail is not tried again for so long, unless its tables change."""
+TYPED_AT_ONCE = 256
 
 
 def censored(text: str, hidden: Iterable[str] = ()) -> str:
@@ -56,6 +60,16 @@ def censored(text: str, hidden: Iterable[str] = ()) -> str:
     return re.sub(rf"(?<!\w)(?:{names})(?!\w)", "…", text) if names else text
 
 
+async def types_of(schema: pa.Schema) -> dict[str, str]:
+    """DuckDB's. Its time grows with the square of the columns that it is given at once."""
+    fields, types = list(schema), dict[str, str]()
+    for start in range(0, len(fields), TYPED_AT_ONCE):
+        types |= await asyncio.to_thread(
+            sql_types, pa.schema(fields[start : start + TYPED_AT_ONCE])
+        )
+    return types
+
+
 class Columns:
     def __init__(self, blobs: Blobs, access: Access) -> None:
         self._blobs, self._access = blobs, access
@@ -65,36 +79,48 @@ class Columns:
         self._schema = alru_cache(256)(self._load_schema)
         self._widened: LRUCache[tuple[str, bytes], str] = LRUCache(1024)
         self._views: LRUCache[bytes, dict[str, str]] = LRUCache(1024)
+        self._costly: TTLCache[bytes, None] = TTLCache(1024, COSTLY_KEPT_SECONDS)
         self.describe: Callable[[Caller, Request, bool], Awaitable[Outline]] | None = None
         """Given once jobs can be compiled."""
 
     async def visible(self, caller: Caller, entry: Entry) -> dict[str, str]:
         """The type of each."""
-        if entry.view:
+        if view := entry.view:
             may_know = self._access.may_know(caller, entry)
-            return await self._of_view(caller, entry.view) if may_know else {}
+            now = await self._of_view(caller, view) if may_know else {}
+            knew = view.was_shared or caller.user == entry.uploader or caller.manages_all_jobs
+            return view.columns if now is None and knew else now or {}
         columns = await self._of(entry.table, entry.lookup)
         allowed = self._access.columns(caller, entry)
         return {name: kind for name, kind in columns.items() if allowed is None or name in allowed}
 
-    async def _of_view(self, caller: Caller, view: View) -> dict[str, str]:
-        """As they now are. One that cannot now be compiled keeps those that it was made with."""
+    async def _of_view(self, caller: Caller, view: View) -> dict[str, str] | None:
+        """As they now are, or None if it does not compile. None is ever worked out from rows.
+
+        A type may list values, so what is remembered is of these very tables, under these guards.
+        """
+        if self._access.is_named_by_rows(view.sql, view.reads):
+            return {}
         if self.describe is None or _is_describing.get():
-            return view.columns
+            return None
         beneath = [
-            (e.name, e.view.sql if e.view else await self.visible(caller, e))
+            (e.name, e.guard, e.lineage or e.lookup, e.view or await self.visible(caller, e))
             for e in self._access.beneath(view.reads)
         ]
-        if (columns := self._views.get(key := encode((view.sql, beneath)))) is None:
-            outer = _is_describing.set(True)
+        key = hashlib.sha256(encode((view.sql, beneath))).digest()
+        if (columns := self._views.get(key)) is None and key not in self._costly:
+            outer, began = _is_describing.set(True), time.monotonic()
             try:
                 outline = await self.describe(caller, Request(view.sql), True)
-            except (Error, TimeoutError):
-                return view.columns
+            except (Error, TimeoutError) as error:
+                is_its_own = isinstance(error, QueryError | Crashed | OutOfMemory)
+                if is_its_own and time.monotonic() - began > COSTLY_SECONDS:
+                    self._costly[key] = None
+                return None
             finally:
                 _is_describing.reset(outer)
             rows = outline.cells.rename_columns(outline.names)
-            columns = self._views[key] = sql_types(rows.schema)
+            columns = self._views[key] = await types_of(rows.schema)
         return columns
 
     async def sql_types(self, caller: Caller, entry: Entry) -> dict[str, str]:
@@ -185,14 +211,13 @@ class Columns:
         return trimmed(rows, [place for place, each in notes if categories.PART in each])
 
     async def _load_schema(self, lookup: str) -> pa.Schema:
-        return table_from_bytes(await self._blobs.get(lookup)).schema
+        return (await asyncio.to_thread(table_from_bytes, await self._blobs.get(lookup))).schema
 
     async def _load_sql_types(self, lookup: str) -> dict[str, str]:
-        return sql_types(table_from_bytes(await self._blobs.get(lookup)).schema)
+        return await types_of(await self._schema(lookup))
 
     async def _load(self, version: str | None, lookup: str | None) -> dict[str, str]:
         if version or not lookup:
             table = await self._blobs.versions.load(version or "", Table)
             return {column.name: column.type for column in table.layout.columns}
-        rows = table_from_bytes(await self._blobs.get(lookup))
-        return {field.name: str(field.type) for field in rows.schema}
+        return {field.name: str(field.type) for field in await self._schema(lookup)}

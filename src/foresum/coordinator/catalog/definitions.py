@@ -62,6 +62,8 @@ class Definitions:
             guard = guard_after(old, blank, caller.user, bool(old and old.guard.private))
             version = old.version + 1 if old else 1
             made = replace(view, granted=self._access.granted_beneath(caller, view))
+            beneath = self._access.beneath(view.reads)
+            made = replace(made, was_shared=not any(each.guard.private for each in beneath))
             new = replace(blank, view=made, guard=guard, version=version)
             return await attempt.commit(new, revision, None, counted)
 

@@ -13,15 +13,21 @@ from foresum.tables.lakes.evolution import former_names
 async def with_renames(
     entries: Entries, entry: Entry, before: Table, after: Table
 ) -> tuple[Entry, dict[str, bytes]]:
-    """The entry to commit, and with it each grant, less the names that hidden columns have taken.
+    """The entry to commit, and each grant, less the names that hidden or new columns have taken.
 
     Call it after reading the entry's revision, which any change to the grants also raises.
     """
-    if not (former := {new: old for new, old in former_names(before, after).items() if new != old}):
+    had, has = ({column.name for column in table.layout.columns} for table in (before, after))
+    former = former_names(before, after)
+    if not (before.field_ids and after.field_ids):  # the others are known only by their names
+        former = {name: name for name in had.difference(former.values())} | former
+    if any(former.get(name) != name for name in had):
+        entry = replace(entry, guard=replace(entry.guard, renames=entry.guard.renames + 1))
+    elif not after.field_ids or has <= had:
         return entry, {}
-    entry = replace(entry, guard=replace(entry.guard, renames=entry.guard.renames + 1))
     if (record := await entries.ledger.get(key := grants_key(entry.name))) is None:
         return entry, {}
+    former = dict.fromkeys(has, "") | former
     grants, kept = decode(record.value, Grants), []
     for grant in grants.others:
         if grant.columns is None:

@@ -17,7 +17,7 @@ import pyarrow as pa
 
 from foresum.blobs import Blobs
 from foresum.coordinator.access import may_change
-from foresum.coordinator.audit.records import of_statement
+from foresum.coordinator.audit.records import of_made_table, of_statement
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.attempts import Rule
 from foresum.coordinator.catalog.receipts import Call
@@ -189,7 +189,7 @@ class Changes:
             raise Refused(f"{name} is larger than the {most} MB that limits.lookup_mb allows")
         pages = [table_from_bytes(await self._blobs.get(page.blob)) for page in answer.pages]
         cells = pa.concat_tables([answer.cells] * bool(len(answer.cells) or not pages) + pages)
-        record = of_statement(caller, "CREATE TABLE", name, job.request.sql)
+        record = of_made_table(job)
         intent = self._records.get(receipts.intent_key(name, job.user, job.id))
         call = Call(job.id, name, beside=record, series=intent.value.decode() if intent else "")
         attempt = self._catalog.attempt(call, assume_waiting, partial(_both, rule, beside))

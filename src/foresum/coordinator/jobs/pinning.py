@@ -33,7 +33,7 @@ def pin(
     main, *others = large or [Entry(name="")]
     stale = tuple(dict.fromkeys(line for e in entries.values() for line in staleness(e, visible)))
     lookups = {name: e.lookup for name, e in entries.items() if e.lookup and e is not main}
-    guards = {entry.name: entry.guard for entry in entries.values()}
+    guards = {e.name: replace(e.guard, is_made=e.is_made) for e in entries.values()}
     pinned = main.table or "", main.synopsis, lookups
     times = [entry.checked or 0.0 for entry in entries.values() if entry.source]
     return replace(

@@ -462,10 +462,10 @@ class Submits:
         if change and not makes:
             guards = dict.fromkeys((change.name, *unread), Guard(id, caller.user, private=True))
             job = replace(job, guards=guards, visible={name.lower(): () for name in unread})
-        elif named := self._catalog.access.beneath(list(unread)):
-            for entry in named:
+        elif unread:
+            for entry in (named := self._catalog.access.beneath(unread)):
                 self._catalog.access.require_table(caller, entry, "read")
-            guards = {entry.name: entry.guard for entry in named} | job.guards
+            guards = self._catalog.access.guards_of(caller, unread) | job.guards
             job = replace(job, guards=guards, visible=self._visible(caller, named) | job.visible)
         job = replace(job, origins=origins_of(self._store.mirror.records, entries, bool(makes)))
         if makes:

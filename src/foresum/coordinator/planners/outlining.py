@@ -13,6 +13,7 @@ def outline_of(engine: Engine, source: Source) -> tuple[Plan, Outline]:
     """The types are those that finishing gives, so it is done for no rows."""
     plan = plan_of(engine, source)
     bare = plan if plan.outer else replace(plan, limit=0)
-    answer = fold.finish(engine, bare, fold.empty(engine, plan), source.job.request, source.lookups)
+    lookups = {name: rows[:0] for name, rows in source.lookups.items()}
+    answer = fold.finish(engine, bare, fold.empty(engine, plan), source.job.request, lookups)
     measures = [place for place, output in enumerate(plan.outputs) if output.is_measure]
     return plan, Outline([output.name for output in plan.outputs], measures, answer.cells[:0])

@@ -150,9 +150,13 @@ class Door:
                 reply = await answer(visit, ask)
         except Unavailable:
             raise
-        except Exception:
+        except Exception as error:
+            if isinstance(ask, Submit | DescribeQuery) and isinstance(error, QueryError):
+                await self._record_if_read(ask)
             await self._confirm(ask, visit)
             raise
+        if isinstance(ask, DescribeQuery):
+            await self._record_if_read(ask)
         await self._confirm(ask, visit)
         return reply
 
@@ -184,6 +188,12 @@ class Door:
         if is_of_a_job or isinstance(ask, DrainWorker):
             return self._recorder.recording(self._record_of(ask))
         return nullcontext()
+
+    async def _record_if_read(self, ask: Submit | DescribeQuery) -> None:
+        """To compile a PIVOT reads rows. With no job, its columns or its error give values."""
+        record = self._record_of(ask)
+        if record.tables and self._access.is_named_by_rows(ask.request.sql, record.tables):
+            await self._recorder.record(records.of_values_found(record))
 
     async def _record_refusal(self, ask: UsersAsk[Any], why: str) -> None:
         await self._recorder.record(records.refused(self._record_of(ask), why))

@@ -53,7 +53,9 @@ class Guard(Struct, frozen=True, omit_defaults=True):
     shows: "tuple[Seen, ...]" = ()
     """Of a table that is given at submit: what one must be able to read, to be given its rows."""
     renames: int = 0
-    """How often its lake has renamed columns. A job's names are those of its own guard."""
+    """How often its lake has renamed or dropped columns. A job's names are its own guard's."""
+    is_made: bool = False
+    """In a job's copy: whether a query made the table, so that values may name its columns."""
 
 
 class Source(NamedTuple):
@@ -63,6 +65,8 @@ class Source(NamedTuple):
     owner: str
     """Another's table may take the name of one that is dropped."""
     column: str
+    renames: int = 0
+    """As in its guard. With another count, the name may be another column's."""
 
 
 class Seen(Struct, frozen=True):

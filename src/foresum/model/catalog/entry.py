@@ -11,7 +11,7 @@ from foresum.model.table import ReaderOptions
 FENCE = "cluster/fence"
 """A key written before tables' blobs are removed. A commit that newly names one expects it."""
 TABLES, GRANTS = "catalog/tables/", "catalog/grants/"
-TOMBSTONES = "catalog/closed/"
+TOMBSTONES, RETIRED = "catalog/closed/", "catalog/retired/"
 
 
 def is_name(name: str) -> bool:
@@ -35,6 +35,19 @@ def closed_key(name: str, guard: Guard) -> str:
     return f"{TOMBSTONES}{key_of(name).removeprefix(TABLES)}/{guard.id}.{guard.era}"
 
 
+def retired_key(name: str) -> str:
+    """It is written only together with the table's entry."""
+    return RETIRED + key_of(name).removeprefix(TABLES)
+
+
+class Retired(Struct, frozen=True):
+    """The files whose replicas may go, each by the end of their id, and why. It outlasts a drop."""
+
+    recent: bytes = b""
+    earlier: str | None = None
+    """A blob."""
+
+
 class Places(Struct, frozen=True):
     """Where a table's files were last looked for."""
 
@@ -54,6 +67,15 @@ class Places(Struct, frozen=True):
     unmounted: dict[str, dict[str, int]] = {}
     """Only 0.3.0 wrote these two. They are the workers, and by worker the folders, whose files it
     gave up and did not fingerprint. The next purge bars them."""
+    struck: dict[int, int] = {}
+    """The originals that were struck off while out of sight, by a digest of the path and stamp,
+    each with its chunk's id. One that turns up again is no newer than a later chunk there."""
+    rotten: dict[str, list[str]] = {}
+    """By holder, the replicas' ids of the files whose copies there were found damaged."""
+    drained: dict[str, str] = {}
+    """The workers that have handed over their files, each with the process that did."""
+    loners: list[str] = []
+    """The workers that have had the only original of a file which the table no longer has there."""
 
 
 class View(Struct, frozen=True):
@@ -66,6 +88,8 @@ class View(Struct, frozen=True):
     """The tables that it names and does not read, as in a CTE that it does not use."""
     granted: dict[str, list[str]] = {}
     """The columns that its maker could read, of the tables that they had only in part."""
+    was_shared: bool = False
+    """Whether all its tables were when it was made, so that `columns` tell of nothing private."""
 
 
 class Entry(Struct, frozen=True, kw_only=True):
@@ -163,6 +187,11 @@ class Entry(Struct, frozen=True, kw_only=True):
     @property
     def wants_synopses(self) -> bool:
         return self.samples and self.chunks > 0
+
+    @property
+    def is_made(self) -> bool:
+        """Whether a query is known to have made it."""
+        return self.origins is not None or bool(self.made_from)
 
     @property
     def is_lookup(self) -> bool:

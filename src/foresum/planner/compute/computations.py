@@ -33,7 +33,7 @@ from foresum.planner.inputs import Source
 from foresum.planner.partials import Recorder
 from foresum.planner.scans.lineup import Lineup, line_up
 from foresum.sql import table_names
-from foresum.sql.syntax.reads import columns_read, named_in
+from foresum.sql.syntax.reads import columns_read
 from foresum.synopses.access import Paths, access_paths, pruned_by_summaries
 
 T = TypeVar("T")
@@ -121,8 +121,8 @@ def reads_of(engine: Engine, source: Source, plan: Plan) -> ColumnsByTable:
     job, table, sql = source.job, source.table, source.job.request.sql
     lookups = {name: rows.column_names for name, rows in source.lookups.items()}
     own = [column.name for column in job.narrow(table.name, table.layout).columns]
-    read = tuple(sorted({*plan.columns, *named_in(sql, own)}))
-    return columns_read(engine, sql, lookups) | {table.name.lower(): read}
+    reads, name = columns_read(engine, sql, lookups | {table.name: own}), table.name.lower()
+    return reads | {name: tuple(sorted({*plan.columns, *reads[name]}))}
 
 
 def prepare(

@@ -50,7 +50,8 @@ def test_the_files_of_a_replaced_disk_are_lost_though_it_has_new_ones(cluster, d
 def test_a_file_stays_lost_until_it_is_put_back(cluster, db, name, tmp_path):
     put(tmp_path / "t/own.parquet", x=[1])
     for stem in "ab":
-        put((disk := tmp_path / "t/disk") / f"{stem}.parquet", x=[10])
+        put((disk := tmp_path / "disk") / f"{stem}.parquet", x=[10])
+    (tmp_path / "t/disk").symlink_to(disk)
     table = db.add_table(name, tmp_path / "t", samples=False)
     away = unmount(cluster, disk, tmp_path / "away")
     for arrival in "c", "a", "b":
@@ -60,6 +61,14 @@ def test_a_file_stays_lost_until_it_is_put_back(cluster, db, name, tmp_path):
     assert table.refresh().info.chunks == 4
     (disk / "b.parquet").unlink()
     assert table.refresh().info.chunks == 3
+
+
+def test_a_subfolder_that_is_archived_and_made_again_has_been_cleared(cluster, db, name, tmp_path):
+    for folder in "current", "older":
+        put(tmp_path / "t" / folder / "a.parquet", x=[1])
+    table = db.add_table(name, tmp_path / "t", samples=False)
+    unmount(cluster, tmp_path / "t/current", tmp_path / "archive")
+    assert (table.refresh().info.chunks, table.info.stale) == (1, "")
 
 
 def test_a_staged_folder_takes_the_place_of_another(cluster, db, name):
@@ -117,6 +126,20 @@ def test_a_new_disk_is_known_though_its_top_folder_has_the_same_inode(tmp_path, 
     assert check(tmp_path, [], ["logs"], noted, "another folder").lost
     monkeypatch.setattr(mounts, "_file_system_id", lambda _: 7)
     assert check(tmp_path, [], ["logs"], noted).lost
+
+
+@pytest.mark.parametrize("how", ["noted by 0.3.0", "written to"])
+def test_a_new_disk_may_give_its_folders_the_old_ones_numbers(tmp_path, monkeypatch, how):
+    monkeypatch.setattr(mounts, "GET_GENERATION", 0)
+    old = write(tmp_path / "logs/a.parquet", {"x": [1]})
+    noted = check(tmp_path, ["logs/a.parquet"]).identities
+    monkeypatch.setattr(mounts, "_file_system_id", lambda _: 7)
+    if "0.3.0" in how:
+        noted |= {"." + TOP: 1}
+        shutil.rmtree(old.parent)
+    else:
+        old.rename(old.with_stem("b"))
+    assert check(tmp_path, [], ["logs"], noted).lost == {"logs": "."}
 
 
 def test_an_xfs_disk_is_known_by_its_uuid(tmp_path, monkeypatch):

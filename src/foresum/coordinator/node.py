@@ -74,7 +74,7 @@ from foresum.model.messages import control
 from foresum.model.messages.lookups import GetLookup
 from foresum.sql import table_names
 from foresum.system import take_precedence
-from foresum.tables.replicas import HandOver, IsHolder
+from foresum.tables.replicas import HandOver, HandOverFiles, IsHolder
 from foresum.tables.sources.watching import Stirred
 from foresum.wire import Handlers, Link, bulk, listen
 from foresum.wire.tls import node_context, require_tls
@@ -178,7 +178,7 @@ class Coordinator:
             await self._lone.scrub()
 
     async def _hand_over(self, worker: str) -> None:
-        repairs = self._repair, self._pack_repair, self._shard_repair
+        repairs = self._pack_repair, self._shard_repair
         await asyncio.gather(*(repair.hand_over(worker) for repair in repairs))
 
     def _is_busy(self) -> bool:
@@ -301,6 +301,7 @@ class Coordinator:
             **self._backups.handlers,
             Hello: self._greet,
             HandOver: lambda _, call: self._hand_over(call.name),
+            HandOverFiles: lambda _, call: self._repair.hand_over(call.name, call.seconds),
             IsHolder: lambda _, call: self._repair.is_holder(call.name),
             Stirred: lambda _, news: self.catalog.following.hear(news),
             control.Attach: lambda link, attach: self.planners.attach(link, attach.number),

@@ -36,7 +36,7 @@ from foresum.coordinator.jobs.manifests import owner_for
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.restoring import CLOSED, require_open
 from foresum.ledger import Record, revision_of
-from foresum.model.catalog.entry import FENCE, Entry
+from foresum.model.catalog.entry import FENCE, RETIRED, Entry, Retired
 from foresum.model.catalog.purge import HISTORIES, History
 from foresum.model.catalog.versions import Root, is_root
 from foresum.model.codec import decode
@@ -63,6 +63,8 @@ def blobs_named(key: str, value: bytes) -> list[str]:
         names = decode(value, Entry).blobs
     elif key.startswith(HISTORIES):
         names = decode(value, History).blobs
+    elif key.startswith(RETIRED):
+        names = decode(value, Retired).blobs
     elif key.startswith(SEALED):
         names = [decode(value, Segment).blob]
     return [name for name in names if name]

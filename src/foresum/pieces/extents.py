@@ -8,7 +8,7 @@ import errno
 import mmap
 import os
 import shutil
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from itertools import groupby
 from operator import itemgetter
@@ -36,7 +36,8 @@ class LocalPiece:
     path: Path
     extents: Extents
     is_stored: bool = True
-    """Whether the file is the store's own copy, and not a task's file of fetched parts."""
+    """Whether the file goes if it is found damaged. A task's file of fetched parts does not, nor
+    does a replica."""
 
     @property
     def size(self) -> int:
@@ -53,6 +54,14 @@ class LocalPiece:
     def select(self, parts: Parts) -> "LocalPiece":
         first, end = np.searchsorted(self.extents["part"], (parts.first, parts.end))
         return replace(self, extents=self.extents[first:end])
+
+    def within(self, spans: Sequence[tuple[int, int]]) -> "LocalPiece":
+        """With the extents that have any bytes from the start up to the end of one of these."""
+        starts, is_wanted = self.extents["offset"], np.zeros(len(self.extents), bool)
+        ends = starts + self.extents["size"]
+        for start, end in spans:
+            is_wanted |= (starts < end) & (ends > start)
+        return replace(self, extents=self.extents[is_wanted])
 
     def is_sound(self) -> bool:
         """Checks every byte, and deletes nothing. A bad sector would be fatal to a mapped file."""

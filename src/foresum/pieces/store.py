@@ -62,7 +62,7 @@ class LeasedPieces(Room):
     """The pieces of one lease. An id is made of letters, digits, and `_`, `.` or `-`."""
 
     is_durable: bool = field(default=False, kw_only=True)
-    """Whether a commit must survive a power cut."""
+    """Whether a commit must survive a power cut, and a damaged piece must be kept."""
 
     @contextmanager
     def draft(self) -> Iterator["Draft"]:
@@ -80,18 +80,18 @@ class LeasedPieces(Room):
         return self.folder / id / id
 
     def open(self, id: str) -> LocalPiece:
-        """Raises `PiecesMissing` if the piece is absent, or is damaged, which deletes it."""
+        """Raises `PiecesMissing` if the piece is absent, or is damaged, which may delete it."""
         path = self.path(id)
         if not path.parent.exists():
             raise PiecesMissing(f"piece {id} is not here", [id])
         try:
             piece, extents = decode(read_sealed(path.with_name(INDEX)), tuple[Piece, bytes])
             if (piece.id, piece.size) == (id, path.stat().st_size):
-                return LocalPiece(piece, path, np.frombuffer(extents, EXTENT))
+                return LocalPiece(piece, path, np.frombuffer(extents, EXTENT), not self.is_durable)
         except OSError as error:
             if error.errno not in (errno.ENOENT, errno.EIO):
                 raise
-        self.remove([id])
+        self.remove([] if self.is_durable else [id])
         raise PiecesMissing(f"piece {id} is damaged", [id])
 
     def list(self) -> list[Piece]:
@@ -187,8 +187,23 @@ class Draft:
         """If the piece is here already, the copy that is here stays, and is returned."""
         extents = np.concatenate(self._extents)
         extents = extents[np.argsort(extents["part"], kind="stable")]
-        checksum = crc32(extents["part"].tobytes() + extents["checksum"].tobytes())
-        return self._pieces.install(self.path, Piece(id, self.size, checksum, label), extents)
+        piece = Piece(id, self.size, _checksum(extents), label)
+        return self._pieces.install(self.path, piece, extents)
+
+
+def index_of(path: Path) -> bytes:
+    """A new index, unsealed, for a piece that is a plain file and is known to be sound."""
+    found, size = [], 0
+    with path.open("rb") as file:
+        while data := file.read(MOST_EXTENT_BYTES):
+            found.append((0, len(data), crc32(data), size))
+            size += len(data)
+    extents = np.array(found, EXTENT)
+    return encode((Piece(path.name, size, _checksum(extents)), extents.tobytes()))
+
+
+def _checksum(extents: Extents) -> int:
+    return crc32(extents["part"].tobytes() + extents["checksum"].tobytes())
 
 
 def _folders(parent: Path) -> list[Path]:

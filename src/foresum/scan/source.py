@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from foresum.engine import Engine, quote
 from foresum.model.errors import QueryError, Unavailable
+from foresum.model.pieces import PiecesMissing
 from foresum.model.rows import Rows
 from foresum.model.table import Chunk, Layout
 from foresum.pieces import LeasedPieces
@@ -145,6 +146,8 @@ class ChunkSource:
                         path = download(own if blocks else self._window or own, chunk)
                     else:
                         path, copy = self._copy_of(chunk)
+                        if copy is not chunk:
+                            self._check_replica(chunk, wanted(chunk))
                         stamp = storage.check(path, copy, wanted(chunk) if verifies else None)
                         stamps.append((LocalChunk(chunk, path), stamp))
                 paths.append(path)
@@ -167,6 +170,21 @@ class ChunkSource:
                 path = self._replicas.path(chunk.piece).absolute()
                 return str(path), replace(chunk, stamps=(path.stat().st_ctime_ns,))
         return os.path.join(self._folder, chunk.path), chunk  # noqa: PTH118
+
+    def _check_replica(self, chunk: Chunk, wanted: Wanted | None) -> None:
+        """All that may be read of it, each time, as rot changes no stamp."""
+        assert self._replicas
+        with suppress(PiecesMissing):
+            piece = self._replicas.open(chunk.piece)
+            if wanted:
+                with piece.path.open("rb") as file:
+                    length = int.from_bytes(os.pread(file.fileno(), 4, chunk.size - 8), "little")
+                places = footers.Places(footers.read_footer(piece.path))
+                footer = max(chunk.size - 8 - length, 0), chunk.size
+                piece = piece.within([*places.spans(wanted, 0, chunk.size), footer])
+            if piece.is_sound():
+                return
+        raise ValueError("its replica fails its checksums")
 
     def stored_bytes(self, layout: Layout, chunk: Chunk, columns: Collection[str]) -> int:
         """About how many bytes a scan of these columns reads."""

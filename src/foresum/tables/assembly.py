@@ -13,10 +13,11 @@ same as those of a copy that has not been touched.
 
 A first version has every finished file or fails. In a later one, a path that cannot be taken is
 left as it was, absent or with its old chunk, so that one bad file does not hold up the others. It
-loses that chunk if a new file may have its rows, or if it has been waited for too long. A file that
-an older release inspected fails the survey: left as it was, it might be misread. Nor is a table
-that has a log ever taken in part: each of its versions is one commit. Only such a table can have no
-files, since an empty folder may be a mistake, but an empty commit is a fact.
+loses that chunk if a new file may have its rows, or if it has been waited for too long, unless
+replicas still have it. A file that an older release inspected fails the survey: left as it was, it
+might be misread. Nor is a table that has a log ever taken in part: each of its versions is one
+commit. Only such a table can have no files, since an empty folder may be a mistake, but an empty
+commit is a fact.
 """
 
 from collections import defaultdict
@@ -33,6 +34,7 @@ from foresum.model.errors import FarTimes, TableError
 from foresum.model.table import (
     EDITION,
     NO_TABLE,
+    POOL,
     Chunk,
     Column,
     FileFormat,
@@ -106,7 +108,7 @@ class Survey:
         self._copies: dict[str, dict[str, _Copy]] = defaultdict(dict)
         self._problems: dict[str, str] = {}
         self._digests: dict[tuple[str, str, int], str] = {}
-        self._listed = set(listings)
+        self._listed = set(listings) - {POOL}
         self.wanted: dict[str, list[Listed]] = defaultdict(list)
         """The copies to inspect, by holder."""
         self.left_out: list[str] = []
@@ -301,10 +303,12 @@ class Survey:
 
     def _given_up(self, fresh: list[Chunk]) -> set[str]:
         """The paths left out that lose their old chunk, which can no longer be read anyway."""
-        if self.format != "parquet":  # the rows of text may be anywhere in another file
-            return self.outlived if fresh else self.outlived & self._busy
         renamed, old = {(chunk.fingerprint, chunk.inodes) for chunk in fresh}, self._old
-        return {p for p in self.outlived if (old[p].fingerprint, old[p].inodes) in renamed}
+        moved = {p for p in self.outlived if (old[p].fingerprint, old[p].inodes) in renamed}
+        if self.format == "parquet":
+            return moved
+        unread = {path for path in self.outlived if not old[path].replicas}
+        return moved | (unread if fresh else unread & self._busy)  # text may be in any other file
 
     def _strays(self, paths: set[str]) -> dict[str, str]:
         """Why some new files are not of the table's format, unless none of its files still is."""
@@ -348,6 +352,8 @@ class Survey:
         if not copies:
             raise TableError(self._problems[path])
         same = self._still_holding(old) if old else []
+        if old and old.replicas and not (same or any(copy.size for copy in copies.values())):
+            raise TableError(f"{path} has been cut to no bytes: put it back, or delete it")
         contents = {(c.fingerprint, self._digest(h, path, c)) for h, c in copies.items()}
         digests = {digest for _, digest in contents if digest and path in self._uncompared}
         if len(digests) > 1 or (not same and len(contents) > 1):

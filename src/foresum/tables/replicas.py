@@ -5,18 +5,71 @@ keeps as a piece, in place of an original that was lost. Listings and surveys kn
 Replicas go when their file is deleted or rewritten, and outlive it only if its disks were lost.
 """
 
-from collections.abc import Collection, Iterable, Mapping, Set
+import re
+from collections.abc import Collection, Iterable, Mapping
 from hashlib import blake2b
+from typing import Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from foresum.model.catalog.entry import Places
 from foresum.model.codec import encode
 from foresum.model.pieces import Lease
 from foresum.model.table import POOL, Chunk, Table
+from foresum.tables.inspection import Inspect
+from foresum.tables.sources.mounts import notes_on
 
 LEASE = Lease("table", "all")
 """All replicas have one lease, as they outlive the lineage of a table that is purged."""
+ID = re.compile(r"[0-9a-f]{16}-[0-9a-f]{24}(\.\w+)?")
+"""A replica's. It gains the ending when it is removed."""
+CALL_SECONDS, SLOWEST_BYTES_S = 30.0, 1e6
+
+Reason = Literal["deleted", "replaced", "purged", "surplus"]
+Fate = Literal["there", "deleted", "unknown"]
+"""Of an original. One that is lost, changed or out of reach is unknown."""
+
+
+class Home(Struct, frozen=True, array_like=True):
+    """Where an original was, on one worker."""
+
+    stamp: int
+    folders: dict[str, int]
+    """As in `Places.folders`, of those that lead to it."""
+
+
+class Label(Struct, frozen=True, array_like=True):
+    """It lies beside a replica, so that its file is known without the table."""
+
+    path: str
+    fingerprint: str
+    size: int
+    homes: dict[str, Home]
+    wanted: int
+    is_passed_over: bool = False
+    """Whether its table has had another file at its path, while it was set aside."""
+
+
+class Replica(Struct, frozen=True, array_like=True):
+    id: str
+    label: Label | None = None
+    made: float = 0.0
+    """By the worker's clock."""
+    is_rotten: bool = False
+
+    @property
+    def family(self) -> str:
+        return self.id.partition("-")[0]
+
+    @property
+    def is_removed(self) -> bool:
+        """If so, it is only kept a while for an operator to copy back."""
+        return "." in self.id
+
+    @property
+    def title(self) -> str:
+        return f"{self.label.path} ({self.id})" if self.label else self.id
 
 
 class Offer(Struct, frozen=True):
@@ -31,16 +84,58 @@ class MakeReplica(Struct, frozen=True):
     chunk: Chunk
     sources: dict[str, str]
     """Addresses by name."""
+    label: Label
 
 
-class ListRotten(Struct, frozen=True):
-    """The reply is the ids of the worker's replicas that it has found to be damaged."""
+class Prove(Struct, frozen=True):
+    """Has a worker read its copy. Raises `ChunkError` unless that is sound."""
+
+    chunk: Chunk
+
+
+class ListReplicas(Struct, frozen=True):
+    """The reply is a list of `Replica`."""
+
+    family: str = ""
+    with_removed: bool = False
+    is_in_charge: bool = False
+    """If so, no other coordinator's word on a surplus is taken from now on."""
+
+
+class LabelReplicas(Struct, frozen=True):
+    labels: dict[str, Label]
+
+
+class RemoveReplicas(Struct, frozen=True):
+    reasons: dict[str, Reason]
+
+
+class InspectReplicas(Struct, frozen=True):
+    """As the order, with these replicas in place of its paths."""
+
+    order: Inspect
+    ids: list[str]
+
+
+class Trace(Struct, frozen=True):
+    """Asks a worker for the `Fate` of each of these originals of its own."""
+
+    labels: list[Label]
+    tenancy: str
 
 
 class HandOver(Struct, frozen=True):
-    """A draining worker's call to a coordinator. It is answered once that worker may leave."""
+    """A draining worker's call to a coordinator. It is answered once its synopses are elsewhere."""
 
     name: str
+
+
+class HandOverFiles(Struct, frozen=True):
+    """The same for its files, which is answered within about so many seconds. The reply names those
+    that it would leave behind, if any, and says whether that is final."""
+
+    name: str
+    seconds: float
 
 
 class IsHolder(Struct, frozen=True):
@@ -51,7 +146,26 @@ class IsHolder(Struct, frozen=True):
 
 def wanted(chunk: Chunk, stated: int | None = None) -> int:
     """How many live copies it should have. Unless that is stated, as many as users have made."""
-    return stated or max(chunk.wanted, len(chunk.stamps))
+    return stated or max(chunk.wanted, len(set(disks(chunk).values())))
+
+
+def disks(chunk: Chunk) -> dict[str, object]:
+    """By holder, what tells its original from the others. Workers may see one and the same file."""
+    return {h: (stamp, inode) if inode else h for h, stamp, inode in chunk.copies if h != POOL}
+
+
+def copying_seconds(chunk: Chunk) -> float:
+    """At most."""
+    return CALL_SECONDS + chunk.size / SLOWEST_BYTES_S
+
+
+def label_of(chunk: Chunk, places: Places) -> Label:
+    homes = {
+        holder: Home(stamp, notes_on(chunk.path, places.folders.get(holder, {})))
+        for holder, stamp, _ in chunk.copies
+        if holder != POOL
+    }
+    return Label(chunk.path, chunk.fingerprint, chunk.size, homes, wanted(chunk))
 
 
 def family_of(table: str) -> str:
@@ -65,6 +179,10 @@ def piece_of(table: str, chunk: Chunk) -> str:
         return chunk.piece
     facts = encode((chunk.path, chunk.fingerprint, chunk.stamps))
     return f"{family_of(table)}-{blake2b(facts, digest_size=12).hexdigest()}"
+
+
+def pieces_of(table: Table) -> dict[str, Chunk]:
+    return {piece_of(table.name, chunk): chunk for chunk in table.chunks}
 
 
 def with_piece(table: str, chunk: Chunk) -> Chunk:
@@ -112,18 +230,14 @@ def carried_over(before: Table, after: Table) -> Table:
     return with_chunks(after, changed)
 
 
+def unmatched(table: Table, places: Places, absent: set[str], live: Collection[str]) -> set[str]:
+    """Those absent workers that have had a file which did not also arrive on a live one."""
+    homes = {chunk.holders[: len(chunk.stamps)] for chunk in table.chunks}
+    alone = (name for names in homes if not any(n in live for n in names) for name in names)
+    return absent & {*places.loners, *alone}
+
+
 def orphans(table: Table, live: Collection[str]) -> list[Chunk]:
     """The chunks that have replicas, and no original on a live worker."""
     replicated = (chunk for chunk in table.chunks if chunk.replicas)
     return [c for c in replicated if not any(holder in live for holder, _, _ in c.copies)]
-
-
-def count_short(
-    table: Table, stated: int | None, live: Set[str], lost: Mapping[str, Collection[str]]
-) -> tuple[int, int]:
-    """How many of its files have too few copies on live workers, and how many have none."""
-    counts = [
-        (sum(h in live and c.path not in lost.get(h, ()) for h in c.holders), wanted(c, stated))
-        for c in table.chunks
-    ]
-    return sum(had < goal for had, goal in counts), sum(not had for had, _ in counts)

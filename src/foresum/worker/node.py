@@ -1,8 +1,8 @@
 """The worker process: a shell that feeds events to the core and carries out its instructions.
 
 The event loop only moves messages. Queries run in executors, and the throttle is a timer.
-SIGTERM drains the worker: it tells planners so, and exits once it has no tasks or held runs. A
-second SIGTERM, or SIGINT, stops it at once.
+SIGTERM drains the worker: it tells planners so, and exits once it has no tasks or held runs, and
+its files are safe without it. A second SIGTERM, or SIGINT, stops it at once.
 """
 
 import asyncio
@@ -28,7 +28,7 @@ from foresum.executors.lookups import LookupCache
 from foresum.executors.pool import CrowdedOut
 from foresum.model.config import Config
 from foresum.model.costs import QUERY_CPU, machine_seconds
-from foresum.model.errors import ChunkError
+from foresum.model.errors import ChunkError, Error
 from foresum.model.machine import Hello, MachineClass, Tenancy
 from foresum.model.messages.control import Drain
 from foresum.model.messages.custody import CustodyOrder
@@ -56,7 +56,9 @@ from foresum.worker.queueing.queue import Demand
 from foresum.worker.recount import recount
 from foresum.worker.running import Runner, start_executors
 from foresum.worker.sources import files, replicas
+from foresum.worker.sources.leaving import Departure
 from foresum.worker.sources.scrubbing import Scrubber
+from foresum.worker.sources.shelf import Shelf
 from foresum.worker.storage import inventory
 from foresum.worker.storage.custody import Custody
 from foresum.worker.storage.lookups import WorkerLookups
@@ -84,6 +86,8 @@ from foresum.worker.work import (
 T = TypeVar("T")
 
 DRAIN_SECONDS = 60.0
+LAST_PROOF = 0.9
+"""If jobs keep it for this share of its drain, it hands over the files that have come since."""
 TIMER_GRAIN = 0.001
 CROWDED_SECONDS = 1.0
 CHORE_CPU = 0.1
@@ -136,7 +140,8 @@ class Worker:
         folder.mkdir(parents=True, exist_ok=True)
         self.name, self.folder, self.data = name, folder, data
         self.source = ChunkSource(data, replicas=PieceStore(folder).of(LEASE))
-        self._scrubber = Scrubber(PieceStore(folder).of(LEASE))
+        self._shelf = Shelf(PieceStore(folder).of(LEASE))
+        self._scrubber, self._departure = Scrubber(self._shelf), Departure(self)
         self.packs = PackStore(folder / "packs")
         self._memory = Memory(config.limits.worker_memory_mb, executors, self.packs)
         self._config, self._machine, self._executors = config, machine, executors
@@ -163,13 +168,13 @@ class Worker:
         self._stopped = asyncio.Event()
 
     async def run(self, address: str, tenancy: Tenancy | None = None) -> None:
-        """Raises `Refused` if its name is another worker's."""
+        """Raises `Refused` if its name is another worker's, and `Error` if a drain left files."""
         host = address.rpartition(":")[0]
         for named in (host, *(member.host for member in self._config.coordinators)):
             require_tls(self._config.certificates, named)
         calls = {
             **files.handlers(self),
-            **replicas.handlers(self, self._scrubber),
+            **replicas.handlers(self, self._shelf),
             **building.handlers(self),
             **inventory.handlers(self._executors, self.pieces),
             **self.pieces.handlers,
@@ -200,6 +205,8 @@ class Worker:
             self._executors.close()
         if not links.cancelled():
             raise links.result()
+        if left := self._departure.problem:
+            raise Error(f"keep the disks of {self.name}: its drain did not hand over {left}")
 
     def drain(self) -> None:
         if self._draining:
@@ -209,12 +216,16 @@ class Worker:
         for reporter in self._reporters.values():
             reporter.hasten(0.0)
         self._loop.call_later(DRAIN_SECONDS, self.stop)
-        self._background.start(replicas.hand_over(self, DRAIN_SECONDS))
+        self._loop.call_later(
+            LAST_PROOF * DRAIN_SECONDS,
+            lambda: self._background.start(self._departure.prove(DRAIN_SECONDS)),
+        )
+        self._background.start(self._departure.hand_over(DRAIN_SECONDS))
         self._tell(self._core.tick)
 
     async def _leave(self) -> None:
         """It hands over once more, as a new coordinator may since have counted on its copies."""
-        await replicas.hand_over(self, DRAIN_SECONDS)
+        await self._departure.hand_over(DRAIN_SECONDS)
         self._loop.call_later(TIMER_GRAIN, self.stop)  # after the last report
 
     def _on_drain(self, _: Link, __: Drain) -> None:

@@ -1,6 +1,7 @@
 """On a node's PYTHONPATH, this shortens a repair's waits, and lets a worker die in each phase.
 
 The first worker to reach a phase for which there is a file in $PHASES takes that file, and dies.
+While there is a file `cut-NAME`, that worker can neither give nor get a replica.
 """
 
 import os
@@ -10,8 +11,10 @@ from pathlib import Path
 
 from foresum.coordinator.catalog.sources import surveying
 from foresum.coordinator.repair import files
+from foresum.model.errors import Unavailable
 from foresum.pieces.store import Draft
 from foresum.worker.sources import replicas, scrubbing
+from foresum.worker.storage.pieces import WorkerPieces
 
 files.GRACE_SECONDS, files.SETTLED_SECONDS, files.REST_SECONDS = 0.5, 1.0, 1.0
 files.ROUND_SECONDS, files.LEAST_GAP, files.STOCK_SECONDS = 0.1, 0.05, 2.0
@@ -32,6 +35,14 @@ def die_after(owner, name, phase):
     setattr(owner, name, fragile)
 
 
+async def replicate(self, call, *args, real=WorkerPieces.replicate, **options):
+    names = self.store.folder.name, *call.holders
+    if any(Path(os.environ["PHASES"], f"cut-{name}").exists() for name in names):
+        raise Unavailable("cut off")
+    return await real(self, call, *args, **options)
+
+
+WorkerPieces.replicate = replicate
 die_after(replicas, "_prove", "offered")
 die_after(replicas, "_read", "read")
 die_after(Draft, "extend", "written")

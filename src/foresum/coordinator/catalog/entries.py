@@ -13,7 +13,16 @@ from msgspec.structs import replace
 
 from foresum.blobs import Blobs, blob_id, owner_of
 from foresum.ledger import Change, Ledger
-from foresum.model.catalog.entry import FENCE, TABLES, Entry, Places, grants_key, key_of
+from foresum.model.catalog.entry import (
+    FENCE,
+    TABLES,
+    Entry,
+    Places,
+    Retired,
+    grants_key,
+    key_of,
+    retired_key,
+)
 from foresum.model.catalog.purge import History, history_key
 from foresum.model.catalog.versions import (
     FORMAT,
@@ -189,11 +198,17 @@ class Entries:
         return set(blobs).union(*(root.parts for root in roots))
 
     async def _recorded(self, name: str, put: Mapping[str, bytes]) -> set[str]:
-        """The blobs that a commit adds to the name's `History`."""
-        if (key := history_key(name)) not in put or not (new := decode(put[key], History).blobs):
-            return set()
-        old = await self.ledger.get(key)
-        return new - decode(old.value, History).blobs if old else new
+        """The blobs that a commit adds to the name's `History` and `Retired`."""
+        kinds: dict[str, type[History | Retired]] = {
+            history_key(name): History,
+            retired_key(name): Retired,
+        }
+        added = set[str]()
+        for key in kinds.keys() & put.keys():
+            if new := decode(put[key], kinds[key]).blobs:
+                old = await self.ledger.get(key)
+                added |= new - decode(old.value, kinds[key]).blobs if old else new
+        return added
 
     async def _write_anew(self, name: str, blobs: Set[str], named: Set[str]) -> dict[str, int]:
         """Write those that are not yet `named`. Gives what their commit must expect.

@@ -51,11 +51,13 @@ from foresum.model.config import Config
 from foresum.model.errors import Fenced, NotFound, Refused, TableError, Unavailable
 from foresum.model.job import Job
 from foresum.model.messages.api import NewTable, TableOptions, Waiver
+from foresum.model.synopses.placement import Site, host_of
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.system import vital, wait_for
 from foresum.tables import ON_WORKERS, replicas, settle
 from foresum.tables.erased import Screen
+from foresum.tables.safety import Safety
 
 ROSTER = "catalog/workers"
 UPLOADS = "catalog/uploads"
@@ -218,11 +220,14 @@ class Catalog:
         """How many of its files have too few live copies, and how many of those have none."""
         with suppress(NotFound):
             if entry.source.startswith(ON_WORKERS):
-                table, live = await self.refresher.table(entry), set(self._workers.live)
-                lost = (await self.refresher.places(entry)).lost
-                return await asyncio.to_thread(
-                    replicas.count_short, table, entry.copies, live, lost
+                table, places = (
+                    await self.refresher.table(entry),
+                    await self.following.places(entry),
                 )
+                live = self._workers.live
+                sites = {name: Site(host_of(live[name].hello.address)) for name in live}
+                safety = Safety(sites, places, entry.copies, self.following.failing(entry.lineage))
+                return await asyncio.to_thread(safety.count_short, table)
         return 0, 0
 
     async def count_short_shards(self, entry: Entry) -> int:

@@ -12,9 +12,9 @@ import asyncio
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Callable
-from contextlib import suppress
-from dataclasses import dataclass, field
+from collections.abc import AsyncIterator, Callable, Iterable
+from contextlib import asynccontextmanager, suppress
+from functools import partial
 from itertools import islice
 from math import inf
 
@@ -26,20 +26,32 @@ from foresum.coordinator.catalog.builds.holding import ask_all
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.catalog.sources.losses import joined
-from foresum.coordinator.repair import strays
-from foresum.coordinator.repair.placement import Copy, Need, plan, staying
-from foresum.coordinator.repair.reckoning import Pool, Reckoning, reckon
+from foresum.coordinator.catalog.sources.surveying import in_brief
+from foresum.coordinator.repair import draining
+from foresum.coordinator.repair.members import Member
+from foresum.coordinator.repair.placement import Copy, Need, plan
+from foresum.coordinator.repair.reckoning import Pool, Reckoning, Short, reckon
+from foresum.coordinator.repair.strays import Sweeper
+from foresum.coordinator.repair.surplus import Surplus
 from foresum.coordinator.restoring import CLOSED
-from foresum.coordinator.workers import Worker, Workers
+from foresum.coordinator.workers import Workers
 from foresum.ledger import Mirror
 from foresum.model.catalog.access import Caller
-from foresum.model.catalog.entry import Entry
-from foresum.model.errors import ChunkError, Error, NotFound, Unavailable
+from foresum.model.catalog.entry import Entry, Places
+from foresum.model.errors import ChunkError, DiskFull, Error, NotFound, Unavailable
 from foresum.model.synopses.placement import Site, host_of
 from foresum.model.table import Chunk
 from foresum.system import Background, wait_for
 from foresum.tables import ON_WORKERS
-from foresum.tables.replicas import ListRotten, MakeReplica, Offer, with_chunks
+from foresum.tables.replicas import (
+    ListReplicas,
+    MakeReplica,
+    Offer,
+    Replica,
+    copying_seconds,
+    label_of,
+    with_chunks,
+)
 
 ROUND_SECONDS, LEAST_GAP = 0.5, 0.5
 GRACE_SECONDS = 5.0
@@ -48,35 +60,18 @@ halfway through writing or deleting the file's copies."""
 SETTLED_SECONDS = 30.0
 """A worker has been connected for so long before a replica is removed for its sake."""
 STOCK_SECONDS, REST_SECONDS = 60.0, 10.0
-"""Every worker is asked for its replicas so often. One that has failed a copy rests for so long."""
+"""Every worker is asked for its replicas so often. A full disk, or a pair of workers that has
+failed a copy, is not tried again for so long."""
 PUT_OFF_SECONDS = 20.0
 """A commit would spoil a survey that is under way, and waits so long for it."""
 GATHER_SECONDS_EACH = 3e-3
 """A commit waits for the copies that are still to come, for up to so long for each of the table's
 chunks. Every planner must load the new version before its next job."""
-CALL_SECONDS, SLOWEST_BYTES_S = 30.0, 1e6
 QUEUED_BYTES, QUEUED_FILES = 256 << 20, 64
 """A worker is given no more to copy while it has so much still to receive."""
+MOST_NAMED = 20
 OPERATOR = Caller("", manages_cluster=True, manages_all_jobs=True)
 log = logging.getLogger(__name__)
-
-
-@dataclass(eq=False)
-class _Member:
-    """What is known of a worker for as long as its link lasts."""
-
-    worker: Worker
-    joined: float = field(default_factory=time.monotonic)
-    stock: set[str] | None = None
-    rotten: list[str] = field(default_factory=list)
-    stocked: float = -inf
-    rests_until: float = -inf
-    queued: dict[str, int] = field(default_factory=dict)
-    """The size of each replica that it is making, or is about to."""
-    sending: asyncio.Lock = field(default_factory=asyncio.Lock)
-    receiving: asyncio.Lock = field(default_factory=asyncio.Lock)
-    is_leaving: bool = False
-    may_leave: asyncio.Event = field(default_factory=asyncio.Event)
 
 
 class FileRepair:
@@ -90,7 +85,7 @@ class FileRepair:
     ) -> None:
         self._catalog, self._entries, self._mirror = catalog, entries, mirror
         self._workers, self._is_in_charge = workers, is_in_charge
-        self._members: dict[str, _Member] = {}
+        self._members: dict[str, Member] = {}
         self._reckoned: dict[str, tuple[object, Reckoning]] = {}
         """By lineage, the last reckoning and all that it followed from."""
         self._put_off: dict[str, float] = {}
@@ -98,20 +93,46 @@ class FileRepair:
         self._short_since: dict[str, float] = {}
         self._unsound: TTLCache[tuple[str, str], None] = TTLCache(1 << 16, STOCK_SECONDS)
         """The pieces of which a holder has lately failed to give a sound copy."""
+        self._failed: TTLCache[tuple[str, str], None] = TTLCache(1 << 16, REST_SECONDS)
+        """The sources and targets between which a copy has lately failed."""
+        self._sweeper = Sweeper(entries, mirror, workers)
+        self._surplus = Surplus(mirror, workers, self._members)
+        self._standing, self._judged = draining.Standing(-inf, [], {}, False), asyncio.Event()
+        self._asked: dict[str, float] = {}
+        """When each leaving worker began to wait for its proof."""
         self._wake, self._copies = asyncio.Event(), Background()
 
-    async def hand_over(self, name: str) -> None:
-        """Returns once no file has its last copy on this worker, or no other can take it."""
-        if not self._is_in_charge():
-            raise Unavailable("another coordinator repairs the tables' files")
+    async def hand_over(self, name: str, seconds: float) -> tuple[str, bool]:
+        """As `HandOverFiles` says. The proof rests only on what is seen after it is asked for."""
         self._muster()
-        if member := self._members.get(name):
-            member.is_leaving = True
-            member.may_leave.clear()
+        if (member := self._members.get(name)) is None:
+            raise Unavailable(f"this coordinator does not repair the files of {name}")
+        member.is_leaving, deadline, told = True, time.monotonic() + seconds, ""
+        if name not in self._asked:
+            await self._mirror.sync()
+            if not (self._tables() or member.stock is None or member.stock):
+                return "", True
+            self._restock(self._members)
+        since = self._asked.setdefault(name, time.monotonic())
+        while self._members.get(name) is member and time.monotonic() < deadline:
+            standing, judged = self._standing, self._judged
+            if standing.began >= since and name in standing.left and member.stock is not None:
+                awaited, stuck = standing.left[name]
+                if not awaited:
+                    new = await draining.untaken(self._catalog, name, standing.tables)
+                    awaited, stuck = new.awaited, stuck + new.stuck
+                files = {*awaited, *stuck, *self._sweeper.aside.get(name, ())}
+                told = in_brief(files, most=MOST_NAMED)
+                is_alone = all(other.is_leaving for other in self._members.values())
+                if standing.is_recorded and (is_alone or not awaited):
+                    for entry in () if told else standing.tables:
+                        await self._catalog.refresher.note_drained(entry.name, name)
+                    self._asked.pop(name, None)
+                    return told, True
             self._wake.set()
-            await member.may_leave.wait()
-        if member is None or self._members.get(name) is not member:
-            raise Unavailable(f"this coordinator no longer repairs the files of {name}")
+            with suppress(TimeoutError):
+                await wait_for(judged.wait(), max(deadline - time.monotonic(), 0.0))
+        return told, False
 
     async def is_holder(self, name: str) -> bool:
         tables = [await self._catalog.refresher.table(entry) for entry in self._tables()]
@@ -132,34 +153,48 @@ class FileRepair:
                     await wait_for(self._wake.wait(), ROUND_SECONDS)
         finally:
             self._copies.cancel()
+            self._surplus.proofs.cancel()
 
     async def _round(self) -> None:
         self._muster()
         if not self._members or CLOSED in self._mirror.records:
             return
         is_idle = not any(member.queued for member in self._members.values())
-        pool, members = await self._pool(), dict(self._members)
-        tables = self._tables()
+        began, tables = time.monotonic(), self._tables()
+        pool = await self._pool()
         self._reckoned = {e.lineage: r for e in tables if (r := self._reckoned.get(e.lineage))}
-        short, extra, is_recorded = list[tuple[Need, Chunk]](), list[tuple[Copy, Chunk]](), True
+        short, is_recorded = list[Short](), True
+        extra: list[tuple[Copy, Chunk, Places]] = []
         for entry in tables:
-            with suppress(NotFound):  # it has just been dropped, or is damaged
+            try:
                 found = await self._reckon(entry, pool)
-                short, extra = short + found.short, extra or found.extra
-                is_copying = not is_idle or any(self._can_copy(n, pool) for n, _ in found.short)
+                places = await self._catalog.refresher.places(entry)
+                short, extra = short + found.short, extra or [(*e, places) for e in found.extra]
+                needs = (self._need(file) for file in found.short)
+                is_copying = not is_idle or any(plan(needs, pool.sites))
                 is_recorded &= await self._record(entry, found, pool, is_copying)
+            except NotFound:
+                pass  # it has just been dropped, or is damaged
+            except Error as error:  # one table must not stop the others' repair
+                log.warning("cannot repair the files of %s: %s", entry.name, error)
+                is_recorded = False
         self._begin_copies(short, pool)
-        if is_idle and is_recorded and not any(member.queued for member in members.values()):
+        if is_idle and is_recorded and not any(m.queued for m in self._members.values()):
             self._begin_extra(extra)
-        last = (need for need, _ in short if not staying(need.holders, pool.sites))
-        needed = {name for need in last if self._can_copy(need, pool) for name in need.holders}
-        for name, site in pool.sites.items():
-            if site.is_leaving and is_recorded and name not in needed:
-                members[name].may_leave.set()
-        if (state := ([entry.table for entry in tables], pool.stocks)) != self._swept:
-            facts = self._entries, self._mirror, self._workers, pool.stocks
-            removed = await strays.remove_strays(*facts)
-            self._swept = None if self._restock(removed) else state
+        await self._sweep(tables)
+        left = await asyncio.to_thread(draining.unsafe, short, pool)
+        self._standing = draining.Standing(began, tables, left, is_recorded)
+        self._judged.set()
+        self._judged = asyncio.Event()
+
+    async def _sweep(self, tables: list[Entry]) -> None:
+        stocks = {name: m.stock for name, m in self._members.items() if m.stock is not None}
+        is_watched = self._sweeper.aside and time.monotonic() // STOCK_SECONDS
+        state = [entry.table for entry in tables], stocks, is_watched
+        if state != self._swept or self._sweeper.is_waiting:
+            changed = await self._sweeper.sweep(stocks, GRACE_SECONDS, SETTLED_SECONDS)
+            self._restock(changed)
+            self._swept = None if changed else state
 
     def _tables(self) -> list[Entry]:
         return [e for e in self._catalog.access.tables(OPERATOR) if e.source.startswith(ON_WORKERS)]
@@ -168,8 +203,9 @@ class FileRepair:
         live = self._workers.live if self._is_in_charge() else {}
         for name, member in list(self._members.items()):
             if live.get(name) is not member.worker:
-                self._members.pop(name).may_leave.set()
-        self._members |= {name: _Member(live[name]) for name in live.keys() - self._members.keys()}
+                del self._members[name]
+                self._asked.pop(name, None)
+        self._members |= {name: Member(live[name]) for name in live.keys() - self._members.keys()}
 
     async def _pool(self) -> Pool:
         now = time.monotonic()
@@ -180,25 +216,33 @@ class FileRepair:
         }
         for member in due.values():
             member.stocked = now
-        stocks = await strays.take_stock(self._workers, due)
-        asks = {name: ListRotten() for name, stock in stocks.items() if stock}
-        rotten = await ask_all(self._workers, asks, list[str])
+        asks = {
+            name: ListReplicas(with_removed=member.stock is None, is_in_charge=True)
+            for name, member in due.items()
+        }
+        lists = await ask_all(self._workers, asks, list[Replica])
         for name, member in due.items():
-            member.rotten = rotten.get(name, [])
-            if (stock := stocks.get(name)) is None:
+            if (stock := lists.get(name)) is None:
                 member.stocked -= STOCK_SECONDS - REST_SECONDS
             member.stock = stock
+        members, rotted = self._members.items(), defaultdict[str, set[str]](set)
+        is_draining = any(member.is_leaving for _, member in members)
         sites = {
             name: Site(host_of(m.worker.hello.address), m.is_leaving, float(is_able))
-            for name, m in self._members.items()
+            for name, m in members
             for is_able in [m.stock is not None and m.rests_until < now]
+            if m.is_leaving or not is_draining or (m.stock is not None and m.worker.is_answering)
         }
-        members, rotted = self._members.items(), defaultdict[str, set[str]](set)
-        for name, member in members:
-            for id in member.rotten:
-                rotted[id].add(name)
+        rotten = [(r.id, name) for name, m in members for r in m.stock or () if r.is_rotten]
+        for id, name in [*rotten, *self._surplus.spoilt]:
+            rotted[id].add(name)
+        stocks = {
+            name: {replica.id for replica in member.stock if not replica.is_removed}
+            for name, member in members
+            if member.stock is not None
+        }
         speeds = {name: speed(m.worker) for name, m in members if not m.is_leaving}
-        return Pool(sites, {n: m.stock for n, m in members if m.stock is not None}, rotted, speeds)
+        return Pool(sites, stocks, rotted, speeds)
 
     async def _reckon(self, entry: Entry, pool: Pool) -> Reckoning:
         following, refresher = self._catalog.following, self._catalog.refresher
@@ -208,8 +252,7 @@ class FileRepair:
         drifted = following.drifted(entry.lineage)
         facts = entry.table, entry.places, entry.copies, pool, trust, drifted
         if (last := self._reckoned.get(entry.lineage)) is None or last[0] != facts:
-            table, places = await refresher.table(entry), await refresher.places(entry)
-            places = replace(places, pending=places.pending | drifted)
+            table, places = await refresher.table(entry), await following.places(entry)
             found = await asyncio.to_thread(reckon, entry, table, places, pool, *trust)
             last = self._reckoned[entry.lineage] = facts, found
         return last[1]
@@ -217,14 +260,12 @@ class FileRepair:
     async def _record(self, entry: Entry, found: Reckoning, pool: Pool, is_copying: bool) -> bool:
         """False if the table has yet to name some of its replicas, as when a survey came first."""
         refresher = self._catalog.refresher
-        if found.spare:
-            await strays.release(self._workers, found.spare)
-            self._restock(found.spare)
-        if not found.changed:
+        self._restock(await self._surplus.shed(entry, found))
+        table, places = await refresher.table(entry), await refresher.places(entry)
+        if not found.changed and found.rotten == places.rotten:
             return True
         now = time.monotonic()
         waited = now - self._put_off.setdefault(entry.lineage, now)
-        table, places = await refresher.table(entry), await refresher.places(entry)
         may_gather = is_copying and waited < GATHER_SECONDS_EACH * entry.chunks
         if (may_gather and not found.is_urgent(table, pool)) or (
             refresher.is_surveying(entry.name) and waited <= PUT_OFF_SECONDS
@@ -241,6 +282,7 @@ class FileRepair:
             for holder, tops in places.lost.items()
         }
         places = replace(places, lost=joined(still_lost, lost), pending=places.pending | pending)
+        places = replace(places, rotten=found.rotten)
         async with refresher.turn(entry.name):
             new = await refresher.amend(entry, with_chunks(table, found.changed), places)
         if lost or found.regained:
@@ -248,72 +290,115 @@ class FileRepair:
         self._wake.set()
         return new is not None
 
-    def _restock(self, changed: dict[str, set[str]]) -> bool:
-        """Have those of these workers that had anything to remove asked again. Says if any had."""
-        for name in changed.keys() & self._members.keys():
-            if changed[name]:
-                self._members[name].stocked = -inf
-        return any(changed.values())
+    def _restock(self, names: Iterable[str]) -> None:
+        """Have these workers asked again."""
+        for name in self._members.keys() & names:
+            self._members[name].stocked = -inf
 
-    def _can_copy(self, need: Need, pool: Pool) -> bool:
-        has_source = any(
-            n in pool.sites and (need.key, n) not in self._unsound for n in need.holders
-        )
-        return has_source and any(s.weight and not s.is_leaving for s in pool.sites.values())
+    def _sources(self, id: str, holders: Iterable[str], target: str) -> list[str]:
+        able = (name for name in holders if name in self._members and name != target)
+        return [n for n in able if (id, n) not in self._unsound and (n, target) not in self._failed]
 
-    def _begin_copies(self, short: list[tuple[Need, Chunk]], pool: Pool) -> None:
-        now, members = time.monotonic(), self._members
-        self._short_since = {need.key: self._short_since.get(need.key, now) for need, _ in short}
+    def _admits(self, file: Short, name: str, held: list[str]) -> bool:
+        has_source = bool(self._sources(file.chunk.piece, file.sound, name))
+        return has_source and file.safety.would_help(file.chunk, held, name)
+
+    def _need(self, file: Short, suspects: Iterable[str] = ()) -> Need:
+        """A worker with an unsound original ranks last, as no replica there can be named yet."""
+        chunk, sound = file.chunk, file.sound
+        most = len(file.safety.counted(sound)) + file.safety.lack(chunk, sound)
+        most *= bool(self._sources(chunk.piece, sound, ""))
+        shunned = set(chunk.holders).difference(sound).union(suspects)
+        return Need(chunk.piece, chunk.size, sound, most, shunned, partial(self._admits, file))
+
+    def _begin_copies(self, short: list[Short], pool: Pool) -> None:
+        """Whichever end fails a copy, the worker at fault is the one that fails the most."""
+        now, members, files = time.monotonic(), self._members, {f.chunk.piece: f for f in short}
+        self._short_since = {id: self._short_since.get(id, now) for id in files}
         leaving = {name for name, site in pool.sites.items() if site.is_leaving}
-        queued = {key for member in members.values() for key in member.queued}
-        due = {
-            need.key: (need, chunk)
-            for need, chunk in short
-            if self._short_since[need.key] < now - GRACE_SECONDS or leaving & set(need.holders)
-            if need.key not in queued and self._can_copy(need, pool)
-        }
-        copies = plan([need for need, _ in due.values()], pool.sites)
-        for copy in islice(copies, 4 * QUEUED_FILES):
-            target = members.get(copy.target)
-            sizes = target.queued.values() if target else [QUEUED_BYTES]
+        queued = {id for member in members.values() for id in member.queued}
+        worst = max((member.strikes for member in members.values()), default=0)
+        suspects = [name for name, member in members.items() if member.strikes == worst > 0]
+        needs = [
+            self._need(file, suspects)
+            for id, file in files.items()
+            if self._short_since[id] < now - GRACE_SECONDS or not leaving.isdisjoint(file.sound)
+            if id not in queued
+        ]
+        needs.sort(
+            key=lambda need: (set(need.holders) <= {*suspects}, not leaving & {*need.holders})
+        )
+        for copy in islice(plan(needs, pool.sites), 4 * QUEUED_FILES):
+            target, file = members.get(copy.target), files[copy.key]
+            sizes = target.queued_from(copy.sources) if target else [QUEUED_BYTES]
             if target and len(sizes) < QUEUED_FILES and sum(sizes) < QUEUED_BYTES:
-                target.queued[copy.key] = copy.size
-                self._copies.start(self._copy(copy, due[copy.key][1], target))
+                target.queued[copy.key] = copy
+                self._copies.start(self._copy(copy, file.chunk, file.places, target))
 
-    def _begin_extra(self, extra: list[tuple[Copy, Chunk]]) -> None:
+    def _begin_extra(self, extra: list[tuple[Copy, Chunk, Places]]) -> None:
         """A worker that has only just joined may have files that are yet to be listed."""
-        for copy, chunk in extra:
+        for copy, chunk, places in extra:
             target = self._members.get(copy.target)
             if target and target.joined < time.monotonic() - GRACE_SECONDS:
-                target.queued[copy.key] = copy.size
-                self._copies.start(self._copy(copy, chunk, target, is_extra=True))
+                target.queued[copy.key] = copy
+                self._copies.start(self._copy(copy, chunk, places, target, is_extra=True))
 
     async def _copy(
-        self, copy: Copy, chunk: Chunk, target: _Member, *, is_extra: bool = False
+        self, copy: Copy, chunk: Chunk, places: Places, target: Member, *, is_extra: bool = False
     ) -> None:
-        name = ""
+        """It is left to the next round if either worker fails another while this one waits."""
+        able = partial(self._sources, copy.key, copy.sources, copy.target)
         try:
-            async with target.receiving:
-                names = (n for n in copy.sources if (copy.key, n) not in self._unsound)
-                sources = {n: self._members[n] for n in names if n in self._members}
+            if not (sources := [self._members[name] for name in able()]):
+                return
+            source = min(sources, key=lambda member: (member.strikes, member.promised))
+            strikes = source.strikes + target.strikes
+            async with _transfer(source, target):
                 is_wanted = is_extra or copy.key in self._short_since
-                is_wanted &= target.rests_until < time.monotonic()
-                if not (sources and is_wanted) or target.is_leaving:
-                    return
-                source = sources[name := min(sources, key=lambda n: sources[n].sending.locked())]
-                async with source.sending:
-                    if name not in chunk.replicas:
-                        await source.worker.link.call(Offer(chunk), type(None), CALL_SECONDS)
-                    order = MakeReplica(chunk, {name: source.worker.hello.address})
-                    seconds = CALL_SECONDS + chunk.size / SLOWEST_BYTES_S
-                    await target.worker.link.call(order, type(None), seconds)
-        except Error as error:
-            log.warning("cannot copy %s from %s to %s: %s", chunk.path, name, copy.target, error)
-            if isinstance(error, ChunkError | NotFound):
-                self._unsound[copy.key, name] = None
-            elif name in self._workers.live:  # so the next try goes to another worker
-                target.rests_until = time.monotonic() + REST_SECONDS
+                is_able = target.rests_until < time.monotonic() and not target.is_leaving
+                if is_wanted and is_able and source.strikes + target.strikes <= strikes:
+                    await self._send(chunk, places, source, target)
         finally:
             del target.queued[copy.key]
             target.stocked = -inf
             self._wake.set()
+
+    async def _send(self, chunk: Chunk, places: Places, source: Member, target: Member) -> None:
+        name, to = source.worker.hello.name, target.worker.hello.name
+        order = MakeReplica(chunk, {name: source.worker.hello.address}, label_of(chunk, places))
+        try:
+            if name not in chunk.replicas:
+                await source.worker.link.call(Offer(chunk), type(None), copying_seconds(chunk))
+            await target.worker.link.call(order, type(None), copying_seconds(chunk))
+        except Error as error:
+            log.warning("cannot copy %s from %s to %s: %s", chunk.path, name, to, error)
+            if isinstance(error, ChunkError | NotFound):
+                self._unsound[chunk.piece, name] = None
+                if name in chunk.replicas:
+                    self._copies.start(self._surplus.prove(source, chunk))
+            elif isinstance(error, DiskFull):
+                target.rests_until = time.monotonic() + REST_SECONDS
+            else:
+                self._failed[name, to] = None
+                source.strikes, target.strikes = source.strikes + 1, target.strikes + 1
+        else:
+            source.strikes = target.strikes = 0
+
+
+@asynccontextmanager
+async def _transfer(source: Member, target: Member) -> AsyncIterator[None]:
+    """Waits until both are free. Neither is kept from other copies meanwhile."""
+    ends = source.can_send, target.can_receive
+    source.promised += 1
+    try:
+        while busy := [end for end in ends if not end.is_set()]:
+            await busy[0].wait()
+        for end in ends:
+            end.clear()
+        try:
+            yield
+        finally:
+            for end in ends:
+                end.set()
+    finally:
+        source.promised -= 1

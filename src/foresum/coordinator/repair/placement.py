@@ -5,8 +5,9 @@ one. Among those, rendezvous hashing picks the worker, so a retry picks the same
 gets a share that follows its weight.
 """
 
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from hashlib import blake2b
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -22,6 +23,8 @@ class Need(NamedTuple):
     wanted: int
     shunned: Collection[str] = ()
     """The workers that rank last for a copy."""
+    admits: Callable[[str, list[str]], bool] | None = None
+    """Whether a worker may be given a copy, besides those that these have, if not just any may."""
 
 
 class Copy(NamedTuple):
@@ -60,7 +63,8 @@ def plan(needs: Iterable[Need], pool: Mapping[str, Site]) -> Iterator[Copy]:
             hosts = {pool[name].host for name in held}
             apart = (names[n] for n in ranked if pool[names[n]].host not in hosts)
             others = (names[n] for n in ranked if names[n] not in held)
-            if target := next(apart, None) or next(others, None):
+            able = (n for n in chain(apart, others) if not need.admits or need.admits(n, held))
+            if target := next(able, None):
                 held.append(target)
                 yield Copy(need.key, target, sources, need.size)
 

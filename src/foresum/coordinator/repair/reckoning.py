@@ -8,15 +8,17 @@ from collections import defaultdict
 from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
 from functools import cached_property
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from foresum.coordinator.repair.placement import Copy, Need, staying
+from foresum.coordinator.repair.placement import Copy, staying
 from foresum.coordinator.repair.shares import Shares
 from foresum.model.catalog.entry import Entry, Places
 from foresum.model.synopses.placement import Site
 from foresum.model.table import Chunk, Table
-from foresum.tables.replicas import family_of, piece_of, wanted, with_holders, with_piece
+from foresum.tables.replicas import family_of, piece_of, with_holders, with_piece
+from foresum.tables.safety import Safety
 
 
 @dataclass(frozen=True)
@@ -25,7 +27,7 @@ class Pool:
     stocks: Mapping[str, Set[str]]
     """The ids of the replicas on each worker that has answered."""
     rotten: Mapping[str, Set[str]] = field(default_factory=dict)
-    """By the id of a replica, the workers on which it has rotted."""
+    """By the id of a replica, the workers whose copies of its file are damaged."""
     speeds: Mapping[str, float] = field(default_factory=dict)
     """Of the workers that are staying."""
 
@@ -39,6 +41,26 @@ class Pool:
         return dict(found)
 
 
+class Short(NamedTuple):
+    """A file that is not safe."""
+
+    chunk: Chunk
+    sound: list[str]
+    safety: Safety
+    places: Places
+
+    @property
+    def extant(self) -> list[str]:
+        """The holders that have anything of it, if only a damaged copy."""
+        lost = self.places.lost
+        return [name for name in self.chunk.holders if self.chunk.path not in lost.get(name, ())]
+
+    def can_take(self, name: str, held: list[str]) -> bool:
+        """Whether a replica there would count, and help. None counts beside an original."""
+        is_original = name in self.chunk.holders[: len(self.chunk.stamps)]
+        return not is_original and self.safety.would_help(self.chunk, held, name)
+
+
 @dataclass
 class Reckoning:
     changed: dict[int, Chunk] = field(default_factory=dict)
@@ -48,11 +70,15 @@ class Reckoning:
     the same workers, so that surveys keep it as they keep any lost file."""
     regained: dict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
     """By worker, the paths of the lost originals of which it now has a replica."""
-    short: list[tuple[Need, Chunk]] = field(default_factory=list)
+    short: list[Short] = field(default_factory=list)
     extra: list[tuple[Copy, Chunk]] = field(default_factory=list)
     """These copies would give workers their shares."""
     spare: dict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
     """By worker, the replicas that the table does not name and does not need."""
+    witnesses: dict[str, tuple[Chunk, list[str]]] = field(default_factory=dict)
+    """By the id of each of those, its chunk, and the holders whose copies make it spare."""
+    rotten: dict[str, list[str]] = field(default_factory=dict)
+    """As `Places.rotten` should be."""
 
     def is_urgent(self, table: Table, pool: Pool) -> bool:
         """Whether a job or a draining worker may be waiting for these changes."""
@@ -69,21 +95,19 @@ def reckon(
 ) -> Reckoning:
     """Only the copies of `settled` workers make another one spare. Those of `failing` workers, and
     originals that are no longer as the table has them, do not count."""
-    found, pending = Reckoning(), {holder: set(paths) for holder, paths in places.pending.items()}
+    found = Reckoning()
     family, named = family_of(entry.name), {chunk.piece for chunk in table.chunks}
     has_unnamed = any(id.startswith(family) and id not in named for id in pool.keepers)
     shares, plain = Shares(table, pool.speeds), []
+    for id in sorted(named & pool.rotten.keys()):
+        for name in sorted(pool.rotten[id]):
+            found.rotten.setdefault(name, []).append(id)
+    safety = Safety(pool.sites, replace(places, rotten=found.rotten), entry.copies, failing)
     for old in table.chunks:
-        goal, replicas = wanted(old, entry.copies), old.replicas
+        replicas, rotten = old.replicas, pool.rotten.get(old.piece, ())
         missing = {name for name in replicas if old.piece not in pool.stocks.get(name, {old.piece})}
-        sound = [
-            name
-            for name in old.holders[: len(old.stamps)]
-            if name not in failing and old.path not in pending.get(name, ())
-        ]
-        rotten = pool.rotten.get(old.piece, ())
-        sound += [name for name in replicas if name not in missing and name not in rotten]
-        is_short = len(live := staying(sound, pool.sites)) < goal
+        live = safety.counted(name for name in safety.sound(old) if name not in missing)
+        is_short = bool(safety.lack(old, live))
         is_copied = old.piece or (has_unnamed and piece_of(entry.name, old) in pool.keepers)
         if not (is_short or is_copied):
             plain.append((old, live))
@@ -95,25 +119,24 @@ def reckon(
             for name in [name for name in unnamed if old.path in places.lost.get(name, ())]:
                 chunk = with_holders(chunk, [name])
                 found.regained[name].add(old.path)
-            sound += sorted(unnamed := unnamed.difference(chunk.holders))
-            new = with_holders(chunk, missing, unnamed)
-            if len(staying(sound, pool.sites)) < goal:
-                unsound = set(new.holders).difference(sound)  # no replica of theirs can be named
-                found.short.append((Need(chunk.piece, chunk.size, sound, goal, unsound), new))
+            new = with_holders(chunk, missing, unnamed.difference(chunk.holders))
+            if safety.lack(new, sound := safety.sound(new)):
+                found.short.append(Short(new, sound, safety, places))
         else:
             able = sorted(unnamed.difference(chunk.holders, rotten).union(set(live) & {*replicas}))
             needy = [name for name in able if shares.needs(name, old)]
             live.sort(key=lambda name: name in replicas and name not in needy)
-            enough = [name for name in live if name in settled][:goal]
-            kept = enough if len(enough) == goal else pool.sites.keys() - missing
+            enough = safety.enough(old, [name for name in live if name in settled])
+            kept = enough or pool.sites.keys() - missing
             new = with_holders(
                 chunk, [n for n in replicas if n not in kept and n not in needy], needy
             )
             shares.note(old, new)
-            if len(live) == goal and not unnamed:
+            if live == safety.enough(old, live) and not unnamed:
                 plain.append((old, live))
-            for name in unnamed.difference(needy) if len(enough) == goal else ():
+            for name in unnamed.difference(needy) if enough else ():
                 found.spare[name].add(chunk.piece)
+                found.witnesses[chunk.piece] = chunk, enough
         if not new.holders:
             found.lost.append(new := replace(chunk, stamps=(0,) * len(chunk.holders)))
         if (new.holders, new.stamps) != (old.holders, old.stamps):

@@ -1,61 +1,209 @@
-"""Removes the replicas of files that no table has any more.
+"""Decides what becomes of the replicas that no table names. `remove` is the one way that any goes.
 
-A replica may be the last copy of a file, so it goes only on evidence. The ledger must know the name
-of its table, which that of a new cluster does not, and no restore may be under way.
+A replica may be the last copy of a file, so it goes only for a reason that names it:
+
+| Reason | The evidence |
+| --- | --- |
+| deleted, replaced | The ledger's `Retired` record, or the word of a worker that had the original |
+| purged | A purge has erased its file, or is cleaning the worker of all that its table left there |
+| surplus | Enough other copies have just been read, and found sound: see `surplus` |
+
+Any other stays where it is, *set aside*, until a table takes it back: see `reclaiming`.
 """
 
 import asyncio
-from collections.abc import Collection, Mapping, Set
+import logging
+import time
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+from math import inf
 from urllib.parse import unquote
+
+import numpy as np
+from msgspec.structs import replace
 
 from foresum.coordinator.catalog.builds.holding import ask_all
 from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.catalog.history import Histories
+from foresum.coordinator.catalog.sources.reclaiming import trace
+from foresum.coordinator.catalog.sources.retiring import Retirements
+from foresum.coordinator.catalog.sources.surveying import in_brief
 from foresum.coordinator.restoring import CLOSED
 from foresum.coordinator.workers import Workers
-from foresum.ledger import Mirror
-from foresum.model.catalog.entry import TABLES, Entry
-from foresum.model.catalog.purge import HISTORIES
+from foresum.ledger import Mirror, View
+from foresum.model.catalog.entry import TABLES, Entry, Places
+from foresum.model.catalog.purge import HISTORIES, PURGES, Purge
 from foresum.model.codec import decode
-from foresum.model.pieces import ListPieces, Piece, Release
-from foresum.model.table import Table
+from foresum.model.table import Chunk, Table
 from foresum.tables import ON_WORKERS
-from foresum.tables.replicas import LEASE, family_of, piece_of
+from foresum.tables.erased import DIGEST, digests_of
+from foresum.tables.replicas import (
+    Label,
+    LabelReplicas,
+    ListReplicas,
+    Reason,
+    RemoveReplicas,
+    Replica,
+    family_of,
+    label_of,
+    pieces_of,
+)
+
+Stocks = Mapping[str, list[Replica]]
+Verdicts = dict[str, dict[str, Reason]]
+"""By worker, why each of some replicas is to go."""
+Owner = tuple[Entry, Table, dict[str, Chunk]]
+"""A table, with its chunks by the ids of their replicas."""
+MOST_LABELS = 256
+"""A worker is given so many at a time, as it syncs each."""
+log = logging.getLogger(__name__)
 
 
-async def take_stock(workers: Workers, names: Collection[str]) -> dict[str, set[str]]:
-    """The ids of the replicas on each of these workers that answers."""
-    lists = await ask_all(workers, dict.fromkeys(names, ListPieces(LEASE)), list[Piece])
-    return {name: {piece.id for piece in pieces} for name, pieces in lists.items()}
+async def take_stock(workers: Workers, names: Collection[str]) -> Stocks:
+    """All the replicas on each of these workers that answers."""
+    order = ListReplicas(with_removed=True)
+    return await ask_all(workers, dict.fromkeys(names, order), list[Replica])
 
 
-async def remove_strays(
-    entries: Entries, mirror: Mirror, workers: Workers, stocks: Mapping[str, Set[str]]
-) -> dict[str, set[str]]:
-    """Gives those that each worker had. The ledger is read after the stocks, so it is no older."""
-    if strays := await _unowned(entries, mirror, set().union(*stocks.values())):
-        await mirror.sync()
-        strays = await _unowned(entries, mirror, strays)
-    await release(workers, found := {name: strays & ids for name, ids in stocks.items()})
-    return found
-
-
-async def release(workers: Workers, ids: Mapping[str, Set[str]]) -> None:
-    orders = {name: Release(LEASE, sorted(own)) for name, own in ids.items() if own}
+async def remove(workers: Workers, verdicts: Verdicts) -> None:
+    orders = {name: RemoveReplicas(reasons) for name, reasons in verdicts.items() if reasons}
     await ask_all(workers, orders, type(None))
 
 
-async def _unowned(entries: Entries, mirror: Mirror, ids: set[str]) -> set[str]:
-    if not ids or CLOSED in (view := mirror.records):
-        return set()
-    keys = [key for key in view if key.startswith((TABLES, HISTORIES))]
-    known = {family_of(unquote(key.rpartition("/")[2])) for key in keys}
-    ids = {id for id in ids if id.partition("-")[0] in known}
-    families = {id.partition("-")[0] for id in ids}
-    for entry in [decode(view[key].value, Entry) for key in keys if key.startswith(TABLES)]:
-        if entry.source.startswith(ON_WORKERS) and family_of(entry.name) in families:
-            ids -= await asyncio.to_thread(_pieces, await entries.load(entry.table, Table))
-    return ids
+async def remove_strays(
+    entries: Entries, mirror: Mirror, workers: Workers, stocks: Stocks
+) -> dict[str, set[str]]:
+    """Those that the ledger retires or purges. Gives those that each worker had."""
+    verdicts = await _on_record(entries, mirror, stocks, await _owners(entries, mirror, stocks))
+    await remove(workers, verdicts)
+    return {name: set(verdicts[name]) for name in stocks}
 
 
-def _pieces(table: Table) -> set[str]:
-    return {piece_of(table.name, chunk) for chunk in table.chunks}
+class Sweeper:
+    """A repair's care of the workers' replicas: it labels, removes and reports them."""
+
+    def __init__(self, entries: Entries, mirror: Mirror, workers: Workers) -> None:
+        self._entries, self._mirror, self._workers = entries, mirror, workers
+        self._unnamed_since: dict[str, float] = {}
+        self.aside: dict[str, list[str]] = {}
+        """By worker, the files of which it may have the last copies, though no table has them."""
+        self.is_waiting = False
+        """Whether some replicas are yet to go, if nothing changes."""
+
+    async def sweep(self, stocks: Stocks, dropped_seconds: float, seconds: float) -> set[str]:
+        """Gives the workers whose stocks have changed.
+
+        A table is left so many seconds to name a replica whose original is still there.
+        """
+        entries, mirror, now = self._entries, self._mirror, time.monotonic()
+        owners = await _owners(entries, mirror, stocks)
+        verdicts = await _on_record(entries, mirror, stocks, owners)
+        rest = [(n, r) for n, r in _unnamed(stocks, owners) if r.id not in verdicts[n]]
+        rest = [(name, replica) for name, replica in rest if not replica.is_removed]
+        self._unnamed_since = {r.id: self._unnamed_since.get(r.id, now) for _, r in rest}
+        fates = await trace(self._workers, {r.id: r.label for _, r in rest if r.label})
+        known, aside, self.is_waiting = _names(mirror.records), defaultdict(list), False
+        for name, replica in rest:
+            patience = seconds if replica.family in owners else dropped_seconds
+            if (fate := fates.get(replica.id, "unknown")) == "unknown":
+                aside[name].append(replica.title)
+            elif now < self._unnamed_since[replica.id] + patience:
+                self.is_waiting = True
+            elif replica.family in known:  # a new cluster may be about to be restored
+                verdicts[name][replica.id] = "deleted" if fate == "deleted" else "replaced"
+        for name, titles in aside.items():
+            if titles != self.aside.get(name):
+                log.warning("%s has set aside its copies of %s", name, in_brief(titles))
+        self.aside = dict(aside)
+        await remove(self._workers, verdicts)
+        held = {replica.id for stock in stocks.values() for replica in stock}
+        for entry, _, chunks in owners.values():
+            if back := await Retirements(entries).among(entry.name, held & chunks.keys()):
+                await Retirements(entries).revoke(entry, back)
+        return {name for name in verdicts if verdicts[name]} | await self._label(stocks, owners)
+
+    async def _label(self, stocks: Stocks, owners: Mapping[str, Owner]) -> set[str]:
+        labels, live = defaultdict[str, dict[str, Label]](dict), self._workers.live
+        for name, replica in ((n, each) for n in stocks for each in stocks[n]):
+            is_full = len(labels.get(name, ())) >= MOST_LABELS
+            if is_full or replica.is_removed or replica.family not in owners:
+                continue
+            (entry, table, chunks), old = owners[replica.family], replica.label
+            if chunk := chunks.get(replica.id):
+                homes = set(chunk.holders[: len(chunk.stamps)])
+                if old is None or old.is_passed_over or set(old.homes) != homes:
+                    blob = entry.places
+                    places = await self._entries.load(blob, Places) if blob else Places()
+                    labels[name][replica.id] = label_of(chunk, places)
+            elif old and not old.is_passed_over and (rival := table.by_path.get(old.path)):
+                is_other = rival.fingerprint != old.fingerprint
+                if is_other and live.keys() & rival.holders:
+                    labels[name][replica.id] = replace(old, is_passed_over=True)
+        await ask_all(self._workers, {n: LabelReplicas(labels[n]) for n in labels}, type(None))
+        return set(labels)
+
+
+async def _owners(entries: Entries, mirror: Mirror, stocks: Stocks) -> dict[str, Owner]:
+    """By family. If a replica seems to have none, the ledger is read, so as to be no older."""
+    families, owners = {r.family for stock in stocks.values() for r in stock}, dict[str, Owner]()
+    for is_synced in (False, True) if families else ():
+        if is_synced:
+            await mirror.sync()
+        view, before, owners = mirror.records, owners, {}
+        for entry in [decode(view[key].value, Entry) for key in view if key.startswith(TABLES)]:
+            if entry.source.startswith(ON_WORKERS) and (kin := family_of(entry.name)) in families:
+                table = await entries.load(entry.table, Table)
+                is_same = kin in before and before[kin][0].table == entry.table
+                chunks = before[kin][2] if is_same else await asyncio.to_thread(pieces_of, table)
+                owners[kin] = entry, table, chunks
+        if not _unnamed(stocks, owners):
+            break
+    return owners
+
+
+def _unnamed(stocks: Stocks, owners: Mapping[str, Owner]) -> list[tuple[str, Replica]]:
+    return [
+        (name, r)
+        for name, stock in stocks.items()
+        for r in stock
+        if r.is_removed or r.family not in owners or r.id not in owners[r.family][2]
+    ]
+
+
+def _names(view: View) -> dict[str, str]:
+    """By family, the names that have had a table. A cluster that is being restored knows none."""
+    keys = [] if CLOSED in view else [key for key in view if key.startswith((TABLES, HISTORIES))]
+    return {family_of(name): name for name in (unquote(key.rpartition("/")[2]) for key in keys)}
+
+
+async def _on_record(
+    entries: Entries, mirror: Mirror, stocks: Stocks, owners: Mapping[str, Owner]
+) -> Verdicts:
+    verdicts: Verdicts = {name: {} for name in stocks}
+    if not (unnamed := _unnamed(stocks, owners)) or CLOSED in (view := mirror.records):
+        return verdicts
+    purges = [decode(view[key].value, Purge) for key in view if key.startswith(PURGES)]
+    cleaning = {(family_of(p.table), name): p.began for p in purges for name in p.workers}
+    names, retired = _names(view), dict[str, Reason]()
+    for family in names.keys() & {replica.family for _, replica in unnamed}:
+        ids = {r.id for _, r in unnamed if r.family == family and not r.is_removed}
+        retired |= await Retirements(entries).among(names[family], ids)
+    erased = await _erased(entries, purges, {r.id: r.label for _, r in unnamed if r.label})
+    for name, replica in unnamed:
+        made = 0.0 if replica.id in retired else replica.made
+        if replica.id in erased or made < cleaning.get((replica.family, name), -inf):
+            verdicts[name][replica.id] = "purged"
+        elif replica.id in retired:
+            verdicts[name][replica.id] = retired[replica.id]
+    return verdicts
+
+
+async def _erased(entries: Entries, purges: list[Purge], labels: Mapping[str, Label]) -> set[str]:
+    """By a purge of any table, as two may have had the same files."""
+    digests = {id: digests_of(label.path, label.fingerprint) for id, label in labels.items()}
+    asked, erased = np.array([d for own in digests.values() for d in own], DIGEST), set[int]()
+    for purge in purges if labels else ():
+        screen = await Histories(entries).screen(purge.table, "", None)
+        is_erased = np.isin(asked, screen.erased) & ~np.isin(asked, screen.departed)
+        erased.update(asked[is_erased].tolist())
+    return {id for id, own in digests.items() if not erased.isdisjoint(own)}

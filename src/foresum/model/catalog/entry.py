@@ -45,7 +45,10 @@ class Retired(Struct, frozen=True):
 
     recent: bytes = b""
     earlier: str | None = None
-    """A blob."""
+
+    @property
+    def blobs(self) -> set[str]:
+        return {self.earlier} if self.earlier else set()
 
 
 class Places(Struct, frozen=True):

@@ -2,16 +2,18 @@
 
 A listing lacks both. So a worker notes what each folder is while it has files, and looks again once
 they are missing. A file was deleted if a folder that leads to it, on its own disk, is still the one
-that was noted. Otherwise the file is lost, whatever has been written in its place.
+that was noted. Otherwise the file is lost, whatever has been written in its place. Where folders
+have only numbers, which a new disk gives out again, the disk too must be the one that was noted.
 
 A file is lost too if another, empty folder stands in for the nearest one that is left of its path.
-But an empty `key=value` folder under the same parent is a partition that has been cleared.
+But under the same parent, one inside the table's own folder, or with a `key=value` name, has only
+been cleared.
 """
 
 import fcntl
 import os
 import zlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -29,7 +31,7 @@ TOP = "//"
 """In `identities`, it follows the path of a disk's top folder, and the value names that disk. A top
 folder is a mount point, or the worker's own data folder."""
 ANY_DISK = 1
-"""0.3.0 noted this of every mount point."""
+"""0.3.0 noted this of every mount point. It proves nothing."""
 
 
 class CheckFolders(Struct, frozen=True):
@@ -43,6 +45,8 @@ class CheckFolders(Struct, frozen=True):
     """The `identities` of the last reply."""
     tenancy: str = ""
     """The id of the worker's folder, which a new disk does not have."""
+    root: str | None = None
+    """The folder that the source spells out."""
 
 
 class Folders(Struct, frozen=True):
@@ -72,21 +76,25 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
         return noted.get(folder) == identity(folder)
 
     def missing_disk(chain: list[str]) -> str | None:
+        is_alike = False
         for folder in chain:
             if REMOTE.fullmatch(kind := mounted(folder)) or MADE_UP_INODES.fullmatch(kind):
                 break  # its numbers differ from one machine or mount to the next
             if folder in noted and (kind or folder == "." or folder + TOP in noted):
-                is_its_disk = noted.get(folder + TOP, ANY_DISK) in (ANY_DISK, disk(folder))
-                return None if is_its_disk and is_same(folder) else folder
-            if is_same(folder):
+                is_its_disk = noted.get(folder + TOP) == disk(folder)
+                return None if is_its_disk and (is_alike or is_same(folder)) else folder
+            if is_same(folder) and any(_generation(base / folder)):
                 break
+            is_alike = is_alike or is_same(folder)
         return None
 
     def stand_in(chain: list[str]) -> str | None:
         nearest = next((f for f in chain if os.path.isdir(base / f)), chain[-1])  # noqa: PTH112
-        is_partition = "=" in Path(nearest).name and not (base / nearest).is_symlink()
-        is_cleared = is_same(nearest) or (is_partition and is_same(str(Path(nearest).parent)))
-        return None if is_cleared or _has_files(base / nearest) else nearest
+        path, root = Path(nearest), None if lacks_disks(noted) else order.root
+        is_inner = root is not None and Path(root) in path.parents and not mounted(nearest)
+        may_clear = (is_inner or "=" in path.name) and not (base / nearest).is_symlink()
+        is_cleared = is_same(nearest) or (may_clear and is_same(str(path.parent)))
+        return None if is_cleared or has_files(base / nearest) else nearest
 
     chains = {folder: with_parents([folder]) for folder in order.emptied}
     lost = {
@@ -103,8 +111,20 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
     return Folders(now, lost)
 
 
+def lacks_disks(noted: Mapping[str, int]) -> bool:
+    """Whether an earlier release noted these folders, and not which disks they were on."""
+    disks = [value for key, value in noted.items() if key.endswith(TOP)]
+    return bool(noted) and (not disks or ANY_DISK in disks)
+
+
+def notes_on(path: str, noted: Mapping[str, int]) -> dict[str, int]:
+    """Those that tell whether the file at this path was deleted or lost."""
+    keys = (folder + end for folder in with_parents([folder_of(path)]) for end in ("", TOP))
+    return {key: noted[key] for key in keys if key in noted}
+
+
 def find_filled(order: FindFilled, base: Path) -> list[str]:
-    return [p for p in order.paths if os.path.isfile(base / p) or _has_files(base / p)]  # noqa: PTH113
+    return [p for p in order.paths if os.path.isfile(base / p) or has_files(base / p)]  # noqa: PTH113
 
 
 def with_parents(folders: Iterable[str]) -> list[str]:
@@ -118,11 +138,16 @@ def folder_of(path: str) -> str:
 
 def _identity(folder: Path) -> int:
     """The device is left out, as its number differs from one machine to the next."""
-    inode, generation = 0, b""
-    with suppress(OSError):  # it is gone or closed to us, or its file system has no generations
+    inode = 0
+    with suppress(OSError):  # it is gone or closed to us
         inode = folder.stat().st_ino
-        generation = _ioctl(folder, GET_GENERATION, 8)
-    return inode ^ zlib.crc32(generation) << 32
+    return inode ^ zlib.crc32(_generation(folder)) << 32
+
+
+def _generation(folder: Path) -> bytes:
+    with suppress(OSError):  # its file system may have none
+        return _ioctl(folder, GET_GENERATION, 8)
+    return b""
 
 
 def _file_system_id(folder: Path) -> int:
@@ -142,6 +167,6 @@ def _ioctl(folder: Path, request: int, size: int) -> bytes:
         os.close(descriptor)
 
 
-def _has_files(folder: Path) -> bool:
+def has_files(folder: Path) -> bool:
     """Hidden ones do not count, as mount points are often marked with one."""
     return any(not name.startswith(".") for _, _, names in os.walk(folder) for name in names)

@@ -1,33 +1,51 @@
 """A worker's part in the repair of tables' files. See `tables.replicas`.
 
 An original is served through the one fetch, as if it were a piece, once a coordinator has had it
-offered. A worker that drains stays until each of its files has a copy elsewhere.
+offered.
 """
 
 import asyncio
 import os
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from msgspec.structs import replace
 
-from foresum.model.errors import Error, Unavailable
+from foresum.engine import Engine
+from foresum.model.errors import ChunkError, Crashed, Fenced, OutOfMemory
 from foresum.model.pieces import Lease, Piece, PiecesMissing, Replicate
 from foresum.model.table import Chunk
 from foresum.pieces import LocalPiece
 from foresum.pieces.serving import PlainPiece
-from foresum.tables.replicas import LEASE, HandOver, IsHolder, ListRotten, MakeReplica, Offer
+from foresum.tables import Findings, Inspect, inspect
+from foresum.tables.replicas import (
+    LEASE,
+    Fate,
+    InspectReplicas,
+    Label,
+    LabelReplicas,
+    ListReplicas,
+    MakeReplica,
+    Offer,
+    Prove,
+    RemoveReplicas,
+    Replica,
+    Trace,
+)
+from foresum.tables.sources.mounts import CheckFolders, check_folders, folder_of
 from foresum.tables.stores import storage
 from foresum.wire import Handlers, Link
 from foresum.worker.host import WorkerHost
-from foresum.worker.sources.scrubbing import Scrubber
+from foresum.worker.sources.shelf import Shelf
 
-OFFER_SECONDS, RETRY_SECONDS = 3600.0, 0.25
+OFFER_SECONDS = 3600.0
 
 
-def handlers(host: WorkerHost, scrubber: Scrubber) -> Handlers:
+def handlers(host: WorkerHost, shelf: Shelf) -> Handlers:
     offers: dict[str, tuple[PlainPiece, asyncio.TimerHandle]] = {}
+    in_charge: Link | None = None
 
     def find(lease: Lease, id: str) -> LocalPiece | PlainPiece:
         try:
@@ -48,24 +66,91 @@ def handlers(host: WorkerHost, scrubber: Scrubber) -> Handlers:
 
     async def make(_: Link, order: MakeReplica) -> None:
         call = Replicate(LEASE, order.chunk.piece, order.sources)
-        is_sound, is_rotten = partial(_is_sound, order.chunk), call.id in scrubber.rotten
-        await host.pieces.replicate(call, is_sound, replaces=is_rotten)
-        scrubber.rotten.discard(call.id)
+        is_here = shelf.pieces.path(call.id).parent.exists()
+        is_rotten = is_here and not await asyncio.to_thread(shelf.check, call.id)
+        await host.pieces.replicate(call, partial(_is_sound, order.chunk), replaces=is_rotten)
+        shelf.rotten.discard(call.id)
+        await asyncio.to_thread(shelf.label, {call.id: order.label})
+
+    def prove(chunk: Chunk) -> None:
+        if host.name not in chunk.replicas:
+            _read_through(host.data / chunk.path, chunk)
+        elif not shelf.check(chunk.piece):
+            raise ChunkError(f"the replica of {chunk.path} is damaged or gone", chunk.id)
+
+    async def stock(link: Link, order: ListReplicas) -> list[Replica]:
+        nonlocal in_charge
+        in_charge = link if order.is_in_charge else in_charge
+        return await asyncio.to_thread(shelf.stock, order.family, order.with_removed)
+
+    async def remove(link: Link, order: RemoveReplicas) -> None:
+        if link is not in_charge and "surplus" in order.reasons.values():
+            raise Fenced("another coordinator has since counted on these replicas")
+        await asyncio.to_thread(shelf.remove, order.reasons)
+
+    async def inspect_replicas(_: Link, call: InspectReplicas) -> Findings:
+        files = {
+            path: shelf.pieces.path(id).absolute()
+            for path, id in zip(call.order.paths, call.ids, strict=True)
+            if await asyncio.to_thread(shelf.check, id)
+        }
+        with suppress(Crashed, OutOfMemory):
+            return await host.background(_inspect, call.order, files, urgent_for="replicas")
+        return Findings([], {})
 
     host.pieces.server.openers["table"] = find
-    return {Offer: offer, MakeReplica: make, ListRotten: lambda *_: sorted(scrubber.rotten)}
+    return {
+        Offer: offer,
+        MakeReplica: make,
+        Prove: lambda _, order: asyncio.to_thread(prove, order.chunk),
+        ListReplicas: stock,
+        LabelReplicas: lambda _, order: asyncio.to_thread(shelf.label, order.labels),
+        RemoveReplicas: remove,
+        InspectReplicas: inspect_replicas,
+        Trace: lambda _, order: asyncio.to_thread(_trace, order, host.name, host.data),
+    }
 
 
-async def hand_over(host: WorkerHost, seconds: float) -> None:
-    """It outlasts a change of coordinators, but not the loss of all, as when the cluster stops."""
-    with suppress(Error):
-        while True:
-            with suppress(Unavailable):
-                return await host.ask_coordinator(HandOver(host.name), type(None), seconds)
-            if not await host.ask_coordinator(IsHolder(host.name), bool, seconds):
-                break
-            await asyncio.sleep(RETRY_SECONDS)
-    return None
+def _inspect(engine: Engine, order: Inspect, files: dict[str, Path]) -> Findings:
+    """Each is linked to under its file's path, which says how it is read."""
+    with TemporaryDirectory() as name:
+        for path, replica in files.items():
+            (link := Path(name, path)).parent.mkdir(parents=True, exist_ok=True)
+            link.symlink_to(replica)
+        engine.allow([*files.values(), *(Path(name, path) for path in files)])
+        return inspect(engine, replace(order, paths=list(files)), Path(name))
+
+
+def _trace(order: Trace, name: str, data: Path) -> list[Fate]:
+    @cache
+    def is_lost(folder: str, noted: tuple[tuple[str, int], ...]) -> bool:
+        asked = CheckFolders({}, [folder], dict(noted), order.tenancy)
+        return not noted or bool(check_folders(asked, data).lost)
+
+    def fate(label: Label) -> Fate:
+        home = label.homes[name]
+        chunk = Chunk(0, label.path, label.fingerprint, label.size, stamps=(home.stamp,))
+        try:
+            if (data / label.path).stat().st_ctime_ns != home.stamp:
+                storage.check(str(data / label.path), chunk, None)
+        except FileNotFoundError:
+            noted = tuple(home.folders.items())
+            return "unknown" if is_lost(folder_of(label.path), noted) else "deleted"
+        except (OSError, ValueError):
+            return "unknown"
+        return "there"
+
+    return list(map(fate, order.labels))
+
+
+def _read_through(path: Path, chunk: Chunk) -> None:
+    """A disk may have failed under a file whose change time is as it was."""
+    _prove(path, chunk)
+    with storage.blame(chunk.path, chunk.id):
+        storage.digest_whole(path)
+        found = storage.fingerprint(path, chunk.fingerprint.endswith(storage.GROWN))
+        if not chunk.fingerprint.startswith(found):
+            raise ValueError(storage.CHANGED)
 
 
 def _prove(path: Path, chunk: Chunk) -> int:

@@ -6,7 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
-from foresum.model.errors import Error, NotFound, Unavailable
+from foresum.model.errors import Error, NotFound, Refused, Unavailable
 from foresum.model.pieces import (
     FETCHES,
     Fetch,
@@ -28,6 +28,7 @@ from foresum.pieces.fetching import Caller, Fetcher, Sink, Wanted
 from foresum.pieces.leases import JobLeases
 from foresum.pieces.serving import PieceServer
 from foresum.pieces.sinks import Copy
+from foresum.tables.replicas import LEASE as REPLICAS
 from foresum.wire import Handlers, Link, Ping, bulk
 from foresum.worker.network.neighbours import Neighbours, location_of
 from foresum.worker.queueing.yielding import RightOfWay
@@ -138,6 +139,8 @@ class WorkerPieces:
         return await self.server.pieces_of(call.lease)
 
     async def _release(self, _: Link, call: Release) -> None:
+        if call.lease == REPLICAS:
+            raise Refused("a replica goes only for a stated reason")
         if call.ids is None:
             self._delete(call.lease)
         else:

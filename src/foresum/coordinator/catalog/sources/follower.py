@@ -35,6 +35,8 @@ from foresum.model.errors import Error, HasDeletes, NotFound, TableError, Unavai
 from foresum.model.table import Table
 from foresum.system import wait_for
 from foresum.tables import ON_WORKERS, SHARED
+from foresum.tables.replicas import unmatched
+from foresum.tables.sources.mounts import lacks_disks
 from foresum.wire import Link
 
 LEAST_GAP, LONGEST_GAP, IDLE_GAP = 2.0, 10.0, 300.0
@@ -71,6 +73,7 @@ class Follower:
         """What keeps `checked` from being later."""
         self._listed: list[str] = []
         """The workers whose own disks have been listed for the table."""
+        self._drained: set[str] = set()
         self.is_failing = False
         """Whether the last round met a fault that may pass."""
         self.doubts: dict[str, str] = {}
@@ -87,6 +90,13 @@ class Follower:
         """When a survey last made the reasons for doubt out of date."""
         self.began = self.tried = -inf
         """When the latest round began, and the latest that has ended."""
+        self.aside: list[str] = []
+        """Names the replicas that are set aside under the table's name."""
+        self.unclaimed: set[str] = set()
+        """The paths of those whose files it should have, and could not take back."""
+        self._keepers: set[str] = set()
+        self._examined: dict[str, Link | None] = {}
+        """By holder, the link over which all its files, folders and replicas were gone through."""
         self._as_of: dict[str, float] = {}
         self._unfinished: dict[str, float] = {}
         """The files that are left out while they are written, and since when each has counted."""
@@ -106,7 +116,8 @@ class Follower:
 
     @property
     def absent(self) -> tuple[str, ...]:
-        return tuple(name for name in self._listed if name not in self._looker.workers.live)
+        live = self._looker.workers.live
+        return tuple(name for name in self._listed if not (name in live or name in self._drained))
 
     def has_checked(self, holders: Collection[str], since: float) -> bool:
         """Whether these holders' changes before that time have all been seen, whoever is away."""
@@ -144,8 +155,17 @@ class Follower:
             self.doubts, self.unchecked, self.relearnt = {}, "", time.monotonic()
         if entry.surveys > self.entry.surveys:
             self.deletes, self.drifted = "", {}
+            self._stirred.update(self._keepers if self.unclaimed else ())
         if entry.surveys >= self.entry.surveys:
             self.entry = entry
+
+    async def note_workers(self) -> None:
+        """Which ones count, without waiting for a round."""
+        with suppress(Error):  # which a round tells of
+            places = await self._refresher.places(entry := self.entry)
+            if entry.places == self.entry.places:
+                self._listed = sorted({*self._listed, *places.digests})
+                self._drained = set(places.drained)
 
     def use(self) -> None:
         was_idle, self.used = self._is_idle(), time.monotonic()
@@ -238,6 +258,7 @@ class Follower:
         within = 0.0 if stirred else min(gap, LONGEST_GAP) / 2
         try:
             looks = await self._look_and_take(due, within)
+            await self._reclaim({h: links[h] for h in looks.seen.keys() & links.keys()})
         finally:
             self._asked |= {holder: (self.began, links[holder]) for holder in due}
         await self._note_unfinished(looks)
@@ -255,6 +276,21 @@ class Follower:
         if looks.failed:
             self._gap = LEAST_GAP
         await self._reckon(links, looks)
+
+    async def _reclaim(self, seen: dict[str, Link | None]) -> None:
+        new = {holder for holder, link in seen.items() if self._examined.get(holder) is not link}
+        if new or not self._keepers.isdisjoint(seen):
+            names = new | self._keepers
+            entry, found, self.unclaimed = await self._refresher.reclaim(self.entry, names)
+            self.aside, self._keepers = found.others, found.keepers
+            self.learn(entry)
+        self._examined |= seen
+
+    def _is_unexamined(self, holder: str, places: Places) -> bool:
+        """A worker may have returned with other disks, and with files that were struck off."""
+        if worker := self._looker.workers.live.get(holder):
+            return self._examined.get(holder) is not worker.link
+        return holder not in self._examined and lacks_disks(places.folders.get(holder, {}))
 
     async def _note_unfinished(self, looks: Looks) -> None:
         """A new Parquet file can have had a footer, and so rows, only since it was last written.
@@ -275,19 +311,28 @@ class Follower:
                 self._unfinished[path] = min(since, self._unfinished.get(path, inf))
 
     async def _reckon(self, present: Collection[str], looks: Looks) -> None:
-        """The table is as well checked as its least checked holder that is connected.
+        """The table is as well checked as its least checked holder.
 
-        An absent one has reported all that it will. In a large pool, one is always absent.
+        An absent one is left out only if all that arrives there also arrives on a live one. One
+        that has drained is not absent.
         """
-        known = {*present, *await self._holders()}
-        times = [self._as_of.get(holder, -inf) for holder in present or known]
+        places = await self._refresher.places(self.entry)
+        away = (await self._holders()).difference(present, places.drained)
+        table, known = await self._refresher.table(self.entry), {*present, *away}
+        is_open = away and not self.entry.pinned
+        missed = await asyncio.to_thread(unmatched, table, places, away, present) if is_open else ()
+        times = [self._as_of.get(h, -inf) for h in ({*present, *missed} if present else known)]
         self.checked = min([*times, *self._unfinished.values()], default=-inf)
-        away = (self._as_of.get(holder, -inf) for holder in known.difference(present))
-        self.absent_checked = min(away, default=inf)
+        self.absent_checked = min((self._as_of.get(h, -inf) for h in away), default=inf)
         self._listed = sorted(known - {SHARED})
         self.doubts = {holder: why for holder, why in self.doubts.items() if holder in known}
         if not present:
             self.unchecked = "no worker is connected"
+        elif missed and not looks.failed:
+            self.unchecked = (
+                f"new files may be on {in_brief(missed)} alone, which is not connected (if it is "
+                "gone for good, refresh with forget_absent)"
+            )
         elif self._unfinished and not (looks.failed or self.entry.refresh_problem):
             self.unchecked = f"{in_brief(self._unfinished)} is still being written"
         else:
@@ -314,6 +359,8 @@ class Follower:
             looks = await self._look(places, due, within)
             is_timed = self.began - self._refreshed >= (entry.refresh_every or inf) * 0.9
             if entry.pinned and not is_timed:
+                if await self._has_struck_lost(entry, looks):
+                    continue
                 await self._compare(entry, looks)
                 return looks
             self._refreshed = self.began
@@ -341,6 +388,10 @@ class Follower:
 
     async def _look(self, places: Places, holders: set[str], within: float = 0.0) -> Looks:
         timeout = HOLDER_SECONDS if self.entry.source.startswith(ON_WORKERS) else LOOK_SECONDS
+        whole = {holder for holder in holders if self._is_unexamined(holder, places)}
+        places = replace(
+            places, digests={h: d for h, d in places.digests.items() if h not in whole}
+        )
         return await self._looker.look(self.entry.source, places, holders, within, timeout)
 
     def _is_news(self, entry: Entry, places: Places, looks: Looks) -> bool:
@@ -350,7 +401,8 @@ class Follower:
             return True
         listed = set(places.listed)
         return any(
-            s.digest != places.digests.get(h) or h not in listed for h, s in looks.seen.items()
+            s.is_whole or s.digest != places.digests.get(h) or h not in listed
+            for h, s in looks.seen.items()
         )
 
     async def _take(self, entry: Entry, places: Places, looks: Looks) -> Looks | None:
@@ -414,6 +466,18 @@ class Follower:
             noted = replace(newest, drift=(entry.surveys, why))
             if noted == newest or await self._entries.write(noted, revision):
                 return
+
+    async def _has_struck_lost(self, entry: Entry, looks: Looks) -> bool:
+        if not entry.source.startswith(ON_WORKERS):
+            return False
+        table = await self._refresher.table(entry)
+        seen = {
+            holder: reply
+            for holder, reply in looks.seen.items()
+            if not set(differences(table, holder, reply).gone) <= set(self.drifted.get(holder, ()))
+        }
+        is_struck = seen and await self._refresher.strike_lost(entry, looks._replace(seen=seen))
+        return bool(is_struck) and not await self._is_newest(entry)
 
     async def _compare(self, entry: Entry, looks: Looks) -> None:
         """Of a pinned table."""

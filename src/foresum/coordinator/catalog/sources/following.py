@@ -24,7 +24,7 @@ from foresum.coordinator.catalog.sources.looking import Differences, Looker, dif
 from foresum.coordinator.catalog.sources.refreshing import Refresher
 from foresum.coordinator.catalog.sources.surveying import in_brief, told_lost
 from foresum.coordinator.catalog.upgrading import Upgrades
-from foresum.model.catalog.entry import Entry
+from foresum.model.catalog.entry import Entry, Places
 from foresum.model.errors import ChunkError, Fenced, TableError, Unavailable
 from foresum.model.table import Chunk
 from foresum.system import Background
@@ -73,7 +73,9 @@ class Following:
                 follower.stir(())
 
     def learn(self, entry: Entry) -> None:
-        if entry.source:
+        if entry.source.startswith(ON_WORKERS):
+            self._background.start(self._follower(entry).note_workers())
+        elif entry.source:
             self._follower(entry)
 
     def stop(self) -> None:
@@ -93,6 +95,9 @@ class Following:
         entry, now = follower.entry, time.monotonic()
         drift = entry.drift[1] if entry.drift[0] == entry.surveys else ""
         doubts = {*(follower.doubts.values() or [drift])} - {"", entry.refresh_problem}
+        if follower.unclaimed:
+            paths = in_brief(follower.unclaimed)
+            doubts.add(f"only replicas that are set aside are left of {paths}, which it lacks")
         problem = "; ".join(filter(None, [entry.refresh_problem, in_brief(doubts, "; ")]))
         if follower.unchecked:
             since = max(since, now - FRESH_SECONDS)
@@ -106,6 +111,11 @@ class Following:
         if follower.awaited:
             waiting = f"the table waits for {follower.awaited}, which is still being written"
             entry = replace(entry, warnings=(*entry.warnings, waiting))
+        if follower.aside:
+            aside = (
+                f"replicas that the table does not use are set aside: {in_brief(follower.aside)}"
+            )
+            entry = replace(entry, warnings=(*entry.warnings, aside))
         entry = replace(entry, checked=checked, absent=follower.absent)
         return replace(entry, refresh_problem=problem or None)
 
@@ -161,6 +171,11 @@ class Following:
         if follower := self._followers.get(lineage):
             follower.stir(self._looker.holders(follower.entry.source), is_loss=True)
 
+    def hasten(self, lineage: str, holder: str) -> None:
+        """Have that holder's new files taken now."""
+        if follower := self._followers.get(lineage):
+            follower.stir([holder])
+
     def is_refused(self, lineage: str, holders: Collection[str], since: float) -> bool:
         """Whether a chunk's holder has since been looked at, and the table could take nothing.
 
@@ -202,6 +217,11 @@ class Following:
         """By holder, the files of a pinned table that it no longer has as they were."""
         follower = self._followers.get(lineage)
         return follower.drifted if follower else {}
+
+    async def places(self, entry: Entry) -> Places:
+        """With those as pending."""
+        places = await self._refresher.places(entry)
+        return replace(places, pending=places.pending | self.drifted(entry.lineage))
 
     async def refuse_lost(self, entry: Entry, chunk: Chunk | None) -> None:
         """Raises `TableError` if the chunk went with a disk."""

@@ -7,20 +7,27 @@ that need it fail and all others are stale, until it is put back or an operator 
 import asyncio
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Set
+from hashlib import blake2b
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
 from foresum.coordinator.catalog.sources.looking import Differences, Looks
 from foresum.coordinator.workers import Workers
 from foresum.model.catalog.entry import Places
-from foresum.model.table import Table
+from foresum.model.codec import encode
+from foresum.model.table import POOL, Table
 from foresum.tables import Listed, replicas
+from foresum.tables.sources.listing import root_of
 from foresum.tables.sources.mounts import CheckFolders, FindFilled, Folders, folder_of
 from foresum.tables.stores import s3
 
 Listings = dict[str, list[Listed]]
 Lost = dict[str, dict[str, str]]
 """As `Places.lost`."""
+UNKNOWN_LISTING = -1
+"""No listing has this digest, so its holder's next one is sent whole."""
 
 
 class Checked(NamedTuple):
@@ -39,14 +46,14 @@ async def note_folders(
     for holder, seen in looks.seen.items():
         known = noted.get(holder, {})
         if new := {f: path for f, path in _folders(seen.files).items() if f not in known}:
-            orders[holder] = CheckFolders(new, tenancy=_tenancy(workers, holder))
+            orders[holder] = CheckFolders(new, tenancy=tenancy_of(workers, holder))
     asks = [(order, [looks.by[holder]], CALL_SECONDS) for holder, order in orders.items()]
     replies = zip(orders, await ask_each(workers, asks, Folders), strict=True)
     return Checked({h: noted.get(h, {}) | reply.identities for h, reply in replies}, {}, {})
 
 
 async def check_folders(
-    workers: Workers, looks: Looks, held: Listings, now: Listings, places: Places
+    workers: Workers, looks: Looks, held: Listings, now: Listings, places: Places, source: str = ""
 ) -> Checked:
     """Asks the worker that made each listing why it lacks some of the files that were `held`."""
     found = Checked({}, {}, {})
@@ -66,8 +73,9 @@ async def check_folders(
 
     async def check(holder: str, holding: dict[str, str], missing: list[Listed]) -> None:
         emptied, lister = _folders(missing), [looks.by[holder]]
-        noted, tenancy = places.folders.get(holder, {}), _tenancy(workers, holder)
-        order = CheckFolders(holding, sorted(emptied), noted, tenancy)
+        noted, tenancy = places.folders.get(holder, {}), tenancy_of(workers, holder)
+        root = root_of(source, missing[0].path) if source and missing else None
+        order = CheckFolders(holding, sorted(emptied), noted, tenancy, root)
         (reply,) = await ask_each(workers, [(order, lister, CALL_SECONDS)], Folders)
         sought = [path for folder, path in emptied.items() if folder not in holding]
         asks = [(FindFilled(sought), lister, CALL_SECONDS)] if sought else []
@@ -87,6 +95,55 @@ def joined(*losses: Lost) -> Lost:
     return {h: {p: top for lost in losses for p, top in lost.get(h, {}).items()} for h in holders}
 
 
+def outdated(table: Table, places: Places, looks: Looks) -> dict[tuple[str, str], int]:
+    """By holder and path, the copies that are older than the table's file there, with their marks.
+
+    Such a copy was struck off an earlier chunk, or has been refused and has an earlier stamp.
+    """
+    found = {}
+    for holder, seen in looks.seen.items() if table.is_local else ():
+        refused = set(places.pending.get(holder, ())).difference(places.proving)
+        for file in seen.files:
+            chunk = table.by_path.get(file.path)
+            if chunk and holder not in chunk.holders[: len(chunk.stamps)]:
+                mark = _mark(file.path, file.stamp)
+                is_older = file.path in refused and file.stamp < min(chunk.stamps, default=0)
+                if is_older or places.struck.get(mark, chunk.id) != chunk.id:
+                    found[holder, file.path] = mark
+    return found
+
+
+def with_struck(
+    places: Places, before: Table, after: Table, seen: Collection[str], lost: Lost
+) -> Places:
+    """Notes the originals that the table has ceased to name, and forgets those that it names again.
+
+    Those that were not seen to go are on the workers that were not `seen`, or are `lost`.
+    """
+    struck, loners = dict(places.struck), set(places.loners)
+    digests = dict(places.digests)
+    for old in before.chunks if before.is_local else ():
+        if (new := after.by_path.get(old.path)) != old:
+            for holder, stamp, _ in set(old.copies).difference(new.copies if new else ()):
+                if holder == POOL:
+                    continue
+                if holder not in seen or old.path in lost.get(holder, ()):
+                    struck[_mark(old.path, stamp)] = old.id
+                if holder not in seen and holder in digests:
+                    digests[holder] = UNKNOWN_LISTING
+                if replicas.wanted(old) == 1 and len(old.stamps) == 1:
+                    loners.add(holder)
+    for new in after.chunks if struck else ():
+        for stamp in new.stamps if new != before.by_path.get(new.path) else ():
+            struck.pop(_mark(new.path, stamp), None)
+    return replace(places, struck=struck, loners=sorted(loners), digests=digests)
+
+
+def _mark(path: str, stamp: int) -> int:
+    """A path may hold a value that is purged."""
+    return int.from_bytes(blake2b(encode((path, stamp)), digest_size=8).digest())
+
+
 def sort_out(
     table: Table,
     changes: Mapping[str, Differences],
@@ -98,6 +155,7 @@ def sort_out(
 
     Replicas keep a file whose originals are lost or absent. But once it is `removed`, or deleted or
     written anew wherever it can be seen, the absent originals no longer hold it in the table.
+    A copy on another worker is taken for a new one only if the file had been left to its replicas.
     """
     gone, rewriters = defaultdict[str, set[str]](set), defaultdict[str, set[str]](set)
     for holder, found in changes.items():
@@ -116,9 +174,10 @@ def sort_out(
             set(chunk.holders) - holders,
             {h for h in holders if path in lost.get(h, ())},
         )
-        is_touched = holders != losers or path in arrived or path in removed
+        is_touched = bool(holders != losers or rewriters[path])
+        is_touched |= bool(chunk.replicas) and (path in arrived or path in removed)
         originals = others.difference(chunk.replicas, rewriters[path])
-        if is_touched and chunk.replicas and originals.isdisjoint(live):
+        if is_touched and chunk.holders and originals.isdisjoint(live):
             struck[chunk.id] = replicas.with_holders(chunk, originals | losers)
         elif others and losers:
             chunk = replicas.with_piece(table.name, chunk)
@@ -134,6 +193,6 @@ def _folders(files: list[Listed]) -> dict[str, str]:
     return {folder_of(f.path): f.path for f in files if not (f.logged or s3.is_url(f.path))}
 
 
-def _tenancy(workers: Workers, holder: str) -> str:
+def tenancy_of(workers: Workers, holder: str) -> str:
     worker = workers.live.get(holder)
     return worker.hello.tenancy.folder if worker and worker.hello.tenancy else ""

@@ -20,15 +20,16 @@ from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.history import Histories
 from foresum.coordinator.catalog.lookups import Lookups
 from foresum.coordinator.catalog.renames import with_renames
-from foresum.coordinator.catalog.sources import surveying
+from foresum.coordinator.catalog.sources import losses, reclaiming, surveying
 from foresum.coordinator.catalog.sources.looking import Looker, Looks
+from foresum.coordinator.catalog.sources.retiring import Retirements, retirements
 from foresum.coordinator.catalog.sources.surveying import Surveyed, in_brief
 from foresum.model.catalog.entry import Entry, Places, key_of
 from foresum.model.errors import NotFound, TableError, Unavailable
 from foresum.model.messages.api import NO_WAIVER, Waiver
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.tables import misreading
+from foresum.tables import ON_WORKERS, misreading
 from foresum.tables.erased import Screen
 from foresum.tables.inspection import OVERTAKEN
 from foresum.tables.parquet import proving
@@ -53,6 +54,7 @@ class Refresher:
     def __init__(self, entries: Entries, looker: Looker, lookups: Lookups) -> None:
         self._entries, self.looker, self._lookups = entries, looker, lookups
         self._workers, self.histories = looker.workers, Histories(entries)
+        self._retired = Retirements(entries)
         self._turns = WeakValueDictionary[str, asyncio.Lock]()
         self._places = alru_cache(maxsize=512)(self._load_places)
 
@@ -169,8 +171,67 @@ class Refresher:
         problems, places = filter(None, [entry.refresh_problem]), places or await self.places(entry)
         return await self._commit(entry, Surveyed(table, places, [], list(problems)), None)
 
+    async def strike_lost(self, entry: Entry, looks: Looks) -> bool:
+        """Of a pinned table, as holders are no part of what it keeps to. Says if any were lost."""
+        before, places = await self.table(entry), await self.places(entry)
+        after = await surveying.without_lost(self._workers, entry.source, before, places, looks)
+        if after is not before:
+            await self.amend(entry, after, losses.with_struck(places, before, after, (), {}))
+        return after is not before
+
+    async def note_drained(self, name: str, worker: str) -> None:
+        """That worker has handed over its files, so it will not be absent once it has left."""
+        process = surveying.process_of(self._workers, worker)
+        while process and (entry := (await self._entries.read(name))[0]) and entry.source:
+            places = await self.places(entry)
+            new = replace(places, drained=places.drained | {worker: process})
+            async with self.turn(name):
+                if new == places or await self.amend(entry, await self.table(entry), new):
+                    return
+
+    async def reclaim(
+        self, entry: Entry, names: Collection[str]
+    ) -> tuple[Entry, reclaiming.Search, set[str]]:
+        """Take back what these workers have set aside. Also gives the paths that it still lacks."""
+        facts = self._workers, self._retired
+        while True:
+            table, places = await self.table(entry), await self.places(entry)
+            found = await reclaiming.search(*facts, names, entry.source, table)
+            if not found.keepers:
+                return entry, found, set()
+            newest, _ = await self._entries.require(entry.name)
+            if newest.lineage != entry.lineage:
+                raise NotFound(f"{entry.name} has been replaced")
+            if newest.survey != entry.survey:
+                entry = newest
+                continue
+            if entry.pinned or not found.wanted:
+                return entry, found, {aside.label.path for aside in found.wanted}
+            found = await reclaiming.search(*facts, self._workers.live, entry.source, table)
+            screen = await self.histories.screen(entry.name, entry.source, table)
+            after, places, lacking = await reclaiming.take_back(
+                self._workers, entry.source, table, places, found.wanted, screen
+            )
+            if new := entry if _is_same(table, after) else await self.amend(entry, after, places):
+                return new, found, lacking
+
+    async def _with_reclaimed(
+        self, source: str, found: Surveyed, screen: Screen, *earlier: Table
+    ) -> Surveyed:
+        if not source.startswith(ON_WORKERS):
+            return found
+        workers, table, places = self._workers, found.table, found.places
+        facts = workers, self._retired, places.listed, source
+        if wanted := (await reclaiming.search(*facts, *earlier, table)).wanted:
+            taking = reclaiming.take_back(workers, source, table, places, wanted, screen)
+            table, places, _ = await taking
+        if not table.chunks:
+            raise surveying.no_files(source)
+        return found._replace(table=table, places=places)
+
     async def first_version(self, blank: Entry, screen: Screen) -> Entry:
         found = await surveying.survey(self.looker, blank.name, blank.source, blank.reader, screen)
+        found = await self._with_reclaimed(blank.source, found, screen)
         entry = await self._uncommitted(blank, found)
         return await self.caught_up(entry, screen) if _is_overtaken(found) else entry
 
@@ -200,7 +261,7 @@ class Refresher:
             if not _is_overtaken(found):
                 break
             table, places = found.table, found.places
-        return found
+        return await self._with_reclaimed(source, found, screen, await self.table(entry))
 
     async def with_table(self, entry: Entry, table: Table, may_defer: bool = False) -> Entry:
         """The entry of a new version, which has no samples yet.
@@ -248,6 +309,8 @@ class Refresher:
         version = None if is_same else await self.with_table(surveyed, found.table, not attempt)
         places = await self._entries.store(found.places)
         history = await self.histories.after_refresh(surveyed.name, before, found.table)
+        ended = await asyncio.to_thread(retirements, before, found.table, found.given_up)
+        history |= await self._retired.adding(surveyed.name, ended)
         while True:
             entry, revision = await self._entries.require(surveyed.name)
             if entry.survey != surveyed.survey:

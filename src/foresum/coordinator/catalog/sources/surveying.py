@@ -28,7 +28,7 @@ from foresum.engine import Engine, quote
 from foresum.model.catalog.entry import Places
 from foresum.model.errors import Error, TableError, Unavailable
 from foresum.model.messages.api import NO_WAIVER, Waiver
-from foresum.model.table import POOL, Chunk, ReaderOptions, Table
+from foresum.model.table import NO_TABLE, POOL, Chunk, ReaderOptions, Table
 from foresum.tables import (
     ON_WORKERS,
     SHARED,
@@ -68,6 +68,8 @@ class Surveyed(NamedTuple):
     is_partial: bool = False
     """Whether it has lost rows that may now be in a file that it left out, or has gained rows
     that may be those of a chunk that it kept for such a file, as when a log is rotated."""
+    given_up: Collection[str] = ()
+    """The paths that an operator has given up for lost. Nobody deleted those files."""
 
     @property
     def problem(self) -> str | None:
@@ -77,7 +79,10 @@ class Surveyed(NamedTuple):
 async def survey(
     looker: Looker, name: str, source: str, reader: ReaderOptions, screen: Screen
 ) -> Surveyed:
-    """A table's first version. Raises `Unavailable` if a needed worker is lost."""
+    """A table's first version. Raises `Unavailable` if a needed worker is lost.
+
+    On the workers' own disks it may have no files, as replicas may yet be taken back.
+    """
     looks = await looker.look_thoroughly(source, Places())
     seen, workers = looks.seen, looker.workers
     listings = {holder: reply.files for holder, reply in seen.items()}
@@ -85,12 +90,19 @@ async def survey(
         if doubt.endswith(UNMOUNTED):
             raise TableError(f"{doubt}. Every worker must see all of {source}")
     if not (any(listings.values()) or _declared(seen)):
-        raise TableError(f"there are no files at {source}")
+        if not source.startswith(ON_WORKERS):
+            raise no_files(source)
+        table = replace(NO_TABLE, name=name, reader=reader)
+        return Surveyed(table, _placed(Places(sorted(seen)), table, seen), [], _doubts(seen))
     folders = (await losses.note_folders(workers, looks, {})).folders
     begin = partial(Survey, name, source=source, reader=reader, declared=_declared(seen))
     found, table, denied = await _inspect(workers, begin, listings, screen)
     places = await asyncio.to_thread(_placed, Places(sorted(seen), folders), table, seen)
     return Surveyed(table, places, denied + found.left_out, _doubts(seen))
+
+
+def no_files(source: str) -> TableError:
+    return TableError(f"there are no files at {source}")
 
 
 async def resurvey(
@@ -114,10 +126,13 @@ async def resurvey(
     dropped = expected(source, previous, places) - {*seen, *listed} if forgets else set()
     changes = await asyncio.to_thread(lambda: {h: differences(previous, h, seen[h]) for h in seen})
     paths = {path for found in changes.values() for path in chain(*found)}
-    orphans = replicas.orphans(previous, workers.live) if dropped or waiver.remove else []
+    first, outdated = previous, await asyncio.to_thread(losses.outdated, previous, places, looks)
+    vanished = {(holder, path) for holder, found in changes.items() for path in found.gone}
     removed = {
         chunk.path
-        for chunk in orphans
+        for chunk in (previous.chunks if dropped or waiver.remove else ())
+        if chunk.replicas
+        if all(h not in workers.live or (h, chunk.path) in vanished for h, _, _ in chunk.copies)
         if dropped.issuperset(chunk.holders) or fnmatchcase(chunk.path, waiver.remove)
     }
     forgotten: Lost = defaultdict(dict)
@@ -139,22 +154,31 @@ async def resurvey(
     def begin(basis: Table, listings: Listings) -> Survey:
         """A file that a user puts at its path takes the place of one that had only replicas."""
         if POOL in listings:
-            ended = removed.union(f.path for h in listings.keys() - {POOL} for f in listings[h])
+            own = ((h, file.path) for h in listings.keys() - {POOL} for file in listings[h])
+            ended = removed.union(path for h, path in own if (h, path) not in outdated)
             listings = listings | {POOL: [f for f in listings[POOL] if f.path not in ended]}
         return Survey(previous.name, listings, basis, source, declared=_declared(seen), busy=busy)
 
     if forgets or any(changes[holder].lost or reply.is_whole for holder, reply in seen.items()):
         held, now = await asyncio.to_thread(listings_of, previous)
-        checked = await losses.check_folders(workers, looks, held, now, places)
+        checked = await losses.check_folders(workers, looks, held, now, places, source)
     else:
         checked = await losses.note_folders(workers, looks, places.folders)
     lost = losses.joined(checked.lost, places.lost)
     missing = losses.joined(checked.missed, lost, forgotten)
+    news = {
+        holder: found._replace(new=[path for path in found.new if (holder, path) not in outdated])
+        for holder, found in changes.items()
+    }
     previous, kept = await asyncio.to_thread(
-        losses.sort_out, previous, changes, missing, removed, set(workers.live)
+        losses.sort_out, previous, news, missing, removed, set(workers.live)
     )
+    given_up = set[str]()
     if forgets:
-        kept, places = {}, Places(forgotten=places.forgotten, unmounted=places.unmounted)
+        deleted = {p for h in news for p in chain(*news[h]) if p not in missing.get(h, ())}
+        given_up = set(chain(*forgotten.values(), *kept.values())) - deleted
+        given_up = {path for path in given_up if not fnmatchcase(path, waiver.remove)}
+        kept, places = {}, replace(places, folders={}, digests={}, pending={}, proving=[])
     for basis in await asyncio.to_thread(amending.extract, previous, paths), previous:
         held, listings = await asyncio.to_thread(listings_of, basis)
         for holder in kept.keys() & seen.keys():
@@ -170,6 +194,14 @@ async def resurvey(
     proving = sorted(found.put_off | set(places.proving).intersection(chain(*unseen)))
     places = replace(places, listed=sorted({*seen, *listed}), proving=proving)
     places = await asyncio.to_thread(_placed, places, table, seen, previous.next_id)
+    places = replace(places, struck=dict.fromkeys(outdated.values(), -1) | places.struck)
+    places = await asyncio.to_thread(losses.with_struck, places, first, table, seen, missing)
+    drained = {
+        name: process
+        for name, process in places.drained.items()
+        if name not in dropped and process_of(workers, name) in (None, process)
+    }
+    places = replace(places, drained=drained, loners=sorted(set(places.loners) - dropped))
     left_out, unsure = told_lost(kept) + denied, _doubts(seen)
     unsure += [
         f"{in_brief(untaken)} on {holder} could not be taken"
@@ -183,7 +215,28 @@ async def resurvey(
     gone, gained = basis.everything - after.everything, after.everything - basis.everything
     is_partial = bool((found.uncounted and gone) or (found.outlived and gained))
     problems = left_out + found.left_out, unsure + found.unsure
-    return Surveyed(table, places, *problems, is_settling, is_partial)
+    return Surveyed(table, places, *problems, is_settling, is_partial, given_up)
+
+
+async def without_lost(
+    workers: Workers, source: str, table: Table, places: Places, looks: Looks
+) -> Table:
+    """The same files, without the copies that went with a disk and that they can do without."""
+    held = await asyncio.to_thread(as_listings, table)
+    gone = {h: set(differences(table, h, seen).gone) for h, seen in looks.seen.items()}
+    now = {
+        holder: [file for file in held.get(holder, ()) if file.path not in gone[holder]]
+        + seen.files
+        for holder, seen in looks.seen.items()
+    }
+    lost = (await losses.check_folders(workers, looks, held, now, places, source)).lost
+    return (await asyncio.to_thread(losses.sort_out, table, {}, lost, set(), set(workers.live)))[0]
+
+
+def process_of(workers: Workers, name: str) -> str | None:
+    """None if the worker is not connected."""
+    worker = workers.live.get(name)
+    return worker.hello.tenancy.process if worker and worker.hello.tenancy else None
 
 
 def expected(source: str, table: Table, places: Places) -> set[str]:
@@ -300,7 +353,7 @@ async def _inspect(
     ]
     for (holder, _), hashed in zip(doubted, await ask_each(workers, hashing, Hashed), strict=True):
         found.receive_hash(holder, hashed)
-    return found, await asyncio.to_thread(_assemble, found), _told_denied(denied)
+    return found, await asyncio.to_thread(assemble, found), _told_denied(denied)
 
 
 async def _try_to_hash(workers: Workers, found: Survey, copies: list[tuple[str, Listed]]) -> None:
@@ -316,7 +369,7 @@ async def _try_to_hash(workers: Workers, found: Survey, copies: list[tuple[str, 
     await asyncio.gather(*(ask(holder, file.path) for holder, file in copies))
 
 
-def _assemble(found: Survey) -> Table:
+def assemble(found: Survey) -> Table:
     try:
         engine = _idle_engines.pop()
     except IndexError:

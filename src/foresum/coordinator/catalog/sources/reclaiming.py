@@ -1,0 +1,151 @@
+"""Takes back into a table the files of which only replicas that were set aside are left.
+
+A replica is *set aside* if no table names it and no record retires it, as after a restore or a
+drop. Its label says which file it is. A table of the same name whose source covers that path takes
+it, unless a user has since deleted the file or put another there, or a purge has erased it.
+"""
+
+import asyncio
+import os
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from foresum.coordinator.catalog.builds.holding import ask_all
+from foresum.coordinator.catalog.sources import surveying
+from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
+from foresum.coordinator.catalog.sources.losses import tenancy_of
+from foresum.coordinator.catalog.sources.retiring import Retirements
+from foresum.coordinator.workers import Workers
+from foresum.model.catalog.entry import Places
+from foresum.model.table import POOL, Chunk, Table
+from foresum.tables import Findings, Inspect, Survey, replicas
+from foresum.tables.erased import Screen, without
+from foresum.tables.replicas import Fate, InspectReplicas, Label, ListReplicas, Replica, Trace
+from foresum.tables.sources.listing import ON_WORKERS, Walk
+
+
+class Aside(NamedTuple):
+    id: str
+    label: Label
+    keepers: list[str]
+    """The workers on which it is not known to have rotted."""
+
+
+class Search(NamedTuple):
+    wanted: list[Aside]
+    """The table lacks these files."""
+    others: list[str]
+    """Names the other replicas that are set aside."""
+    keepers: set[str]
+    """The workers that have any of either."""
+
+
+async def trace(workers: Workers, labels: Mapping[str, Label]) -> dict[str, Fate]:
+    """What has become of the originals of these replicas, as far as live workers can tell."""
+    ids = defaultdict[str, list[str]](list)
+    for id, label in labels.items():
+        for name in label.homes.keys() & workers.live.keys():
+            ids[name].append(id)
+    orders = {n: Trace([labels[id] for id in ids[n]], tenancy_of(workers, n)) for n in ids}
+    fates: dict[str, Fate] = dict.fromkeys(labels, "unknown")
+    for name, told in (await ask_all(workers, orders, list[Fate])).items():
+        for id, fate in zip(ids[name], told, strict=True):
+            fates[id] = fates[id] if fate == "unknown" or fates[id] == "there" else fate
+    return fates
+
+
+async def search(
+    workers: Workers, retired: Retirements, names: Collection[str], source: str, *tables: Table
+) -> Search:
+    """On these workers. The last of the `tables` is the one to add to, and follows the others."""
+    table, order = tables[-1], ListReplicas(replicas.family_of(tables[-1].name))
+    names = [name for name in names if name in workers.live]
+    stocks = await ask_each(workers, [(order, [n], CALL_SECONDS) for n in names], list[Replica])
+    if not any(stocks):
+        return Search([], [], set())
+    named = await asyncio.to_thread(lambda: set[str]().union(*map(replicas.pieces_of, tables)))
+    held = [(n, r) for n, own in zip(names, stocks, strict=True) for r in own if r.id not in named]
+    gone = await retired.among(table.name, {replica.id for _, replica in held})
+    held = [(name, replica) for name, replica in held if replica.id not in gone]
+    labels = {replica.id: replica.label for _, replica in held if replica.label}
+    fates = await trace(workers, labels)
+    held = [(name, r) for name, r in held if fates.get(r.id, "unknown") == "unknown"]
+    passed_over = {r.id for _, r in held if r.label and r.label.is_passed_over}
+    wanted, others = dict[str, Aside](), []
+    for name, replica in held:
+        label = None if replica.id in passed_over else labels.get(replica.id)
+        if label and label.path not in table.by_path and _covers(source, label.path):
+            aside = wanted.setdefault(replica.id, Aside(replica.id, label, []))
+            aside.keepers.extend([] if replica.is_rotten else [name])
+        else:
+            others.append(f"{replica.title} on {name}")
+    return Search(list(wanted.values()), others, {name for name, _ in held})
+
+
+async def take_back(
+    workers: Workers, source: str, table: Table, places: Places, wanted: list[Aside], screen: Screen
+) -> tuple[Table, Places, set[str]]:
+    """Also gives the paths that it still lacks: their replicas differ, or cannot be taken."""
+    contents = defaultdict[str, set[str]](set)
+    for aside in wanted:
+        contents[aside.label.path].add(aside.label.fingerprint)
+    chosen = {a.label.path: a for a in wanted if a.keepers and len(contents[a.label.path]) == 1}
+    findings = await _inspect(workers, source, table, list(chosen.values()))
+    denied = await asyncio.to_thread(screen.denials, findings)
+    groups = [group for name, found in findings for group in without(found, name, denied).groups]
+    groups = [replace(g, files=[replace(f, stamp=0, inode=0) for f in g.files]) for g in groups]
+    files = [file for group in groups for file in group.files]
+    lacking = contents.keys() - {path for _, path in denied}
+    if not files:
+        return table, places, lacking
+
+    def assemble() -> Table:
+        listings = {POOL: surveying.as_listings(table).get(POOL, []) + files}
+        survey = Survey(table.name, listings, table if table.chunks else None, source, table.reader)
+        survey.receive(POOL, Findings(groups, {}))
+        return surveying.assemble(survey)
+
+    after = await asyncio.to_thread(lambda: replicas.carried_over(table, assemble()))
+    absent = surveying.expected(source, table, places) - workers.live.keys()
+    taken = {c.id: _held(c, chosen[c.path], absent) for c in after.chunks if c.path in chosen}
+    folders = dict(places.folders)
+    for aside in chosen.values():
+        for name in absent.intersection(aside.label.homes):
+            folders[name] = aside.label.homes[name].folders | folders.get(name, {})
+    after = replicas.with_chunks(after, taken)
+    return after, replace(places, folders=folders), lacking - after.by_path.keys()
+
+
+async def _inspect(
+    workers: Workers, source: str, table: Table, asides: list[Aside]
+) -> list[tuple[str, Findings]]:
+    own, orders = defaultdict[str, list[Aside]](list), []
+    for aside in asides:
+        own[aside.keepers[0]].append(aside)
+    for name, held in own.items():
+        for start in range(0, len(held), surveying.BATCH_FILES):
+            some = held[start : start + surveying.BATCH_FILES]
+            order = Inspect([aside.label.path for aside in some], source, table.reader)
+            seconds = CALL_SECONDS + sum(a.label.size for a in some) / surveying.SLOWEST_BYTES_S
+            orders.append((InspectReplicas(order, [aside.id for aside in some]), [name], seconds))
+    replies = await ask_each(workers, orders, Findings)
+    return [(name, reply) for (_, (name,), _), reply in zip(orders, replies, strict=True)]
+
+
+def _held(chunk: Chunk, aside: Aside, absent: set[str]) -> Chunk:
+    """Its absent originals are named, so that it goes if their workers return without them."""
+    homes = {name: aside.label.homes[name] for name in sorted(absent & aside.label.homes.keys())}
+    chunk = replace(chunk, holders=tuple(homes), stamps=tuple(h.stamp for h in homes.values()))
+    chunk = replace(chunk, piece=aside.id, wanted=aside.label.wanted)
+    return replicas.with_holders(chunk, (), aside.keepers)
+
+
+def _covers(source: str, path: str) -> bool:
+    if Path(path).is_relative_to(source.removeprefix(ON_WORKERS)):
+        return True
+    walk = Walk(source, Path(os.devnull))
+    return Path(path).is_relative_to(walk.root) and walk.wants(path)

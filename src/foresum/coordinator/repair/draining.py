@@ -1,0 +1,58 @@
+"""Says what a draining worker would leave behind, if it stopped now."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.catalog.sources.follower import HOLDER_SECONDS
+from foresum.coordinator.catalog.sources.looking import differences
+from foresum.coordinator.repair.reckoning import Pool, Short
+from foresum.model.catalog.entry import Entry
+
+
+class Left(NamedTuple):
+    """Names of files."""
+
+    awaited: list[str]
+    stuck: list[str]
+    """No wait would help these."""
+
+
+class Standing(NamedTuple):
+    """What one round of the repair found."""
+
+    began: float
+    tables: list[Entry]
+    left: dict[str, Left]
+    is_recorded: bool
+    """Whether the tables name all the replicas that it counted."""
+
+
+def unsafe(short: Iterable[Short], pool: Pool) -> dict[str, Left]:
+    """By leaving worker, its files that have no other copy, or fewer than the pool allows."""
+    left = defaultdict[str, Left](lambda: Left([], []))
+    leaving = {name for name, site in pool.sites.items() if site.is_leaving}
+    for file in short if leaving else ():
+        counted = file.safety.counted(file.sound)
+        if names := leaving.intersection(file.sound if counted else file.extant):
+            can_help = any(file.can_take(name, counted) for name in pool.sites)
+            for name in names if can_help or not counted else ():
+                (left[name].awaited if can_help else left[name].stuck).append(file.chunk.path)
+    return {name: left[name] for name in leaving}
+
+
+async def untaken(catalog: Catalog, name: str, tables: Iterable[Entry]) -> Left:
+    """The files on that worker's disk now that these versions lack."""
+    left, refresher = Left([], []), catalog.refresher
+    for entry in tables:
+        facts = entry.source, await refresher.places(entry), [name]
+        looks = await refresher.looker.look(*facts, timeout=HOLDER_SECONDS, is_thorough=True)
+        if (seen := looks.seen.get(name)) is None or seen.doubt:
+            left.awaited.append(f"the files of {entry.source}, which cannot be listed")
+            continue
+        found = differences(await refresher.table(entry), name, seen)
+        if paths := found.new + found.changed:
+            (left.stuck if entry.pinned else left.awaited).extend(paths)
+            catalog.following.hasten(entry.lineage, name)
+    return left

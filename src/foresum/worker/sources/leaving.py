@@ -1,0 +1,60 @@
+"""A draining worker hands over what it holds. Without proof that its files are safe, it fails."""
+
+import asyncio
+import time
+from contextlib import suppress
+
+from foresum.model.errors import Error, Unavailable
+from foresum.tables.replicas import LEASE, HandOver, HandOverFiles, IsHolder
+from foresum.tables.sources.mounts import has_files
+from foresum.worker.host import WorkerHost
+
+RETRY_SECONDS, ASK_SECONDS = 0.25, 5.0
+COORDINATOR_SECONDS = 15.0
+"""It waits so long for a coordinator that may be restarting, and not stopping with the cluster."""
+
+
+class Departure:
+    def __init__(self, host: WorkerHost) -> None:
+        self._host, self._turn = host, asyncio.Lock()
+        self.problem = ""
+        """What it would leave behind if it stopped now."""
+
+    async def hand_over(self, seconds: float) -> None:
+        await asyncio.gather(hand_over(self._host, seconds), self.prove(seconds))
+
+    async def prove(self, seconds: float) -> None:
+        """Returns once its files are safe, or nothing more can be done for them."""
+        async with self._turn:
+            folders = self._host.data, self._host.pieces.store.of(LEASE).folder
+            held = await asyncio.to_thread(lambda: [str(f) for f in folders if has_files(f)])
+            if held:
+                unproved = f"the files in {' and '.join(held)}, as no coordinator vouched for them"
+                self.problem = self.problem or unproved
+            await self._ask(seconds, COORDINATOR_SECONDS if held else 0.0)
+
+    async def _ask(self, seconds: float, patience: float) -> None:
+        call, heard = HandOverFiles(self._host.name, ASK_SECONDS), time.monotonic()
+        while True:
+            try:
+                left, is_final = await self._host.ask_coordinator(call, tuple[str, bool], seconds)
+            except Error:
+                if time.monotonic() >= heard + patience:
+                    return
+                await asyncio.sleep(RETRY_SECONDS)
+                continue
+            self.problem, heard = left if is_final else left or self.problem, time.monotonic()
+            if is_final:
+                return
+
+
+async def hand_over(host: WorkerHost, seconds: float) -> None:
+    """Its synopses. It outlasts a change of coordinators, but not the loss of all."""
+    with suppress(Error):
+        while True:
+            with suppress(Unavailable):
+                return await host.ask_coordinator(HandOver(host.name), type(None), seconds)
+            if not await host.ask_coordinator(IsHolder(host.name), bool, seconds):
+                break
+            await asyncio.sleep(RETRY_SECONDS)
+    return None

@@ -11,6 +11,7 @@ from foresum.engine import Engine
 from foresum.model.errors import QueryError
 from foresum.model.fragments import Input
 from foresum.model.messages.exchange import ByHash
+from foresum.model.table import Deletes, Logged
 from foresum.model.tuning import Tuning
 from simulation.exchanges import Play, keep_every_byte, sessions, sources_of
 from tests.exchange.graphs import (
@@ -241,6 +242,28 @@ def test_a_new_owner_takes_over_what_the_workers_hold(logs, rig, check):
     played.at(0.8 * calm.now, played.change_owner)
     assert rows_of(played.result()) == case[1]
     assert len(played.ran) == len(calm.ran)
+
+
+def _of_each_chunk(**changes):
+    return lambda scan: scan._replace(chunks=[replace(each, **changes) for each in scan.chunks])
+
+
+@pytest.mark.parametrize(
+    ("change", "is_same"),
+    [
+        (lambda scan: scan._replace(version="next"), False),
+        (_of_each_chunk(id=99), False),
+        (_of_each_chunk(logged=Logged("", (), (Deletes("", 0, inline=b"rows"),))), False),
+        (_of_each_chunk(inodes=(7,), wanted=2), True),
+    ],
+)
+def test_an_output_is_named_by_all_that_settles_its_rows(change, is_same):
+    jobs, names = (sessions(4, 64), sessions(4, 64)), []
+    jobs[1].scans = {id: change(scan) for id, scan in jobs[1].scans.items()}
+    for job in jobs:
+        (played := Play(job, 2, keep_every_byte, Tuning())).run()
+        names.append({task.id for _, task in played.ran})
+    assert names[0] == names[1] if is_same else names[0].isdisjoint(names[1])
 
 
 CASES = [

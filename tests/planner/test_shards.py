@@ -1,19 +1,34 @@
 """A job that counts from shards, with workers that the test plays."""
 
 from collections import Counter
+from unittest.mock import Mock
 
+import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
+from foresum.engine import Engine
 from foresum.estimate import Estimate
 from foresum.model.codec import ChunkSet
+from foresum.model.job import Request
 from foresum.model.messages.control import Conclude
-from foresum.model.messages.tasks import Assign, Failed, Measured, ShardRead, ShardsCounted
+from foresum.model.messages.tasks import (
+    Assign,
+    Failed,
+    Held,
+    Measured,
+    Reduce,
+    Reduced,
+    ShardRead,
+    ShardsCounted,
+)
 from foresum.model.plan import Aggregate
 from foresum.model.snapshot import Answer
 from foresum.model.synopses.shards import Facts, Sharding, Shards, Span, tabulate
 from foresum.model.synopses.synopsis import Synopsis
+from foresum.model.table import Column, Layout
 from foresum.model.units import units_of
+from foresum.plan import compile_query
 from simulation.cluster import layer_of
 from simulation.counting import Cells, Query
 from tests.planner.rig import KEY, Rig
@@ -171,6 +186,48 @@ def test_state_that_is_lost_with_the_last_copy_while_finishing_is_all_made_again
     rig.wait()
     rig.scan_all()
     rig.require_exact()
+
+
+def _reducing():
+    rig = pair()
+    rig.load.queries["q"] = Query(needs=None, rows=10**7, groups=10**9)
+    rig.start()
+    for name in "ab":
+        rig.count(name, is_held=True)
+    rig.wait()
+    assert rig.stage.finishing.reduction.stages
+    return rig
+
+
+def _reduces(rig):
+    orders = [(to, order) for to, order in rig.sent if isinstance(order, Assign)]
+    return [(to, order) for to, order in orders if isinstance(order.task, Reduce)]
+
+
+def test_no_partition_is_kept_that_rests_on_a_lost_read_of_shards():
+    rig = _reducing()
+    order = next(order for to, order in _reduces(rig) if to == "a")
+    rig.report("a", Reduced(pa.table({}), job=KEY, number=order.number))
+    assert rig.stage.finishing.reduction.outcomes(0)
+    with rig.load.installed():
+        rig.planner.leave("b")
+    rig.wait()
+    rig.count("a", is_held=True)
+    rig.wait()
+    assert rig.stage.shards.is_done and not rig.stage.finishing.reduction.outcomes(0)
+
+
+def test_no_reduce_of_shards_is_left_for_the_next_owner():
+    assert {order.task.lineage for _, order in _reduces(_reducing())} == {""}
+
+
+@pytest.mark.parametrize(("rest", "is_taken"), [("", True), ("ORDER BY 2 DESC LIMIT 3", False)])
+def test_a_new_owner_takes_no_run_that_scouts_may_have_narrowed(rest, is_taken):
+    layout = Layout("parquet", (Column("k", "BIGINT"), Column("x", "BIGINT")))
+    asked = Request(f"SELECT k, max(x) FROM t GROUP BY k {rest}")
+    shards = pair().start().stage.shards
+    shards._context = Mock(plan=compile_query(Engine(), asked, "t", layout, {}, 0.0))
+    assert shards.adopt(Held("run", "a", units_of([0]), 1)) == is_taken
 
 
 def test_a_job_reads_no_more_shards_than_its_money_covers():

@@ -55,6 +55,14 @@ def test_the_loop_takes_the_common_shapes(ads, select):
         ads.compare(sql + " GROUP BY ALL" * ("GROUP" not in sql), owns_keys=owns_keys)
 
 
+def test_sums_that_share_their_totals_are_widened_together(tmp_path):
+    table = table_of(tmp_path, x=[1.5, 1e11, 3.0] * 100, y=[1.5, 1e11, 3.0] * 100)
+    table.compare("SELECT sum(x) FROM events")
+    table.compare("SELECT sum(x), sum(greatest(x)) FROM events")
+    table.compare("SELECT sum(greatest(x)), avg(least(x)), sum(x) FROM events")
+    table.compare("SELECT sum(y), sum(greatest(y)) FROM events")
+
+
 def test_a_distinct_count_of_the_key_lists_only_its_heavy_values(ads):
     plan = ads.plan("SELECT region, count(DISTINCT user_id) FROM events GROUP BY 1")
     assert (

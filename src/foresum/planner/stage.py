@@ -15,6 +15,8 @@ from hashlib import sha256
 from math import inf
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from foresum.estimate import Estimate, Ranking
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.job import EDITION
@@ -83,12 +85,10 @@ class RunningStage:
         size = table.sizes.sum() * table.layout.share(plan.columns)
         partitions = shared.tuning.state.partitions(size)
         path = prepared.paths.shards
-        units = path and (path.read.generation, path.chunks, path.read.sole_key)
-        facts = plan, job.table, job.lookups, partitions, EDITION, units
-        self._lineage = lineage = sha256(encode(facts)).hexdigest()[:32]
-        spec = JobSpec(
-            job.user, job.submitted, plan, table.layout, job.lookups, partitions, lineage=lineage
-        )
+        spec = JobSpec(job.user, job.submitted, plan, table.layout, job.lookups, partitions)
+        units = path and (replace(path.read, size=0, rows=0, work=0.0, files=[]), path.chunks)
+        self._lineage = sha256(encode((spec, job.table, EDITION, units))).hexdigest()[:32]
+        spec = replace(spec, lineage=self._lineage)
         self.dispatcher = Dispatcher(
             name, spec, shared.pool, shared.outlet, shared.tuning, job.table, life.note
         )

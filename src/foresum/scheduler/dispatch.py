@@ -69,6 +69,7 @@ class Dispatcher:
         """
         self.pool, self.tuning, self.note = pool, tuning, note
         self.partitions, self.user = (spec.partitions, spec.user) if spec else (1, "")
+        self.time_zone = spec.plan.time_zone if spec else ""
         self._key, self._spec, self._outlet = key, spec, outlet
         self.speculation = Speculation(tuning.planner, self.user)
         self.table, self._numbers = table, count()

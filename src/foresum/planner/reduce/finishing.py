@@ -13,7 +13,7 @@ from foresum import fold
 from foresum.model.codec import ChunkSet
 from foresum.model.messages.tasks import Held
 from foresum.model.snapshot import Answer
-from foresum.model.units import shards_in
+from foresum.model.units import has_shards, shards_in
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.compute import computations
 from foresum.planner.context import Context
@@ -110,8 +110,9 @@ class Finishing:
         elif (sketches := self.gathering.sketches()) is not None:
             self._find_brackets(sketches)
         elif self.gathering.has_gathered:
-            self.reduction.inline = self._split
-            if not (self._context.plan.listing or self.gathering.has_thinned):
+            self.reduction.take_inputs(self._split)
+            is_repeatable = not (self._context.plan.listing or has_shards(accumulator.counted))
+            if is_repeatable and not self.gathering.has_thinned:
                 chunks = sha256(accumulator.counted.to_array()).hexdigest()[:32]
                 self.reduction.inherit(self._salvage.lineage + chunks, self._salvage.reduces)
         self._context.dispatcher.is_behind = not (self._is_answering or self._is_computing)
@@ -140,8 +141,7 @@ class Finishing:
         self.gathering.forget(is_lost)
         self.reduction.forget(is_lost)
         if chunks := self._accumulator.drop(is_lost):
-            self.reduction.inline = None
-            self.reduction.expect_rescans()
+            self.reduction.expect_rescans(chunks)
         self._scans.reopen(chunks)
         self._shards.reopen(shards_in(chunks))
         if self.spares.is_on:

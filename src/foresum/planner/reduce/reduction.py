@@ -8,9 +8,11 @@ A task only ever reads runs that cover the whole table, so what it makes depends
 table. One that is finished stays good whatever is lost later, and a run that is lost costs only the
 task that made it.
 
-There are two exceptions, in which stages begin again. A row that is listed in no order goes to the
-partition of a number that its scan gave it, and another scan may give it another. And a task that
-is done again may keep another of two equal values, which a later stage may put elsewhere.
+There are three exceptions, in which stages begin again. A row that is listed in no order goes to
+the partition of a number that its scan gave it, and another scan may give it another. Two reads of
+a shard may put its rows in different partitions, as when one counts its keys and the other lists
+them. And a task that is done again may keep another of two equal values, which a later stage may
+put elsewhere.
 """
 
 from collections.abc import Callable, Iterable
@@ -25,6 +27,7 @@ from foresum import fold
 from foresum.model.messages.custody import ResumeReduce
 from foresum.model.messages.tasks import Failed, Held, Outcome, Reduce, Reduced
 from foresum.model.plan import Plan
+from foresum.model.units import has_shards
 from foresum.planner.reduce.apportioning import Load, equal_shares, level_shares, without_partitions
 from foresum.planner.reduce.custody import Spares
 from foresum.planner.reduce.gathering import Gathering, holders_of
@@ -124,7 +127,7 @@ class Reduction:
         """Those that have begun."""
         self.inline: list[fold.Block] | None = None
         """The state that is not held. It is set only while all the runs cover the table."""
-        self._restarts, self._lineage = 0, ""
+        self._restarts, self._lineage, self._has_lost_shards = 0, "", False
         self._begun: list[tuple[Reduce, str]] = []
         self._beginning: Steps[None] | None = None
 
@@ -183,8 +186,16 @@ class Reduction:
                     del stage.outcomes[split]
                     stage.reopen([split])
 
-    def expect_rescans(self) -> None:
+    def take_inputs(self, inline: list[fold.Block]) -> None:
+        """All the runs cover the table. No part is kept that rests on a lost read of shards."""
+        if self._has_lost_shards and (self.stages or self._beginning):
+            self._restart(0)
+        self.inline, self._has_lost_shards = inline, False
+
+    def expect_rescans(self, units: AbstractBitMap) -> None:
         """Parts of rows in no order must all come from the same scans, so they begin again."""
+        self.inline = None
+        self._has_lost_shards |= has_shards(units)
         if self._plan.listing and not self._plan.listing.order and not self.is_done():
             self._restart(0)
 

@@ -36,6 +36,7 @@ from foresum.scheduler.pool import Machine, usual_users
 from foresum.scheduler.races import RacingSet
 from foresum.scheduler.speculation import Speculation
 from foresum.synopses.shards.access import ShardPath
+from foresum.synopses.shards.scouting import contest_of
 
 NO_PATH = ShardPath(ChunkSet(), ShardRead("", (), ChunkSet()), 0.0, 0.0)
 HEDGE_FACTOR, HEDGE_SLACK = 1.25, 0.02
@@ -136,7 +137,12 @@ class ShardReads(RacingSet):
         return self.is_broke or min(prices, default=0.0) > self._budget.money
 
     def adopt(self, run: Held) -> bool:
-        """Count a run that an earlier owner left on a worker."""
+        """Count a run that an earlier owner left on a worker.
+
+        If that one may have had scouts, the run may have only some of its shards' groups.
+        """
+        if contest_of(self._context.plan):
+            return False
         shards = BitMap(shards_in(run.chunks))
         if len(shards) < len(run.chunks) or not shards <= self.wanted - self.done:
             return False

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap
 
 from foresum.model.errors import ChunkError, QueryError
+from foresum.model.job import EDITION
 from foresum.model.messages.exchange import (
     OUTPUT_PREFIX,
     ChunkRead,
@@ -25,7 +26,8 @@ from foresum.model.table import Chunk, Column
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.fragments.datasets import Dataset, Order, Read, ShardedChunks
 from foresum.scheduler.fragments.levelling import level
-from foresum.scheduler.fragments.lineage import Lineage, Output, digest_of
+from foresum.scheduler.fragments.lineage import Lineage, Output
+from foresum.scheduler.fragments.naming import name_for
 from foresum.scheduler.placement import Placement, without
 from foresum.scheduler.pool import Machine
 from foresum.scheduler.tasks import Policy, TaskSet
@@ -135,14 +137,7 @@ class Stage(TaskSet):
         self._splits: list[Split] = []
         self._shared = [*program.wholes, *([program.test[1]] if program.test else [])]
         self._broadcasts = [o for r in self._shared if r.is_broadcast for o in r.bundle.outputs]
-        self._digest = digest_of(
-            program.fragment,
-            program.sql,
-            program.scan,
-            [each.read for each in program.shards],
-            sorted(program.lookups.items()),
-            [read.bundle.digest for read in self._shared],
-        )
+        self._digest = name_for(EDITION, dispatcher.time_zone, program)
         self._asked: dict[Output, str] = {}
         """The holders for the attempt that is being sent or heard."""
         self._spares = set[str]()
@@ -158,14 +153,8 @@ class Stage(TaskSet):
         shards: tuple[int, ...] = (),
     ) -> None:
         """`size` is the bytes of its own reads, chunks or shards. The last have like holders."""
-        id = f"{OUTPUT_PREFIX}{self._outputs.workers}-" + digest_of(
-            self._digest,
-            into.route,
-            order,
-            shards,
-            [(read.bundle.digest, read.first, read.end) for read in reads],
-            [(chunk.path, chunk.fingerprint, chunk.shape) for chunk in chunks],
-        )
+        name = name_for(self._digest, into.route, order, shards, reads, chunks)
+        id = f"{OUTPUT_PREFIX}{self._outputs.workers}-{name}"
         output = Output(id, self, len(self._splits), [r.bundle for r in (*reads, *self._shared)])
         cpu = TASK_CPU + BYTE_CPU * (size + sum(read.size for read in self.program.wholes))
         holders = chunks[0].holders if chunks else ()

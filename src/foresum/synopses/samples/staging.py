@@ -32,6 +32,8 @@ BAND_EDGES = np.array([0, 1 / 128, 1 / 32, 1 / 8, 1 / 4, 1 / 2, 1])
 """As shares of the rate that was drawn at."""
 FILES_AT_ONCE = 64
 """A worker may have thousands for one pack, which are too many for one reply's time."""
+PLACE = "\0place"
+"""No column of a table can have this name."""
 BANDS = b"foresum.bands"
 OPTIONS = pa.ipc.IpcWriteOptions(compression="lz4", use_threads=False)
 VIEW_OPTIONS = pa.ipc.IpcWriteOptions(compression="zstd", use_threads=False)
@@ -82,7 +84,7 @@ class Staging:
         bands = [(s, *ends) for s in SAMPLES for ends in pairwise(BAND_EDGES * recipe.rates[s][-1])]
         members = [np.flatnonzero(is_between(drawn, *band)) for band in bands]
         places = np.concatenate(members).astype(np.uint32)
-        taken = drawn.take(places).append_column("_place", pa.array(places))
+        taken = drawn.take(places).append_column(PLACE, pa.array(places))
         rows = pa.record_batch(
             [column.combine_chunks() for column in taken.columns], taken.column_names
         )
@@ -155,7 +157,7 @@ class Staging:
                 if sample == part and low < rates[1] and rates[0] < high
             ]
         rows = between(pa.Table.from_batches(batches, reader.schema), part, *rates)
-        return rows.sort_by("_place").drop_columns("_place").replace_schema_metadata()
+        return rows.sort_by(PLACE).drop_columns(PLACE).replace_schema_metadata()
 
     def _path(self, build: str) -> Path:
         if not build.isalnum():

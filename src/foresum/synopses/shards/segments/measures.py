@@ -42,7 +42,8 @@ class Measures:
         """These totals combine as the greatest unsigned number. The others add."""
         self._readers: list[Callable[[Int64s, Columns], None]] = []
         self._places: dict[object, int] = {}
-        self._windows: dict[int, object] = {}
+        self._windows: dict[int, list[object]] = {}
+        """By the first total of a sum of doubles, all the formulas that share it."""
         self._has_squares = False
         for each in sorted(measures, key=lambda each: each.function in ("count", "min", "max")):
             self._add(each.place, each.function, each.argument)
@@ -56,12 +57,17 @@ class Measures:
 
     def widen(self) -> None:
         """After `OUT_OF_WINDOW`, this has the next measures that are made take a wider one."""
+        wider = {}
         for op, _, _, low, high, place, first, last in self._code.instructions.tolist():
             if op == m.FLOAT_SUM and high < 2**8:  # until then, they are addresses
                 if self._has_squares and low < _LEAST_SQUARED:
                     raise Unsupported("a square that is too small")
                 low = min(first, max(low - 1, _LEAST_SQUARED if low >= _LEAST_SQUARED else 0))
-                self._code.source.shelf.windows[self._windows[place]] = low, max(last, high + 1)
+                if (window := (low, max(last, high + 1))) != (first, last):
+                    wider.update(dict.fromkeys(self._windows[place], window))
+        if not wider:
+            raise Unsupported("a double that no wider window would hold")
+        self._code.source.shelf.windows.update(wider)
 
     def _add(self, i: int, function: str, formula: Formula) -> None:
         code = self._code
@@ -90,7 +96,7 @@ class Measures:
 
     def _once(self, op: int, value: Value, y: int = 0, z: int = 0, width: int = 1) -> int:
         """Gives the first total of that instruction. Measures that need the same one share it."""
-        if (name := (op, value.at, y)) not in self._places:
+        if (name := (op, value.at, y, z)) not in self._places:
             self._places[name] = self.width
             self._code.emit(op, value, x=self.width, y=y, z=z)
             self.width += width
@@ -102,7 +108,7 @@ class Measures:
         if part != "sum" and windows.get((formula, "sum"), (first,))[0] < _LEAST_SQUARED:
             raise Unsupported("a square that is too small")
         place = self._once(m.FLOAT_SUM, value, first, last, last - first + 3)
-        self._windows[place] = formula, part
+        self._windows.setdefault(place, []).append((formula, part))
         self._readers.append(partial(_read_floats, stem, place - first, range(first, last + 3)))
 
     def _extreme(self, i: int, function: str, formula: Formula) -> None:

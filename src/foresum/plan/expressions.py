@@ -4,11 +4,14 @@ A column has a name that is unique in its query (`c1`, `c2`, ...) and keeps it w
 along, so no step after DuckDB's binder resolves a name or renumbers a position.
 """
 
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import count
 from typing import NamedTuple
+
+MOST_REPEATED = 10_000
 
 
 @dataclass(frozen=True, eq=False)
@@ -52,6 +55,17 @@ class Expr:
     def given(self, values: dict["Expr", "Expr"]) -> "Expr":
         """The same, with these values in the place of columns."""
         return values.get(self, self) if self.is_column else self.map(lambda x: x.given(values))
+
+    def outgrows(self, values: dict["Expr", "Expr"]) -> bool:
+        """Whether `given` would repeat too much. At each step a value can grow by a factor."""
+        uses = Counter(part for part in self.walk() if part.is_column and part in values)
+        return (
+            sum((n - 1) * (values[column].size - 1) for column, n in uses.items()) > MOST_REPEATED
+        )
+
+    @cached_property
+    def size(self) -> int:
+        return 1 + sum(arg.size for arg in self.args)
 
 
 class Namer:

@@ -32,6 +32,15 @@ def may_fail(x: Expr) -> bool:
     return not is_total or any(map(may_fail, x.args))
 
 
+def has_narrow_domain(x: Expr) -> bool:
+    """Whether it may fail on quite usual values, which a query is likely to keep from it."""
+    if x.name in ("/", "//", "%") and columns_in(x.args[1:]):
+        return True
+    is_parsed = x.name == "strptime" or (x.name == "cast" and x.args[0].type == "VARCHAR")
+    is_own = is_parsed or x.name in ("ln", "log", "log2", "log10", "sqrt", "asin", "acos")
+    return may_fail(x) and (bool(is_own and columns_in([x])) or any(map(has_narrow_domain, x.args)))
+
+
 def _is_total_cast(source: str, target: str) -> bool:
     if target == "VARCHAR" or (is_moment(source) and is_moment(target)):
         return True

@@ -3,7 +3,8 @@
 from collections.abc import Callable
 from dataclasses import replace
 
-from foresum.plan.expressions import Call, Expr, Namer
+from foresum.plan.checking import check_lowered
+from foresum.plan.expressions import Call, Expr, Namer, columns_in
 from foresum.plan.tree import Aggregate, Project, Rel, Window, adding
 
 
@@ -39,7 +40,22 @@ class Lowering:
     def apply(self, rel: Aggregate | Window, rule: Callable[[Call], Expr]) -> Rel:
         """The operator, with what the rule gives in the place of each call."""
         values = {column: rule(call) for column, call in rel.calls.items()}
+        made: dict[Expr, Expr | Call] = {column: x for x, column in self._before.items()}
+        made |= {**self.calls, **self.results}
+        for column, call in rel.calls.items():
+            check_lowered(call, *_behind(values[column], made))
         below = adding(rel.inputs[0], {column: x for x, column in self._before.items()})
         lowered = replace(rel, inputs=[below], calls=self.calls)
         above = adding(lowered, self.results)
         return Project([above], {column: values.get(column, column) for column in rel.columns})
+
+
+def _behind(value: Expr, made: dict[Expr, Expr | Call]) -> tuple[list[Expr], list[Call]]:
+    """The value with all the steps that it rests on: other values, and calls."""
+    steps: list[Expr | Call] = [value]
+    seen = set[Expr]()
+    for step in steps:
+        read = set(columns_in(step.reads if isinstance(step, Call) else [step])) - seen
+        steps += (made[column] for column in read if column in made)
+        seen |= read
+    return [x for x in steps if isinstance(x, Expr)], [x for x in steps if isinstance(x, Call)]

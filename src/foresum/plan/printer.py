@@ -6,7 +6,7 @@ from string import digits
 from typing import NamedTuple
 
 from foresum.engine import quote
-from foresum.plan.expressions import Call, Expr, SortKey, listed
+from foresum.plan.expressions import Call, Expr, SortKey, compared, listed
 from foresum.plan.fallible import may_fail
 from foresum.plan.tree import (
     EQUALITIES,
@@ -94,7 +94,8 @@ class _Printer:
             return self._project(rel)
         if not rel.inputs:
             return self._source(rel)
-        below = [f"({self.select(each).sql})" for each in rel.inputs]
+        selects = list(map(self.select, rel.inputs))
+        below = [f"({each.sql})" for each in selects]
         same = {c: c.sql for c in rel.columns}
         match rel:
             case Subquery():
@@ -102,7 +103,8 @@ class _Printer:
             case Filter():
                 plain = _all(x.sql for x in rel.conditions)
                 where = _guarded(rel.conditions) if self._guards else plain
-                return _Select(same, f"FROM {below[0]} WHERE {where}")
+                tail = selects[0].tail if _meets_outer_row(rel.inputs[0]) else f"FROM {below[0]}"
+                return _Select(same, f"{tail} WHERE {where}")
             case Unnest():
                 return _Select(same | unnest_items(rel), f"FROM {below[0]}")
             case Window():
@@ -163,6 +165,13 @@ class _Printer:
         return _Select({c: x.sql for c, x in rel.items.items()}, tail)
 
 
+def _meets_outer_row(rel: Rel) -> bool:
+    """DuckDB joins such rows by a test that may fail only if no other SELECT stands between."""
+    if not (isinstance(rel, Join) and rel.kind == "INNER" and not rel.conditions):
+        return False
+    return isinstance(rel.inputs[1], Outer)
+
+
 def _typed(columns: list[Expr]) -> dict[Expr, str]:
     return {c: "NULL" if c.type == '"NULL"' else f"CAST({c.sql} AS {c.type})" for c in columns}
 
@@ -220,20 +229,27 @@ def _guarded(conditions: list[Expr]) -> str:
     return _all([*safe, f"CASE WHEN {_all(safe + tries)} THEN {_all(risky)} END"])
 
 
+def _mark(join: Join, right: str) -> str:
+    """The null-safe pairs are never unknown, so they can choose the rows that the others test."""
+    ties = [compared(*pair).sql for pair in join.pairs if pair.operator == NULL_SAFE]
+    pairs = [pair for pair in join.pairs if pair.operator != NULL_SAFE]
+    rows = f"FROM {right} WHERE {_all(ties)}"
+    if not (pairs or join.rest):
+        return f"EXISTS ({rows})"
+    if len(pairs) == 1 and not join.rest:
+        ((a, operator, b),) = pairs
+        return f"({a.sql} {operator} ANY (SELECT {b.sql} {rows}))"
+    test = _all(x.sql for x in (*(compared(*pair) for pair in pairs), *join.rest))
+    cases = f"WHEN bool_or({test}) THEN true WHEN bool_or(({test}) IS NULL) THEN NULL"
+    return f"(SELECT CASE {cases} ELSE false END {rows})"
+
+
 def _join(join: Join, left: str, right: str) -> _Select:
     items = {c: c.sql for c in join.columns}
     on = _all(x.sql for x in join.conditions)
     operators = {pair.operator for pair in join.pairs}
     if join.mark:
-        if not join.rest and operators <= {NULL_SAFE}:
-            mark = f"EXISTS (FROM {right} WHERE {on})"
-        elif not join.rest and len(join.pairs) == 1:
-            ((a, operator, b),) = join.pairs
-            mark = f"({a.sql} {operator} ANY (SELECT {b.sql} FROM {right}))"
-        else:
-            cases = f"WHEN bool_or({on}) THEN true WHEN bool_or(({on}) IS NULL) THEN NULL"
-            mark = f"(SELECT CASE {cases} ELSE false END FROM {right})"
-        return _Select(items | {join.mark: mark}, f"FROM {left}")
+        return _Select(items | {join.mark: _mark(join, right)}, f"FROM {left}")
     if join.kind == "POSITIONAL":
         return _Select(items, f"FROM {left} POSITIONAL JOIN {right}")
     if (join.kind, on) == ("INNER", "true"):  # DuckDB would loop over all pairs.

@@ -3,6 +3,7 @@
 import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from functools import partial
 
 import pyarrow as pa
 
@@ -11,6 +12,7 @@ from foresum.model.errors import QueryError
 from foresum.model.fragments import Fragment, FragmentGraph
 from foresum.model.job import Request
 from foresum.model.table import Column, Layout
+from foresum.plan.checking import through
 from foresum.plan.cutting.cutter import SMALL_BYTES, cut
 from foresum.plan.reading.binder import Binder
 from foresum.plan.settling.serial import settle_calls, with_ties_fixed
@@ -74,7 +76,8 @@ def written_tree(
             raise Mistake("A lookup whose name begins with an underscore is not supported.")
         if pivots or tree.lists_values:  # The values must be those of the very rows that are used.
             tree = with_ties_fixed(tree)
-        return settle_calls(trim(inlined(with_totals_as_windows(tree), most_uses=1)))
+        once = partial(inlined, most_uses=1)
+        return through(tree, with_totals_as_windows, once, trim, settle_calls)
 
 
 @contextmanager

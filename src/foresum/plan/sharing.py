@@ -34,7 +34,7 @@ def with_totals_as_windows(tree: Tree) -> Tree:
                 return rel
         if not (use and call and use.cte == again.cte and call.name in _TOTALS) or call.filter:
             return rel
-        if not (call.args and call.args[0].is_column and tree.reads_large(use)):
+        if not (len(call.args) == 1 and call.args[0].is_column and tree.reads_large(use)):
             return rel
         own = {x: column for column, x in use.names.items()}
         call = replace(call, args=(own[again.names[call.args[0]]],), order=(), frame=_PEERS)

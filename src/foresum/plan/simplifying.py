@@ -5,6 +5,7 @@ from dataclasses import replace
 from foresum.plan.expressions import Call, Expr, columns_in, constant, not_null, only_if
 from foresum.plan.fallible import may_fail
 from foresum.plan.settling.sums import is_rounded_once
+from foresum.plan.settling.windows import is_aggregate
 from foresum.plan.tree import (
     NULL_SAFE,
     Aggregate,
@@ -48,7 +49,7 @@ def _is_never_null(rel: Rel, x: Expr) -> bool:
     match rel:
         case Filter():
             return not_null(x) in rel.conditions or _is_never_null(rel.inputs[0], x)
-        case Project():
+        case Project() if not x.outgrows(rel.items):
             return _is_never_null(rel.inputs[0], x.given(rel.items))
         case Aggregate(sets=None):
             return x in rel.keys and _is_never_null(rel.inputs[0], x)
@@ -117,7 +118,8 @@ def with_totals_joined(tree: Tree) -> Tree:
     """A window's total of a whole partition becomes an aggregation, which is joined to the rows.
 
     With no PARTITION BY, the rows then need not go to one task. An exact sum of floats is then
-    rounded once for each partition, and not for each row. The tree's ties must have been broken.
+    rounded once for each partition, and not for each row, and values are sorted only once. The
+    tree's ties must have been broken.
     """
     ctes: dict[int, Rel] = {}
 
@@ -149,4 +151,5 @@ def with_totals_joined(tree: Tree) -> Tree:
 def _is_total(call: Call, is_partitioned: bool) -> bool:
     assert call.frame
     is_worthwhile = is_rounded_once(call) or (call.name in _TOTALS and not is_partitioned)
+    is_worthwhile |= bool(call.order) and is_aggregate(call)
     return is_worthwhile and call.frame.is_unbounded and not call.frame.exclusion

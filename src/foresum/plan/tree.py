@@ -334,6 +334,8 @@ class Tree:
     """Whether the analyst wrote a `first` or `last` with no ORDER BY. DuckDB adds some itself."""
     has_distinct_picks: bool = False
     """The same, but with DISTINCT, which a plan no longer shows."""
+    has_subqueries: bool = False
+    """Whether the analyst wrote one as a value. An optimized plan shows only joins."""
     is_as_written: bool = False
     """Whether no optimizer has changed it. Its filters are then printed with no guards, which would
     hide them from pruning and from DuckDB's choice of joins. A leaf's scan adds its own."""
@@ -433,6 +435,11 @@ def keeping(rel: Rel, columns: Container[Expr]) -> Rel:
     return rel if len(kept) == len(rel.columns) else Project([rel], {c: c for c in kept})
 
 
+def showing(rel: Rel, columns: list[Expr]) -> Rel:
+    """The relation with just those of its columns, in that order."""
+    return rel if rel.columns == columns else Project([rel], {c: c for c in columns})
+
+
 def adding(rel: Rel, items: dict[Expr, Expr]) -> Rel:
     """The relation with some more columns."""
     return Project([rel], {c: c for c in rel.columns} | items) if items else rel
@@ -440,10 +447,16 @@ def adding(rel: Rel, items: dict[Expr, Expr]) -> Rel:
 
 def first_rows(rel: Rel, keys: Iterable[Expr], order: tuple[SortKey, ...], fresh: Namer) -> Rel:
     """The first of the relation's rows for each value of the keys."""
+    number = fresh("BIGINT")
+    return Filter([numbered(rel, number, keys, order)], [is_first(number)])
+
+
+def numbered(
+    rel: Rel, column: Expr, keys: Iterable[Expr] = (), order: tuple[SortKey, ...] = ()
+) -> Rel:
+    """The relation with a column that counts its rows, for each value of the keys."""
     frame = Frame("ROWS", Expr("UNBOUNDED PRECEDING", ""), Expr("CURRENT ROW", ""))
-    number, call = fresh("BIGINT"), Call("row_number", (), "BIGINT", frame=frame)
-    numbered = Window([rel], {number: call}, tuple(keys), order)
-    return Filter([numbered], [is_first(number)])
+    return Window([rel], {column: Call("row_number", (), "BIGINT", frame=frame)}, (*keys,), order)
 
 
 def is_first(number: Expr) -> Expr:

@@ -21,6 +21,12 @@ def has_twins(kind: str) -> bool:
     return any(word in kind for word in ("INTERVAL", "FLOAT", "DOUBLE", "VARIANT"))
 
 
+def in_byte_order(sql: str, kind: str) -> str:
+    """The value as `create_sort_key` must be given it, so that keys sort as the values do."""
+    wrappers = {"INTERVAL": "normalized_interval", "TIME WITH TIME ZONE": "timetz_byte_comparable"}
+    return f"{wrappers[kind]}({sql})" if kind in wrappers else sql
+
+
 def decimal_scale(kind: str) -> int:
     """The digits after the point in a type of exact numbers."""
     return int(kind.rstrip(")").partition(",")[2] or 0)

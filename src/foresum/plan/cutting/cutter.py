@@ -1,5 +1,7 @@
 """Cut a tree at its exchanges, and write each piece as a fragment."""
 
+from functools import partial
+
 from msgspec.structs import replace
 
 from foresum.model.fragments import (
@@ -13,6 +15,8 @@ from foresum.model.fragments import (
 from foresum.model.sql.types import INTEGERS, is_moment
 from foresum.model.table import Column
 from foresum.plan.carrying import carrier
+from foresum.plan.checking import everywhere, require, through
+from foresum.plan.cutting.asking import with_only_asked_keys
 from foresum.plan.cutting.exchanges import Exchange, Exchanges
 from foresum.plan.cutting.exclusions import with_exclusions_shared
 from foresum.plan.cutting.partials import row_by_row
@@ -30,6 +34,7 @@ from foresum.plan.expressions import (
     only_if,
 )
 from foresum.plan.printer import to_sql
+from foresum.plan.settling.running import without_sorted_frames
 from foresum.plan.settling.sums import make_exact
 from foresum.plan.settling.ties import break_ties
 from foresum.plan.simplifying import (
@@ -63,8 +68,18 @@ def cut(
     tree: Tree, time_zone: str = "UTC", small_bytes: int = SMALL_BYTES, is_unloaded: bool = False
 ) -> FragmentGraph:
     """A relation that is sure to be within `small_bytes` is broadcast or gathered, not hashed."""
-    tree = break_ties(with_exclusions_shared(with_strict_keys(tree)), is_unloaded)
-    tree = trim(make_exact(with_totals_joined(tree))).rewritten(with_few_filters)
+    tree = through(
+        tree,
+        with_strict_keys,
+        with_exclusions_shared,
+        with_only_asked_keys,
+        partial(break_ties, is_unloaded=is_unloaded),
+        with_totals_joined,
+        everywhere(partial(without_sorted_frames, fresh=tree.fresh)),
+        make_exact,
+        trim,
+        everywhere(with_few_filters),
+    )
     exchanges = Exchanges(Sizes(tree, small_bytes), tree.fresh)
     answer = Placer(tree, exchanges).place(tree.root).rel
     writer = _Writer(tree, exchanges.made)
@@ -125,9 +140,19 @@ class _Writer:
             last_resort=next((each.last_resort for each in whole if each.last_resort), None),
             adds_no_rows=not any(map(_may_add_rows, rel.walk())),
         )
-        assert len(large) + fragment.is_partitioned <= 1
+        self._check(fragment, len(large))
         self.fragments.append(fragment)
         return fragment.id
+
+    def _check(self, fragment: Fragment, scans: int) -> None:
+        """Rows that must meet are in one task only if all its inputs were cut by like keys."""
+        require(scans + fragment.is_partitioned <= 1, "a fragment's rows are shared in two ways")
+        ways = set()
+        for number in (n for each in fragment.inputs if not each.is_whole for n in each.fragments):
+            sender = self.fragments[number]
+            types = {column.name: column.type for column in sender.columns}
+            ways.add((sender.output.kind, *(types[key] for key in sender.output.keys)))
+        require(len(ways) <= 1, "a fragment's inputs are hashed by unlike keys")
 
     def _sent(self, number: int) -> tuple[int, ...]:
         """The fragments that send to an exchange."""

@@ -5,11 +5,13 @@ from collections.abc import Callable
 from dataclasses import replace
 from functools import reduce
 
+from foresum.model.sql.types import has_twins
 from foresum.plan.cutting.exchanges import Exchange, Exchanges, Wanted
 from foresum.plan.cutting.placed import Placed, Slot, whole
 from foresum.plan.cutting.sizes import WIDE, Rows
-from foresum.plan.expressions import Call, Expr, columns_in, constant, not_null
+from foresum.plan.expressions import Call, Expr, columns_in, constant, function, not_null
 from foresum.plan.fallible import may_fail
+from foresum.plan.settling.order import told_apart
 from foresum.plan.tree import (
     EQUALITIES,
     NULL_SAFE,
@@ -76,7 +78,8 @@ def _padded_apart(exchanges: Exchanges, join: Join, kept: Rel, place: Place) -> 
     This reads the large side twice, where it would otherwise go whole to one task.
     """
     inner = replace(join, kind="INNER")
-    keys = {exchanges.fresh(c.type): c for c in columns_in(join.reads) if c in kept.columns}
+    read = told_apart(c for c in columns_in(join.reads) if c in kept.columns)
+    keys = {exchanges.fresh(x.type): x for x in read}
     matched = Limit([Project([inner], {})], 1)
     seen = Aggregate([Project([inner], keys)], list(keys), {}) if keys else matched
     unmatched = Join([kept, seen], "ANTI", [Pair(x, NULL_SAFE, c) for c, x in keys.items()], [])
@@ -187,7 +190,9 @@ def _may_fail_in(rows: Placed, x: Expr) -> bool:
     """Whether the value may fail, or any that it is made of within the same fragment."""
 
     def spelled_out(x: Expr, rel: Rel) -> Expr:
-        return x.given(rel.items) if isinstance(rel, Project) else x
+        if not isinstance(rel, Project):
+            return x
+        return function("error", x.type) if x.outgrows(rel.items) else x.given(rel.items)
 
     return any(may_fail(reduce(spelled_out, branch.walk(), x)) for branch in rows.branches)
 
@@ -196,6 +201,9 @@ def _with_fewer_repeats(rows: Placed, join: Join) -> Placed:
     """Where only a key's presence counts, a task sends it once. So no key of these rows is hot."""
     if join.rest or any(pair.operator not in EQUALITIES for pair in join.pairs):
         return rows
+    computed = (pair.right for pair in join.pairs if not pair.right.is_column)
+    if any(has_twins(column.type) for column in columns_in(computed)):
+        return rows  # Rows that are equal may yet give different keys.
     return rows.map(
         lambda each: Aggregate([each], each.columns, {}, is_partial=True) if each.columns else each
     )
@@ -212,7 +220,7 @@ def _hashed_in(exchanges: Exchanges, join: Join, left: Placed, right: Placed) ->
     """Each partition finds its own matches, and is told if any other has a row, or a null."""
     assert join.mark
     ((a, _, b),), fresh = join.pairs, exchanges.fresh
-    if not _ready(left, join.pairs, 0):
+    if _ready(left, join.pairs, 0) != [0]:
         left = exchanges.hashed(left, [a], spreads_nulls=True)
     right = _with_fewer_repeats(right, join)
     right = exchanges.send(Exchange(right.branches, "hash", (b,), is_shared=True))

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from foresum.plan.carrying import carrier
+from foresum.plan.cutting.joins import copyable_sides
 from foresum.plan.cutting.partials import halves, is_mergeable
 from foresum.plan.cutting.reads import splittable
 from foresum.plan.expressions import Expr, Namer, columns_in
@@ -77,7 +78,7 @@ def _halved(fragment: Rel, rows: Received, fresh: Namer) -> Thinned | None:
 
 def _winners(fragment: Rel, rows: Received, fresh: Namer) -> Thinned | None:
     for join in fragment.walk():
-        if not (isinstance(join, Join) and join.is_asof):
+        if not (isinstance(join, Join) and join.is_asof and copyable_sides(join)):
             continue
         keys = _keys_in(rows, join.inputs[1], [pair.right for pair in join.pairs])
         if keys and all(carrier(column.type) == column.type for column in columns_in(keys)):

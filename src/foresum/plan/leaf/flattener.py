@@ -33,8 +33,11 @@ from foresum.sql.expressions.expression import (
     verbatim,
 )
 from foresum.sql.expressions.read import sort_expression
+from foresum.sql.syntax.mistake import unsupported
 
 Columns = dict[bound.Expr, Expr]
+MOST_REPEATED_PARTS = 50_000
+"""Each use of a column repeats its value, so that values can grow by a factor at every step."""
 
 
 class Flattener:
@@ -63,6 +66,10 @@ class Flattener:
 
     def _project(self, rel: rels.Project, block: Block) -> Block:
         value = Translator(block.columns).value
+        for x in rel.reads:
+            sizes = [block.columns[part].size for part in x.walk() if part.is_column]
+            if sum(sizes) - max(sizes, default=0) > MOST_REPEATED_PARTS + 2 * len(sizes):
+                raise unsupported("In one stage, a value that so many steps each use again")
         return replace(block, columns={c: as_column(value(x)) for c, x in rel.items.items()})
 
     def _filter(self, rel: rels.Filter, block: Block) -> Block:
@@ -82,6 +89,8 @@ class Flattener:
         is_nested = any(arg.find("window") for call in calls.values() for arg in call.args)
         if not block.cut or block.is_limited or block.order or block.qualify or is_nested:
             raise Tangled
+        if any(call.name == "mode" for call in rel.calls.values()):
+            raise Tangled  # It takes several windows: see `settling.running`.
         return replace(block, columns=block.columns | calls)
 
     def _sort(self, rel: rels.Sort, block: Block) -> Block:

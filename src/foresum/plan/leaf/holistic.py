@@ -39,7 +39,8 @@ def holistic(name: str, args: list[Expr], sorts: list[Expr]) -> Holistic | None:
     fields = {part: f"({{0}}).f{i}" for i, part in enumerate(parts)}
     text = ", ".join(f"f{i} := {{}}" for i in range(len(parts)))
     value = Expr("form", f"struct_pack({text})", tuple(parts))
-    x, *rest = [fields[arg] if arg in varying else verbatim(arg.sql) for arg in args]
+    x = fields[args[0]]
+    rest = [fields[arg] if arg in varying[1:] else verbatim(arg.sql) for arg in args[1:]]
     order = ", ".join([*(sort.text.format(fields[sort.args[0]]) for sort in sorts), "{0}"])
     if name.startswith("quantile"):  # Its share's sign has its order.
         return Holistic(value, f"{name}({', '.join([x, *rest])})")

@@ -1,6 +1,6 @@
 """Each aggregate that a query may run over the table, in terms of those that a plan has."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from functools import cache
 from typing import NamedTuple
@@ -8,6 +8,7 @@ from typing import NamedTuple
 from foresum.engine import Engine
 from foresum.model.plan import Function
 from foresum.model.sql.macros import PRODUCT_ERROR
+from foresum.model.sql.types import in_byte_order
 from foresum.plan.leaf.holistic import Holistic, holistic
 from foresum.sql.expressions.expression import (
     NULL,
@@ -43,6 +44,8 @@ class Primitive(NamedTuple):
     """Whether its share was given from the top."""
     shown: Expr | None = None
     """The part of its argument that must come out as it went in. See `twins.py`."""
+    sorts: tuple[Expr, ...] = ()
+    """If it has any, its argument is a pair that begins with their key. See `with_sort_key`."""
 
 
 Use = Callable[[Primitive], Expr]
@@ -157,12 +160,26 @@ def _by_order(
     if not (sorts and name in ENDS and len(args) == 1):
         return None
     present = conjoin([condition, not_null(args[0])]) if name == "any_value" else condition
-    return _at_extreme(ENDS[name], args[0], _sort_key(sorts), present, use)
+    pick = Primitive(ENDS[name], _sorted_pair(sorts, args[0]), present, shown=args[0])
+    return Expr("field", "x", (use(pick._replace(sorts=tuple(sorts))),))
 
 
-def _sort_key(sorts: list[Expr]) -> Expr:
-    ways = (f"{{}}, '{sort.text.removeprefix('{} ')}'" for sort in sorts)
-    return Expr("form", f"create_sort_key({', '.join(ways)})", tuple(s.args[0] for s in sorts))
+def with_sort_key(primitive: Primitive, types_of: Callable[[list[str]], list[str]]) -> Primitive:
+    """With the key that suits the types of its `sorts`."""
+    if not primitive.sorts:
+        return primitive
+    key, x = primitive.argument.args
+    sorts = [replace(s, args=(by,)) for s, by in zip(primitive.sorts, key.args, strict=True)]
+    return primitive._replace(argument=_sorted_pair(sorts, x, types_of([k.sql for k in key.args])))
+
+
+def _sorted_pair(sorts: Sequence[Expr], x: Expr, kinds: Sequence[str] = ()) -> Expr:
+    ways = (
+        f"{in_byte_order('{}', kind)}, '{sort.text.removeprefix('{} ')}'"
+        for sort, kind in zip(sorts, kinds or [""] * len(sorts), strict=True)
+    )
+    key = Expr("form", f"create_sort_key({', '.join(ways)})", tuple(s.args[0] for s in sorts))
+    return _pair(key, x)
 
 
 def _quantiles(name: str, condition: Expr, args: list[Expr], use: Use) -> Expr | None:
@@ -180,8 +197,8 @@ def _quantiles(name: str, condition: Expr, args: list[Expr], use: Use) -> Expr |
             return use(rough if name == "approx_quantile" else exact)
         if function == "quantile_cont":
             return use(Primitive(function, x, condition, 1 - share, is_mirrored=True))
-        pair = _pair(_sort_key([sort_expression(x, True, False)]), x)
-        found = use(Primitive(function, pair, conjoin([condition, not_null(x)]), share))
+        sorts, present = (sort_expression(x, True, False),), conjoin([condition, not_null(x)])
+        found = use(Primitive(function, _sorted_pair(sorts, x), present, share, sorts=sorts))
         return Expr("field", "x", (found,))
 
     if (shares.kind, shares.text) != ("call", "list_value") or not shares.args:

@@ -37,7 +37,8 @@ def with_signs(block: Block, plan: Plan) -> Block:
     assert block.cut
     signed = {}
     for i, (asked, made) in enumerate(zip(block.cut.primitives, plan.aggregates, strict=True)):
-        if asked.shown and not asked.formula and asked.argument.sql != made.argument:
+        is_marked = asked.shown and made.argument.endswith(f"twin := signbit({asked.shown.sql}))")
+        if is_marked and not asked.formula:
             x, is_minus = (Expr("field", name, (Expr("name", f"a{i}"),)) for name in ("x", "twin"))
             signed[x] = operator("CASE", is_minus, operator("-", Expr("call", "abs", (x,))), x)
 

@@ -15,7 +15,7 @@ from foresum.plan.leaf.cut import Cut
 from foresum.plan.leaf.fanout import most_matches_sql
 from foresum.plan.leaf.holistic import rounded_once
 from foresum.plan.leaf.joins import Join
-from foresum.plan.leaf.reduce import Primitive
+from foresum.plan.leaf.reduce import Primitive, with_sort_key
 from foresum.plan.leaf.twins import told_apart
 from foresum.sql.expressions.expression import BETWEEN, TRUE, Expr, cast, conjuncts, operator
 from foresum.sql.expressions.fallible import partition
@@ -49,7 +49,8 @@ class Typer:
     def aggregation(self, cut: Cut) -> tuple[tuple[Key, ...], tuple[Aggregate, ...]]:
         keys = [key.sql for key in cut.keys]
         shown = iter(self.types([p.shown.sql for p in cut.primitives if p.shown]))
-        calls = [told_apart(p, next(shown)) if p.shown else p for p in cut.primitives]
+        calls = [with_sort_key(p, self.types) for p in cut.primitives]
+        calls = [told_apart(p, next(shown)) if p.shown else p for p in calls]
         arguments = [p.argument.sql for p in calls]
         results = [f"({_call(p)} OVER ()){'[1]' * p.is_listed}" for p in calls]
         types = iter(self.types(keys + arguments + results))

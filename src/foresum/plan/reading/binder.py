@@ -74,7 +74,7 @@ class Binder:
                 replace(tree, has_bare_picks=False in picks, has_distinct_picks=True in picks)
             )
             self._check_constants(tree)
-            return tree
+            return replace(tree, has_subqueries=any("subquery_type" in n for n in text.nodes))
 
     def bind_as_written(
         self,

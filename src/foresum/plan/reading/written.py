@@ -7,7 +7,7 @@ join, and this reader makes it a `Subquery` again.
 from collections.abc import Mapping
 from dataclasses import replace
 
-from foresum.plan.expressions import Expr, compared, constant
+from foresum.plan.expressions import Expr, compared, constant, not_null, only_if
 from foresum.plan.reading.constants import type_sql
 from foresum.plan.reading.fields import UNSET, Node, check_fields
 from foresum.plan.reading.reader import Read, Reader
@@ -73,11 +73,17 @@ class WrittenReader(Reader):
         places = [each["index"] for each in node["column_indexes"]]
         if max(places) >= count and "rowid" in self._places.columns.values():
             raise unsupported("The name rowid")
-        names = {  # A scan that needs no column reads the rows' ids.
-            self.fresh(type_sql(node["returned_types"][at])): self._tables[table].columns[at].name
-            for at in (at if at < count else 0 for at in places)
-        }
-        return Scan([], table, names), bindings(node["table_index"], names)
+        read = range(count) if max(places) >= count else places
+        own = {at: self.fresh(type_sql(node["returned_types"][at])) for at in read}
+        rows: Rel = Scan([], table, {own[at]: self._tables[table].columns[at].name for at in read})
+        for at in (at for at in places if at >= count):
+            # A row's id. A scan that needs no column has one that nothing reads. Otherwise it is
+            # for `count(t.*)` after an outer join, which over files skips a row that is all null.
+            tests = tuple(not_null(own[each]) for each in read)
+            is_there = Expr(f"({' OR '.join(['{}'] * count)})", "BOOLEAN", tests)
+            own[at], one = self.fresh("BIGINT"), constant("CAST(1 AS BIGINT)", "BIGINT")
+            rows = adding(rows, {own[at]: only_if(is_there, one)})
+        return rows, bindings(node["table_index"], (own[at] for at in places))
 
     def _filter(self, node: Node, source: Read) -> Read:
         return super()._filter(node | {"expressions": with_betweens(node["expressions"])}, source)

@@ -8,7 +8,7 @@ same order go by all their values, so that they take the same rows.
 from collections.abc import Iterable
 from dataclasses import replace
 
-from foresum.model.sql.types import FLOATS
+from foresum.model.sql.types import FLOATS, has_twins
 from foresum.plan.expressions import (
     Call,
     Expr,
@@ -101,8 +101,20 @@ class Choices(Lowering):
                 return unsigned(self.use(replace(call, order=())))
             case _ if is_made_exact(call):
                 return self.use(replace(call, order=()))
-        values = call.args if call.is_distinct else (*shown, *call.args)
-        return self.use(replace(call, order=_allowed(call, total(call.order, values))))
+        if call.is_distinct:
+            return self._of_distinct(call)
+        ordered = replace(call, order=total(call.order, (*shown, *call.args)))
+        return self.use((call.frame and _unsorted_top(call)) or ordered)
+
+    def _of_distinct(self, call: Call) -> Expr:
+        """Under DISTINCT, DuckDB sorts only by the arguments, and does so anew for each frame."""
+        order, has_several = _rising(call), columns_in(call.args[1:])
+        is_moving = call.frame and (call.frame.exclusion or not call.frame.is_unbounded)
+        if order == own_keys(call, order) and (has_several or not is_moving):
+            return self.use(replace(call, order=order))
+        if has_several:
+            raise unsupported(f"This ORDER BY inside {call.name}(DISTINCT ...)")
+        return sorted_afterwards(call, self)
 
     def _pick(self, call: Call, order: Keys, needed: list[Expr]) -> Expr:
         """It passes over the rows in which any of `needed` is null."""
@@ -112,6 +124,35 @@ class Choices(Lowering):
         name = "arg_max_null" if _is_from_top(call) else "arg_min_null"
         args = call.args[0], sort_key(order)
         return self.use(Call(name, args, call.type, only, frame=call.frame))
+
+
+def sorted_afterwards(call: Call, lowering: Lowering) -> Expr:
+    """The value of a call with DISTINCT, from a list of its values that is made in no order."""
+    x, *rest = call.args
+    kind = f"STRUCT(k BLOB, x {x.type})"
+    pair = Expr("struct_pack(k := {}, x := {})", kind, (sort_key(_rising(call)), unsigned(x)))
+    pairs = lowering.use(replace(call, name="list", args=(pair,), type=f"{kind}[]", order=()))
+    form = "list_transform(list_sort({}), lambda _e: _e.x)"
+    if call.name != "list":
+        form = f"list_aggregate(coalesce({form}, []), '{call.name}'{', {}' * len(rest)})"
+    return Expr(form, call.type, (pairs, *rest))
+
+
+def _rising(call: Call) -> Keys:
+    return total((*call.order, *own_keys(call, total((), call.args))), ())
+
+
+def _unsorted_top(call: Call) -> Call | None:
+    """A call for the N least or greatest, in a form that needs no sort of each frame."""
+    match call.name, call.args:
+        case "arg_min" | "arg_max", (x, by, count) if not call.order:
+            way = f"{'DESC' if _is_from_top(call) else 'ASC'} NULLS LAST"
+            ranked = x, sort_key(total([SortKey(by, way)], [x])), count
+            only = both(both(call.filter, not_null(x)), not_null(by))
+            return replace(call, name="arg_min", args=ranked, filter=only)
+        case "min" | "max", (x, count) if x.type in FLOATS or not has_twins(x.type):
+            return replace(call, args=(unsigned(x), count), order=())
+    return None
 
 
 def _is_from_top(call: Call) -> bool:
@@ -133,6 +174,6 @@ def _guarded(call: Call) -> Call:
     return replace(call, args=tuple(args))
 
 
-def _allowed(call: Call, order: Keys) -> Keys:
-    """Under DISTINCT, DuckDB sorts only by the arguments."""
+def own_keys(call: Call, order: Keys) -> Keys:
+    """What a call can take of its rows' order. A distinct value stands for many rows."""
     return tuple(key for key in order if key.value in call.args or not call.is_distinct)

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from typing import Literal, NamedTuple
 
-from foresum.model.sql.types import FLOATS, has_twins
+from foresum.model.sql.types import FLOATS, has_twins, in_byte_order
 from foresum.plan.expressions import Expr, SortKey, cast, columns_in, function, values_of
 
 Keys = tuple[SortKey, ...]
@@ -29,19 +29,23 @@ class Order(NamedTuple):
 def total(keys: Iterable[SortKey], values: Iterable[Expr], fixed: Iterable[Expr] = ()) -> Keys:
     """The keys and some more, under which only rows that have the very same values tie.
 
-    The rows are known to have equal values of `fixed`. Some equal values still differ, such as
-    0.0 and -0.0, or a month and 30 days, so the last keys tell those apart.
+    The rows are known to have equal values of `fixed`.
     """
+    found: dict[Expr, SortKey | None] = dict.fromkeys(fixed)
+    for key in (*keys, *map(SortKey, told_apart(values))):
+        found.setdefault(key.value, key)
+    return tuple(filter(None, found.values()))
+
+
+def told_apart(values: Iterable[Expr]) -> list[Expr]:
+    """Those that vary, and more that part equal ones: 0.0 and -0.0, or a month and 30 days."""
     values = [x for x in values if columns_in([x])]
     twins = [
         function("signbit", "BOOLEAN", x) if x.type in FLOATS else cast(x, "VARCHAR")
         for x in values
         if has_twins(x.type)
     ]
-    found: dict[Expr, SortKey | None] = dict.fromkeys(fixed)
-    for key in (*keys, *map(SortKey, values + twins)):
-        found.setdefault(key.value, key)
-    return tuple(filter(None, found.values()))
+    return values + twins
 
 
 def sort_key(keys: Iterable[SortKey]) -> Expr:
@@ -49,8 +53,10 @@ def sort_key(keys: Iterable[SortKey]) -> Expr:
 
     The last key is always some text, since DuckDB would give a short key as a BIGINT.
     """
-    keys = list(keys)
-    wrappers = {"INTERVAL": "normalized_interval", "TIME WITH TIME ZONE": "timetz_byte_comparable"}
-    ways = (f"{wrappers.get(key.value.type, '')}({{}}), '{key.way}'" for key in keys)
-    form = "create_sort_key(" + ", ".join([*ways, "'', 'ASC NULLS LAST'"]) + ")"
-    return Expr(form, "BLOB", tuple(values_of(keys)))
+    terms = tuple(map(sort_term, keys))
+    return Expr(f"create_sort_key({'{}, ' * len(terms)}'', 'ASC NULLS LAST')", "BLOB", terms)
+
+
+def sort_term(key: SortKey) -> Expr:
+    """One key's two arguments of `create_sort_key`."""
+    return Expr(f"{in_byte_order('{}', key.value.type)}, '{key.way}'", "", (key.value,))

@@ -6,11 +6,14 @@ they need less than a fragment does: only to make the choices that a large table
 
 from collections.abc import Container, Iterator
 from dataclasses import replace
+from functools import partial
 
 from foresum.model.sql.types import FLOATS
+from foresum.plan.checking import everywhere, through
 from foresum.plan.expressions import (
     Call,
     Expr,
+    Namer,
     SortKey,
     both,
     columns_in,
@@ -21,10 +24,11 @@ from foresum.plan.expressions import (
 )
 from foresum.plan.lowering import Lowering
 from foresum.plan.printer import tree_sql
-from foresum.plan.settling.choices import ENDS, EXTREMES, LISTS, exactly
+from foresum.plan.settling.choices import ENDS, EXTREMES, LISTS, exactly, sorted_afterwards
 from foresum.plan.settling.order import total
+from foresum.plan.settling.running import without_sorted_frames
 from foresum.plan.settling.sums import ExactSums
-from foresum.plan.settling.windows import NUMBERING, RANKS
+from foresum.plan.settling.windows import NUMBERING, RANKS, over_all_rows
 from foresum.plan.simplifying import with_few_filters
 from foresum.plan.tree import (
     Aggregate,
@@ -38,6 +42,8 @@ from foresum.plan.tree import (
     Unnest,
     Window,
     keeping,
+    numbered,
+    showing,
 )
 
 
@@ -50,18 +56,34 @@ def serial_sql(tree: Tree, rel: Rel) -> str:
         sums = ExactSums(tree.fresh)
         return sums.apply(rel, lambda c: sums.value(c) if _is_of_floats(c) else sums.use(c))
 
-    settled = tree.under(rel).rewritten(with_ties_broken).rewritten(rule)
-    return tree_sql(settled.rewritten(with_few_filters))
+    def lists(rel: Rel) -> Rel:
+        if not (isinstance(rel, Window) and any(map(_is_open_set, rel.calls.values()))):
+            return rel
+        own = Lowering(tree.fresh)
+        return own.apply(
+            rel, lambda c: sorted_afterwards(c, own) if _is_open_set(c) else own.use(c)
+        )
+
+    ties = partial(with_ties_broken, fresh=tree.fresh)
+    frames = partial(without_sorted_frames, fresh=tree.fresh, is_serial=True)
+    rules: list[Callable[[Rel], Rel]] = [ties, frames, lists, rule, with_few_filters]
+    return tree_sql(through(tree.under(rel), *map(everywhere, rules)))
+
+
+def _is_open_set(call: Call) -> bool:
+    return call.name in LISTS and call.is_distinct and not call.order
 
 
 def _is_of_floats(call: Call) -> bool:
     return call.name in ("sum", "avg") and call.args[0].type in FLOATS
 
 
-def with_ties_broken(rel: Rel, left_out: Container[Expr] = ()) -> Rel:
+def with_ties_broken(rel: Rel, fresh: Namer, left_out: Container[Expr] = ()) -> Rel:
     """Rows that tie in a sort, or in a window that counts them, go by their keys and values."""
     if not isinstance(rel, Sort | Window):
         return rel
+    if isinstance(rel, Window) and rel.partition and not rel.order:
+        return _in_the_rows_order(rel, fresh)
     below, keys = _with_keys(rel.inputs[0])
     values = [column for column in rel.inputs[0].columns if column not in left_out]
     if isinstance(rel, Sort):
@@ -76,7 +98,35 @@ def with_ties_broken(rel: Rel, left_out: Container[Expr] = ()) -> Rel:
             counting[column] = call
     for calls, own in ((others, rel.order), (counting, order)):
         below = Window([below], calls, rel.partition, own) if calls else below
-    return keeping(below, rel.columns)
+    return showing(below, rel.columns)
+
+
+def _in_the_rows_order(rel: Window, fresh: Namer) -> Rel:
+    """DuckDB loses the order of a window's rows as it parts them, unless that is stated."""
+    calls = {column: over_all_rows(call) for column, call in rel.calls.items()}
+    counting = {c: call for c, call in calls.items() if _tells_peers_apart(call) and not call.order}
+    if not counting:
+        return rel
+    below, places = _with_places(rel.inputs[0], fresh)
+    if others := {column: call for column, call in rel.calls.items() if column not in counting}:
+        below = Window([below], others, rel.partition, ())
+    return showing(Window([below], counting, rel.partition, total((), places)), rel.columns)
+
+
+def _with_places(rel: Rel, fresh: Namer) -> tuple[Rel, list[Expr]]:
+    """The relation with some columns that give the order which its rows had before any window."""
+    grouped, keys = _with_keys(rel)
+    if keys:
+        return grouped, keys
+    if not _is_windowed(rel):
+        return numbered(rel, place := fresh("BIGINT")), [place]
+    below, places = _with_places(rel.inputs[0], fresh)
+    return _passing_on(rel, below, places), places
+
+
+def _is_windowed(rel: Rel) -> bool:
+    is_by_row = isinstance(rel, Project | Filter | Subquery)
+    return _is_windowed(rel.inputs[0]) if is_by_row else isinstance(rel, Window)
 
 
 def with_ties_fixed(tree: Tree) -> Tree:
@@ -86,7 +136,7 @@ def with_ties_fixed(tree: Tree) -> Tree:
     """
     parts = (part for rel in tree.walk() for x in rel.reads for part in x.walk())
     risky = tree.resting_on(x for x in parts if x.name == "cast" and x.args[0].type == "VARCHAR")
-    return tree.rewritten(lambda rel: with_ties_broken(rel, risky))
+    return tree.rewritten(lambda rel: with_ties_broken(rel, tree.fresh, risky))
 
 
 def _with_keys(rel: Rel) -> tuple[Rel, list[Expr]]:
@@ -94,9 +144,13 @@ def _with_keys(rel: Rel) -> tuple[Rel, list[Expr]]:
     if not isinstance(rel, Project | Filter | Window | Subquery):
         return rel, rel.keys if isinstance(rel, Aggregate) else []
     below, keys = _with_keys(rel.inputs[0])
+    return _passing_on(rel, below, keys), keys
+
+
+def _passing_on(rel: Rel, below: Rel, columns: list[Expr]) -> Rel:
     if isinstance(rel, Project):
-        rel = replace(rel, items=rel.items | {key: key for key in keys})
-    return rel.over(below, *rel.inputs[1:]), keys
+        rel = replace(rel, items=rel.items | {column: column for column in columns})
+    return rel.over(below, *rel.inputs[1:])
 
 
 def _tells_peers_apart(call: Call) -> bool:

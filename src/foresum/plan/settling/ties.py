@@ -7,7 +7,7 @@ the columns that are read later count, so rows that still tie cannot be told apa
 from dataclasses import replace
 
 from foresum.plan.expressions import Call, Expr, SortKey, constant, function
-from foresum.plan.settling.choices import ENDS, LISTS, Choices, unsigned
+from foresum.plan.settling.choices import ENDS, LISTS, Choices, own_keys, unsigned
 from foresum.plan.settling.order import Order, total
 from foresum.plan.settling.windows import settle_window
 from foresum.plan.tree import (
@@ -139,7 +139,8 @@ class _Ties:
             is_known |= self._tree.has_distinct_picks and order.kind == "stated"
         else:
             is_known = order.kind in ("stated", "items")
-        return replace(call, order=order.keys) if is_known else call
+        keys = order.keys if call.name in ENDS else own_keys(call, order.keys)
+        return replace(call, order=keys) if is_known else call
 
     def _sort(self, rel: Sort, source: Ordered) -> Ordered:
         return source[0], Order(total(source[1].under(rel.order), rel.columns), "stated")
@@ -186,11 +187,11 @@ class _Ties:
         if rel.rest or sum(pair.operator not in EQUALITIES for pair in rel.pairs) != 1:
             hint = "Keep to equalities and one inequality, and move other conditions to WHERE."
             raise unsupported("This ASOF join with a large table", hint=hint)
+        if rel.kind not in ("INNER", "LEFT", "SEMI", "ANTI"):
+            raise unsupported(f"An ASOF {rel.kind} join with a large table")
         keys = [pair.right for pair in rel.pairs]
         if rel.kind in ("SEMI", "ANTI") or _is_determined(rel.inputs[1], set(keys)):
             return right[0]
-        if rel.kind not in ("INNER", "LEFT"):
-            raise unsupported(f"An ASOF {rel.kind} join with a large table")
         return first_rows(right[0], keys, total((), rel.inputs[1].columns, keys), self._fresh)
 
 

@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from foresum.plan.expressions import Call, Expr, Namer
-from foresum.plan.settling.choices import ENDS, LISTS, Choices
+from foresum.plan.settling.choices import ENDS, LISTS, Choices, own_keys
 from foresum.plan.settling.order import Keys, Order, total
 from foresum.plan.tree import Rel, Window
 from foresum.sql.syntax.mistake import unsupported
@@ -31,6 +31,19 @@ def settle_window(window: Window, beneath: Order, fresh: Namer) -> Rel:
             some = {c: _ordered(call, order, bool(known)) for c, call in some.items()}
             rel = _with_choices(Window([rel], some, window.partition, own), fresh)
     return rel
+
+
+def is_aggregate(call: Call) -> bool:
+    return call.name not in (*RANKS, *NUMBERING, *_VALUES)
+
+
+def over_all_rows(call: Call) -> Call:
+    """A pick or a list of a window with no ORDER BY, in a frame that an order would not change."""
+    frame = _widened(call).frame
+    assert frame
+    if call.name in (*_VALUES, *ENDS, *LISTS) and frame.is_unbounded and not frame.exclusion:
+        return replace(call, frame=frame._replace(unit="ROWS"))
+    return call
 
 
 def _widened(call: Call) -> Call:
@@ -79,6 +92,7 @@ def _counts_rows(call: Call) -> bool:
 def _ordered(call: Call, order: Keys, is_known: bool) -> Call:
     """The call, with the order in which it should take the rows of its frame."""
     assert call.frame
+    order = own_keys(call, order) if call.name in LISTS else order
     if call.name in (*_VALUES, *LISTS) and _counts_rows(call) and not call.order:
         return call if call.name in _VALUES else replace(call, order=order)
     if call.name in _VALUES or (call.name in (*ENDS, *LISTS) and is_known):
@@ -90,7 +104,6 @@ def _with_choices(window: Window, fresh: Namer) -> Rel:
     choices = Choices(fresh, window.calls.values())
 
     def value(call: Call) -> Expr:
-        is_aggregate = call.name not in (*RANKS, *NUMBERING, *_VALUES)
-        return choices.value(call) if is_aggregate else choices.use(call)
+        return choices.value(call) if is_aggregate(call) else choices.use(call)
 
     return choices.apply(window, value)

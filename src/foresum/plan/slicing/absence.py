@@ -19,6 +19,9 @@ def beneath(rel: Aggregate, values: Iterable[T]) -> tuple[Rel, list[T]]:
     (below,), found = rel.inputs, list(values)
     while isinstance(below, Project | Filter | Sort):
         if isinstance(below, Project):
+            parts = (part for x in found for part in (x.reads if isinstance(x, Call) else [x]))
+            if any(part.outgrows(below.items) for part in parts):
+                break
             found = [x.given(below.items) for x in found]
         below = below.inputs[0]
     return below, found

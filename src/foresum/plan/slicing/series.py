@@ -88,7 +88,7 @@ class Tracer:
         while len(columns := _columns_of(x)) == 1:
             if (column := columns.pop()) in self._padded:
                 return Expr("padded", x.type, name="column")
-            if column not in self._sources:
+            if column not in self._sources or x.outgrows({column: self._sources[column]}):
                 break
             x = x.given({column: self._sources[column]})
         return x

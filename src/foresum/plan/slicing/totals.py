@@ -216,6 +216,8 @@ class _Reader:
         if not isinstance(rel, Project | Filter | Sort | Limit | Window) and not _is_product(rel):
             raise NoSlice("the query does not end in one aggregation")
         below = {column: x for each in rel.inputs for column, x in self.values(each).items()}
+        if any(x.outgrows(below) for x in rel.reads):
+            raise NoSlice("its values are too long to write out")
         if isinstance(rel, Project):
             return {column: x.given(below) for column, x in rel.items.items()}
         if self.cut or (isinstance(rel, Join) and any(arm.keys for arm in self.arms)):

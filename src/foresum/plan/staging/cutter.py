@@ -22,6 +22,7 @@ from foresum.model.errors import QueryError
 from foresum.model.job import Request
 from foresum.model.plan import Plan
 from foresum.model.table import Column, Layout
+from foresum.plan.checking import everywhere, through
 from foresum.plan.expressions import Expr, constant, escaped
 from foresum.plan.leaf.compiler import compile_query
 from foresum.plan.printer import renumbered, tree_sql
@@ -78,6 +79,8 @@ class Script(NamedTuple):
     """`rest`, in the form that is run over estimates."""
     measures: Sequence[int] = ()
     """As `Tree` has them."""
+    is_eager: bool = False
+    """Whether a stage runs a subquery for every key, and so may fail on one that no row has."""
 
 
 def cut_up(
@@ -104,10 +107,18 @@ def cut_up(
             if not tree.lists_values:
                 rough = trim(rest.rewritten(with_plain_sums).rewritten(with_conditions_in_joins))
                 final = None if is_last else sql
-                return Script(stages, final, tree.columns, tree_sql(inlined(rough)), tree.measures)
+                script = Script(
+                    stages, final, tree.columns, tree_sql(inlined(rough)), tree.measures
+                )
+                return script._replace(is_eager=_is_correlated(tree))
         if cutter.awaited(rest.root):
             return Script(stages, "", None)
         pivots.append(cutter.run(sql)[0].to_pylist())
+
+
+def _is_correlated(tree: Tree) -> bool:
+    inner = (each for rel in tree.walk() for each in rel.inputs[1:])
+    return any(outer_columns(rel) and tree.reads_large(rel) for rel in inner)
 
 
 def plans_of(
@@ -156,11 +167,12 @@ class _Cutter:
     def cut(self, tree: Tree) -> tuple[Tree, bool]:
         """Gives what remains of the tree, and whether that is only its last stage's result."""
         self._tables = dict(tree.tables)
-        tree = tree.rewritten(partial(with_first_subquery, tree))
-        tree = trim(tree.rewritten(partial(decorrelated, tree)))
+        tree = through(tree, everywhere(partial(with_first_subquery, tree)))
+        tree = through(tree, everywhere(partial(decorrelated, tree)), trim)
         self._tree = tree = replace(tree, tables=self._tables)
+        ties = partial(with_ties_broken, fresh=tree.fresh)
         for number, cte in tree.ctes.items():  # Each stage that copies one must get the same rows.
-            tree.ctes[number] = self._small(cte).rewritten(with_ties_broken)
+            tree.ctes[number] = self._small(cte).rewritten(ties)
         self._last: Rel | None = None
         root = self._listed(tree.root)
         return replace(tree, root=root), root is self._last

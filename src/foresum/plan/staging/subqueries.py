@@ -90,6 +90,8 @@ def _tied(rel: Rel) -> _Tied | None:
     while isinstance(rel, Project | Filter):
         if isinstance(rel, Filter):
             conditions += rel.conditions
+        elif any(x.outgrows(rel.items) for x in (*items.values(), *conditions)):
+            return None
         else:
             items = {column: x.given(rel.items) for column, x in items.items()}
             conditions = [x.given(rel.items) for x in conditions]

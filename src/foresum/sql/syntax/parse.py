@@ -6,6 +6,7 @@ Parsing binds nothing and opens no file. A node is a dict, whose `class` (for an
 """
 
 from collections.abc import Callable, Iterator
+from hashlib import sha256
 from itertools import takewhile
 from string import ascii_lowercase, ascii_uppercase
 from typing import Any
@@ -21,6 +22,7 @@ Node = dict[str, Any]
 GIVEN_SCHEMAS = ("information_schema", "system")
 _ASCII_LOWER = str.maketrans(ascii_uppercase, ascii_lowercase)
 _GROUPING = "GROUPING_FUNCTION"
+_CLAUSES = ("DISTINCT", "ORDER", "LIMIT")
 OTHER_STATEMENTS = (
     "The exceptions are CREATE VIEW, CREATE TABLE AS, DROP, DESCRIBE, SHOW TABLES, EXPLAIN "
     "and COPY (query) TO 'folder'."
@@ -45,11 +47,33 @@ def parse(engine: Engine, sql: str) -> Node:
 
 def unparse(engine: Engine, query: Node) -> str:
     tree = msgspec.json.encode({"error": False, "statements": [{"node": query}]})
-    if _GROUPING.encode() in tree:
+    inner: dict[str, str] = {}
+    if _GROUPING.encode() in tree or tree.count(b'_MODIFIER"') > 1:
         for node in walk(copy := msgspec.json.decode(tree)):
+            inner |= _bracketed(engine, node)
             _list_keys(engine, node)
         tree = msgspec.json.encode(copy)
-    return engine.text(f"json_deserialize_sql({literal(tree.decode())})")
+    text = engine.text(f"json_deserialize_sql({literal(tree.decode())})")
+    for stand_in, query_text in inner.items():
+        text = text.replace(stand_in, query_text)
+    return text
+
+
+def _bracketed(engine: Engine, query: Node) -> dict[str, str]:
+    """DuckDB would print `(... LIMIT 5) ORDER BY x` without its brackets.
+
+    So the query within them gives way to a stand-in. This gives its text, by that one's.
+    """
+    modifiers = query.get("modifiers", ())
+    ranks = [_CLAUSES.index(each["type"].partition("_")[0]) for each in modifiers]
+    if not (at := max((i for i in range(1, len(ranks)) if ranks[i] <= ranks[i - 1]), default=0)):
+        return {}
+    text = unparse(engine, query | {"modifiers": modifiers[:at], "cte_map": {"map": []}})
+    stand_in = f"SELECT '{sha256(text.encode()).hexdigest()}'"
+    outer = parse(engine, stand_in) | {"modifiers": modifiers[at:], "cte_map": query["cte_map"]}
+    query.clear()
+    query |= outer
+    return {stand_in: f"({text})"}
 
 
 def _list_keys(engine: Engine, select: Node) -> None:

@@ -1,0 +1,165 @@
+"""Running aggregates that mind the order of their values, at a cost that grows with the rows.
+
+A window's call that has an ORDER BY of its own makes DuckDB sort the whole frame for every row. So
+the calls that were given one only to be repeatable are worked out here from ones that need none.
+"""
+
+from collections.abc import Callable
+from dataclasses import replace
+
+from foresum.plan.expressions import (
+    Call,
+    Expr,
+    Namer,
+    SortKey,
+    cast,
+    constant,
+    not_null,
+    only_if,
+)
+from foresum.plan.settling.choices import unsigned
+from foresum.plan.settling.order import Keys, sort_key, total
+from foresum.plan.settling.windows import NUMBERING, RANKS
+from foresum.plan.tree import Rel, Sort, Window, adding, keeping, numbered, showing
+
+_RADIX, _LEVELS = 8, 11
+"""A product is multiplied so many factors at a time, so often. No task holds a longer partition."""
+_HERE = Expr("CURRENT ROW", "")
+_SPREAD = "(({2} - {1} * {1} / {0}) / {0})"
+_THIRD = "(({3} - 3 * {2} * {1} / {0} + 2 * pow({1}, 3) / pow({0}, 2)) / {0})"
+_FOURTH = (
+    "(({4} - 4 * {3} * {1} / {0} + 6 * {2} * pow({1} / {0}, 2) - 3 * pow({1}, 4) / pow({0}, 3))"
+    f" / {{0}} / pow({_SPREAD}, 2))"
+)
+_UNBIASED = "({0} - 1) / ({0} - 2) / ({0} - 3)"
+_SHAPES = {
+    "skewness": (3, f"sqrt({{0}} * ({{0}} - 1)) / ({{0}} - 2) * {_THIRD} / pow({_SPREAD}, 1.5)"),
+    "kurtosis": (4, f"(({{0}} + 1) * {_FOURTH} - 3 * ({{0}} - 1)) * {_UNBIASED}"),
+    "kurtosis_pop": (2, f"{_FOURTH} - 3"),
+}
+"""The rows that each needs, and its value over their count and the sums of four powers."""
+
+
+def without_sorted_frames(rel: Rel, fresh: Namer, is_serial: bool = False) -> Rel:
+    """The rule for one operator, whose ties must have been broken.
+
+    Where one DuckDB runs it all, only a `mode` has been given an order.
+    """
+    if not isinstance(rel, Window):
+        return rel
+    ways = {
+        column: way
+        for column, call in rel.calls.items()
+        if (call.name == "mode" or not is_serial) and (way := _way_of(call))
+    }
+    if not ways:
+        return rel
+    # All the windows must take alike rows in one order, and a bare one must keep the rows' own.
+    rows, place = rel.inputs[0], SortKey(fresh("BIGINT"))
+    is_bare = is_serial and not (rel.partition or rel.order)
+    placed = {column for column, call in rel.calls.items() if _goes_by_place(call)}
+    rows = numbered(rows, place.value, rel.partition, rel.order) if placed or is_bare else rows
+    orders = {column: (place,) if column in placed else rel.order for column in rel.calls}
+    for order in (rel.order, (place,)):
+        others = {c: call for c, call in rel.calls.items() if c not in ways and orders[c] == order}
+        rows = Window([rows], others, rel.partition, order) if others else rows
+    for column, way in ways.items():
+        value = way(steps := _Steps(rows, rel.partition, orders[column], rel.calls[column], fresh))
+        rows = keeping(adding(steps.rows, {column: value}), [*rows.columns, column])
+    return showing(Sort([rows], (place,)) if is_bare else rows, rel.columns)
+
+
+def _goes_by_place(call: Call) -> bool:
+    assert call.frame
+    is_by_rows = call.frame.unit == "ROWS" and call.frame.exclusion not in ("GROUP", "TIES")
+    return call.name in NUMBERING or (is_by_rows and call.name not in RANKS)
+
+
+def _way_of(call: Call) -> Callable[["_Steps"], Expr] | None:
+    assert call.frame
+    if call.is_distinct or not call.order:
+        return None
+    if call.name in _SHAPES:
+        return _Steps.shape
+    ends = call.frame.start, call.frame.end
+    if call.frame.exclusion or not any(end.form.startswith("UNBOUNDED") for end in ends):
+        return None
+    if call.name == "mode":
+        (x,), (by, way) = call.args, call.order[0]
+        is_own = {x, only_if(call.filter, x)} & {by, only_if(call.filter, by)}
+        return _Steps.mode if is_own and way.startswith("ASC") else None
+    return {"entropy": _Steps.entropy, "product": _Steps.product}.get(call.name)
+
+
+class _Steps:
+    """Each method gives the call's value, over `rows` as it leaves them."""
+
+    def __init__(
+        self, rows: Rel, partition: tuple[Expr, ...], order: Keys, call: Call, fresh: Namer
+    ) -> None:
+        assert call.frame
+        self.rows, self._call, self._frame, self._fresh = rows, call, call.frame, fresh
+        self._partition, self._order = partition, order
+        self._is_rising = call.frame.start.form.startswith("UNBOUNDED")
+        self._x = self._column(only_if(call.filter, call.args[0]))
+
+    def mode(self) -> Expr:
+        """In any frame, a value's last coming has its count."""
+        x, comings = unsigned(self._x), self._comings()
+        key = sort_key([SortKey(comings, "DESC NULLS LAST"), *total((), [x])])
+        return self._in_frame(Call("arg_min_null", (x, key), x.type, not_null(x)))[0]
+
+    def entropy(self) -> Expr:
+        form = "({0} * log2(greatest({0}, 1)) - ({0} - 1) * log2(greatest({0} - 1, 1)))"
+        gain = Expr(form, "DOUBLE", (self._comings(),))
+        totals = self._in_frame(self._count, Call("sum", (gain,), "DOUBLE"))
+        form = "(CASE WHEN {0} > 0 THEN greatest({0} * log2({0}) - {1}, 0) / {0} ELSE 0 END)"
+        return Expr(form, "DOUBLE", totals)
+
+    def product(self) -> Expr:
+        """Which factors are multiplied first turns only on their places in the partition."""
+        place, own = self._fresh("BIGINT"), cast(self._x, "DOUBLE")
+        self.rows = numbered(self.rows, place, self._partition, total(self._order, [self._x]))
+        kept, name = self.rows.columns, "lag" if self._is_rising else "lead"
+        for level in range(_LEVELS):
+            gaps = (constant(str(n * _RADIX**level), "BIGINT") for n in range(1, _RADIX))
+            frame = self._frame._replace(unit="ROWS", start=_HERE, end=_HERE)
+            calls = {
+                self._fresh("DOUBLE"): Call(name, (own, n), "DOUBLE", frame=frame) for n in gaps
+            }
+            self.rows = Window([self.rows], calls, self._partition, (SortKey(place),))
+            form = " * ".join(["coalesce({}, 1)"] * _RADIX)
+            own = self._column(Expr(f"({form})", "DOUBLE", (own, *calls)))
+            self.rows = keeping(self.rows, [*kept, own])
+        pick = "arg_max" if self._is_rising else "arg_min"
+        return self._in_frame(Call(pick, (own, place), "DOUBLE", not_null(self._x)))[0]
+
+    def shape(self) -> Expr:
+        x, (least, form) = cast(self._x, "DOUBLE"), _SHAPES[self._call.name]
+        powers = (Expr(f"pow({{}}, {n})", "DOUBLE", (x,)) for n in (1, 2, 3, 4))
+        sums = (Call("sum", (each,), "DOUBLE") for each in powers)
+        ends = (Call(name, (x,), "DOUBLE") for name in ("min", "max"))
+        count, *rest = self._in_frame(self._count, *sums, *ends)
+        form = f"(CASE WHEN {{0}} >= {least} AND {{5}} < {{6}} AND {_SPREAD} > 0 THEN {form} END)"
+        return Expr(form, "DOUBLE", (cast(count, "DOUBLE"), *rest))
+
+    @property
+    def _count(self) -> Call:
+        return Call("count", (self._x,), "BIGINT")
+
+    def _comings(self) -> Expr:
+        """How often each row's value has come, from the frames' fixed end up to that row."""
+        frame, column = self._frame._replace(unit="ROWS"), self._fresh("BIGINT")
+        frame = frame._replace(end=_HERE) if self._is_rising else frame._replace(start=_HERE)
+        calls = {column: replace(self._count, frame=frame)}
+        self.rows = Window([self.rows], calls, (*self._partition, self._x), self._order)
+        return column
+
+    def _in_frame(self, *calls: Call) -> tuple[Expr, ...]:
+        own = {self._fresh(call.type): replace(call, frame=self._frame) for call in calls}
+        self.rows = Window([self.rows], own, self._partition, self._order)
+        return tuple(own)
+
+    def _column(self, x: Expr) -> Expr:
+        self.rows = adding(self.rows, {(column := self._fresh(x.type)): x})
+        return column

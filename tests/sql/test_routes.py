@@ -1,0 +1,186 @@
+"""Queries that a rewrite once changed. Each is asked as usual, whole, and as fragments."""
+
+import time
+
+import duckdb
+import pyarrow.parquet as pq
+import pytest
+
+from foresum.model.errors import QueryError
+from foresum.sql.syntax.views import spell_out
+from tests.differential.joined import bits
+from tests.plan.runner import Runner
+from tests.sql.desk import Desk
+from tests.sql.messy import difference
+
+BIDS = """SELECT i AS id, (hash(i) % 12)::INT AS buyer, (hash(-i) % 7)::INT AS slot,
+    nullif(hash(i, 1) % 5, 0)::INT AS tier, (i * 7919 % 100003)::INT AS price FROM range({}) r(i)"""
+NOTES = (
+    "SELECT if(i % 2 = 0, 'n' || i, NULL) AS note, nullif(i, 7)::INT AS buyer FROM range(8) r(i)"
+)
+
+
+class Routes:
+    def __init__(self, folder, rows):
+        self.duck = duck = duckdb.connect(config={"threads": 1})
+        bids, notes = (duck.sql(sql).to_arrow_table() for sql in (BIDS.format(rows), NOTES))
+        chunks = [bids[: rows // 3], bids[rows // 3 :]]
+        for number, chunk in enumerate(chunks):
+            pq.write_table(chunk, folder / f"{number}.parquet")
+        duck.register("bids", bids)
+        duck.register("notes", notes)
+        self.fragments = Runner({"bids": chunks}, {"notes": notes})
+        self.usual = Desk({"bids": folder}, {"notes": notes})
+        self.whole = Desk({"unread": folder}, {"bids": bids, "notes": notes})
+
+    def check(self, route, sql):
+        """After a bar, `sql` may have what DuckDB must be told to break ties as the manual says."""
+        sql, _, told = sql.partition(" | ")
+        truth = self.duck.sql(sql.format(told)).to_arrow_table()
+        found = getattr(self, route).answer(sql.format(""))
+        assert not difference(found.rename_columns(truth.column_names), truth, False)
+
+
+@pytest.fixture(scope="module")
+def routes(tmp_path_factory):
+    return Routes(tmp_path_factory.mktemp("few"), 300)
+
+
+@pytest.fixture(scope="module")
+def long_routes(tmp_path_factory):
+    return Routes(tmp_path_factory.mktemp("many"), 60_000)
+
+
+each_route = pytest.mark.parametrize("route", ["usual", "whole", "fragments"])
+GROUPS = "SELECT buyer, slot, sum(price) AS spend FROM bids GROUP BY ALL"
+WAIT = "to_days(slot) + to_seconds(price * 9)"
+END = "DATE '2026-02-01' + term"
+TERMS = "(SELECT if(id % 2 = 0, INTERVAL 1 MONTH, INTERVAL 30 DAY) AS term FROM bids)"
+
+
+@each_route
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT slot, string_agg(DISTINCT buyer, ',' ORDER BY buyer DESC) FROM bids GROUP BY 1",
+        "SELECT list(DISTINCT tier ORDER BY -tier NULLS FIRST) FILTER (slot > 9) FROM bids",
+        "SELECT slot, list(DISTINCT tier ORDER BY -tier NULLS FIRST) FROM bids GROUP BY 1",
+        "SELECT string_agg(DISTINCT s, '' ORDER BY length(s), s) FROM (SELECT buyer::TEXT s"
+        " FROM bids)",
+        "SELECT list(DISTINCT tier ORDER BY -tier) OVER (PARTITION BY slot ORDER BY id) FROM bids",
+        "SELECT string_agg('x', 'x') FROM bids",
+        f"SELECT DISTINCT ON (buyer) * FROM ({GROUPS} ORDER BY spend DESC) {{}}"
+        " | ORDER BY spend DESC",
+        f"SELECT DISTINCT ON (buyer) buyer, slot FROM ({GROUPS} ORDER BY spend LIMIT 50) {{}}"
+        " | ORDER BY spend",
+        f"WITH c AS ({GROUPS} ORDER BY spend) SELECT slot, lag(spend) OVER (PARTITION BY buyer"
+        f" {{0}}),"
+        " row_number() OVER (PARTITION BY slot {0}) FROM c | ORDER BY spend",
+        f"SELECT slot, first(id ORDER BY {WAIT} DESC), last(id ORDER BY {WAIT} DESC)"
+        " FROM bids GROUP BY 1",
+        f"SELECT slot, arg_max(id, {WAIT}), arg_max(price, {WAIT}), arg_min(id, {WAIT})"
+        " FROM bids GROUP BY 1",
+        f"SELECT slot, first(id {{}}) FROM (FROM bids ORDER BY {WAIT} DESC) GROUP BY 1"
+        f" | ORDER BY {WAIT} DESC",
+        f"SELECT slot, quantile_disc({WAIT}, -0.3), median({WAIT}), max({WAIT})"
+        " FROM bids GROUP BY 1",
+        "SELECT count(*), count(n.*), count(b.*) FROM bids b LEFT JOIN notes n USING (buyer)",
+        "SELECT count(n.*) FROM bids b LEFT JOIN notes n ON b.tier IS NOT DISTINCT FROM n.buyer",
+        "SELECT count(n.*) FROM bids b, notes n",
+        "SELECT note, count(b.*) FROM notes n LEFT JOIN bids b USING (buyer) GROUP BY 1",
+        f"WITH c AS ({GROUPS}) SELECT buyer, (SELECT max(spend, 3) FROM c) FROM c",
+        "SELECT count(*) FROM bids a JOIN bids b ON a.id = b.buyer AND a.id = b.slot"
+        " WHERE a.id NOT IN (SELECT id * 2 FROM bids)",
+        "SELECT count(*) FROM bids a JOIN (SELECT id AS x, id + id % 2 AS y FROM bids) b"
+        " ON a.id = b.x AND a.id = b.y WHERE a.id NOT IN (SELECT id * 3 FROM bids)",
+        f"SELECT count(*) FROM bids a SEMI JOIN {TERMS} ON DATE '2026-03-01' + a.slot = {END}",
+        "SELECT id, tier NOT IN (SELECT tier FROM bids b WHERE b.id // 3 = a.id) FROM bids a",
+        "SELECT id, slot > ALL (SELECT tier FROM bids b WHERE b.id // 3 = a.id) FROM bids a",
+    ],
+)
+def test_every_route_gives_duckdbs_answer(routes, route, sql):
+    routes.check(route, sql)
+
+
+def test_an_outer_join_pads_just_one_of_two_equal_intervals(routes):
+    terms = "(VALUES (INTERVAL 1 MONTH), (INTERVAL 30 DAY)) t(term)"
+    on = f"{END} > DATE '2026-03-02' + b.id::INT"
+    sql = f"SELECT t.term::TEXT, b.id FROM {terms} LEFT JOIN bids b ON {on}"
+    truth = routes.duck.sql(sql).to_arrow_table()
+    assert not difference(routes.fragments.answer(sql, small_bytes=1000), truth, False)
+
+
+@pytest.mark.parametrize("kind", ["RIGHT", "FULL"])
+@pytest.mark.parametrize("read", ["count(*)", "sum(b.price)"])
+def test_an_asof_join_that_keeps_its_right_side_is_refused_whatever_it_reads(routes, kind, read):
+    with pytest.raises(QueryError, match=f"ASOF {kind}"):
+        routes.fragments.plan(f"SELECT {read} FROM bids ASOF {kind} JOIN bids b USING (slot, id)")
+
+
+RUNNING = [
+    "list(DISTINCT tier {}) | ORDER BY tier",
+    "string_agg(DISTINCT tier::TEXT, '+' {}) FILTER (slot > 3) | ORDER BY tier::TEXT",
+    "mode(tier {}) | ORDER BY tier",
+    "mode(tier + 1 {}) FILTER (slot > 3) | ORDER BY tier + 1",
+    "product(1 + tier / 1e5)",
+    "entropy(tier)",
+    "skewness(tier)",
+    "kurtosis(tier)",
+    "kurtosis_pop(tier)",
+    "max(tier, 2)",
+    "arg_max(tier, price, 2)",
+]
+
+
+@pytest.mark.parametrize("route", ["whole", "fragments"])
+@pytest.mark.parametrize("call", RUNNING)
+def test_a_running_aggregate_has_duckdbs_values(routes, route, call):
+    call, _, told = call.partition(" | ")
+    for window in (
+        "",
+        "PARTITION BY buyer ORDER BY id ROWS UNBOUNDED PRECEDING",
+        "ORDER BY slot RANGE BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING",
+    ):
+        routes.check(route, f"SELECT id, {call} OVER ({window}) FROM bids | {told}")
+
+
+def test_a_running_product_has_the_same_bits_however_it_is_divided(routes):
+    over = "OVER (PARTITION BY slot ORDER BY tier ROWS UNBOUNDED PRECEDING)"
+    sql = f"SELECT row_number() {over}, product(1 + tier / 7) {over} FROM bids"
+    assert len({bits(routes.fragments.answer(sql, 1 + 2 * seed, seed)) for seed in range(3)}) == 1
+
+
+@pytest.mark.parametrize("route", ["whole", "fragments"])
+@pytest.mark.parametrize(
+    "value",
+    [
+        *(f"{call.partition(' | ')[0].format('')} OVER (ORDER BY id)" for call in RUNNING),
+        "list(DISTINCT tier) OVER (PARTITION BY id < 0)",
+        "product(1 + tier / 1e5) OVER (PARTITION BY id < 0)",
+        "tier NOT IN (SELECT tier FROM bids b WHERE b.id // 3 = a.id)",
+    ],
+)
+def test_its_cost_does_not_grow_with_the_square_of_the_rows(long_routes, route, value):
+    """Each takes about a second of CPU at most, and took 20 or far more with that growth."""
+    began = time.process_time()
+    getattr(long_routes, route).answer(
+        f"SELECT count(x) FROM (SELECT {value} AS x FROM bids a)", *[1] * (route == "fragments")
+    )
+    assert time.process_time() - began < 10
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "(FROM v ORDER BY price LIMIT 5) ORDER BY id",
+        "(SELECT id FROM v ORDER BY price LIMIT 5 OFFSET 1) LIMIT 2 OFFSET 2",
+        "((FROM v ORDER BY price LIMIT 9) ORDER BY id LIMIT 4) ORDER BY -price",
+        "(FROM v ORDER BY price) ORDER BY id",
+        "FROM ((FROM v UNION ALL FROM v ORDER BY price LIMIT 5) ORDER BY id LIMIT 3) ORDER BY id",
+        "WITH c AS (FROM v) (SELECT DISTINCT buyer FROM c ORDER BY 1 DESC LIMIT 5) ORDER BY 1",
+    ],
+)
+def test_a_query_of_a_view_keeps_the_brackets_between_its_clauses(routes, sql):
+    spelled = spell_out(routes.usual.engine, sql, {"v": "FROM bids"})
+    truth = routes.duck.sql(sql.replace("FROM v", "FROM bids")).to_arrow_table()
+    assert not difference(routes.usual.answer(spelled), truth, is_ordered=True)

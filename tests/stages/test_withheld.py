@@ -35,7 +35,7 @@ EARLY = Manifest(
 @pytest.mark.parametrize("set_back", [0, 3600])
 async def test_an_answer_that_came_too_soon_is_published_when_it_is_due(monkeypatch, set_back):
     sent = asyncio.Queue()
-    order = Mock(epoch=1, last=None, job=Mock(submitted=time.time()))
+    order = Mock(epoch=1, last=None, job=Mock(submitted=time.time(), unloads=None))
     order.job.request.stop_when_ready = False
     job = StagedJob(Mock(config=Config(()), send=sent.put), order, Mock(), Mock(), Mock())
     job._take_results = job._offer = job._narrow = AsyncMock(return_value=False)

@@ -104,7 +104,7 @@ class Moves:
 
     async def to_rows(self, job: Job, epoch: int) -> bool:
         """For a job that has moved to a version whose rows had yet to be stored, and needs them."""
-        if job.whole or len(job.pins) != 1:
+        if job.whole is not None or len(job.pins) != 1:
             return False
         return await self._move(job, job.pins[0], epoch, with_rows=True)
 
@@ -210,8 +210,9 @@ class Moves:
     async def _move(self, job: Job, pin: Pin, epoch: int, with_rows: bool = False) -> bool:
         fence = await self._fence()
         moved = await self._repinning.newest(job, pin, with_rows)
-        if moved is None or (with_rows and not moved.whole):
+        if moved is None:
             return False
+        moved = replace(moved, whole=moved.whole or "") if with_rows else moved
         if not with_rows and any(each.table == pin.table for each in moved.pins):
             return False
         new = moved.pins[job.pins.index(pin)].table

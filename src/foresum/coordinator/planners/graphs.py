@@ -200,11 +200,13 @@ class GraphJobs:
         order: Start,
         require_wanted: Callable[[], None],
         prepared: PreparedGraph | None = None,
+        measures: list[int] | None = None,
     ) -> ColumnsByTable:
         job, tables = order.job, await self.tables(order.job)
         floors = order.last.by_table() if order.last else {}
         if floors or not prepared:
             prepared = await self.prepare(job, tables, floors, f"{job.id}/{order.epoch}")
+        prepared = prepared if measures is None else prepared.with_measures(measures)
         question = job, tables, await self._lookups(job), floors
         require_wanted()
         if order.retry_after and any(scan.wanted for scan in prepared.scans):

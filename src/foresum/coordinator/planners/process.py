@@ -24,7 +24,7 @@ from foresum.coordinator.planners.graphs import GraphJobs
 from foresum.coordinator.planners.hub import Hub
 from foresum.coordinator.planners.outlining import outline_of
 from foresum.coordinator.planners.sending import publish, put_page
-from foresum.coordinator.planners.staging import StagedJobs
+from foresum.coordinator.planners.staging import Bulky, StagedJobs
 from foresum.executors import Executors
 from foresum.executors.lookups import LookupCache
 from foresum.model.catalog.purge import ClearScratch
@@ -217,14 +217,15 @@ class PlannerProcess:
         return Source(job, table, synopsis, lookups)
 
     async def _start(self, _: Link, order: Start) -> ColumnsByTable:
-        if order.job.unloads:
-            return await self.start_graph(order)
-        outcome = await self._start_alone(order) if len(order.job.pins) == 1 else None
+        is_alone = len(order.job.pins) == 1 and not order.job.unloads
+        outcome = await self._start_alone(order) if is_alone else None
         if isinstance(outcome, dict):
             return outcome
         with self._compiling(f"{order.job.id}/{order.epoch}") as require_wanted:
             try:
                 return await self._staged.start(order, outcome)
+            except Bulky:
+                pass
             except NeedsRows:
                 if not order.job.pins or await self._may_run_whole(order):
                     raise
@@ -233,14 +234,22 @@ class PlannerProcess:
 
     async def _may_run_whole(self, order: Start) -> bool:
         """Whether its one table may yet prove to be a lookup, whose rows keep their order."""
-        if order.job.whole is not None or order.job.others or order.is_adopted:
+        if order.job.whole is not None or order.job.others:
             return False
         table = await self.table(order.job.table)
         return bool(table.sizes.sum() <= self.config.limits.lookup_mb << 20)
 
-    async def start_graph(self, order: Start, graph: PreparedGraph | None = None) -> ColumnsByTable:
+    async def start_graph(
+        self, order: Start, graph: PreparedGraph | None = None, measures: list[int] | None = None
+    ) -> ColumnsByTable:
         with self._compiling(f"{order.job.id}/{order.epoch}") as require_wanted:
-            return await self._graphs.start(order, require_wanted, graph)
+            return await self._graphs.start(order, require_wanted, graph, measures)
+
+    async def graph_measures(self, job: Job, key: str) -> list[int]:
+        with suppress(QueryError):
+            tables = await self._graphs.tables(job)
+            return (await self._graphs.prepare(job, tables, {}, key)).outline.measures
+        return []
 
     async def start_stage(self, order: Start) -> None:
         if isinstance(outcome := await self._start_alone(order), QueryError):

@@ -9,6 +9,8 @@ next owner resumes each stage where it stood.
 A stage that is ready yields to other jobs. But a difference of two estimates may need them far
 narrower than was first asked. So if all are ready and the job is not, each is begun again from its
 last snapshot, with a target of half its width.
+
+A COPY publishes none of this. Its exact answer goes to a worker, which writes it.
 """
 
 import asyncio
@@ -36,6 +38,7 @@ from foresum.model.table import Table
 from foresum.plan.staging.cutter import Stage
 from foresum.planner.budgets.budget import Budget
 from foresum.planner.composite import routing, scripts
+from foresum.planner.composite.graphs import PreparedGraph, writing_graph
 from foresum.planner.composite.scripts import Course, Question
 from foresum.planner.compute import computations
 from foresum.planner.partials import Kept
@@ -50,6 +53,8 @@ KEPT_BYTES = 64 << 10
 """A snapshot keeps a stage's exact answer of up to this size, for the job's next owner."""
 EARLY_ROWS = 100_000
 """No early answer is made of a stage's exact one that is longer."""
+PART_BYTES = 64 << 20
+"""The rows that a COPY is to write are stored in parts of about this size."""
 MOST_NARROWINGS = 8
 GROUP_BYTES = 1000
 """A small pool scans about so many stored bytes in the time that passing on one group takes."""
@@ -57,7 +62,7 @@ log = logging.getLogger(__name__)
 
 
 class _Outgrown(QueryError):
-    """A stage's result is too large to pass through the coordinator."""
+    """Stages have failed where fragments may not, as when a result is too large to pass on."""
 
 
 class _Uncut(QueryError):
@@ -83,7 +88,12 @@ class Host(Protocol):
 
     async def start_stage(self, order: Start) -> None: ...
 
-    async def start_graph(self, order: Start) -> object: ...
+    async def start_graph(
+        self, order: Start, graph: PreparedGraph | None = None, measures: list[int] | None = None
+    ) -> object: ...
+
+    async def graph_measures(self, job: Job, key: str) -> list[int]:
+        """Those that the job would have as fragments, and so has been described with."""
 
     def stop(self, job: str, epoch: int) -> None: ...
 
@@ -181,12 +191,40 @@ class StagedJob:
             while not await self._advance():
                 await self._wait()
         except (_Outgrown, _Uncut) as reason:
-            self.release()
-            order = replace(self._order, last=self._last, spent=self._cost, retry_after=0.0)
             try:
-                await self._patiently(self._host.start_graph, order)
+                await self._go_on_as(self._job, None)
             except QueryError as refusal:
                 raise (reason if isinstance(reason, _Outgrown) else refusal) from None
+
+    async def _go_on_as(self, job: Job, graph: PreparedGraph | None) -> None:
+        self.release()
+        order = replace(self._order, job=job, last=self._last, spent=self._cost, retry_after=0.0)
+        measures = self._course.measures if self._course.names and not job.unloads else None
+        await self._patiently(lambda own: self._host.start_graph(own, graph, measures), order)
+
+    async def _write(self) -> bool:
+        """Gives whether a COPY's answer is exact. It has then been handed on to be written."""
+        job, script, results = self._job, self._course.script, self._results
+        if not (job.unloads and script.columns) or len(results) < len(script.stages):
+            return False
+        job.unloads.require_fit(script.columns)
+        try:
+            rows = (await self._exact()).cells if script.rest else results[script.stages[-1].name]
+        except QueryError as error:
+            raise _Outgrown(str(error)) from None
+        self._require_room("the query", rows.nbytes)
+        length = 1 + len(rows) * PART_BYTES // max(1, rows.nbytes)
+        parts = {
+            f"_part{start}": await self._host.store(job.id, rows.slice(start, length))
+            for start in range(0, max(1, len(rows)), length)
+        }
+        made = ((stage.table, self._latest[stage.name]) for stage in script.stages)
+        counted = [(table, manifest.table, manifest.chunks) for table, manifest in made]
+        if job.table and all(version != job.table for _, version, _ in counted):
+            counted.append((self._table.name, job.table, self._unstaged))
+        job = replace(job, lookups=parts)
+        await self._go_on_as(job, writing_graph(job, script.columns, counted))
+        return True
 
     def release(self) -> None:
         for stage in self.stages.values():
@@ -205,6 +243,9 @@ class StagedJob:
         """Act on the stages' news. Gives whether the job is over."""
         self._news.clear()
         ending = self._ending
+        has_failed = ending and ending.state == "failed" and not ending.loss
+        if ending and has_failed and (self._course.script.is_eager or self._job.unloads):
+            raise _Outgrown(ending.message)
         while not ending and await self._take_results():
             if len(self.stages) < len(self._course.script.stages) or not self._course.names:
                 args = scripts.course_of, self._question, self._results
@@ -213,7 +254,9 @@ class StagedJob:
                     raise _Uncut(str(course)) if course.is_unsupported else course
                 self._course = course
                 await self._start_due()
-        is_over = await self._offer()
+        if not ending and await self._write():
+            return True
+        is_over = not self._job.unloads and await self._offer()
         if self._job.request.stop_when_ready and self._publisher.is_enough:
             why = "it was asked to stop when ready"
             ending = ending or Conclude(self._job.id, self._order.epoch, "stopped", why)
@@ -315,13 +358,15 @@ class StagedJob:
     async def _take_results(self) -> bool:
         """Gives whether any stage has newly ended. The job's own answer is left in its pages."""
         script, count = self._course.script, len(self._results)
-        for stage in script.stages[: -1 if script.rest is None else None]:
+        passed_on = script.stages[: -1 if script.rest is None else None]
+        for stage in script.stages if self._job.unloads else passed_on:
             manifest = self._latest.get(stage.name)
             if manifest and manifest.exact and stage.name not in self._results:
                 cells, pages = manifest.answer.cells, manifest.answer.pages
                 held = sum(rows.nbytes for rows in self._results.values())
                 self._require_room(stage.name, held + cells.nbytes + sum(p.size for p in pages))
-                await self._require_few(stage, len(cells) + sum(page.rows for page in pages))
+                if stage in passed_on:
+                    await self._require_few(stage, len(cells) + sum(page.rows for page in pages))
                 pieces = [
                     table_from_bytes(await self._patiently(self._host.fetch, page.blob))
                     for page in pages
@@ -363,10 +408,7 @@ class StagedJob:
             last = latest[stages[-1].name]
             answer, subtotals, is_exact = last.answer, last.subtotals, last.exact
         elif is_exact := len(results) == len(stages):
-            most, args = self._host.config.limits.result_mb, (self._question, course, results)
-            call = computations.within_limit, most, scripts.exact_answer, *args
-            async with self._last_step.metered(self._cost) as meter:
-                answer = await self._compute("finishing", *call, meter=meter)
+            answer = await self._exact()
         elif is_stale and course.early and not all(each.exact for each in latest.values()):
             parts = {
                 n: StageAnswer(m.answer, m.measures, m.exact)
@@ -388,6 +430,23 @@ class StagedJob:
             self._results_told = len(results)
         return is_exact
 
+    async def _exact(self) -> Answer:
+        most, args = (
+            self._host.config.limits.result_mb,
+            (self._question, self._course, self._results),
+        )
+        call = computations.within_limit, most, scripts.exact_answer, *args
+        async with self._last_step.metered(self._cost) as meter:
+            return await self._compute("finishing", *call, meter=meter)
+
+    @property
+    def _unstaged(self) -> ChunkStates:
+        """Its own table's chunks, if no stage reads them: it is read whole, or only described."""
+        none, everything = ChunkSet(), self._table.everything
+        if self._question.layouts:
+            return ChunkStates(none, none, everything)
+        return ChunkStates(everything, none, none)
+
     def _manifest(
         self, answer: Answer, subtotals: list[int], is_exact: bool, latest: dict[str, Manifest]
     ) -> Manifest:
@@ -397,13 +456,7 @@ class StagedJob:
             for stage in course.script.stages
         ]
         own = [each.manifest for each in stages if each.manifest.table == job.table]
-        everything = self._table.everything
-        if own:
-            scanned, sampled, pruned = ChunkStates.joint(own)
-        elif self._question.layouts:  # it was only described
-            scanned, sampled, pruned = ChunkSet(), ChunkSet(), everything
-        else:
-            scanned, sampled, pruned = everything, ChunkSet(), ChunkSet()
+        scanned, sampled, pruned = ChunkStates.joint(own) if own else self._unstaged
         unrolled = ChunkSet().union(*(each.scanned - each.rolled for each in own))
         return Manifest(
             job=job.id,

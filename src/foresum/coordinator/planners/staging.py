@@ -34,7 +34,7 @@ from foresum.system import Background
 BUNDLES = 32
 
 
-class _Bulky(NeedsRows):
+class Bulky(NeedsRows):
     """Stages could answer the query, but fragments are faster."""
 
 
@@ -83,7 +83,7 @@ class StagedJobs:
             try:
                 _, _, course = await self._course(job, key, None)
             except QueryError as refusal:
-                return isinstance(refusal, _Bulky)
+                return isinstance(refusal, Bulky)
             return bool(plan.outer and course.early and course.script.rest)
         return False
 
@@ -138,6 +138,8 @@ class StagedJobs:
         if isinstance(course, QueryError) and course.is_unsupported and job.whole:
             question = question.over(await host.lookup(job.whole))
             course = await host.compute(*call, question, {})
+            if isinstance(course, Course) and not job.unloads:  # as if the table were large
+                course = course._replace(measures=await host.graph_measures(job, key))
         elif isinstance(course, QueryError) and course.is_unsupported:
             limit = f"{LOOKUP_LIMIT} ({host.config.limits.lookup_mb} MB)"
             raise NeedsRows(str(course).replace(LOOKUP_LIMIT, limit, 1))
@@ -145,8 +147,13 @@ class StagedJobs:
             is_vaguer = refusal and not (refusal.is_unsupported or course.is_unsupported)
             raise refusal if refusal and is_vaguer else course
         is_bulky = routing.has_bulky_result(course, tables, host.config.limits.lookup_mb << 20)
+        if job.unloads:
+            if course.script.columns:
+                job.unloads.require_fit(course.script.columns)
+            is_bulky |= routing.is_copied_by_fragments(course)
+            course = course._replace(early={})
         if is_bulky and await host.compute(
             key, job.user, COMPILING, routing.can_be_graph, question
         ):
-            raise _Bulky("a stage's result would be too large to pass on quickly")
+            raise Bulky("a stage's result would be too large to pass on quickly")
         return own, question, course

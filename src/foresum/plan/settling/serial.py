@@ -4,7 +4,7 @@ Those are the parts over lookups, groups and stages' results. Their rows come in
 they need less than a fragment does: only to make the choices that a large table's leaf makes.
 """
 
-from collections.abc import Container, Iterator
+from collections.abc import Callable, Container, Iterator
 from dataclasses import replace
 from functools import partial
 

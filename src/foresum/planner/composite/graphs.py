@@ -12,7 +12,7 @@ from foresum.engine import Engine, quote
 from foresum.model.catalog.versions import reusable
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
-from foresum.model.fragments import FragmentGraph, TableRead
+from foresum.model.fragments import Fragment, FragmentGraph, Partitioning, TableRead
 from foresum.model.job import ColumnsByTable, Job, Request
 from foresum.model.messages.api import Outline
 from foresum.model.messages.exchange import ShardRows
@@ -20,7 +20,7 @@ from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, ChunkStates, Manifest, StageSnapshot
 from foresum.model.sql.types import INTEGERS
 from foresum.model.synopses.synopsis import Synopsis
-from foresum.model.table import Table
+from foresum.model.table import Column, Table
 from foresum.plan import Binder, TableFacts, Tree, cut, lookup_facts, plan_tree
 from foresum.plan.leaf.compiler import check_targets
 from foresum.plan.slicing import Core, NoSlice, edge_totals
@@ -33,6 +33,7 @@ from foresum.synopses.access import pruned_by_summaries
 from foresum.synopses.shards import segments
 from foresum.synopses.shards.access import SHARDS
 
+ONLY_EXACT = "only its exact answer is wanted"
 LEAST_WANTED = 0.125
 """A span is read only if over this share of its chunks are wanted, as the rest must be masked."""
 TEXT_ROW_BYTES = 10
@@ -82,6 +83,14 @@ class PreparedGraph(NamedTuple):
             raise QueryError(UNKNOWN_COLUMNS)
         return self.own_outline
 
+    def with_measures(self, measures: list[int]) -> "PreparedGraph":
+        """For a job that has been described with these, as stages."""
+        if measures == self.own_outline.measures:
+            return self
+        outline = replace(self.own_outline, measures=measures)
+        why = self.no_slices or "slices would bound other columns than its stages did"
+        return self._replace(own_outline=outline, slices=None, no_slices=why)
+
 
 def prepare_graph(
     engine: Engine,
@@ -120,6 +129,27 @@ def prepare_graph(
     if isinstance(slices, NoSlice):
         return prepared(graph)._replace(no_slices=str(slices), lists_values=tree.lists_values)
     return prepared(graph)._replace(slices=(slices, prepared(slices.graph)))
+
+
+def writing_graph(
+    job: Job, columns: Sequence[Column], counted: Sequence[tuple[str, str, ChunkStates]]
+) -> PreparedGraph:
+    """It gives the rows of the job's lookups, one after another. Their columns are `v0`, `v1`, ...
+
+    They are an answer that was made from the `counted` chunks, each with its table and version.
+    """
+    stored = tuple(Column(f"v{i}", column.type) for i, column in enumerate(columns))
+    items = ", ".join(f"CAST({c.name} AS {c.type}) AS {c.name}" for c in stored)
+    sql = " UNION ALL ".join(f"SELECT {items} FROM {name}" for name in job.lookups)
+    parts = tuple(TableRead(name, name, stored) for name in job.lookups)
+    fragment = Fragment(0, sql, stored, Partitioning("gather"), lookups=parts)
+    graph = FragmentGraph((fragment,), tuple(columns), job.request.time_zone)
+    scans = [
+        ChunkScan(None, version, TableRead("", table, ()), chunks.scanned, chunks.pruned)
+        for table, version, chunks in counted
+    ]
+    outline = Outline([column.name for column in columns], [], pa.table({}))
+    return PreparedGraph(graph, scans, job.reads, outline, {}, no_slices=ONLY_EXACT)
 
 
 def prepare_edges(
@@ -164,7 +194,7 @@ def _slices(
     """How the job is to be estimated, or why it is not."""
     request, tables = job.request, {name: each[1:] for name, each in by_name.items()}
     if job.unloads or job.makes:
-        return NoSlice("only its exact answer is wanted")
+        return NoSlice(ONLY_EXACT)
     try:
         return plan_slices(tree, tables, request, engine, lookups)[1]
     except NoSlice as refusal:

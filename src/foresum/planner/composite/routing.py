@@ -23,6 +23,8 @@ from foresum.planner.composite.scripts import Course, Question
 from foresum.sql.pruning.summary import Summaries
 
 LEAST_ROWS = 2_000_000
+MOST_PASSED_ROWS = 2**26
+"""More cannot pass through a coordinator."""
 WIDE_BYTES = 5
 """A column that takes more for each row has many values. A dictionary's codes take under half."""
 _NOT_NULL = re.compile(r'NOT \(t\."[^"]*" IS NULL\)')
@@ -68,6 +70,20 @@ def _is_most_of_the_work(table: Table, size: float, last: Table) -> bool:
     """Whether to pass on so many keys takes longer than all that an early answer could spare."""
     likely = size * sqrt(pc.sum(table.summaries["blocks"]).as_py())
     return bool(likely > 8 * LEAST_ROWS and table.sizes.sum() >= last.sizes.sum())
+
+
+def is_copied_by_fragments(course: Course) -> bool:
+    """Whether a COPY need not run these stages first, to write the rows that they would give.
+
+    Fragments give the same rows for one plain aggregation. And only they can list any number.
+    """
+    listings = [plan.listing for plan in course.plans if plan.listing]
+    if any(each.most is None or each.most > MOST_PASSED_ROWS for each in listings):
+        return not any(
+            each.is_by_place and (each.most or 0) <= MOST_PASSED_ROWS for each in listings
+        )
+    is_plain = course.script.rest is None and not any(plan.has_windows for plan in course.plans)
+    return is_plain and not any(each.is_by_place for each in listings)
 
 
 def has_many_groups(plan: Plan, table: Table) -> bool:

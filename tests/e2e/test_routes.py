@@ -1,0 +1,115 @@
+"""Size, destination and owner do not change a query's rows or columns."""
+
+from itertools import count
+
+import duckdb
+import pyarrow.parquet as pq
+import pytest
+
+import foresum
+from foresum.model.config import Limits
+from tests.sql.messy import difference
+
+ROWS = """SELECT i AS id, (hash(i) % 7)::INT AS slot, (hash(-i) % 1000000)::INT AS price,
+    i % 5 AS _place, md5(i::TEXT) AS note FROM range({}, {}) r(i)"""
+NUMBERS = count()
+
+
+@pytest.fixture(scope="module")
+def root(tmp_path_factory):
+    return tmp_path_factory.mktemp("routes")
+
+
+@pytest.fixture(scope="module")
+def duck(root):
+    duck = duckdb.connect(config={"threads": 1})
+    for name, size in {"large": 100_000, "small": 4000}.items():
+        (root / name).mkdir()
+        for n in range(2):
+            duck.sql(ROWS.format(n * size, (n + 1) * size)).to_parquet(f"{root}/{name}/{n}.parquet")
+        duck.execute(f"CREATE TABLE {name} AS FROM '{root}/{name}/*.parquet'")
+    return duck
+
+
+@pytest.fixture(scope="module")
+def db(root, duck):
+    options = {"planners": 1, "limits": Limits(lookup_mb=1), "outputs": [root / "out"]}
+    with foresum.LocalCluster(workers=2, **options) as cluster, foresum.connect(cluster.url) as db:
+        for name in ("large", "small"):
+            db.add_table(name, root / name, samples=False)
+        yield db
+
+
+def check(db, duck, sql):
+    job = db.submit(sql)
+    assert not difference(job.result(120), duck.sql(sql).to_arrow_table(), False)
+    return job
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT price, lag(price) OVER () AS before FROM small",
+        "SELECT price FROM small LIMIT 4",
+        "SELECT note, price FROM large LIMIT 60000 OFFSET 70000",
+        "SELECT price FROM large WHERE price < 0 LIMIT 4",
+        "SELECT max(price) AS most FROM (FROM large LIMIT 10)",
+        "(SELECT price FROM large LIMIT 2) UNION ALL (SELECT price FROM small LIMIT 2)",
+        "SELECT sum(sum(price / 7)) OVER (ORDER BY id % 900) AS run FROM large GROUP BY id % 900"
+        " ORDER BY 1",
+        "SELECT a.id, b.price FROM small a ASOF RIGHT JOIN small b USING (slot, id) ORDER BY ALL",
+        "PIVOT large ON slot USING max(price) GROUP BY _place ORDER BY _place",
+    ],
+)
+def test_a_copy_writes_the_rows_of_its_query(db, root, sql):
+    db.submit(f"COPY ({sql}) TO '{(out := root / 'out' / str(next(NUMBERS)))}'").result(120)
+    assert pq.read_table(out).to_pydict() == db.submit(sql).result(120).to_pydict()
+
+
+def test_a_job_that_outgrows_its_stages_keeps_their_measures(db, duck):
+    ids = "SELECT id FROM large GROUP BY id HAVING sum(price) > {}"
+    sql = f"SELECT slot, median(price) FROM large WHERE id + 1 IN ({ids}) GROUP BY slot"
+    few, many = (check(db, duck, sql.format(n)).snapshot().manifest for n in (999_000, 0))
+    assert many.fragments and not few.fragments
+    assert few.measures == many.measures == [1]
+
+
+def test_a_small_table_gives_the_measures_of_a_large_one(db, duck):
+    rows = "SELECT price - lag(price) OVER (PARTITION BY id ORDER BY price) AS gap FROM {}"
+    sql = f"SELECT count(*) FILTER (gap IS NULL) FROM ({rows})"
+    small, large = (check(db, duck, sql.format(n)).snapshot().manifest for n in ("small", "large"))
+    assert large.fragments and not small.fragments
+    assert small.measures == large.measures == [0]
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "(SELECT sum(price // slot) FROM large WHERE slot = n)",
+        "EXISTS (FROM large WHERE slot = n AND price // slot > 300000 * n)",
+    ],
+)
+def test_a_correlated_subquery_fails_only_on_the_keys_that_it_is_asked(db, duck, value):
+    check(db, duck, f"SELECT n, {value} AS x FROM (VALUES (1), (2), (3)) v(n)")
+    with pytest.raises(foresum.Error, match="Division by zero"):
+        db.submit(f"SELECT n, {value} AS x FROM (VALUES (0), (2)) v(n)").result(120)
+
+
+@pytest.mark.parametrize(
+    ("rows", "last"), [("large", 12), ("large JOIN (SELECT id FROM large) USING (id)", 8)]
+)
+def test_many_steps_may_each_use_a_column_several_times(db, duck, rows, last):
+    """Over a join, DuckDB itself cannot plan twelve."""
+    steps = [f"s0 AS (SELECT slot, price AS p FROM {rows})"]
+    for n in range(1, last + 1):
+        value = f"CASE WHEN p < {n} THEN p + 1 WHEN p > {999_000 - n} THEN p - 1 ELSE p END"
+        steps.append(f"s{n} AS {{0}} (SELECT slot, {value} AS p FROM s{n - 1})")
+    sql = f"WITH {', '.join(steps)} SELECT slot, sum(p) FROM s{last} GROUP BY 1"
+    truth = duck.sql(sql.format("MATERIALIZED")).to_arrow_table()
+    assert not difference(db.submit(sql.format("")).result(120), truth, False)
+
+
+def test_a_table_is_sampled_whatever_its_columns_are_called(db, duck, root):
+    db.add_table("sampled", root / "large", rollups=False).wait()
+    found = db.submit("SELECT sum(_place) AS n FROM sampled").result(120)
+    assert found["n"].to_pylist() == [400_000]

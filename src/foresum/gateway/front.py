@@ -18,6 +18,7 @@ from foresum.model.errors import NotFound, QueryError, Unavailable
 from foresum.model.messages import service
 from foresum.model.messages.control import GetBlob
 from foresum.model.messages.service import Ask, IsWaiting, RunRecount, UploadTable, reply_of
+from foresum.model.messages.transactions import Interrupt
 from foresum.model.sql.statements import read_statement
 from foresum.wire import Handlers
 
@@ -57,7 +58,12 @@ class Tickets:
     def __init__(self) -> None:
         self._open: dict[int, Callable[[], bool]] = {}
         self._numbers = count()
-        self.handlers: Handlers = {IsWaiting: lambda _, asked: self._is_waiting(asked.ticket)}
+        self.cancels: dict[bytes, Callable[[], None]] = {}
+        """By each Postgres connection's key, what tells it that its client no longer waits."""
+        self.handlers: Handlers = {
+            IsWaiting: lambda _, asked: self._is_waiting(asked.ticket),
+            Interrupt: lambda _, asked: self._interrupt(asked.key),
+        }
 
     @contextmanager
     def issue(self, is_waiting: Callable[[], bool]) -> Iterator[int]:
@@ -69,6 +75,11 @@ class Tickets:
         finally:
             del self._open[ticket]
 
+    def _interrupt(self, key: bytes) -> bool:
+        if cancel := self.cancels.get(key):
+            cancel()
+        return cancel is not None
+
     def _is_waiting(self, ticket: int) -> bool:
         return ticket in self._open and self._open[ticket]()
 
@@ -78,7 +89,7 @@ class Front:
         """Large messages take the `bulk` line, so that no submit queues behind one."""
         self._quick, self._bulk, self._disk = quick, bulk, BlobReader(blobs)
         self.ticket, self.versions = tickets.issue, Versions(self.blob)
-        self.handlers = tickets.handlers
+        self.handlers, self.cancels = tickets.handlers, tickets.cancels
         self.detour: Line | None = None
 
     async def ask(self, ask: Ask[R]) -> R:

@@ -35,7 +35,7 @@ class Definitions:
                 raise NotFound(f"there is no {change.kind} {change.name}")
             return change.verb == "create"
         self._access.require_table(caller, old, "read")
-        if change.verb == "create" and not change.replaces:
+        if change.verb == "create" and not (change.replaces or caller.has_dropped(old.name)):
             if change.is_lenient:
                 return False
             raise TableError(f"there is already a {old.kind} {old.name}. Write CREATE OR REPLACE")
@@ -58,6 +58,7 @@ class Definitions:
             if view is None:
                 return await attempt.commit(None, revision)
             counted = await self._admit(old, caller.user)
+            old = None if caller.has_dropped(change.name) else old
             blank = Entry(name=change.name, uploader=caller.user)
             guard = guard_after(old, blank, caller.user, bool(old and old.guard.private))
             version = old.version + 1 if old else 1

@@ -52,6 +52,10 @@ KEPT = 4096
 """Receipts and marks together. Only a client that names no revision depends on the number."""
 REMOVED_AT_ONCE = 50
 """Well inside what etcd takes in one commit."""
+WRITTEN_ELSEWHERE = (
+    "{} may have been written elsewhere since this statement was sent. "
+    "Send the transaction again if you still want it"
+)
 
 
 class Call(NamedTuple):
@@ -69,8 +73,6 @@ class Call(NamedTuple):
     series: str = ""
     """Calls that one connection sent ahead are carried out in turn, and do not fence each other."""
     caller: Caller | None = None
-    is_guess: bool = False
-    """Whether `since` is that of its connection's last reply, which another attempt renews."""
     heeds_refreshes: bool = True
     refusal: str = ""
     """Of a statement that may have other attempts: the key that says that one was refused."""
@@ -118,16 +120,15 @@ def require_turn(view: View, call: Call) -> None:
         assert failure is not None
         raise rebuild(failure.error, failure.message)
     written = f"{call.table} has been written since revision {call.since}"
-    if call.is_guess:
-        written = (
-            f"{call.table} may have been written elsewhere since this connection's last statement. "
-            "Send the transaction again if you still want it"
-        )
-    if call.since < _floor(view):
-        if call.is_guess:
-            raise Fenced(written)
-        raise Refused(f"the call is too old to tell whether it has changed {call.table} already")
+    written = WRITTEN_ELSEWHERE.format(call.table) if call.series else written
     mark = view.get(mark_key(call.table))
+    if call.since < _floor(view):
+        if not call.series:
+            raise Refused(
+                f"the call is too old to tell whether it has changed {call.table} already"
+            )
+        if mark is None and key_of(call.table) in view:  # a connection outlives many marks
+            raise Fenced(written)
     if mark and call.since < mark.revision and not call.series == mark.value.decode() != "":
         raise Fenced(written)
     if _heeds_refreshes(call) and call.since < revision_of(view, _refreshed_key(call.table)):

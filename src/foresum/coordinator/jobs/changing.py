@@ -3,6 +3,7 @@
 A statement takes effect in one commit with its job, so never without it and never twice. A view is
 stored, or a name dropped, in the commit that records the job, which then only says what was done.
 CREATE TABLE AS is the job of its query, and the table is stored with the exact snapshot.
+In a Postgres transaction it is stored by the commit: see `holding`.
 
 A statement takes its turn among the writes to its name as any call does: see `catalog.receipts`.
 """
@@ -90,10 +91,7 @@ class Changes:
 
     async def call(self, id: str, caller: Caller, change: Change, sql: str, sent: Sent) -> Call:
         key_of(change.name)
-        is_guess, since = sent.after is not None, sent.since
-        if sent.after is not None:
-            since = max(0, self._store.mirror.revision_at(sent.after))
-        call = Call(id, change.name, since, True, since is None, (), sent.series, caller, is_guess)
+        call = Call(id, change.name, sent.since, True, sent.since is None, (), sent.series, caller)
         if not sent.series:  # a Postgres statement has only one attempt
             digest = hashlib.sha256(encode((id, caller.user, sql))).hexdigest()
             call = call._replace(refusal=f"{receipts.RECEIPTS}refused-{digest[:32]}")
@@ -144,7 +142,8 @@ class Changes:
             if not self.is_needed(statement):
                 raise Fenced(f"{call.table} has been written meanwhile")
             intent = {receipts.intent_key(call.table, caller.user, call.id): call.series.encode()}
-            return receipts.together(Commit({}, intent), receipts.take_turn(records, call))
+            turn = receipts.take_turn(records, call, is_marked=caller.uncommitted is None)
+            return receipts.together(Commit({}, intent), turn)
 
         await self._store.settle(partial(_both, rule, beside))
 
@@ -162,20 +161,33 @@ class Changes:
                 raise QueryError(f"The view {change.name} would read itself.")
             return _unwritten(records, beneath)
 
-        record = of_statement(caller, change.tag, change.name, view.sql if view else "")
+        record = _of_drop(caller, change.kind, change.name)
+        record += of_statement(caller, change.tag, change.name, view.sql if view else "")
         call, rule = call._replace(beside=record), partial(_both, rule, beside)
         attempt = self._catalog.attempt(call, require_caller, rule)
         await self._catalog.definitions.apply(attempt, change, view, caller)
 
     async def keep(self, job: Job, manifest: Manifest, rule: Rule) -> None:
-        """Store the exact answer of a CREATE TABLE AS. What came from a private table stays so."""
+        """Publish the exact answer of a CREATE TABLE AS, and store it unless that must wait."""
         assert job.makes
-        (name, replaces, caller, _), answer = job.makes, manifest.answer
+        name, size = job.makes.name, sum(page.size for page in manifest.answer.pages)
         await self._store.mirror.sync()
         if self._was_kept_apart(job):
             return await self._store.settle(rule)
         if manifest.stale and not job.request.allow_stale:
             raise Stale.of(manifest.stale, "run the statement with allow_stale")
+        if size > (most := self._limits.lookup_mb) << 20:
+            raise Refused(f"{name} is larger than the {most} MB that limits.lookup_mb allows")
+        if job.makes.caller.uncommitted:
+            return await self._store.settle(rule)
+        return await self.store(job, manifest, rule, None, assume_waiting)
+
+    async def store(
+        self, job: Job, manifest: Manifest, rule: Rule, since: int | None, require_caller: Check
+    ) -> None:
+        """Make a job's exact answer its table. What came from a private table stays so."""
+        assert job.makes
+        name, replaces, caller, _ = job.makes
         private = bool(self._access.private_sources(job))
 
         def beside(records: Records) -> Commit:
@@ -185,18 +197,20 @@ class Changes:
                 raise Unavailable(f"a table that job {job.id} reads has been made private")
             return _unwritten(records, list(job.guards))
 
-        if sum(page.size for page in answer.pages) > (most := self._limits.lookup_mb) << 20:
-            raise Refused(f"{name} is larger than the {most} MB that limits.lookup_mb allows")
+        record = _of_drop(caller, "table", name) + of_made_table(job)
+        intent = self._records.get(receipts.intent_key(name, job.user, job.id))
+        series = intent.value.decode() if intent else ""
+        call = Call(job.id, name, since, beside=record, series=series)
+        attempt = self._catalog.attempt(call, require_caller, partial(_both, rule, beside))
+        rows, replaces = await self.rows_of(job, manifest), replaces or caller.has_dropped(name)
+        await self._catalog.put_lookup(attempt, name, rows, replaces, caller, private or None, job)
+
+    async def rows_of(self, job: Job, manifest: Manifest) -> pa.Table:
+        answer = manifest.answer
         pages = [table_from_bytes(await self._blobs.get(page.blob)) for page in answer.pages]
         cells = pa.concat_tables([answer.cells] * bool(len(answer.cells) or not pages) + pages)
-        record = of_made_table(job)
-        intent = self._records.get(receipts.intent_key(name, job.user, job.id))
-        call = Call(job.id, name, beside=record, series=intent.value.decode() if intent else "")
-        attempt = self._catalog.attempt(call, assume_waiting, partial(_both, rule, beside))
         rows = as_stored(manifest.values(cells))
-        rows = await self._catalog.columns.with_parts(rows, job.lookups.values())
-        await self._catalog.put_lookup(attempt, name, rows, replaces, caller, private or None, job)
-        return None
+        return await self._catalog.columns.with_parts(rows, job.lookups.values())
 
     def _require_intent(self, job: Job) -> None:
         assert job.makes
@@ -236,6 +250,11 @@ def _old_intent(records: Records, job: Job) -> Commit | None:
 
 async def assume_waiting() -> None:
     pass
+
+
+def _of_drop(caller: Caller, kind: str, name: str) -> tuple[tuple[str, bytes], ...]:
+    """The audit record of a DROP that is committed together with a CREATE."""
+    return of_statement(caller, f"DROP {kind}", name, "") if caller.has_dropped(name) else ()
 
 
 def _unwritten(records: Records, tables: list[str]) -> Commit:

@@ -17,6 +17,7 @@ from foresum.blobs import Blobs
 from foresum.coordinator.access import given_guard, is_given, seen_in
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.jobs.holding import Holding
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.model.catalog import information
@@ -35,8 +36,10 @@ JOBS, VIEWS = "system.jobs", "information_schema.views"
 
 
 class Resolver:
-    def __init__(self, catalog: Catalog, blobs: Blobs, planners: Planners, store: JobStore) -> None:
-        self._access, self._store = catalog.access, store
+    def __init__(
+        self, catalog: Catalog, blobs: Blobs, planners: Planners, store: JobStore, holding: Holding
+    ) -> None:
+        self._access, self._store, self._holding = catalog.access, store, holding
         self._catalog, self._blobs, self._planners = catalog, blobs, planners
         self.providers: dict[str, Provider] = {
             f"information_schema.{name}": partial(self._information, name)
@@ -92,6 +95,13 @@ class Resolver:
             raise type(error)(without_views(str(error), written, views)) from None
 
     async def _entry(self, caller: Caller, name: str) -> Entry:
+        if (held := caller.uncommitted) and held.has_effect:
+            if held.is_of(name):
+                return await self._holding.entry(caller, held)
+            if name.startswith(("information_schema.", "system.tables")):
+                raise QueryError(
+                    f"A query of {name} is not supported after a write. Commit it first"
+                )
         if provider := self.providers.get(name):
             jobs = dict(self._store.jobs) if name == JOBS else {}  # one may be deleted meanwhile
             rows = await provider(caller)

@@ -17,6 +17,7 @@ from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.admission import Admission
 from foresum.coordinator.jobs.changing import Changes, Check, assume_waiting, has_taken_effect
+from foresum.coordinator.jobs.holding import Holding
 from foresum.coordinator.jobs.manifests import Manifests, owner_for
 from foresum.coordinator.jobs.moving import Moves
 from foresum.coordinator.jobs.ownership import Ownership
@@ -62,8 +63,9 @@ class Jobs:
         self._limits, self._store, self._blobs = limits, store, blobs
         self._catalog, self._manifests, self._stories = catalog, manifests, stories
         reuse = Reuse(store, manifests, ownership)
-        self.resolver = Resolver(catalog, blobs, ownership.planners, store)
         ownership.changes = changes = Changes(limits, store, blobs, catalog)
+        self._holding = Holding(store, blobs, manifests, catalog, ownership.planners, changes)
+        self.resolver = Resolver(catalog, blobs, ownership.planners, store, self._holding)
         parts = catalog, ownership, reuse, admission, named, self.resolver, changes
         self._submits = Submits(limits, store, *parts)
         self._ownership = ownership
@@ -87,6 +89,10 @@ class Jobs:
         sent = sent or Sent()
         sent = sent._replace(since=own_revision(self._store.mirror.records, sent.since))
         return await self._submits.submit(id, caller, request, require_caller, sent)
+
+    async def commit(self, caller: Caller, since: int | None, require_caller: Check) -> None:
+        since = own_revision(self._store.mirror.records, since)
+        await self._holding.commit(caller, since, require_caller)
 
     async def describe(self, caller: Caller, request: Request, is_listed: bool = False) -> Outline:
         return await self._submits.describe(caller, request, is_listed)

@@ -255,10 +255,11 @@ class Submits:
         return await planners.least_busy().link.call(replace(ask, columns=columns), Translation)
 
     async def _types_in(self, caller: Caller, name: str) -> dict[str, str]:
-        entry = None if is_given(name) else self._catalog.access.table(caller, name)
+        may_differ = caller.uncommitted and caller.uncommitted.has_effect
+        entry = None if is_given(name) or may_differ else self._catalog.access.table(caller, name)
         if entry and (types := await self._catalog.columns.sql_types(caller, entry)):
             return types
-        table = quote(name) if entry else ".".join(map(quote, name.split(".", 1)))
+        table = ".".join(map(quote, name.split(".", 1))) if is_given(name) else quote(name)
         outline = await self.describe(caller, Request(f"FROM {table} LIMIT 0"))
         return sql_types(outline.cells.rename_columns(outline.names).schema)
 

@@ -11,6 +11,7 @@ from foresum.coordinator.access import Access
 from foresum.coordinator.catalog.columns import Columns, censored
 from foresum.coordinator.jobs.service import Jobs, Status
 from foresum.coordinator.reach import names_of
+from foresum.coordinator.service.cancels import Cancels
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.model.catalog.access import Caller
 from foresum.model.catalog.withholding import HIDDEN_VIEW, Withholding
@@ -20,6 +21,7 @@ from foresum.model.job import Job, Progress, Request
 from foresum.model.messages import service
 from foresum.model.messages.api import JobInfo
 from foresum.model.messages.control import Story
+from foresum.model.messages.transactions import CommitTable
 
 log = logging.getLogger(__name__)
 
@@ -28,7 +30,9 @@ class JobAnswers:
     def __init__(self, jobs: Jobs, access: Access, columns: Columns) -> None:
         self._jobs, self._access, self._columns = jobs, access, columns
         self.answers: Answers = {
+            **Cancels().answers,
             service.Submit: self._submit,
+            CommitTable: self._commit,
             service.DescribeQuery: lambda _, ask: jobs.describe(ask.caller, ask.request),
             service.Evaluate: lambda _, ask: jobs.evaluate(ask),
             service.Translate: lambda _, ask: jobs.translate(ask),
@@ -53,6 +57,9 @@ class JobAnswers:
         self._access.require_job(caller, status.job, "read")
         log.info("job submitted", extra={"job": id, "user": caller.user})
         return self._info(caller, status)
+
+    async def _commit(self, visit: Visit, ask: CommitTable) -> None:
+        await self._jobs.commit(ask.caller, ask.since, partial(visit.require_caller, ask.ticket))
 
     async def _list(self, _: Visit, ask: service.ListJobs) -> list[JobInfo]:
         words = ask.search.casefold().split()

@@ -36,6 +36,7 @@ from foresum.gateway.postgres.messages import (
     report,
     state_of,
 )
+from foresum.gateway.postgres.outcomes import Outcomes
 from foresum.gateway.postgres.portals import (
     Encoder,
     Portal,
@@ -54,7 +55,8 @@ from foresum.gateway.queries import STALL_SECONDS, WRITE_BYTES, QuerySession
 from foresum.model.catalog.audit import NoteRefusal
 from foresum.model.config import Limits
 from foresum.model.errors import Denied, Error, Unavailable
-from foresum.model.messages.service import GetRevision, label_of
+from foresum.model.messages.service import GetRevision
+from foresum.model.messages.transactions import HearCancels
 from foresum.model.sql.lexing import Token, statements
 from foresum.model.sql.statements import place_of_destination
 from foresum.system import Background
@@ -62,8 +64,6 @@ from foresum.system import Background
 MOST_STATEMENTS, MOST_TOKENS, MOST_PORTALS = 1024, 200_000, 32
 PIECE_ROWS, THREADED_ROWS, AHEAD = 1 << 16, 2000, 4
 CATCH_UP_SECONDS = 1.0
-UNCOUNTED = "CREATE TABLE AS"
-"""Postgres's tag for a table whose rows have not been counted."""
 log = logging.getLogger(__name__)
 
 
@@ -83,7 +83,9 @@ class Conversation:
         session = QuerySession(front, self._identify(), lambda: not writer.is_closing())
         self._note_expiry = partial(front.ask, NoteRefusal(session.caller, "an expired token"))
         self._transaction = Transaction(self._settings)
-        self._runner = StatementRunner(session, self._settings, label_of(self.key), chores)
+        self._front, self._chores = front, chores
+        self._outcomes = Outcomes(self._settings, self.key, chores)
+        self._runner = StatementRunner(session, self._settings, self._transaction, self._outcomes)
         self._statements: dict[str, Statement] = {}
         self._portals: dict[str, Portal] = {}
         self._undescribed: Portal | None = None
@@ -91,7 +93,7 @@ class Conversation:
         self._sent_after = reader.sent_after
         """The time of the last reply that can have come before the message in hand was sent."""
         self._owed_tag: str | None = None
-        """The last command's. It waits for the next message, as a commit counts a table's rows."""
+        """The last command's. It waits for the next message, which may be a commit that fails."""
         self._unsent: list[bytes | memoryview] = []
         self._steps: dict[bytes, Callable[[Fields], Awaitable[None]]] = {
             b"Q": self._simple_query,
@@ -103,20 +105,34 @@ class Conversation:
         }
 
     async def run(self) -> None:
+        self._front.cancels[self.key] = self._outcomes.cancel
+        self._chores.start(self._hear_cancels())
+        try:
+            await self._converse()
+        finally:
+            del self._front.cancels[self.key]
+
+    async def _hear_cancels(self) -> None:
+        with suppress(Error):
+            await self._front.ask(HearCancels())
+
+    async def _converse(self) -> None:
         self._unsent += message(b"R", bytes(4)), message(b"K", self.key)
         with suppress(Error, TimeoutError):  # or a write from just before could seem a later one
-            await asyncio.wait_for(self._catch_up(), CATCH_UP_SECONDS)
+            self._runner.dates.start = await asyncio.wait_for(self._catch_up(), CATCH_UP_SECONDS)
         await self._ready()
-        has_failed = False
+        has_failed, is_idle = False, True
         while True:
             letter, fields = await read_message(self._reader, self._most + 1024)
             self._sent_after = self._reader.sent_after
+            if is_idle:
+                self._outcomes.is_cancelled = False
             if letter == b"X":
                 return
             if letter not in (*self._steps, b"S", b"H"):
                 raise SqlError(VIOLATION, f"there is no message {letter!r}")
             has_failed = has_failed or not await self._step(letter, fields)
-            if letter in b"SQ":
+            if is_idle := letter in b"SQ":
                 has_failed = False
                 await self._ready()
             elif letter == b"H" or has_failed or len(self._unsent) > 64:
@@ -131,7 +147,9 @@ class Conversation:
             if letter in self._steps:
                 await self._steps[letter](fields)
             if letter in b"SQ":
-                self._pay_tag(None if self._transaction.is_block else await self._commit())
+                if not self._transaction.is_block:
+                    await self._commit()
+                self._pay_tag()
         except OSError:
             raise
         except Exception as error:
@@ -231,7 +249,7 @@ class Conversation:
         if is_query(tokens):
             await self._admit(tokens)
             examples = list(map(types.example_of, oids))
-            promised[:] = await self._runner.describe(tokens, examples, self._transaction.write)
+            promised[:] = await self._runner.describe(tokens, examples)
         elif isinstance(fetch := fetching_in(tokens), Fetch):
             promised[:] = self._cursor(fetch.cursor).headings or []
         known = await self._told(statement)
@@ -243,9 +261,7 @@ class Conversation:
             self._undescribed, tokens = None, portal.statement.tokens
             if is_query(tokens) and portal.headings is None:
                 await self._admit(tokens)
-                portal.headings = await self._runner.describe(
-                    tokens, portal.params, self._transaction.write
-                )
+                portal.headings = await self._runner.describe(tokens, portal.params)
             elif isinstance(fetch := fetching_in(tokens), Fetch):
                 portal.headings = self._cursor(fetch.cursor).headings
             self._tell(portal)
@@ -306,7 +322,7 @@ class Conversation:
             return await portal.result.require_access(True)
         if not is_query(tokens := portal.statement.tokens):
             raise SqlError(UNSUPPORTED, "only a query's rows can be copied or fetched")
-        result = await self._runner.query(tokens, portal.params, self._transaction.write)
+        result = await self._runner.query(tokens, portal.params)
         told = portal.headings or ([] if is_described else portal.statement.promised)
         if told and not are_as_told(result.headings, told, result.names_vary):
             raise SqlError("0A000", CHANGED)
@@ -343,42 +359,33 @@ class Conversation:
     def _warn(self, warnings: Sequence[str]) -> None:
         self._unsent += (report("WARNING", "01000", warning) for warning in warnings)
 
-    def _pay_tag(self, better: str | None = None) -> None:
+    def _pay_tag(self) -> None:
         if self._owed_tag:
-            tag = better if better and self._owed_tag == UNCOUNTED else self._owed_tag
-            self._unsent.append(message(b"C", tag))
+            self._unsent.append(message(b"C", self._owed_tag))
         self._owed_tag = None
 
     async def _carry_out(self, tokens: list[Token], params: list[Argument]) -> str:
         transaction = self._transaction
         if change := change_in(tokens):
             transaction.require_writable(change.tag)
-            write = await self._runner.write(change, tokens, params, transaction.write)
-            if transaction.is_block:
-                transaction.write = await self._runner.tried(write)
-            else:
-                transaction.write = write._replace(after=self._sent_after)
-            return UNCOUNTED if change.tag == "CREATE TABLE" else change.tag
+            tag, warnings = await self._runner.write(change, tokens, params)
+            self._warn(warnings)
+            return tag
         if place_of_destination(tokens):
             transaction.require_writable("COPY TO")
-            tag, warnings = await self._runner.unload(tokens, params, transaction.write)
+            tag, warnings = await self._runner.unload(tokens, params)
             self._warn(warnings)
             return tag
         if transaction.commits(tokens):
             await self._commit()
         return self._command(tokens)
 
-    async def _commit(self) -> str | None:
-        """Carry out the transaction's write, if it has one. Gives its tag."""
-        if (write := self._transaction.write) is None:
-            return None
+    async def _commit(self) -> None:
         try:
-            tag, warnings = await self._runner.commit(write, self._sent_after)
+            await self._runner.commit(self._sent_after)
         except Exception:
             self._transaction.abort()
             raise
-        self._warn(warnings)
-        return tag
 
     def _command(self, tokens: list[Token]) -> str:
         match [token.name for token in tokens]:
@@ -397,6 +404,7 @@ class Conversation:
         assert portal.result is not None
         count, coming = 0, deque[asyncio.Future[memoryview]]()
         while not most or count < most:
+            self._outcomes.require_wanted()
             if not portal.rest:
                 if (rest := await anext(portal.result.pieces, None)) is None:
                     break

@@ -1,7 +1,8 @@
 """Taking connections, and ending their jobs when they go.
 
-A cancel comes on a connection of its own, which any gateway of the coordinator may take. So a
-connection's key also names its jobs, and the front cancels those.
+A cancel comes on a connection of its own, which any gateway of the coordinator may take. The front
+passes it on to the others. A connection's key also names its jobs, so a cancel that comes to
+another coordinator still ends those.
 """
 
 import asyncio
@@ -18,6 +19,7 @@ from foresum.gateway.postgres.messages import Reader, report, state_of
 from foresum.model.config import Limits
 from foresum.model.errors import Error
 from foresum.model.messages.service import CancelByKey
+from foresum.model.messages.transactions import Interrupt
 from foresum.system import Background
 
 HANDSHAKE_SECONDS = 30.0
@@ -41,7 +43,7 @@ class Postgres:
                 async with asyncio.timeout(HANDSHAKE_SECONDS):
                     opening = await open_connection(reader, writer, self._tls, self._identities)
                 if isinstance(opening, bytes):
-                    await asyncio.shield(self.chores.start(self._cancel(opening)))
+                    await asyncio.shield(self.chores.start(self._interrupt(opening)))
                 else:
                     conversation = Conversation(
                         self.front, self.limits, self.chores, reader, writer, opening
@@ -57,6 +59,14 @@ class Postgres:
         """Its own token could no longer cancel its job."""
         writer.transport.abort()
         self.chores.start(self._cancel(key))
+
+    async def _interrupt(self, key: bytes) -> None:
+        if cancel := self.front.cancels.get(key):
+            return cancel()
+        with suppress(Error):
+            if await self.front.ask(Interrupt(key)):
+                return None
+        return await self._cancel(key)
 
     async def _cancel(self, key: bytes) -> None:
         with suppress(Error):

@@ -5,13 +5,11 @@ measure's bounds, whether or not that answer happened to be exact. They follow a
 columns, since tools such as Superset take those by their places.
 """
 
-import asyncio
-import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Container, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
-from typing import NamedTuple, TypeVar, cast
+from typing import NamedTuple, cast
 
 import pyarrow as pa
 from msgspec.structs import replace
@@ -27,29 +25,24 @@ from foresum.gateway.postgres import (
 )
 from foresum.gateway.postgres.fetching import Declare, fetching_in
 from foresum.gateway.postgres.messages import UNSUPPORTED, Heading, SqlError
+from foresum.gateway.postgres.outcomes import Outcomes, patiently
 from foresum.gateway.postgres.settings import SessionSettings, setting_named
+from foresum.gateway.postgres.transaction import Transaction
 from foresum.gateway.postgres.types import Argument
 from foresum.gateway.postgres.writes import Write
 from foresum.gateway.queries import QuerySession
-from foresum.model.errors import Denied, Error, JobStopped, NotFound, QueryError, Stale, Unavailable
+from foresum.model.catalog.access import Uncommitted
+from foresum.model.errors import Denied, Fenced, NotFound, QueryError, Stale, Unavailable
 from foresum.model.job import Request
-from foresum.model.messages.api import Outline
-from foresum.model.messages.service import Evaluate, GetTable, ListColumns, Sent, Translate
+from foresum.model.messages.service import Evaluate, GetRevision, GetTable, ListColumns, Translate
 from foresum.model.snapshot import Manifest, bound_names
 from foresum.model.sql.lexing import Token, spell, statements
 from foresum.model.sql.parameters import Parameter, portable
 from foresum.model.sql.statements import SHOW_TABLES, Change, place_of_destination, read_statement
-from foresum.system import Background
-
-T = TypeVar("T")
 
 QUERIES = {"select", "with", "from", "values", "(", "show"}
 ALWAYS_JOBS = {"table", "pivot", "unpivot", "describe", "desc", "summarize", "explain"}
 """These read a table even if they have no FROM."""
-PATIENCE = 10.0
-"""For a coordinator that has lost its quorum. A Postgres client does not try another by itself."""
-ASKED_TO_STOP = "canceling statement due to user request"
-TIMED_OUT = "canceling statement due to statement timeout"
 
 
 async def _no_job(_: bool) -> None:
@@ -90,18 +83,25 @@ def _query_in(change: list[Token]) -> list[Token]:
 
 class StatementRunner:
     def __init__(
-        self, session: QuerySession, settings: SessionSettings, label: str, chores: Background
+        self,
+        session: QuerySession,
+        settings: SessionSettings,
+        transaction: Transaction,
+        outcomes: Outcomes,
     ) -> None:
-        """The ids of its jobs begin with `label`."""
-        self._session, self._settings, self._chores = session, settings, chores
-        self._label = label
+        self._plain, self._settings = session, settings
+        self._transaction, self._outcomes = transaction, outcomes
+        self.dates = writes.Dates()
 
-    async def describe(
-        self, tokens: list[Token], arguments: list[Argument], held: Write | None
-    ) -> list[Heading]:
-        tokens, arguments = await self._after(held, tokens, arguments)
-        params = await self._settled(tokens, arguments)
-        return (await self._route(tokens, params, self._describe_meant)).headings
+    @property
+    def _session(self) -> QuerySession:
+        held = self._transaction.write
+        return self._plain.seeing(held.effect) if held else self._plain
+
+    async def describe(self, tokens: list[Token], arguments: list[Argument]) -> list[Heading]:
+        async with self._outcomes.stoppable():
+            params = await self._settled(tokens, arguments)
+            return (await self._route(tokens, params, self._describe_meant)).headings
 
     async def parameter_types(self, tokens: list[Token], oids: list[int]) -> list[int]:
         """With a type for each that is open."""
@@ -118,87 +118,98 @@ class StatementRunner:
 
         return await inferring.inferred(query, oids, compare)
 
-    async def query(
-        self, tokens: list[Token], arguments: list[Argument], held: Write | None
-    ) -> ResultSet:
-        async with self._within_timeout():
-            tokens, arguments = await self._after(held, tokens, arguments)
+    async def query(self, tokens: list[Token], arguments: list[Argument]) -> ResultSet:
+        async with self._outcomes.stoppable():
             params = await self._settled(tokens, arguments)
             return await self._route(tokens, params, self._run_job)
 
     async def write(
-        self, change: Change, tokens: list[Token], arguments: list[Argument], held: Write | None
-    ) -> Write:
-        """What a transaction is to commit, once it has this statement besides what it `held`."""
-        async with self._within_timeout():
-            if held:
-                writes.require_same_name(held, change)
-                if change.verb == "create":
-                    await self._after(held, _query_in(tokens), arguments)
-            params = await self._settled(_query_in(tokens), arguments)
-            written, tokens = tokens, await self._with_user(tokens, params, _query_in)
-            if tokens != written and change.tag == "CREATE VIEW":
-                raise SqlError(UNSUPPORTED, "a view cannot ask who its user is")
-            request, _ = await self._meant(self._request(tokens, params))
-            write = Write(
-                change, replace(request, stop_when_ready=False), _query_in(tokens), params
-            )
-            if held is None:
-                return write
-            held, table = await self.tried(held), None
-            with suppress(NotFound):
-                ask = GetTable(self._session.caller, change.name)
-                table = await _patiently(lambda: self._session.front.ask(ask))
-            return writes.together(held, write, has_grants=bool(table and table.grants))
+        self, change: Change, tokens: list[Token], arguments: list[Argument]
+    ) -> tuple[str, Sequence[str]]:
+        """Add to what the transaction is to commit. Gives the statement's tag and its warnings."""
+        async with self._renewing(change.name), self._outcomes.stoppable():
+            write = await self._write(change, tokens, arguments)
+            effect, tag, warnings = write.effect, change.tag, tuple[str, ...]()
+            session = self._plain.seeing(effect)
+            may_be_idle = change.verb == "create" and change.is_lenient and not effect.drops
+            if may_be_idle or tag != "CREATE TABLE":
+                await self._check(write.request, session)
+            if may_be_idle and not change.replaces and await self._exists(change.name):
+                return "CREATE TABLE AS" if tag == "CREATE TABLE" else tag, ()
+            if change.verb == "drop":
+                effect = replace(effect, drops=True)
+            elif change.kind == "view":
+                effect = replace(effect, view=read_statement(write.request.sql).query)
+                await self._check(Request(effect.view), self._plain.seeing(effect))
+            else:
+                made = await self._outcomes.answer(session, write.request, write.since)
+                effect = replace(effect, job=made.job)
+                tag, warnings = f"SELECT {made.num_rows}", made.stale
+        self._transaction.write = write._replace(effect=effect, answered=time.monotonic())
+        return tag, warnings
 
     async def unload(
-        self, tokens: list[Token], arguments: list[Argument], held: Write | None
+        self, tokens: list[Token], arguments: list[Argument]
     ) -> tuple[str, Sequence[str]]:
         """Write files at once, as Postgres does. Gives the statement's tag and its warnings."""
-        if held:
+        if held := self._transaction.write:
             raise writes.unseen(held)
-        async with self._within_timeout() as deadline:
+        async with self._outcomes.stoppable() as deadline:
             params = await self._settled(_query_in(tokens), arguments)
             tokens = await self._with_user(tokens, params, _query_in)
             request, _ = await self._meant(self._request(tokens, params))
-        manifest = await self._outcome(request, None, deadline)
+        manifest = await self._outcomes.unload(self._plain, request, deadline)
         return f"COPY {manifest.values(manifest.answer.cells)['rows'][0]}", manifest.stale
 
-    async def tried(self, write: Write) -> Write:
-        """Raises what can be foreseen of its commit. No write from now on may come before that."""
-        async with self._within_timeout():
-            await self._check(write.request)
-            if write.change.tag == "CREATE VIEW":
-                await self._check(Request(read_statement(write.request.sql).query))
-        return write._replace(after=min(write.after, time.monotonic()))
+    async def commit(self, sent_after: float) -> None:
+        """Unless it was sent after the reply to its write, both may have been held up together."""
+        if (write := self._transaction.write) is None:
+            return
+        self._outcomes.require_wanted()
+        name, since = write.change.name, write.since
+        if sent_after < write.answered:
+            since = min(since, self.dates.of(name))
+        effect = None if write.change.verb == "drop" else replace(write.effect, view="")
+        async with self._renewing(name):
+            await self._outcomes.commit(self._plain.seeing(effect), write, since)
 
-    async def commit(self, write: Write, sent_after: float) -> tuple[str, Sequence[str]]:
-        """Make or drop a view or a table. Gives its tag and its warnings."""
-        async with self._within_timeout() as deadline:
-            after, tag = min(write.after, sent_after), write.change.tag
-        manifest = await self._outcome(write.request, after, deadline)
-        return f"SELECT {manifest.num_rows}" if tag == "CREATE TABLE" else tag, manifest.stale
+    async def _write(self, change: Change, tokens: list[Token], arguments: list[Argument]) -> Write:
+        """Its effect is yet only the DROP that came before it, if one did."""
+        held = self._transaction.write
+        joined = writes.following(held, change) if held else change
+        params = await self._settled(_query_in(tokens), arguments)
+        written, tokens = tokens, await self._with_user(tokens, params, _query_in)
+        if tokens != written and change.tag == "CREATE VIEW":
+            raise SqlError(UNSUPPORTED, "a view cannot ask who its user is")
+        request, _ = await self._meant(self._request(tokens, params))
+        sql = request.sql if joined == change else joined.spelled("")
+        if held:
+            since = held.since
+        elif self._transaction.is_block:
+            since = await patiently(self._revision)
+        else:
+            since = self.dates.of(change.name)
+        effect = Uncommitted(change.name, bool(held and held.effect.drops))
+        return Write(joined, replace(request, sql=sql, stop_when_ready=False), effect, since)
 
-    async def _after(
-        self, held: Write | None, tokens: list[Token], arguments: list[Argument]
-    ) -> tuple[list[Token], list[Argument]]:
-        """A query that sees its transaction's write. It is refused if it needs to and cannot."""
-        if held is None:
-            return tokens, arguments
+    @asynccontextmanager
+    async def _renewing(self, name: str) -> AsyncIterator[None]:
+        """A write that is sent after this refusal comes after what caused it."""
+        try:
+            yield
+        except Fenced:
+            with suppress(Unavailable):
+                self.dates.renew(name, await self._revision())
+            raise
 
-        async def check(request: Request) -> ResultSet:
-            outline = await self._check(request)
-            writes.require_unread(held, outline.tables)
-            return _small(outline.cells)
+    async def _revision(self) -> int:
+        return await self._plain.front.ask(GetRevision(self._plain.caller))
 
-        name = held.change.name.lower()
-        is_named = any(token.name.lower() == name for token in tokens)
-        is_listing = catalog.reads_catalog(tokens) or spell(tokens).lower() == "show tables"
-        seeing = writes.seen_by(held, tokens, arguments) if is_named else (tokens, arguments)
-        if is_listing or seeing is None:
-            raise writes.unseen(held)
-        await self._route(seeing[0], await self._settled(*seeing), check)
-        return seeing
+    async def _exists(self, name: str) -> bool:
+        with suppress(NotFound):
+            await patiently(lambda: self._plain.front.ask(GetTable(self._plain.caller, name)))
+            return True
+        return False
 
     async def _settled(self, tokens: list[Token], arguments: list[Argument]) -> list[Parameter]:
         compile = partial(self._route, tokens, as_job=self._describe_job)
@@ -208,10 +219,10 @@ class StatementRunner:
         front, params = self._session.front, cast(list[Parameter], portable(params))
         if _is_evaluated(tokens):
             evaluate = replace(await self._evaluation(tokens, []), open_params=params)
-            return next(iter((await _patiently(lambda: front.ask(evaluate))).to_pylist()), {})
+            return next(iter((await patiently(lambda: front.ask(evaluate))).to_pylist()), {})
         sql = read_statement(self._request(await self._with_user(tokens, params), params).sql).query
         ask = Translate(self._session.caller, sql, params, is_for_types=True)
-        return (await _patiently(lambda: front.ask(ask))).compared
+        return (await patiently(lambda: front.ask(ask))).compared
 
     async def _meant(self, request: Request, may_refuse: bool = True) -> tuple[Request, list[str]]:
         """With Postgres's meaning, and the names of the columns that are to be called `numeric`."""
@@ -220,7 +231,7 @@ class StatementRunner:
             return request, []
         params = request.params if isinstance(request.params, list) else []
         ask = Translate(self._session.caller, query, cast(list[Parameter], portable(params)))
-        meant = await _patiently(lambda: self._session.front.ask(ask))
+        meant = await patiently(lambda: self._session.front.ask(ask))
         if meant.sql != query:
             request = replace(request, sql=statement.spelled(meant.sql))
         if meant.spent:
@@ -236,22 +247,14 @@ class StatementRunner:
         request, numerics = await self._meant(request, may_refuse=not request.params)
         return _with_numerics(await self._describe_job(request), numerics)
 
-    async def _check(self, request: Request) -> Outline:
+    async def _check(self, request: Request, session: QuerySession | None = None) -> None:
         """Raises what its submit would, and runs nothing."""
-        return await _patiently(lambda: self._session.describe(request, is_to_run=True))
+        await patiently(lambda: (session or self._session).describe(request, is_to_run=True))
 
     async def _describe_job(self, request: Request, is_probe: bool = False) -> ResultSet:
-        outline = await _patiently(lambda: self._session.describe(request, is_probe))
+        outline = await patiently(lambda: self._session.describe(request, is_probe))
         bounded = outline.measures if request.stop_when_ready else []
         return ResultSet(_headings(outline.names, outline.types, bounded), _whole(outline.cells))
-
-    @asynccontextmanager
-    async def _within_timeout(self) -> AsyncIterator[float | None]:
-        try:
-            async with asyncio.timeout(self._settings.timeout) as timeout:
-                yield timeout.when()
-        except TimeoutError:
-            raise SqlError("57014", TIMED_OUT) from None
 
     async def _route(
         self,
@@ -278,14 +281,14 @@ class StatementRunner:
         params: list[Parameter],
         query_in: Callable[[list[Token]], list[Token]] = list,
     ) -> list[Token]:
-        front, caller = self._session.front, self._session.caller
+        front, caller = self._plain.front, self._plain.caller
         if not users.places(tokens):
             return tokens
         try:
             with suppress(Denied, NotFound):  # the statement itself is to be refused, and recorded
                 await self._describe_job(self._request(query_in(tokens), params), is_probe=True)
         except QueryError:
-            tables = await _patiently(lambda: front.ask(ListColumns(caller)))
+            tables = await patiently(lambda: front.ask(ListColumns(caller)))
             return users.with_user(tokens, caller.user, tables)
         return tokens
 
@@ -298,37 +301,20 @@ class StatementRunner:
         front, caller, settings = self._session.front, self._session.caller, self._settings
         sql = catalog.respell(templates.respelled(untyped.respelled(tokens)), params, caller.user)
         needs_tables = catalog.reads_catalog(tokens) or "to_regclass" in sql
-        tables = await _patiently(lambda: front.ask(ListColumns(caller))) if needs_tables else []
+        if needs_tables and (held := self._transaction.write):
+            raise writes.unseen(held)
+        tables = await patiently(lambda: front.ask(ListColumns(caller))) if needs_tables else []
         relations = catalog.relations(sql, tables, settings, caller.user)
         return Evaluate(caller, sql, settings.get("timezone"), catalog.SETUP, relations)
 
     async def _evaluate(self, tokens: list[Token], params: list[Parameter]) -> ResultSet:
         ask = await self._evaluation(tokens, params)
-        rows = await _patiently(lambda: self._session.front.ask(ask))
+        rows = await patiently(lambda: self._session.front.ask(ask))
         return _with_numerics(_small(rows), [name.decode() for name in rows.schema.metadata or ()])
-
-    async def _outcome(
-        self, request: Request, after: float | None = None, deadline: float | None = None
-    ) -> Manifest:
-        """Its id cannot be guessed, or another user could take it first.
-
-        At the deadline it is cancelled. That may come too late, so the job says how it ended.
-        """
-        id, sent = self._label + secrets.token_hex(8), Sent(None, after, self._label)
-        try:
-            await _patiently(lambda: self._session.submit(id, request, sent))
-            with suppress(TimeoutError):
-                async with asyncio.timeout_at(deadline):
-                    return await _patiently(lambda: self._answer(id, request.stop_when_ready))
-            await _patiently(lambda: self._session.cancel(id))
-            return await _patiently(lambda: self._answer(id, request.stop_when_ready, TIMED_OUT))
-        except (asyncio.CancelledError, Unavailable):
-            self._chores.start(self._abandon(id))
-            raise
 
     async def _run_job(self, request: Request) -> ResultSet:
         request, numerics = await self._meant(request)
-        manifest = await self._outcome(request)
+        manifest = await self._outcomes.answer(self._session, request)
         if manifest.stale and not request.allow_stale:
             raise Stale.of(manifest.stale, "SET foresum.allow_stale = on")
         bounded = manifest.measures if request.stop_when_ready else []
@@ -337,38 +323,10 @@ class StatementRunner:
         require = self._session.keeping_access(manifest.job)
 
         async def require_access(is_due: bool) -> None:
-            await _patiently(lambda: require(is_due))
+            await patiently(lambda: require(is_due))
 
         headings = _headings(manifest.names, kinds, bounded)
         return _with_numerics(ResultSet(headings, pieces, manifest.stale, require_access), numerics)
-
-    async def _answer(self, id: str, is_ready_enough: bool, why: str = ASKED_TO_STOP) -> Manifest:
-        async for manifest, progress in self._session.follow(id):  # noqa: B007
-            if manifest and (manifest.exact or (is_ready_enough and manifest.is_enough)):
-                return manifest
-        if progress.state == "cancelled":
-            raise SqlError("57014", why)
-        how = f"job {id} {progress.state}: {progress.message}"
-        raise SqlError("57014", how) if progress.state == "stopped" else JobStopped(how)
-
-    async def _abandon(self, id: str) -> None:
-        """Nobody waits for it any more. A submit that has not been recorded never will be."""
-        with suppress(Error):
-            await QuerySession(self._session.front, self._session.caller, lambda: True).cancel(id)
-
-
-async def _patiently(call: Callable[[], Awaitable[T]]) -> T:
-    failing_since = None
-    while True:
-        began = asyncio.get_running_loop().time()
-        try:
-            return await call()
-        except Unavailable:
-            now = asyncio.get_running_loop().time()
-            failing_since = now if now - began > PATIENCE else failing_since or now
-            if now - failing_since > PATIENCE:
-                raise
-            await asyncio.sleep(0.25)
 
 
 def _headings(names: list[str], kinds: list[pa.DataType], bounded: list[int]) -> list[Heading]:

@@ -1,80 +1,67 @@
 """The one write that a transaction holds until it commits.
 
-A write is one job, and takes effect in one commit of the ledger. So a transaction is atomic if all
-its statements come to one write. A second name is refused, before anything has changed. Its own
-queries read what it creates as a CTE, and are refused if they would need to see it in another way.
-journal/bug-postgres-writes-outlived-their-transaction.md has the reasons.
+A write takes effect in one commit of the ledger. So a transaction is atomic if all its statements
+come to one write. A second name is refused, before anything has changed. Every ask names what is
+held, and the coordinator lets the transaction's own queries see it: see `jobs.holding`.
 """
 
-from collections.abc import Iterable
-from math import inf
 from typing import NamedTuple
 
-from msgspec.structs import replace
+from cachetools import LRUCache
 
 from foresum.gateway.postgres.messages import UNSUPPORTED, SqlError
-from foresum.gateway.postgres.types import Argument
+from foresum.model.catalog.access import Uncommitted
 from foresum.model.errors import NotFound
 from foresum.model.job import Request
-from foresum.model.sql.lexing import Token, spell, statements
-from foresum.model.sql.parameters import Parameter
-from foresum.model.sql.statements import Change, read_statement
+from foresum.model.sql.statements import Change
+
+MOST_DATES = 1024
 
 
 class Write(NamedTuple):
     change: Change
     request: Request
-    query: list[Token]
-    params: list[Parameter]
-    """These two are what a CREATE is made from, as the client wrote it."""
-    after: float = inf
-    """A time of `time.monotonic`. It fails if another connection has written its name since."""
+    effect: Uncommitted
+    since: int
+    """It fails if another connection has written its name after this revision."""
+    answered: float = 0.0
+    """The `time.monotonic` at which its last statement ended."""
 
 
-def require_same_name(held: Write, change: Change) -> None:
-    if (held.change.kind, held.change.name.lower()) != (change.kind, change.name.lower()):
-        raise _commit_first(held, "a transaction can write only one table or view")
+class Dates:
+    """For each name, a revision from before any write to it that this connection can still bring.
 
+    A pooler may hold a write back while it serves others, so just any reply does not date one.
+    Only the connection's start does, and a refusal of a write to that name.
+    """
 
-def require_unread(held: Write, names: Iterable[str]) -> None:
-    if held.change.name.lower() in map(str.lower, names):
-        raise unseen(held)
+    def __init__(self) -> None:
+        self.start = 0
+        self._renewed: LRUCache[str, int] = LRUCache(MOST_DATES)
+
+    def of(self, name: str) -> int:
+        return self._renewed.get(name.lower(), self.start)
+
+    def renew(self, name: str, revision: int) -> None:
+        self._renewed[name.lower()] = revision
 
 
 def unseen(held: Write) -> SqlError:
     return _commit_first(held, f"this query would not see what it does to {held.change.name}")
 
 
-def seen_by(
-    held: Write, tokens: list[Token], arguments: list[Argument]
-) -> tuple[list[Token], list[Argument]] | None:
-    """The query with what is being created as its first CTE. None if it cannot have one."""
-    if held.change.verb == "drop" or tokens[0].name not in ("select", "from", "with"):
-        return None
-    own = [
-        token._replace(text=f"${int(token.text[1:]) + len(arguments)}")
-        if token.kind == "parameter"
-        else token
-        for token in held.query
-    ]
-    rest = f", {spell(tokens[1:])}" if tokens[0].name == "with" else spell(tokens)
-    (whole,) = statements(f"WITH {held.change.quoted} AS ({spell(own)}) {rest}")
-    return whole, [*arguments, *held.params]
-
-
-def together(held: Write, then: Write, has_grants: bool) -> Write:
-    """One write with the effect of both, which are to the same name."""
-    match held.change.verb, (change := then.change).verb:
+def following(held: Write, change: Change) -> Change:
+    """The change as it is committed in place of the one that is held."""
+    if held.change.kind != change.kind or not held.effect.is_of(change.name):
+        raise _commit_first(held, "a transaction can write only one table or view")
+    match held.change.verb, change.verb:
         case "drop", "drop" if not change.is_lenient:
             raise NotFound(f"there is no {change.kind} {change.name}")
         case _, "drop":
-            change = change._replace(is_lenient=True)
-        case "drop", "create" if not has_grants:  # which a replacement may keep
-            change = change._replace(replaces=True, is_lenient=False)
-        case _:
-            raise _commit_first(held, f"this {change.tag} cannot be joined to it")
-    sql = change.spelled(read_statement(then.request.sql).query)
-    return then._replace(change=change, request=replace(then.request, sql=sql), after=held.after)
+            return change._replace(is_lenient=True)
+        case "drop", "create":
+            return change
+    raise _commit_first(held, f"this {change.tag} cannot be joined to it")
 
 
 def _commit_first(held: Write, why: str) -> SqlError:

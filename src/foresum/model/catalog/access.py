@@ -26,6 +26,25 @@ class Token(Struct, frozen=True):
     """These two are Unix times, and are known only to the ledger."""
 
 
+class Uncommitted(Struct, frozen=True):
+    """What an open transaction has done so far to the one name that it writes."""
+
+    name: str
+    drops: bool = False
+    """Whether it has dropped what is stored. Whatever it then creates has nothing of that."""
+    view: str = ""
+    """The query of the view that it has created."""
+    job: str = ""
+    """The job whose exact answer is the table that it has created."""
+
+    @property
+    def has_effect(self) -> bool:
+        return bool(self.drops or self.view or self.job)
+
+    def is_of(self, name: str) -> bool:
+        return name.lower() == self.name.lower()
+
+
 class Caller(Struct, frozen=True):
     user: str
     manages_cluster: bool
@@ -35,6 +54,11 @@ class Caller(Struct, frozen=True):
     """Whether it is the account behind every name of a cluster that has no tokens."""
     groups: frozenset[str] = frozenset()
     token: Token | None = None
+    uncommitted: Uncommitted | None = None
+    """Only this caller sees it. With it, a CREATE TABLE AS leaves its rows for a later commit."""
+
+    def has_dropped(self, name: str) -> bool:
+        return bool(self.uncommitted and self.uncommitted.drops and self.uncommitted.is_of(name))
 
 
 class Guard(Struct, frozen=True, omit_defaults=True):

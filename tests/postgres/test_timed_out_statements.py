@@ -10,17 +10,15 @@ from tests.postgres.test_queries import SLOW
 
 @pytest.mark.parametrize("sql", ["DROP TABLE timed", "CREATE OR REPLACE TABLE timed AS SELECT 2"])
 def test_a_statement_takes_effect_just_if_it_does_not_time_out(shared_cluster, sql):
-    with (
-        foresum.connect(shared_cluster.url, "tim") as db,
-        psycopg.connect(shared_cluster.postgres_url, user="tim", autocommit=True) as pg,
-    ):
+    with foresum.connect(shared_cluster.url, "tim") as db:
         for step in range(30):
             db.upload("timed", pa.table({"x": [1]}), replace=True)
-            pg.execute(f"SET statement_timeout = {round(1.2**step)}")
-            try:
-                is_done = bool(pg.execute(sql))
-            except psycopg.errors.QueryCanceled:
-                is_done = False
+            with psycopg.connect(shared_cluster.postgres_url, user="tim", autocommit=True) as pg:
+                pg.execute(f"SET statement_timeout = {round(1.2**step)}")
+                try:
+                    is_done = bool(pg.execute(sql))
+                except psycopg.errors.QueryCanceled:
+                    is_done = False
             is_there = "timed" in [table.name for table in db.tables()]
             is_kept = is_there and db.submit("FROM timed").result(120).column_names == ["x"]
             assert is_done != is_kept

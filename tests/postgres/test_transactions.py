@@ -122,28 +122,36 @@ def test_a_write_is_seen_once_it_commits(shared_cluster, pg):
     pg.execute("CREATE VIEW pg_over AS FROM pg_report")
     with psycopg.connect(shared_cluster.postgres_url) as other:
         other.execute("DROP TABLE pg_report")
-        with pytest.raises(errors.FeatureNotSupported, match="Commit"), other.transaction():
+        with pytest.raises(errors.UndefinedTable), other.transaction():
             other.execute("FROM pg_report")
         other.execute("CREATE TABLE pg_report AS SELECT %s AS x", [2])
         own = "WITH r AS (FROM public.pg_report) SELECT x + %s FROM r"
         assert other.execute(own, [10]).fetchall() == [(12,)]
-        for sql in ("DESCRIBE pg_report", "FROM pg_over", "FROM pg_class", "DROP VIEW pg_over"):
+        assert other.execute("FROM pg_over").fetchall() == [(2,)]
+        assert other.execute("DESCRIBE pg_report").fetchone()[0] == "x"
+        listings = "FROM pg_class", "SHOW TABLES", "FROM system.tables", "SELECT to_regclass('t')"
+        for sql in (*listings, "DROP VIEW pg_over"):
             with pytest.raises(errors.FeatureNotSupported, match="Commit"), other.transaction():
                 other.execute(sql)
         assert other.execute("SELECT count(*) > 0 FROM events").fetchall() == [(True,)]
         assert pg.execute("FROM pg_over").fetchall() == [(1,)]
     assert pg.execute("FROM pg_over").fetchall() == [(2,)]
-    pg.execute("DROP VIEW pg_over; COMMIT; DROP TABLE pg_report")
+    pg.execute("DROP VIEW pg_over; COMMIT; BEGIN; DROP TABLE pg_report")
+    pg.execute("COMMIT")
 
 
 def test_a_table_that_is_dropped_and_made_again_keeps_no_grant(shared_cluster):
     with foresum.connect(shared_cluster.url, "gus") as db:
         db.grant(table := db.upload("pg_granted", {"x": [1]}), "eve")
-        with (
-            psycopg.connect(shared_cluster.postgres_url, user="gus") as gus,
-            pytest.raises(errors.FeatureNotSupported, match="Commit it first"),
-        ):
-            gus.execute("DROP TABLE pg_granted; CREATE TABLE pg_granted AS SELECT 2")
+        (earlier := db.submit("FROM pg_granted")).result(120)
+        with psycopg.connect(shared_cluster.postgres_url, user="gus") as gus:
+            gus.execute("DROP TABLE pg_granted; CREATE TABLE pg_granted AS SELECT 2 AS x")
+        with foresum.connect(shared_cluster.url, "eve") as eve:
+            with pytest.raises(foresum.Denied):
+                eve.submit("FROM pg_granted")
+            db.grant(table, "eve")
+            assert eve.submit("FROM pg_granted").result(120)["x"].to_pylist() == [2]
+            assert earlier.id not in [job.id for job in eve.jobs("gus")]
         table.drop()
 
 

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from foresum.gateway.front import Front
 from foresum.model.arrow.export import to_json
-from foresum.model.catalog.access import Caller
+from foresum.model.catalog.access import Caller, Uncommitted
 from foresum.model.catalog.versions import pieces_of
 from foresum.model.codec import decode, table_from_bytes
 from foresum.model.job import Progress, Request

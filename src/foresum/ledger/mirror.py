@@ -7,7 +7,6 @@ The copy is always the ledger as it stood at some revision, and never steps back
 import asyncio
 import logging
 import time
-from collections import deque
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from math import inf
@@ -18,7 +17,6 @@ from foresum.ledger.riders import Rider, Riders
 from foresum.model.errors import Unavailable
 
 BOARDING_SECONDS = 0.05
-HISTORY = 1 << 16
 log = logging.getLogger(__name__)
 
 
@@ -30,7 +28,6 @@ class Mirror:
         """Each is told of every change, after `records` has it."""
         self.reached = float("-inf")
         """When one of this coordinator's own reads or commits was last seen to succeed."""
-        self._history: deque[tuple[float, int]] = deque(maxlen=HISTORY)
         self._ledger, self.batcher = ledger, Batcher(ledger)
         self.riders = Riders()
         self._synced = float("-inf")
@@ -54,10 +51,6 @@ class Mirror:
         while self.revision < revision:
             await self._moved.wait()
         self.reached = time.monotonic()
-
-    def revision_at(self, moment: float) -> int:
-        """That the copy had at a time of `time.monotonic`, or -1 if that is no longer known."""
-        return next((revision for at, revision in reversed(self._history) if at <= moment), -1)
 
     async def commit(self, change: Change) -> bool:
         """False if an expectation fails. Otherwise it returns once the copy shows the change."""
@@ -138,7 +131,6 @@ class Mirror:
             else:
                 self.records[key] = record
         self.revision = revision
-        self._history.append((time.monotonic(), revision))
         for listener in self.listeners:
             listener(changes)
         self._moved.set()

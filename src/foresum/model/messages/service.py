@@ -76,8 +76,6 @@ class Sent(NamedTuple):
 
     since: int | None = None
     """The revision that its client read before sending it."""
-    after: float | None = None
-    """In place of that, a time of this machine's monotonic clock at which it was not yet sent."""
     series: str = ""
     """The same for all the statements of one Postgres connection."""
 

@@ -1,0 +1,110 @@
+"""A transaction commits the rows that it read, and until then only it can read them."""
+
+import psycopg
+import pytest
+from psycopg import errors
+
+import foresum
+
+
+@pytest.fixture
+def hal(shared_cluster):
+    with foresum.connect(shared_cluster.url, "hal") as db:
+        yield db
+        for table in db.tables():
+            if table.name.startswith("held"):
+                db.table(table.name).drop()
+
+
+@pytest.fixture
+def pg(shared_cluster, hal):
+    with psycopg.connect(shared_cluster.postgres_url, user="hal") as connection:
+        yield connection
+
+
+def test_a_commit_stores_what_was_read_whatever_has_changed_since(pg, hal):
+    hal.upload("held_source", {"x": [1, 2, 3]})
+    made = "CREATE TABLE held AS SELECT x, hour(TIMESTAMPTZ 'epoch') h, now() t FROM held_source"
+    assert pg.execute(made).statusmessage == "SELECT 3"
+    read = pg.execute("FROM held").fetchall()
+    hal.upload("held_source", {"x": [9]}, replace=True)
+    pg.execute("SET TIME ZONE 'Asia/Tokyo'")
+    assert pg.execute("FROM held").fetchall() == read
+    assert "held" not in [table.name for table in hal.tables()]
+    pg.commit()
+    assert pg.execute("FROM held").fetchall() == read
+
+
+@pytest.mark.parametrize("kind", ["TABLE", "VIEW"])
+def test_a_name_that_exists_is_found_at_the_statement(pg, kind):
+    pg.execute(f"CREATE {kind} IF NOT EXISTS held AS SELECT 7 AS x")
+    assert pg.execute("SELECT x // 2 FROM held").fetchall() == [(3,)]
+    pg.commit()
+    pg.execute(f"CREATE {kind} IF NOT EXISTS held AS SELECT 8 AS x")
+    assert pg.execute("FROM held").fetchall() == [(7,)]
+    pg.commit()
+    pg.autocommit = True
+    with pytest.raises(psycopg.Error, match="already"):
+        pg.execute(f"CREATE {kind} held AS SELECT 9; FROM held; ROLLBACK")
+
+
+@pytest.mark.parametrize("kind", ["TABLE", "VIEW"])
+def test_nobody_else_reads_a_query_of_what_is_uncommitted(shared_cluster, pg, hal, kind):
+    before = {job.id for job in hal.jobs("hal")}
+    pg.execute(f"CREATE {kind} held AS SELECT 4711 AS pay")
+    assert pg.execute("FROM held").fetchall() == [(4711,)]
+    pg.commit()
+    assert len(own := {job.id for job in hal.jobs("hal")} - before) == 2
+    with foresum.connect(shared_cluster.url, "eve") as eve:
+        assert own.isdisjoint(job.id for job in eve.jobs("hal"))
+
+
+def test_a_commit_fails_after_another_write_but_not_after_one_that_is_rolled_back(
+    shared_cluster, pg, hal
+):
+    pg.execute("CREATE TABLE held AS SELECT 1 AS x")
+    with psycopg.connect(shared_cluster.postgres_url, user="hal") as other:
+        other.execute("CREATE TABLE held AS SELECT 2 AS x")
+        other.rollback()
+    pg.commit()
+    pg.execute("CREATE OR REPLACE TABLE held AS SELECT x + 1 AS x FROM held")
+    hal.upload("held", {"x": [5]}, replace=True)
+    with pytest.raises(errors.SerializationFailure):
+        pg.commit()
+    assert pg.execute("FROM held").fetchall() == [(5,)]
+
+
+def test_a_commit_fails_once_its_job_is_deleted(pg, hal):
+    pg.execute("CREATE TABLE held AS SELECT 1 AS x")
+    hal.job(hal.jobs("hal")[0].id).delete()
+    with pytest.raises(errors.SerializationFailure, match="deleted"):
+        pg.commit()
+    assert "held" not in [table.name for table in hal.tables()]
+
+
+@pytest.mark.parametrize(
+    "sql", ["DROP TABLE held", "BEGIN; CREATE OR REPLACE TABLE held AS SELECT 3; COMMIT"]
+)
+def test_a_reply_to_another_client_of_a_pooler_dates_no_write(pg, hal, sql):
+    pg.autocommit = True
+    hal.upload("held", {"x": [2]})
+    pg.execute("FROM held")
+    with pytest.raises(errors.SerializationFailure):
+        pg.execute(sql)
+    assert pg.execute("FROM held").fetchall() == [(2,)]
+    pg.execute(sql)
+
+
+def test_a_cancel_needs_no_job_to_reach_its_statement(pg, hal):
+    """The pipeline's commit has yet to be sent, and its job has ended."""
+    pg.autocommit = True
+    with pg.pipeline() as pipeline:
+        pg.execute("CREATE TABLE held AS SELECT 1 AS x")
+        pg.execute("SELECT 1").fetchall()
+        pg.cancel()
+        with pytest.raises(errors.QueryCanceled):
+            pg.execute("SELECT 2").fetchall()
+        pipeline.sync()
+    assert "held" not in [table.name for table in hal.tables()]
+    pg.cancel()
+    assert pg.execute("SELECT 1").fetchall() == [(1,)]

@@ -284,6 +284,7 @@ class Catalog:
                     raise _taken(old)
                 return await attempt.commit(old, revision)
             is_private = (not caller.is_everyone) if private is None else private
+            old = None if caller.has_dropped(name) else old
             guard = guard_after(old, entry, caller.user, is_private)
             new = changed(entry, version=old.version + 1 if old else 1, guard=guard)
             beside = await self.refresher.histories.after_end(old) if old else {}

@@ -108,7 +108,8 @@ class Unloads:
         running = self._store.running.get(job.id)
         if running is None or running.progress.epoch != epoch:
             raise Fenced(f"job {job.id} is not running in epoch {epoch}")
-        if (record := self._records.get(STAGINGS + job.unloads.token)) is None:
+        record = self._records.get(STAGINGS + job.unloads.token)
+        if record is None or decode(record.value, Staging).job != job.id:
             raise TableError("a COPY does not go on after a restore. Submit it again")
         if manifest.stale and not job.request.allow_stale:
             raise Stale.of(manifest.stale, "run the statement with allow_stale")
@@ -145,7 +146,8 @@ class Unloads:
         status = self._store.jobs.get(staging.job)
         if status and status.job.unloads == staging.destination:
             return status.progress.state != "running"
-        return time.time() - staging.opened > SUBMIT_SECONDS
+        is_deleted = not staging.job or rules.DELETED + staging.job in self._records
+        return is_deleted or time.time() - staging.opened > SUBMIT_SECONDS
 
     async def _forget(self, key: str) -> None:
         await self._store.settle(lambda records: Change({}, {}, (key,)) if key in records else None)

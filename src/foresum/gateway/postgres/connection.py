@@ -132,7 +132,8 @@ class Conversation:
             if letter not in (*self._steps, b"S", b"H"):
                 raise SqlError(VIOLATION, f"there is no message {letter!r}")
             has_failed = has_failed or not await self._step(letter, fields)
-            if is_idle := letter in b"SQ":
+            is_idle = letter in b"SQ" or (is_idle and letter == b"H")
+            if letter in b"SQ":
                 has_failed = False
                 await self._ready()
             elif letter == b"H" or has_failed or len(self._unsent) > 64:

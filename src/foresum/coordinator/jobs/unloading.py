@@ -21,6 +21,7 @@ from foresum.blobs import Blobs
 from foresum.blobs.versions import Versions
 from foresum.coordinator.access import Access
 from foresum.coordinator.catalog.entries import TABLES
+from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.workers import Workers
 from foresum.ledger import Change

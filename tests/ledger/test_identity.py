@@ -165,7 +165,13 @@ async def test_the_old_host_of_a_member_that_has_moved_does_not_evict_it(tmp_pat
             old.start()
             with pytest.raises(Error, match=f"c2 is now the coordinator .* {member.etcd_peer}"):
                 await asyncio.wait_for(old._life, 60)
+            barrier = await insist(lambda: first.ledger.get("cluster/barrier/c2"))
             old._life = None
+            old.start()
+            with pytest.raises(Error, match="c2 is now the coordinator"):
+                await asyncio.wait_for(old._life, 60)
+            old._life = None
+            assert await insist(lambda: first.ledger.get("cluster/barrier/c2")) == barrier
             await kill(first)
             await insist(lambda: new.ledger.commit({}, {"of/new": b""}))
         finally:

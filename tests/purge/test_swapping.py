@@ -211,7 +211,7 @@ def test_a_purge_keeps_no_name_of_an_absent_workers_folder(cluster, swapped, is_
             eventually(lambda: is_over(db, swapped.name))
     eventually(lambda: is_over(db, swapped.name))
     assert files_with(secret, cluster.nodes[0].folder) == []
-    assert swapped.emails() == ["own"]  # the purge could not tell its good file from an erased one
+    assert swapped.emails() == ["kept"] * (not is_forgotten) + ["own"]  # a forgotten one is barred
     assert swapped.db.table(swapped.name).refresh(accept_erased=True).info.rows == 2
 
 

@@ -42,6 +42,9 @@ def purge(address: Address, name: str, status: bool, yes: bool) -> None:
         names = ", ".join(info.made_tables)
         say(f"Not clean: these tables were made from its old rows: {names}.")
         say("Drop each or make it again, and purge it too.")
+    if info.unseen_files:
+        say(f"Not clean: the originals of these files are missing: {', '.join(info.unseen_files)}.")
+        say("Put each back, corrected, or give it up with `tables refresh`.")
     if info.is_clean:
         say("Every node's disk is clean.")
     say("Earlier backups, and the nodes' logs, are yours to delete.")

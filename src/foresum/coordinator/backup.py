@@ -7,20 +7,24 @@ begins by removing what the first has loaded.
 
 import asyncio
 import hashlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
+import numpy as np
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs
 from foresum.coordinator.audit.archive import SEALED, Segment, unsealed
 from foresum.coordinator.audit.records import OPEN
-from foresum.coordinator.catalog.receipts import FLOOR, INTENTS, MARKS, mark_key
+from foresum.coordinator.catalog.entries import OWNER
+from foresum.coordinator.catalog.receipts import FLOOR, MARKS, mark_key
 from foresum.coordinator.catalog.service import ROSTER
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.changing import record_old_intents
 from foresum.coordinator.jobs.doomed import purge_of
 from foresum.coordinator.jobs.store import JobStore
+from foresum.coordinator.jobs.unloading import STAGINGS, Staging
+from foresum.coordinator.prefixes import KEPT, MERGED
 from foresum.coordinator.restoring import (
     CLOSED,
     LEDGER_ID,
@@ -30,12 +34,10 @@ from foresum.coordinator.restoring import (
     why_closed,
 )
 from foresum.coordinator.retention import Retention, blobs_named
-from foresum.coordinator.tokens import TOKENS
-from foresum.coordinator.workers import NAMES
 from foresum.ledger import Change, View, revision_of
 from foresum.model.catalog.audit import AuditRecord
-from foresum.model.catalog.entry import FENCE, GRANTS, TABLES, TOMBSTONES, Entry
-from foresum.model.catalog.purge import PURGES, UNMOUNTED, Purge
+from foresum.model.catalog.entry import FENCE, TABLES, Entry
+from foresum.model.catalog.purge import HISTORIES, PURGE_CLEARED, PURGES, History, Purge
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Refused, Unavailable
 from foresum.model.job import Job, Progress
@@ -47,12 +49,10 @@ from foresum.model.messages.backup import (
     LoadBlob,
     LoadRecords,
 )
+from foresum.tables import ON_WORKERS
+from foresum.tables.erased import DIGEST, Digests
 from foresum.wire import Handlers
 
-KEPT = (TOMBSTONES, GRANTS, TABLES, INTENTS, rules.JOB, rules.SNAPSHOT, rules.PROGRESS)
-"""These are the backup's alone."""
-MERGED = (OPEN, SEALED, TOKENS, PURGES, UNMOUNTED, ROSTER, NAMES, rules.DELETED)
-"""A cluster keeps its own beside the backup's."""
 ABANDONED = "cluster/restoring"
 """An earlier release served with it for ever, if a restore was given up."""
 PURGE_SECONDS, POLL_SECONDS = 30.0, 0.1
@@ -111,8 +111,12 @@ def slimmed(key: str, value: bytes) -> bytes:
 
 
 class Backups:
-    def __init__(self, store: JobStore, blobs: Blobs, retention: Retention) -> None:
+    def __init__(
+        self, store: JobStore, blobs: Blobs, retention: Retention, members: Iterable[str] = ()
+    ) -> None:
+        """`members` are the coordinators."""
         self._store, self._retention = store, retention
+        self._blobs, self._members = blobs, frozenset(members)
         self._view = store.mirror.records
         self.handlers: Handlers = {
             Dump: lambda _, __: self._dump(),
@@ -190,7 +194,12 @@ class Backups:
     async def _load(self, order: LoadRecords) -> None:
         await self._store.mirror.sync()
         rebased = partial(_rebased, attempt=order.attempt, revision=self._store.mirror.revision)
-        records = {key: rebased(key, value) for key, value in order.records.items()}
+        records = {k: rebased(k, v, members=self._members) for k, v in order.records.items()}
+        histories = {
+            key: encode(await self._joined(self._view[key].value, records[key]))
+            for key in records.keys() & self._view.keys()
+            if key.startswith(HISTORIES)
+        }
 
         def rule(view: View) -> Change | None:
             closure = _own(view, order.attempt)
@@ -203,16 +212,41 @@ class Backups:
             if ROSTER in records and ROSTER in view:
                 rosters = records[ROSTER], view[ROSTER].value
                 put[ROSTER] = encode({name for each in rosters for name in decode(each, set[str])})
-            return _advance(view, replace(closure, batches=order.number + 1), put)
+            return _advance(view, replace(closure, batches=order.number + 1), put | histories)
 
         await self._store.settle(rule)
+
+    async def _joined(self, *stored: bytes) -> History:
+        """What either has erased stays so, unless that one has accepted it since."""
+
+        async def load(blob: str | None) -> Digests:
+            return np.frombuffer(await self._blobs.get(blob) if blob else b"", DIGEST)
+
+        async def store(digests: Digests) -> str | None:
+            return await self._blobs.put(digests.tobytes(), OWNER) if len(digests) else None
+
+        own, loaded = both = [decode(each, History) for each in stored]
+        erased = [await load(each.erased) for each in both]
+        gone = [np.union1d(np.frombuffer(h.recent, DIGEST), await load(h.departed)) for h in both]
+        barred = np.concat([np.setdiff1d(*pair) for pair in zip(erased, gone, strict=True)])
+        return replace(
+            loaded.with_notes(own.places),
+            sources=sorted({*own.sources, *loaded.sources}),
+            recent=b"",
+            departed=await store(np.setdiff1d(np.concat(gone), barred)),
+            erased=await store(np.union1d(*erased)),
+            twins=loaded.twins or own.twins,
+        )
 
     async def _end(self, attempt: str) -> None:
         def rule(view: View) -> Change | None:
             if RESTORED in view and view[RESTORED].value == attempt.encode():
                 return None
             _own(view, attempt)
-            return Change({CLOSED: view[CLOSED].revision}, {RESTORED: attempt.encode()}, (CLOSED,))
+            put = {RESTORED: attempt.encode()}
+            if any(purge_of(view, key).coordinators for key in view if key.startswith(PURGES)):
+                put[PURGE_CLEARED] = b""  # each coordinator does its part again
+            return Change({CLOSED: view[CLOSED].revision}, put, (CLOSED,))
 
         await self._store.mirror.sync()
         await record_old_intents(self._store)
@@ -237,17 +271,23 @@ def _advance(view: View, closure: Closure, put: dict[str, bytes]) -> Change:
 
 
 def _resumed(own: Purge, loaded: Purge) -> Purge:
-    """The cluster's own record of a purge, with what the backup's has yet to do to its jobs.
+    """The backup's record of a purge, with all that the cluster's own has yet to do or keep out.
 
-    It may have been left by an earlier attempt, whose lineages are not this one's.
+    The cluster has no tables or jobs, so only the backup's lineages and made tables mean anything.
     """
-    if own.began != loaded.began or not loaded.unlisted:
-        return own
-    own = replace(own, workers=own.workers | loaded.unlisted, successor=loaded.successor)
-    return replace(own, unlisted=loaded.unlisted, unseen=loaded.unseen)
+    bars = sorted([*own.barred.items(), *loaded.barred.items()])
+    return replace(
+        loaded,
+        coordinators=own.coordinators | loaded.coordinators,
+        workers=own.workers | loaded.workers,
+        barred=dict(bars),
+        source=ON_WORKERS if own.barred and own.source != loaded.source else loaded.source,
+    )
 
 
-def _rebased(key: str, value: bytes, attempt: str, revision: int) -> bytes:
+def _rebased(
+    key: str, value: bytes, attempt: str, revision: int, members: frozenset[str] = frozenset()
+) -> bytes:
     """A record as the new cluster must have it.
 
     Within a lineage, a chunk's id stands for one file. A table that goes back to an earlier version
@@ -266,8 +306,10 @@ def _rebased(key: str, value: bytes, attempt: str, revision: int) -> bytes:
             job = replace(job, makes=job.makes._replace(since=revision))
         others = {name: replace(pin, lineage=anew(pin.lineage)) for name, pin in job.others.items()}
         return encode(replace(job, lineage=anew(job.lineage), others=others))
-    if key.startswith(PURGES):  # only workers keep their disks
+    if key.startswith(PURGES):
         purge = decode(value, Purge)
         purge = replace(purge, lineage=anew(purge.lineage), successor=anew(purge.successor))
-        return encode(replace(purge, coordinators=frozenset()))
+        return encode(replace(purge, coordinators=purge.coordinators and members, waits={}))
+    if key.startswith(STAGINGS):  # no job goes on with it, so its folder is removed
+        return encode(replace(decode(value, Staging), job="", opened=0.0))
     return value

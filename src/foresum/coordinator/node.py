@@ -114,7 +114,7 @@ class Coordinator:
         self.workers = Workers()
         self._cells = CellMap(self.workers, config, self.member)
         self._names = Names(self.store, self.workers)
-        self._backups = Backups(self.store, self.blobs, self.retention)
+        self._backups = Backups(self.store, self.blobs, self.retention, members)
         self._spreading = Spreading(self.blobs, self.workers)
         self.catalog = Catalog(
             self.ledger, self.mirror, self.blobs, self.workers, config, list(members).index(name)
@@ -162,7 +162,7 @@ class Coordinator:
         self._pack_repair = PackRepair(*repairing)
         self._shard_repair = ShardRepair(*repairing, self._pinned_synopses)
         self._tokens, self._recorder = Tokens(self.mirror), Recorder(self.mirror)
-        self._archive = Archive(config.audit, self.mirror, self.blobs)
+        self._archive = beginning.archive = Archive(config.audit, self.mirror, self.blobs)
         self._door = Door(name, self.store, self.catalog, self._tokens, self._recorder)
         self._gateways = Gateways(config, self.member, folder / "blobs")
 

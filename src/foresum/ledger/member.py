@@ -65,7 +65,7 @@ class EtcdMember:
         self._data, self._founded, self._joining, self._private, self._cluster = (
             folder / name for name in ("data", "founded", "joining", "private", "cluster")
         )
-        self._proposed = folder / "proposed"
+        self._proposed, self._moved = folder / "proposed", folder / "moved"
         self._tls = tls.node_context(config.certificates, server=False)
         others = [member for member in config.coordinators if member != me]
         self._supervisors = {m.name: Channel(m.address, self._tls) for m in others}
@@ -133,6 +133,9 @@ class EtcdMember:
 
     async def _live_once(self) -> None:
         """Start etcd if that is safe, and return when it has stopped."""
+        left, _, address = _read(self._moved).partition(" ")
+        if left == self._me.etcd_peer:  # its barriers would keep its successor in every purge
+            raise self._has_moved(address)
         everyone = await self._ask_everyone()
         absent = self._supervisors.keys() - everyone.keys()
         if not absent and not any(member.founded for member in everyone.values()):
@@ -274,10 +277,8 @@ class EtcdMember:
             address = member["peerURLs"][0].partition("://")[2]
             has_moved = member.get("name") == self._me.name and address != self._me.etcd_peer
             if has_moved and self._standing.founded:
-                raise Error(
-                    f"{self._me.name} is now the coordinator whose etcd is at {address}. "
-                    "To move it here, start it on an empty folder"
-                )
+                _write(self._moved, f"{self._me.etcd_peer} {address}")
+                raise self._has_moved(address)
         self._standing = replace(self._standing, log=None, damaged=False)
         _mark(self._joining)
         self._enter(id)
@@ -296,6 +297,12 @@ class EtcdMember:
             for m in added["members"]
         }
         await self._run_etcd(cluster, lambda: self._earn_vote(added["member"]["ID"]))
+
+    def _has_moved(self, address: str) -> Error:
+        return Error(
+            f"{self._me.name} is now the coordinator whose etcd is at {address}. "
+            "To move it here, start it on an empty folder"
+        )
 
     async def _earn_vote(self, id: str) -> None:
         deadline = time.monotonic() + QUORUM_PATIENCE

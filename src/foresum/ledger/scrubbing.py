@@ -19,6 +19,8 @@ from foresum.model.errors import Unavailable
 
 MARK = "cluster/scrubbed"
 PADDING_BYTES, PADDING_SECONDS = 256 << 10, 0.02
+UNFINISHED = "tmp*", "*.snap.db", "db.tmp*"
+"""Copies of the database that etcd was receiving or defragmenting when it was killed."""
 ENTRIES_AT_ONCE = 16
 POLL_SECONDS = 0.1
 
@@ -28,6 +30,7 @@ async def scrub(ledger: EtcdLedger, data: Path) -> None:
     wal, snap = data / "member/wal", data / "member/snap"
     if not (tainted := set(wal.glob("*.wal"))):
         raise Unavailable("etcd has no log yet")
+    unfinished = [path for name in UNFINISHED for path in snap.glob(name)]
     revision = await ledger.commit({}, {MARK: b""})  # only one's own compaction can be waited for
     await ledger.request(
         "kv/compaction", {"revision": str(revision), "physical": True}, is_slow=True
@@ -40,6 +43,8 @@ async def scrub(ledger: EtcdLedger, data: Path) -> None:
         await asyncio.gather(*(ledger.pad(0) for _ in range(ENTRIES_AT_ONCE)))
     for copy in wal.glob("*.broken"):  # of a file that etcd mended after a power cut
         copy.unlink()
+    for copy in unfinished:  # etcd has a later snapshot by now
+        copy.unlink(missing_ok=True)
     for path in sorted(tainted):
         while path.exists() and _is_locked(path):
             await asyncio.sleep(POLL_SECONDS)

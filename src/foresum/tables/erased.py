@@ -7,6 +7,9 @@ files that have left the table and are nowhere to be found. A `Screen` then keep
 A worker that was forgotten may also return with files that the table never had. A *bar* keeps out
 those that are older than the purge which could not look at them. Its key is the worker's name.
 0.3.0 also barred single folders, by a name and a digest of the folder's path, and those bars hold.
+
+A large file's fingerprint leaves out its middle, so a corrected file may be the *twin* of the one
+that was erased. A purge hashes all its bytes, and only a file with those passes for it afterwards.
 """
 
 from collections.abc import Collection, Iterable, Mapping
@@ -18,11 +21,12 @@ from pathlib import Path
 
 import numpy as np
 import numpy.typing as npt
+import pyarrow as pa
 from msgspec import Struct
 from msgspec.structs import replace
 
 from foresum.model.errors import ChunkError
-from foresum.model.table import Table
+from foresum.model.table import Chunk, Column, Shape, Table
 from foresum.tables.inspection import Findings
 from foresum.tables.sources.mounts import folder_of, with_parents
 from foresum.tables.stores import s3, storage
@@ -51,7 +55,20 @@ def take_digests(order: TakeDigests, folder: Path) -> list[int]:
 def digests_of(path: str, fingerprint: str) -> list[int]:
     values = sorted(name for name in path.split("/")[:-1] if "=" in name)
     texts = {fingerprint, "/".join([fingerprint, *values])}
-    return [int.from_bytes(blake2b(text.encode(), digest_size=8).digest()) for text in texts]
+    return list(map(digest, texts))
+
+
+def digest(text: str) -> int:
+    return int.from_bytes(blake2b(text.encode(), digest_size=8).digest())
+
+
+def farewell(chunk: Chunk, with_its_table: bool) -> int:
+    """Tells how a large file left. If it only went with its table, this very file has no twin."""
+    return digest(f"{chunk.fingerprint} {chunk.stamps if with_its_table else 'left'}")
+
+
+def large_in(table: Table) -> list[Chunk]:
+    return [chunk for chunk in table.chunks if not storage.is_conclusive(chunk.path, chunk.size)]
 
 
 def digests_in(table: Table, ids: Iterable[int] | None = None) -> Digests:
@@ -71,6 +88,29 @@ def without(findings: Findings, holder: str, denied: Collection[tuple[str, str]]
     return replace(findings, groups=groups)
 
 
+def without_deleted_values(table: Table) -> Table:
+    """A footer's least and greatest values may be those of rows that a lake has deleted."""
+    shapes, summaries = np.array([chunk.shape for chunk in table.chunks]), table.summaries
+    for number, shape in enumerate(table.layout.shapes):
+        if shape.has_deletes:
+            summaries = without_ranges(summaries, table.layout.columns, shape, shapes == number)
+    return replace(table, summaries=summaries)
+
+
+def without_ranges(
+    summaries: pa.Table, columns: Iterable[Column], shape: Shape, rows: npt.NDArray[np.bool_]
+) -> pa.Table:
+    """In these rows, but for the values that a file's log or folder gives to all its rows."""
+    given = set(map(str.lower, shape.partitions))
+    own = [n for n, column in enumerate(columns) if column.name.lower() not in given]
+    ends = {f"{end}{n}" for n in own for end in ("min", "max")}
+    kept = pa.array(np.arange(len(rows)), mask=rows)  # a null that is taken has nothing beneath it
+    arrays = [
+        summaries[n].take(kept) if n in ends else summaries[n] for n in summaries.column_names
+    ]
+    return pa.table(arrays, schema=summaries.schema)
+
+
 def folder_bar(holder: str, scope: str) -> str:
     """The key of a bar on a folder or, if the scope ends in a slash, on all that is under it."""
     return f"{holder}\0{blake2b(scope.encode(errors='surrogatepass'), digest_size=8).hexdigest()}"
@@ -87,6 +127,9 @@ class Screen:
     """Each with the Unix time of its purge."""
     table: Table | None = None
     """The version before, whose own files may be anywhere."""
+    twins: Digests = field(default_factory=NONE.copy)
+    """In pairs: the digest of a fingerprint, and that of a hash of the bytes that it may have."""
+    is_purged: bool = False
 
     def denials(self, findings: Iterable[tuple[str, Findings]]) -> dict[tuple[str, str], str]:
         """Given what holders have found, says why some files must not count, by holder and path.

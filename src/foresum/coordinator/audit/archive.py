@@ -13,13 +13,14 @@ import io
 import logging
 import secrets
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Set
 from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
+from async_lru import alru_cache
 from msgspec import Struct, convert
 from msgspec.structs import asdict, replace
 
@@ -36,6 +37,7 @@ from foresum.model.errors import NotFound, Unavailable
 
 SEALED = "audit/sealed/"
 TICK, DAY = 2.0, 86_400.0
+MADE, UPLOADED = "create_table", "upload_table"
 OPEN_BYTES = 4 << 20
 OPEN_SECONDS = 3600.0
 TEXTS = pa.list_(pa.string())
@@ -61,6 +63,7 @@ class Archive:
         self._open: dict[str, tuple[bytes, float]] = {}
         """Each with when it was first seen here, oldest first."""
         self._sealed: dict[str, Segment] = {}
+        self._writes = alru_cache(1 << 14)(self._load_writes)
         mirror.listeners.append(self._follow)
 
     def ends(self) -> dict[str, float]:
@@ -126,6 +129,24 @@ class Archive:
         times = micros.cast(pa.timestamp("us", "UTC"))
         return found.set_column(SCHEMA.get_field_index("time"), "time", times)
 
+    async def made_by_queries(self, tables: Set[str]) -> set[str]:
+        """Those of these, in lower case, whose rows were last written by a query."""
+        values = [value for value, _ in self._open.values()]
+        segments = sorted(self._sealed.values(), key=lambda segment: -segment.last)
+        writes = await asyncio.to_thread(lambda: _writes_in(_rows(_decoded(values))))
+        for segment in segments:
+            writes = [write for write in writes if write[1] in tables]
+            if tables <= {table for at, table, _ in writes if at > segment.last}:
+                break
+            with suppress(NotFound):
+                writes += await self._writes(segment.blob)
+        last = {table: action for _, table, action in sorted(writes)}
+        return {table for table in tables if last.get(table) == MADE}
+
+    async def _load_writes(self, blob: str) -> list[tuple[float, str, str]]:
+        data = await self._blobs.get(blob)
+        return await asyncio.to_thread(lambda: _writes_in(_read(data)))
+
     async def _with(
         self, found: pa.Table, key: str, segment: Segment, wanted: AuditFilter
     ) -> pa.Table:
@@ -168,6 +189,12 @@ def unsealed(data: bytes | memoryview) -> list[AuditRecord]:
 
 def _read(data: bytes | memoryview) -> pa.Table:
     return pq.ParquetFile(pa.BufferReader(data)).read(use_threads=False).cast(SCHEMA)
+
+
+def _writes_in(rows: pa.Table) -> list[tuple[float, str, str]]:
+    """The time, table and action of each."""
+    rows = rows.filter(pc.field("action").isin([MADE, UPLOADED]) & (pc.field("outcome") == "ok"))
+    return [(r["time"], t.lower(), r["action"]) for r in rows.to_pylist() for t in r["tables"]]
 
 
 def _decoded(values: Iterable[bytes]) -> Iterable[AuditRecord]:

@@ -4,7 +4,8 @@ The record is written only in a commit that changes the name's entry, so that gu
 """
 
 import asyncio
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from itertools import takewhile
 from pathlib import PurePosixPath
@@ -13,15 +14,26 @@ import numpy as np
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
-from foresum.model.catalog.entry import Entry, Places
+from foresum.model.catalog.entry import FENCE, Entry, Places
 from foresum.model.catalog.purge import History, Purge, history_key, purge_key
-from foresum.model.codec import decode, encode
-from foresum.model.errors import NotFound
+from foresum.model.codec import ChunkSet, decode, encode
+from foresum.model.errors import NotFound, Unavailable
 from foresum.model.table import Table
 from foresum.tables import ON_WORKERS
-from foresum.tables.erased import DIGEST, NONE, Digests, Screen, digests_in
+from foresum.tables.erased import (
+    DIGEST,
+    NONE,
+    Digests,
+    Screen,
+    digests_in,
+    digests_of,
+    farewell,
+    large_in,
+)
 from foresum.tables.sources.listing import WILDCARD
 
+Held = dict[frozenset[str], Digests]
+"""Files, by the workers that have their originals."""
 RECENT_BYTES = 4096
 """Of digests that lie in the ledger itself, so that a deletion seldom rewrites a blob."""
 
@@ -43,7 +55,8 @@ class Histories:
             return Screen()
         history = await self.read(name)
         bars = purge.barred if may_share_files(purge.source, source) else {}
-        return Screen(await self.load(history.erased), await self.departed(history), bars, table)
+        erased, twins = await self.load(history.erased), await self.load(history.twins)
+        return Screen(erased, await self.departed(history), bars, table, twins, is_purged=True)
 
     async def after_refresh(self, name: str, before: Table, after: Table) -> dict[str, bytes]:
         """The record to write with the new version, if that has lost any file."""
@@ -58,7 +71,11 @@ class Histories:
         history = await self.read(old.name)
         history = replace(history, sources=sorted({*history.sources, old.source}))
         with suppress(NotFound):
-            history = await self._added(history, await self._entries.load(old.table, Table))
+            history = await self._added(
+                history, table := await self._entries.load(old.table, Table)
+            )
+            held = await asyncio.to_thread(_by_holders, table) if table.is_local else {}
+            history = replace(history, held=await self.store_held(held) or history.held)
             if old.places:
                 history = history.with_notes(await self._entries.load(old.places, Places))
         return {history_key(old.name): encode(history)}
@@ -72,12 +89,49 @@ class Histories:
     async def store(self, digests: Digests) -> str | None:
         return await self._entries.put(digests.tobytes()) if len(digests) else None
 
-    async def _added(self, old: History, table: Table, ids: Iterable[int] | None = None) -> History:
-        digests = await asyncio.to_thread(digests_in, table, ids)
+    async def held(self, history: History) -> Held:
+        data = await self._entries.blobs.get(history.held) if history.held else encode([])
+        groups = decode(data, list[tuple[frozenset[str], bytes]])
+        return {holders: np.frombuffer(digests, DIGEST) for holders, digests in groups}
+
+    async def store_held(self, held: Held) -> str | None:
+        groups = sorted(
+            (sorted(holders), own.tobytes()) for holders, own in held.items() if len(own)
+        )
+        return await self._entries.put(encode(groups)) if groups else None
+
+    async def amend(self, name: str, change: Callable[[History], Awaitable[History]]) -> None:
+        """With no write to the entry, so a refresh may undo it. That must be safe."""
+        ledger, key = self._entries.ledger, history_key(name)
+        fence, record = await ledger.get(FENCE), await ledger.get(key)
+        if record and (new := await change(old := decode(record.value, History))) != old:
+            for blob in new.blobs - old.blobs:
+                await self._entries.write_out(blob)
+            expect = {key: record.revision, FENCE: fence.revision if fence else 0}
+            if not await ledger.commit(expect, {key: encode(new)}):
+                raise Unavailable(f"the list of the erased files of {name} has changed meanwhile")
+
+    async def _added(self, old: History, table: Table, ids: ChunkSet | None = None) -> History:
+        def digests() -> Digests:
+            large = (chunk for chunk in large_in(table) if ids is None or chunk.id in ids)
+            farewells = np.array([farewell(chunk, ids is None) for chunk in large], DIGEST)
+            return np.concatenate([digests_in(table, ids), farewells])
+
+        return await self.with_departed(old, await asyncio.to_thread(digests))
+
+    async def with_departed(self, old: History, digests: Digests) -> History:
         new = replace(old, recent=old.recent + digests.tobytes())
         if len(new.recent) <= RECENT_BYTES:
             return new
         return replace(new, recent=b"", departed=await self.store(await self.departed(new)))
+
+
+def _by_holders(table: Table) -> Held:
+    groups = defaultdict[frozenset[str], list[int]](list)
+    for chunk in table.chunks:
+        holders = frozenset(holder for holder, *_ in chunk.copies)
+        groups[holders] += digests_of(chunk.path, chunk.fingerprint)
+    return {holders: np.array(digests, DIGEST) for holders, digests in groups.items()}
 
 
 def may_share_files(*sources: str) -> bool:

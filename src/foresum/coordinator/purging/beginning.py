@@ -6,12 +6,14 @@ import time
 from collections.abc import Awaitable, Callable, Iterable, Set
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from itertools import chain
 
 from msgspec.structs import replace
 
 from foresum.coordinator import reach
 from foresum.coordinator.access import Access
+from foresum.coordinator.audit.archive import Archive
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.receipts import mark_key
@@ -38,9 +40,12 @@ from foresum.model.errors import NotFound, TableError
 from foresum.model.job import Job
 from foresum.model.sql.lexing import statements
 from foresum.model.synopses.synopsis import Synopsis
-from foresum.model.table import Table
+from foresum.model.table import Chunk, Table
 from foresum.synopses.census import census
-from foresum.tables import ambiguity
+from foresum.tables import SHARED, ambiguity
+from foresum.tables.erased import without_deleted_values
+
+MOST_NAMED, JUST_REMOVED = 100, "(files that have just left the table)"
 
 
 @dataclass
@@ -51,6 +56,7 @@ class Beginning:
     coordinators: frozenset[str]
     enrol: Callable[[], Awaitable[set[str]]]
     """Gives every worker that has been seen and not forgotten, once the ledger lists them."""
+    archive: Archive | None = None
 
     async def begin(self, attempt: Attempt, name: str, user: str) -> None:
         """The table may have been dropped, in which case only what it left behind goes."""
@@ -67,12 +73,30 @@ class Beginning:
             if not (old or jobs or mark_key(name) in view or purge_key(name) in view):
                 raise NotFound(f"there is no table {name}, and no trace of one")
             new, purge, left = await self._prepare(name, user, old, jobs)
+            await self.note_made(purge)
             await attempt.commit(new, revision, beside=_records(purge) | left)
 
         await attempt.run(step)
 
-    async def catch_up(self, purge: Purge, has_returned: bool, forgotten: Set[str]) -> Set[str]:
-        """Gives the holders that are now known to have changed nothing while they were absent.
+    async def note_made(self, purge: Purge) -> None:
+        rule = partial(made.note, began=purge.began, unknown=await self._of_unknown_origin())
+        while rule(self.store.mirror.records):
+            await self.store.settle(rule)
+
+    async def unseen_files(self, purge: Purge) -> tuple[str, ...]:
+        """Those of absent workers are not named, as the workers are."""
+        if purge.unlisted or not purge.unseen:
+            return ()
+        entry, paths = (await self.entries.read(purge.table))[0], list[str]()
+        if entry and entry.lineage == purge.successor:
+            table = await self.refresher.table(entry)
+            paths = [chunk.path for chunk in table.chunks if chunk.id in purge.unseen]
+        return tuple(paths[:MOST_NAMED]) or (JUST_REMOVED,)
+
+    async def catch_up(
+        self, purge: Purge, has_returned: bool, forgotten: Set[str]
+    ) -> tuple[Set[str], ChunkSet]:
+        """Gives the holders that have now been listed, and the chunks that are still unseen.
 
         If the table has lost any of their files, all that has been built since is purged too. If it
         has been dropped or replaced, their files cannot be compared, so the jobs that pin it go.
@@ -86,12 +110,13 @@ class Beginning:
             table, places = await self._taken(old)
             if purge.unseen <= table.everything:
                 emptyhanded = forgotten - table.holders
-                return purge.unlisted - (_absent(old, table, places) - emptyhanded)
+                listed = purge.unlisted - (_absent(old, table, places) - emptyhanded)
+                return listed, purge.unseen & _without_originals(table, places)
             new, again, left = await self._prepare(name, purge.user, old, await self.jobs_on(name))
         elif purge.unseen:
             new, again, left = None, await self._of_successor(purge, forgotten), {}
         else:
-            return purge.unlisted
+            return purge.unlisted, purge.unseen
         view = self.store.mirror.records
         if purge_of(view, key).revision == purge.revision:
             again = replace(again, removed=purge.removed)
@@ -100,7 +125,7 @@ class Beginning:
                 await self.entries.ledger.commit(*change)
             else:
                 await self.entries.write(new, revision, *change)
-        return set()
+        return set(), purge.unseen
 
     async def jobs_on(self, *tables: str) -> list[Job]:
         """With those that may be, as the version that would name their table is lost for good."""
@@ -133,7 +158,8 @@ class Beginning:
             table, places = await self._taken(old)
             history = history.with_notes(places)
         purge = erasing.with_bars(purge, last, source, forgotten, history.places)
-        purge = replace(purge, made=made.at_first(view, purge, jobs, last))
+        unknown = await self._of_unknown_origin()
+        purge = replace(purge, made=made.at_first(view, purge, jobs, last, unknown))
         history = await erasing.after_purge(histories, looker, history, table)
         left = {history_key(name): encode(history)}
         if old and old.source:
@@ -143,10 +169,14 @@ class Beginning:
             old = replace(old, lookup=await self.entries.put(data))
         return old, purge, left
 
+    async def _of_unknown_origin(self) -> set[str]:
+        untraced = made.untraced(self.store.mirror.records)
+        return await self.archive.made_by_queries(untraced) if self.archive and untraced else set()
+
     async def _of_successor(self, purge: Purge, forgotten: Set[str]) -> Purge:
         nodes = self.coordinators, frozenset(await self.enrol())
         again = Purge(purge.table, purge.user, purge.began, Removed(), *nodes, purge.successor)
-        again = replace(again, made=purge.made)
+        again = replace(again, made=purge.made, noted=purge.noted)
         return replace(again, is_of_lineage=True, barred=purge.bars(forgotten), source=purge.source)
 
     async def _taken(self, old: Entry) -> tuple[Table, Places]:
@@ -162,6 +192,7 @@ class Beginning:
         table, places = await self._taken(old)
         absent = _absent(old, table, places)
         unseen = ChunkSet(c.id for c in table.chunks if not absent.isdisjoint(c.holders))
+        unseen, table = unseen | _without_originals(table, places), without_deleted_values(table)
         if places.unmounted or places.forgotten:  # which are now bars
             places = replace(places, unmounted={}, forgotten=[])
             old = replace(old, places=await self.entries.store(places))
@@ -209,6 +240,16 @@ def _names_in(job: Job) -> Iterable[str]:
 def _absent(entry: Entry, table: Table, places: Places) -> frozenset[str]:
     """The holders that its last refresh could not list."""
     return frozenset(expected(entry.source, table, places).difference(places.listed))
+
+
+def _without_originals(table: Table, places: Places) -> ChunkSet:
+    """The chunks that are lost, or live on as replicas. Their files may have been corrected."""
+
+    def is_in_sight(chunk: Chunk, holder: str) -> bool:
+        return holder in listed and chunk.path not in places.lost.get(holder, ())
+
+    listed = {SHARED, *places.listed}
+    return ChunkSet(c.id for c in table.chunks if not any(is_in_sight(c, h) for h, *_ in c.copies))
 
 
 def _records(purge: Purge) -> dict[str, bytes]:

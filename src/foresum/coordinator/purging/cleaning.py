@@ -21,13 +21,15 @@ from foresum.coordinator.catalog.service import ROSTER
 from foresum.coordinator.catalog.sources.surveying import in_brief
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.doomed import QUOTING, is_earlier, purge_of
+from foresum.coordinator.jobs.unloading import STAGINGS, Staging
 from foresum.coordinator.planners.supervisor import Planners
-from foresum.coordinator.purging import clearing
+from foresum.coordinator.purging import clearing, erasing
 from foresum.coordinator.purging.beginning import Beginning
 from foresum.coordinator.purging.inspecting import Inspector, Tell
 from foresum.coordinator.purging.unlearning import Unlearning
 from foresum.coordinator.restoring import CLOSED, LEDGER_ID
 from foresum.ledger import BARRIERS, revision_of
+from foresum.model.catalog.entry import FENCE, key_of
 from foresum.model.catalog.purge import PURGE_CLEARED, PURGES, Purge
 from foresum.model.codec import decode
 from foresum.model.errors import Error, TableError
@@ -61,6 +63,8 @@ class Cleaner:
         self._store.mirror.listeners.append(self._follow)
         self._waits: dict[object, tuple[float, str]] = {}
         """By step, since when it has been held up, and by what."""
+        self._compared: dict[str, list[int]] = {}
+        """By purge, the `_state` in which its unseen files were last looked for."""
         self._cleaned = ""
         with suppress(OSError, ValueError):
             self._cleaned = (self.folder / MARK).read_text()
@@ -98,6 +102,7 @@ class Cleaner:
             for rule in partial(clearing.delete_jobs, ids=ids), *blanks:
                 while rule(self._view, key):
                     await self._store.settle(partial(rule, key=key))
+            await self.beginning.note_made(purge)
             await self._store.settle(
                 partial(clearing.mark_cleared, key=key, revision=purge.revision)
             )
@@ -107,14 +112,23 @@ class Cleaner:
         why = None
         for key, purge in self._cleared().items():
             has_returned = not purge.unlisted.isdisjoint(self.inspector.workers.live)
-            if has_returned or purge.unlisted & self._forgotten(purge):
+            lacks_files = purge.unseen and not purge.unlisted and self._has_changed(key, purge)
+            if has_returned or lacks_files or purge.unlisted & self._forgotten(purge):
                 why = await _trying(partial(self._catch_up, key, purge, has_returned)) or why
         return why
 
     async def _catch_up(self, key: str, purge: Purge, has_returned: bool) -> None:
-        if holders := await self.beginning.catch_up(purge, has_returned, self._forgotten(purge)):
-            rule = partial(clearing.mark_listed, key=key, revision=purge.revision, holders=holders)
-            await self._store.settle(rule)
+        state = self._state(key, purge)
+        holders, unseen = await self.beginning.catch_up(purge, has_returned, self._forgotten(purge))
+        rule = partial(clearing.mark_listed, holders=holders, unseen=unseen)
+        await self._store.settle(partial(rule, key=key, revision=purge.revision))
+        self._compared[key] = state
+
+    def _has_changed(self, key: str, purge: Purge) -> bool:
+        return self._compared.get(key) != self._state(key, purge)
+
+    def _state(self, key: str, purge: Purge) -> list[int]:
+        return [revision_of(self._view, each) for each in (key, key_of(purge.table), FENCE)]
 
     async def _clean_workers(self, tell: Tell) -> str | None:
         purges, live = self._cleared(), self.inspector.workers.live.keys()
@@ -125,6 +139,10 @@ class Cleaner:
                 await self._strike_off({key: purge}, set(), forgotten)
         names = {name for purge in purges.values() for name in purge.workers & live}
         clean = await self.inspector.await_clean(names, tell) if names else set()
+        refresher = self.beginning.refresher
+        for purge in purges.values():
+            if back := clean & purge.workers:
+                await erasing.spare(refresher.histories, refresher.looker, purge.table, back)
         await self._strike_off(purges, set(), clean)
         silent = names.intersection(live) - clean
         return f"{in_brief(silent)} does not answer, or cannot read its folder" if silent else None
@@ -143,6 +161,7 @@ class Cleaner:
             await self.scrub(cleared)
             tell(f"{self.name} has a query whose temporary files are older than the purge")
             await self._outlast_spills()
+            await self._outlast_stagings(cleared, tell)
             workers = list(self.inspector.workers.live)
             await self.inspector.await_clean(workers, tell)  # of its own builds
             await self.sweep()  # of copies that were on their way
@@ -163,6 +182,17 @@ class Cleaner:
         while left := left & await asyncio.to_thread(files_under, *folders):
             await self.planners.clear_scratch()
             await asyncio.sleep(TICK)
+
+    async def _outlast_stagings(self, cleared: int, tell: Tell) -> None:
+        """The hidden folders of earlier COPYs, but for those of jobs that still run."""
+        keys = [key for key in self._view if key.startswith(STAGINGS)]
+        for key in keys:
+            while (record := self._view.get(key)) and record.revision < cleared:
+                if (staging := decode(record.value, Staging)).job in self._store.running:
+                    break
+                tell("the hidden folder of a COPY that has ended is yet to be removed")
+                log.debug("a purge waits for %s", staging.destination.staging)
+                await asyncio.sleep(TICK)
 
     async def _tell_waits(self, _: Tell) -> None:
         due = time.monotonic() - LONG_SECONDS

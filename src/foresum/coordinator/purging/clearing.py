@@ -102,10 +102,12 @@ def bar(view: View, key: str, revision: int, forgotten: Set[str]) -> Change | No
     return _changed(view, key, revision, replace(old, barred=old.bars(forgotten)))
 
 
-def mark_listed(view: View, key: str, revision: int, holders: Set[str]) -> Change | None:
+def mark_listed(
+    view: View, key: str, revision: int, holders: Set[str], unseen: ChunkSet
+) -> Change | None:
     old = purge_of(view, key)
     unlisted = old.unlisted - holders
-    new = replace(old, unlisted=unlisted, unseen=old.unseen if unlisted else ChunkSet())
+    new = replace(old, unlisted=unlisted, unseen=old.unseen if unlisted else old.unseen & unseen)
     return _changed(view, key, revision, new)
 
 
@@ -127,8 +129,11 @@ def _blank(receipt: Receipt, table: str) -> Receipt:
     if entry and key_of(entry.name) == key_of(table):
         entry = replace(entry, warnings=(), drift=(0, ""), view=None, made_from=())
         entry = replace(entry, problem=None, delay=None, refresh_problem=None)
+        entry = replace(entry, large_keys={}, others_keys={})
     elif entry and entry.view:
         entry = replace(entry, view=replace(entry.view, columns={}))
+    elif entry:
+        entry = replace(entry, others_keys={})
     return replace(receipt, entry=entry, failure=failure and replace(failure, message=PURGED))
 
 

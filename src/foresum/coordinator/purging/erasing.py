@@ -1,7 +1,8 @@
 """Which files a purge records as erased, and which workers it bars. See `tables.erased`.
 
 A file is erased if a table of that name has had it since the last purge, and it is now neither in
-the table nor to be found at the source of a dropped or replaced one.
+the table nor to be found at the source of a dropped or replaced one. If only absent workers had it,
+it is looked for again when they return.
 """
 
 import asyncio
@@ -14,12 +15,23 @@ from msgspec.structs import replace
 from foresum.coordinator.catalog.history import Histories
 from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
 from foresum.coordinator.catalog.sources.looking import Looker, copy_of
+from foresum.coordinator.catalog.sources.screening import hash_whole
 from foresum.model.catalog.entry import Places
 from foresum.model.catalog.purge import History, Purge
-from foresum.model.errors import Unavailable
+from foresum.model.errors import ChunkError, TableError, Unavailable
 from foresum.model.table import Table
-from foresum.tables import ON_WORKERS
-from foresum.tables.erased import DIGEST, NONE, Digests, TakeDigests, digests_in, folder_bar
+from foresum.tables import ON_WORKERS, SHARED
+from foresum.tables.erased import (
+    DIGEST,
+    NONE,
+    Digests,
+    TakeDigests,
+    digest,
+    digests_in,
+    farewell,
+    folder_bar,
+    large_in,
+)
 
 LIST_SECONDS = 60.0
 BATCH_FILES = 64
@@ -42,7 +54,66 @@ async def after_purge(
     erased = np.union1d(await histories.load(history.erased), departed)
     erased = np.setdiff1d(erased, np.union1d(present, elsewhere))
     blobs = await histories.store(elsewhere), await histories.store(erased)
-    return History(sources, b"", *blobs)
+    after = History(sources, b"", *blobs, twins=history.twins)
+    if table:
+        after = await _with_twins(histories, looker, after, table, departed, erased)
+    if history.held and not (table and table.is_local):  # which has seen those disks since
+        live, held = looker.workers.live.keys(), await histories.held(history)
+        held = {h: np.intersect1d(own, erased) for h, own in held.items() if live.isdisjoint(h)}
+        if blob := await histories.store_held(held):
+            after = replace(after, held=blob, sources=sorted({*sources, *history.sources}))
+    return after
+
+
+async def spare(histories: Histories, looker: Looker, name: str, back: Set[str]) -> None:
+    """Allow a dropped table's files that all their holders, which were absent, prove to have."""
+
+    async def change(history: History) -> History:
+        held, purge = await histories.held(history), await histories.last_purge(name)
+        sources = [source for source in history.sources if source.startswith(ON_WORKERS)]
+        if not (holders := back & set().union(*held) - set(purge.barred if purge else ())):
+            return history
+        for holder in holders:
+            found = [await _found_at(looker, source, None, holder) for source in sources]
+            for group in [group for group in held if holder in group]:
+                own, rest = (
+                    np.intersect1d(held.pop(group), np.concat([NONE, *found])),
+                    group - {holder},
+                )
+                held[rest] = np.union1d(held.get(rest, NONE), own)
+        history = await histories.with_departed(history, held.pop(frozenset(), NONE))
+        return replace(history, held=await histories.store_held(held))
+
+    await histories.amend(name, change)
+
+
+async def _with_twins(
+    histories: Histories,
+    looker: Looker,
+    history: History,
+    table: Table,
+    departed: Digests,
+    erased: Digests,
+) -> History:
+    """With a hash of each large file that has the fingerprint of one that has left."""
+    gone, ever, live = set(departed.tolist()), set(erased.tolist()), {SHARED, *looker.workers.live}
+    copies, marks = [], []
+    for chunk in large_in(table) if gone else ():
+        is_itself = farewell(chunk, True) in ever and farewell(chunk, False) not in gone
+        holders = live.intersection(holder for holder, *_ in chunk.copies)
+        if (mark := digest(chunk.fingerprint)) in gone and not is_itself and holders:
+            copies.append((min(holders), chunk.path, chunk.size))
+            marks.append(mark)
+    if not copies:
+        return history
+    try:
+        hashes = [digest(each.digest) for each in await hash_whole(looker.workers, copies)]
+    except ChunkError as error:
+        raise TableError(f"cannot purge {table.name}: {error}") from error
+    old = (await histories.load(history.twins)).reshape(-1, 2)
+    new = np.array([marks, hashes], DIGEST).T
+    pairs = np.concat([old[~np.isin(old[:, 0], new[:, 0])], new])
+    return replace(history, twins=await histories.store(pairs.ravel()))
 
 
 def with_bars(
@@ -61,9 +132,12 @@ def with_bars(
     return replace(purge, barred=barred | new, source=source)
 
 
-async def _found_at(looker: Looker, source: str, table: Table | None) -> Digests:
+async def _found_at(looker: Looker, source: str, table: Table | None, on: str = "") -> Digests:
     """Of the files there that are not the table's. What cannot be looked at is not found."""
-    looks = await looker.look(source, Places(), looker.holders(source), 0, LIST_SECONDS, True)
+    holders = [on] if on else looker.holders(source)
+    looks = await looker.look(source, Places(), holders, 0, LIST_SECONDS, True)
+    if on and isinstance(error := looks.failed.get(on), Unavailable):
+        raise error
     found: list[int] = []
 
     async def ask(holder: str) -> None:

@@ -1,43 +1,78 @@
 """The tables that queries have made from a purged table's old rows.
 
 A purge cannot tell which of their rows to erase, and they are their makers' data. So it names them,
-and is not clean until each has been dropped or made again, and purged in its turn.
+and is not clean until each has been dropped or made again, and after that purged in its turn.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 
-from foresum.coordinator.jobs.doomed import purge_of
-from foresum.ledger import View
+from msgspec.structs import replace
+
+from foresum.coordinator.jobs.doomed import QUOTING, purge_of
+from foresum.ledger import Change, View
 from foresum.model.catalog.entry import TABLES, Entry
-from foresum.model.catalog.purge import Purge, origin_key, purge_key
-from foresum.model.codec import decode
+from foresum.model.catalog.purge import PURGES, Purge, origin_key, purge_key
+from foresum.model.codec import decode, encode
 from foresum.model.job import Job
 
 
-def at_first(view: View, purge: Purge, jobs: Iterable[Job], last: Purge | None) -> tuple[str, ...]:
-    """0.3.0 kept no origins. Its made tables are known by their `jobs` or the `last` purge."""
+def untraced(view: View) -> set[str]:
+    """The uploads, and the tables that 0.3.0 made, for which it kept no origins. In lower case."""
+    return {entry.name.lower() for entry in _kept_rows(view) if entry.origins is None}
+
+
+def at_first(
+    view: View, purge: Purge, jobs: Iterable[Job], last: Purge | None, unknown: Set[str]
+) -> tuple[str, ...]:
+    """The `unknown` tables were made from who knows what."""
     made = {job.makes.name.lower() for job in jobs if job.makes}
     found = set(remaining(view, last) if last else ())
-    for entry in _made_tables(view, purge):
+    for entry in _kept_rows(view):
         sources = {source.table for source in entry.made_from}
         is_told = entry.name.lower() in made or purge.table.lower() in sources
-        if _has_old_rows(entry, purge) or (entry.origins is None and is_told):
+        suspects = {entry.name.lower()} if entry.origins is None and is_told else unknown
+        if _has_old_rows(entry, purge, suspects):
             found.add(entry.name)
     return tuple(sorted(found))
 
 
+def note(view: View, began: float, unknown: Set[str] = frozenset()) -> Change | None:
+    """Tell an earlier purge which tables still have its old rows at the purge that `began` then."""
+    entries = _kept_rows(view)
+    for key in (key for key in view if key.startswith(PURGES)):
+        purge = purge_of(view, key)
+        suspects = unknown & set(map(str.lower, purge.made))
+        names = {e.name for e in entries if _has_old_rows(e, purge, suspects)}
+        if news := {name for name in names if _since(purge, name) < began}:
+            noted = purge.noted | dict.fromkeys(map(purge_key, news), began)
+            new = replace(purge, made=tuple(sorted({*purge.made, *news})), noted=noted)
+            return Change({key: view[key].revision}, {key: encode(new)})
+    return None
+
+
 def remaining(view: View, purge: Purge) -> tuple[str, ...]:
-    found = {entry.name for entry in _made_tables(view, purge) if _has_old_rows(entry, purge)}
+    found = {entry.name for entry in _kept_rows(view) if _has_old_rows(entry, purge)}
     for name in purge.made:
-        if (key := purge_key(name)) not in view or purge_of(view, key).began < purge.began:
+        own = purge_of(view, key) if (key := purge_key(name)) in view else None
+        if own is None or own.began <= _since(purge, name) or own.coordinators or own.workers:
             found.add(name)
     return tuple(sorted(found))
 
 
-def _made_tables(view: View, purge: Purge) -> list[Entry]:
+def _since(purge: Purge, name: str) -> float:
+    return purge.noted.get(purge_key(name), purge.began)
+
+
+def _kept_rows(view: View) -> list[Entry]:
     entries = (decode(view[key].value, Entry) for key in view if key.startswith(TABLES))
-    return [e for e in entries if e.is_lookup and e.name.lower() != purge.table.lower()]
+    return [entry for entry in entries if entry.is_lookup and not entry.view]
 
 
-def _has_old_rows(entry: Entry, purge: Purge) -> bool:
-    return (entry.origins or {}).get(origin_key(purge.table), purge.began) != purge.began
+def _has_old_rows(entry: Entry, purge: Purge, suspects: Set[str] = frozenset()) -> bool:
+    name, origins, began = entry.name.lower(), entry.origins or {}, purge.began
+    return name != purge.table.lower() and (
+        origins.get(origin_key(purge.table), began) != began
+        or any(origins.get(origin_key(quoting), began) < began for quoting in QUOTING)
+        or name in suspects
+        or not origins.keys().isdisjoint(map(origin_key, suspects))
+    )

@@ -43,7 +43,8 @@ class PurgeAnswers:
         waits = {why for name in coordinators if working for why in purge.waits.get(name, ())}
         facts = purge.table, purge.user, purge.began, purge.removed
         tables = made.remaining(pool.store.mirror.records, purge)
-        return PurgeInfo(*facts, working, absent, tuple(sorted(waits)), tables)
+        files = await self.cleaner.beginning.unseen_files(purge)
+        return PurgeInfo(*facts, working, absent, tuple(sorted(waits)), tables, files)
 
 
 def _require_operator(caller: Caller) -> None:

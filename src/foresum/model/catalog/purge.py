@@ -44,10 +44,15 @@ class History(Struct, frozen=True):
     source: str = ""
     places: Places = Places()
     """These two are what 0.3.0 noted in place of digests."""
+    held: str | None = None
+    """The blob of the files of its last table on workers' disks to end, grouped by their holders.
+    After a purge, of those that it erased only as their holders were absent."""
+    twins: str | None = None
+    """The blob of `Screen.twins`."""
 
     @property
     def blobs(self) -> set[str]:
-        return {blob for blob in (self.departed, self.erased) if blob}
+        return {blob for blob in (self.departed, self.erased, self.held, self.twins) if blob}
 
     def with_notes(self, places: Places) -> "History":
         """With what 0.3.0 noted for a table that is ending, or is being purged."""
@@ -89,7 +94,7 @@ class Purge(Struct, frozen=True):
     """The absent workers whose own files it could not look at."""
     unseen: ChunkSet = ChunkSet()
     successor: str = ""
-    """These two are the chunks that those workers hold, and the lineage that it began."""
+    """These two are the chunks whose originals it has yet to see, and the lineage that it began."""
     waits: dict[str, tuple[str, ...]] = {}
     """By coordinator, what that has long been waiting for."""
     barred: dict[str, float] = {}
@@ -97,7 +102,9 @@ class Purge(Struct, frozen=True):
     """These two are the forgotten workers whose older files may have been erased, each with the
     time of a purge, and where on their disks those lie. They outlast a drop."""
     made: tuple[str, ...] = ()
-    """The tables that queries had made from its rows when it began."""
+    """The tables that queries had made from its rows when it began, or have been since."""
+    noted: dict[str, float] = {}
+    """Of those, by key, the time of the last purge at which each still had the old rows."""
 
     def bars(self, forgotten: Set[str]) -> dict[str, float]:
         """With those that are now forgotten, and have not been back since it began."""
@@ -117,10 +124,13 @@ class PurgeInfo(Struct, frozen=True):
     """A sentence for each thing that it has long been waiting for."""
     made_tables: tuple[str, ...] = ()
     """The tables that were made from its old rows. Drop or remake each, and purge it too."""
+    unseen_files: tuple[str, ...] = ()
+    """The first few files whose originals are missing, so that the table may have old rows of them.
+    Put each back, corrected, or give it up."""
 
     @property
     def is_clean(self) -> bool:
-        return not (self.working or self.absent or self.made_tables)
+        return not (self.working or self.absent or self.made_tables or self.unseen_files)
 
 
 class PurgeTable(TableWrite[PurgeInfo], frozen=True):

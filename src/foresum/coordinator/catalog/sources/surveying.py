@@ -23,6 +23,7 @@ from foresum.coordinator.catalog.sources import losses
 from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
 from foresum.coordinator.catalog.sources.looking import UNMOUNTED, Looker, Looks, differences
 from foresum.coordinator.catalog.sources.losses import Listings, Lost
+from foresum.coordinator.catalog.sources.screening import screened
 from foresum.coordinator.workers import Workers
 from foresum.engine import Engine, quote
 from foresum.model.catalog.entry import Places
@@ -42,7 +43,7 @@ from foresum.tables import (
     amending,
     replicas,
 )
-from foresum.tables.erased import Screen, without
+from foresum.tables.erased import Screen
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.sources.listing import as_listed
 from foresum.tables.sources.watching import Seen
@@ -332,7 +333,8 @@ async def _inspect(
             orders.append((found.order(batch), _only(holder), CALL_SECONDS + reading))
     senders = [only[0] if only else SHARED for _, only, _ in orders]
     findings = list(zip(senders, await ask_each(workers, orders, Findings), strict=True))
-    if denied := await asyncio.to_thread(screen.denials, findings):
+    findings, denied = await screened(workers, screen, findings)
+    if denied:
         listings = {h: [f for f in listings[h] if (h, f.path) not in denied] for h in listings}
         try:
             found = await asyncio.to_thread(begin, listings)
@@ -341,7 +343,7 @@ async def _inspect(
 
     def receive() -> list[tuple[str, Listed]]:
         for holder, reply in findings:
-            found.receive(holder, without(reply, holder, denied) if denied else reply)
+            found.receive(holder, reply)
         return found.to_compare()
 
     doubted = await asyncio.to_thread(receive)

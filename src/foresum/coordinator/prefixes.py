@@ -1,0 +1,34 @@
+"""Every kind of record in the ledger, with what a backup and a purge do about it.
+
+A test fails for a key that is under none of these.
+"""
+
+from foresum.coordinator.audit.archive import SEALED
+from foresum.coordinator.audit.records import OPEN
+from foresum.coordinator.catalog.builds.upkeep import BEATS, CLAIMS
+from foresum.coordinator.catalog.receipts import FLOOR, INTENTS, MARKS, RECEIPTS
+from foresum.coordinator.catalog.service import ROSTER, UPLOADS
+from foresum.coordinator.jobs import rules
+from foresum.coordinator.jobs.unloading import STAGINGS
+from foresum.coordinator.tokens import TOKENS
+from foresum.coordinator.workers import NAMES
+from foresum.model.catalog.entry import GRANTS, RETIRED, TABLES, TOMBSTONES
+from foresum.model.catalog.purge import HISTORIES, PURGE_BEGUN, PURGE_CLEARED, PURGES
+
+KEPT = (
+    *(TOMBSTONES, GRANTS, INTENTS, RETIRED),  # no values
+    TABLES,  # a purge rewrites its own, blanks views' columns, and names made tables
+    *(rules.JOB, rules.SNAPSHOT, rules.PROGRESS),  # a purge deletes its table's
+)
+"""After a restore, these are the backup's alone."""
+MERGED = (
+    *(OPEN, SEALED),  # masked as they are written
+    STAGINGS,  # a purge waits for their folders to go
+    *(TOKENS, PURGES, HISTORIES, ROSTER, NAMES, rules.DELETED),  # no values
+)
+"""A cluster keeps its own beside the backup's. `backup` joins two that can differ under one key."""
+NEEDLESS = (
+    RECEIPTS,  # a purge blanks them
+    *(MARKS, FLOOR, UPLOADS, CLAIMS, BEATS, PURGE_BEGUN, PURGE_CLEARED, "cluster/"),  # no values
+)
+"""No backup has these, as they only order the writes of one ledger."""

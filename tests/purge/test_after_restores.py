@@ -1,0 +1,93 @@
+"""What a purge must know is in every backup, and a restore skips none of it."""
+
+import asyncio
+import re
+import shutil
+import time
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import replace
+
+import foresum
+from foresum.cluster import operate
+from foresum.coordinator import backup, prefixes
+from foresum.coordinator.audit import records
+from foresum.coordinator.audit.archive import Archive
+from foresum.coordinator.jobs.unloading import STAGINGS, Staging
+from foresum.coordinator.purging import made
+from foresum.ledger import Record
+from foresum.model.catalog.access import Caller
+from foresum.model.catalog.audit import AuditRecord
+from foresum.model.catalog.entry import Entry, key_of
+from foresum.model.catalog.purge import Purge, Removed, origin_key, purge_key
+from foresum.model.codec import decode, encode
+from foresum.model.unload import Destination
+from tests.durability.test_restoring import patient, started
+from tests.purge.test_leftovers import ERASED, purge, put
+from tests.waiting import eventually
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*(may differ from its files|is waiting)")
+BEGUN = Purge("people", "", 1.0, Removed(), frozenset(), frozenset())
+
+
+def test_every_kind_of_record_is_listed():
+    source, keys = Path(foresum.__file__).parent, set()
+    for package in "coordinator", "ledger", "model":
+        for path in (source / package).rglob("*.py"):
+            for line in re.findall(r"(?m)^(?!USED)[A-Z_, =]+ = \".*", path.read_text()):
+                keys.update(re.findall(r'(?:= |, )"([a-z]+/[a-z/-]*)"', line))
+    assert {"job/", "staging/", "cluster/fence"} <= keys
+    listed = prefixes.KEPT + prefixes.MERGED + prefixes.NEEDLESS
+    assert [key for key in keys if not key.startswith(listed)] == []
+
+
+def test_a_restore_keeps_what_was_erased_and_ends_what_was_under_way(tmp_path, monkeypatch):
+    old = shutil.copy(put(tmp_path / "people/a.parquet", [ERASED]), tmp_path)
+    with started(workers=1) as (cluster, _), patient(cluster) as db:
+        db.add_table("people", tmp_path / "people", samples=False)
+        put(tmp_path / "people/a.parquet", ["kept"])
+        purge(db, "people")
+        operate.backup(cluster.config, tmp_path / "backup.tar")
+
+    destination = Destination(str(tmp_path / "out/people"), token="0" * 24)
+    put(Path(destination.staging) / "a.parquet", [ERASED])
+    staging = Staging("copy", Caller("", True, True), destination, time.time())
+
+    def under_way(*args):
+        """As if the backup had caught a COPY, and the purge before its coordinator was clean."""
+        loaded = backup.loading_order(*args)
+        early = replace(decode(loaded[key := purge_key("people")], Purge), coordinators={"old"})
+        return loaded | {STAGINGS + destination.token: encode(staging), key: encode(early)}
+
+    monkeypatch.setattr(operate, "loading_order", under_way)
+    with started(workers=1) as (cluster, _), patient(cluster) as db:
+        shutil.copy(old, tmp_path / "people/b.parquet")
+        db.add_table("people", tmp_path / "people", samples=False).drop()
+        operate.restore(cluster.config, tmp_path / "backup.tar")
+        with pytest.raises(foresum.TableError, match=r"b\.parquet has rows that were purged"):
+            db.table("people").refresh()
+        eventually(lambda: db.last_purge("people").is_clean)
+        assert (cluster.nodes[0].folder / "purged").exists()
+        assert not Path(destination.staging).exists()
+
+
+def test_both_records_of_a_purge_keep_their_bars_and_absent_workers():
+    own = replace(BEGUN, began=2.0, workers=frozenset("a"), barred={"x": 2.0}, source="workers:t")
+    both = backup._resumed(own, replace(BEGUN, workers=frozenset("b"), barred={"x": 1, "y": 1}))
+    assert (both.workers, both.barred) == ({"a", "b"}, {"x": 2.0, "y": 1})
+    assert (both.began, both.source) == (1.0, "workers:")
+
+
+def test_a_table_that_0_3_0_made_is_known_by_the_audit_log():
+    writes = {"old": ["upload", "create"], "uploaded": ["create", "upload"]}
+    archive = Archive(Mock(), mirror := Mock(listeners=[]), Mock())
+    for table, verbs in writes.items():
+        for at, verb in enumerate(verbs):
+            record = AuditRecord(table + verb, float(at), "", f"{verb}_table", tables=(table,))
+            mirror.listeners[0]({k: Record(v, 1) for k, v in records.as_put(record).items()})
+    entries = [*(Entry(name=n) for n in writes), Entry(name="heir", origins={origin_key("old"): 0})]
+    view = {key_of(entry.name): Record(encode(entry), 1) for entry in entries}
+    unknown = asyncio.run(archive.made_by_queries(made.untraced(view)))
+    assert made.at_first(view, BEGUN, [], None, unknown) == ("heir", "old")

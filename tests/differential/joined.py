@@ -29,11 +29,13 @@ import foresum
 from foresum.engine import literal
 from foresum.model.config import Limits
 from tests.differential import nested
+from tests.differential.forms import Former
 from tests.differential.joining import Joiner, random_tables
 from tests.differential.nesting import Nester, optimizing
 from tests.differential.orders import Orders
 from tests.differential.queries import KINDS, Analysts
 from tests.plan.runner import Runner
+from tests.sql.desk import Desk
 from tests.sql.messy import LOOKUPS, TRUE_HOURS, difference, messy_chunk
 
 MOST_ROWS = 5000
@@ -52,10 +54,14 @@ class Case(NamedTuple):
     orders: Orders | None = None
 
 
-def joins(seed: int):
+def joins(seed: int, writer=Joiner):
     """Each writer gives large tables' chunks, lookups, and cases without end."""
-    queries = iter(Joiner(seed).query, None)
+    queries = iter(writer(seed).query, None)
     return *random_tables(seed), (Case(each.sql, *each) for each in queries)
+
+
+def forms(seed: int):
+    return joins(seed, Former)
 
 
 def nests(seed: int):
@@ -76,7 +82,7 @@ def drills(seed: int):
     return {"events": [messy_chunk(rng, number) for number in range(8)]}, LOOKUPS, cases
 
 
-WRITERS = {writer.__name__: writer for writer in (joins, nests, drills)}
+WRITERS = {writer.__name__: writer for writer in (joins, forms, nests, drills)}
 
 
 def duck_over(large: dict[str, list[pa.Table]], lookups: dict[str, pa.Table]):
@@ -105,6 +111,28 @@ def in_one_process(seed: int, large, lookups):
 
 
 @contextmanager
+def by_other_routes(seed: int, large, lookups) -> Iterator[Ask]:
+    """By turns, a round is routed as a planner would, or is run whole, as over small tables."""
+    with TemporaryDirectory() as folder:
+        folders = {name: Path(folder, name) for name in large}
+        for name, chunks in large.items():
+            folders[name].mkdir()
+            for number, rows in enumerate(chunks):
+                pq.write_table(rows, folders[name] / f"{number}.parquet")
+        small = {name: pa.concat_tables(chunks) for name, chunks in large.items()}
+        desk = (
+            Desk(folders, lookups) if seed % 2 else Desk({"unread": folders[name]}, lookups | small)
+        )
+        yield lambda sql, params, time_zone: _unsigned(desk.answer(sql, params))
+
+
+def _unsigned(rows: pa.Table) -> pa.Table:
+    """Outside fragments, a group of both zeros may show either, so signs are dropped."""
+    columns = [pc.add(c, 0.0) if c.type == pa.float64() else c for c in rows.columns]
+    return pa.Table.from_arrays(columns, schema=rows.schema)
+
+
+@contextmanager
 def on_a_cluster(seed: int, large, lookups) -> Iterator[Ask]:
     """Each table is a view that leaves out a column whose only use is to make it large."""
     with (
@@ -125,13 +153,9 @@ def on_a_cluster(seed: int, large, lookups) -> Iterator[Ask]:
             db.upload(name, rows)
 
         def ask(sql: str, **options) -> pa.Table:
-            """Outside fragments, a group of both zeros may show either, so signs are dropped."""
             job = db.submit(sql, reuse=False, **options)
             rows = job.result(120)
-            if job.snapshot().manifest.fragments:
-                return rows
-            columns = [pc.add(c, 0.0) if c.type == pa.float64() else c for c in rows.columns]
-            return pa.Table.from_arrays(columns, schema=rows.schema)
+            return rows if job.snapshot().manifest.fragments else _unsigned(rows)
 
         yield ask
 
@@ -191,8 +215,12 @@ def run_round(seed: int, queries: int, writer=joins, site=in_one_process):
 @click.option("--processes", default=2)
 @click.option("--writer", default="joins", type=click.Choice(list(WRITERS)))
 @click.option("--cluster", is_flag=True, help="Ask real clusters.")
-def main(queries: int, seed: int, size: int, processes: int, writer: str, cluster: bool) -> None:
-    site, total = on_a_cluster if cluster else in_one_process, Counter()
+@click.option("--routes", is_flag=True, help="Ask by the other routes.")
+def main(
+    queries: int, seed: int, size: int, processes: int, writer: str, cluster: bool, routes: bool
+) -> None:
+    site = on_a_cluster if cluster else by_other_routes if routes else in_one_process
+    total = Counter()
     run = partial(run_round, queries=size, writer=WRITERS[writer], site=site)
     with ProcessPoolExecutor(processes, get_context("spawn")) as pool:
         for counts, faults in pool.map(run, range(seed, seed + math.ceil(queries / size))):

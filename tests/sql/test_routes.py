@@ -68,6 +68,7 @@ TERMS = "(SELECT if(id % 2 = 0, INTERVAL 1 MONTH, INTERVAL 30 DAY) AS term FROM 
         "SELECT string_agg(DISTINCT s, '' ORDER BY length(s), s) FROM (SELECT buyer::TEXT s"
         " FROM bids)",
         "SELECT list(DISTINCT tier ORDER BY -tier) OVER (PARTITION BY slot ORDER BY id) FROM bids",
+        "SELECT string_agg(DISTINCT id, '' ORDER BY id) FROM (SELECT b.id AS id FROM bids b)",
         "SELECT string_agg('x', 'x') FROM bids",
         f"SELECT DISTINCT ON (buyer) * FROM ({GROUPS} ORDER BY spend DESC) {{}}"
         " | ORDER BY spend DESC",

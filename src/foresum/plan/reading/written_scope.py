@@ -271,7 +271,16 @@ class WrittenScope(Scope):
         call = super()._call(node, only, is_distinct, () if is_quantile else order)
         if is_collated and call.name in ("arg_min", "arg_max") and call.args[1:] == call.args[:1]:
             call = replace(call, name=call.name.removeprefix("arg_"), args=call.args[:1])
+        if call.name == "string_agg" and call.is_distinct and call.order:
+            call = _as_it_is_sorted(call)
         return replace(call, filter=_as_equality(call.filter)) if call.filter else call
+
+
+def _as_it_is_sorted(call: Call) -> Call:
+    """A cast to text that no sort key has is the binder's, as it would refuse such a call."""
+    x, *rest = call.args
+    is_added = x.name == "cast" and not any(x in key.value.walk() for key in call.order)
+    return replace(call, args=(x.args[0], *rest)) if is_added and x.type == "VARCHAR" else call
 
 
 def _as_equality(condition: Expr) -> Expr:

@@ -1,13 +1,20 @@
 """Size, destination and owner do not change a query's rows or columns."""
 
 from itertools import count
+from unittest.mock import AsyncMock, Mock
 
 import duckdb
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 import foresum
-from foresum.model.config import Limits
+from foresum.coordinator.planners.process import PlannerProcess
+from foresum.model.config import Config, Limits
+from foresum.model.errors import NeedsRows
+from foresum.model.job import Job, Request
+from foresum.model.messages.control import Start
+from simulation.cluster import table_of
 from tests.sql.messy import difference
 
 ROWS = """SELECT i AS id, (hash(i) % 7)::INT AS slot, (hash(-i) % 1000000)::INT AS price,
@@ -64,6 +71,18 @@ def check(db, duck, sql):
 def test_a_copy_writes_the_rows_of_its_query(db, root, sql):
     db.submit(f"COPY ({sql}) TO '{(out := root / 'out' / str(next(NUMBERS)))}'").result(120)
     assert pq.read_table(out).to_pydict() == db.submit(sql).result(120).to_pydict()
+
+
+@pytest.mark.parametrize("is_adopted", [False, True])
+async def test_a_small_tables_rows_are_asked_for_whoever_starts_the_job(is_adopted):
+    process = PlannerProcess(Config(()), Mock())
+    process._start_alone = process.start_graph = AsyncMock(return_value=None)
+    process._staged.start = AsyncMock(side_effect=NeedsRows("a window"))
+    process.table = AsyncMock(return_value=table_of([1000]))
+    job = Job("job", "ann", 0.0, Request("a window"), "version", None)
+    with pytest.raises(NeedsRows):
+        await process._start(None, Start(job, 2, is_adopted=is_adopted))
+    await process._start(None, Start(replace(job, whole=""), 2, is_adopted=is_adopted))
 
 
 def test_a_job_that_outgrows_its_stages_keeps_their_measures(db, duck):

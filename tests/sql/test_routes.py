@@ -69,6 +69,7 @@ TERMS = "(SELECT if(id % 2 = 0, INTERVAL 1 MONTH, INTERVAL 30 DAY) AS term FROM 
         " FROM bids)",
         "SELECT list(DISTINCT tier ORDER BY -tier) OVER (PARTITION BY slot ORDER BY id) FROM bids",
         "SELECT string_agg(DISTINCT id, '' ORDER BY id) FROM (SELECT b.id AS id FROM bids b)",
+        "SELECT id, any_value(tier) OVER (PARTITION BY slot ORDER BY id DESC) FROM bids",
         "SELECT string_agg('x', 'x') FROM bids",
         f"SELECT DISTINCT ON (buyer) * FROM ({GROUPS} ORDER BY spend DESC) {{}}"
         " | ORDER BY spend DESC",
@@ -101,6 +102,15 @@ TERMS = "(SELECT if(id % 2 = 0, INTERVAL 1 MONTH, INTERVAL 30 DAY) AS term FROM 
 )
 def test_every_route_gives_duckdbs_answer(routes, route, sql):
     routes.check(route, sql)
+
+
+@each_route
+@pytest.mark.parametrize("kind", ["SEMI", "ANTI"])
+def test_a_join_by_ranges_and_further_tests_finds_every_match(routes, route, kind):
+    on = "a.id < b.id AND a.price > b.price + 50000 AND a.slot <> b.slot AND a.buyer + b.tier = 5"
+    sql = f"SELECT a.id FROM bids a {kind} JOIN bids b ON {{}}"
+    truth = routes.duck.sql(sql.format(f"coalesce({on}, false)")).to_arrow_table()
+    assert not difference(getattr(routes, route).answer(sql.format(on)), truth, False)
 
 
 def test_an_outer_join_pads_just_one_of_two_equal_intervals(routes):

@@ -244,9 +244,18 @@ def _mark(join: Join, right: str) -> str:
     return f"(SELECT CASE {cases} ELSE false END {rows})"
 
 
+def _on(join: Join) -> str:
+    """DuckDB's join by two ranges loses matches if it has a third pair, and another test too."""
+    if not (join.rest and join.pairs[2:]) or any(p.operator in EQUALITIES for p in join.pairs):
+        return _all(x.sql for x in join.conditions)
+    pairs = sorted(join.pairs, key=lambda pair: pair.operator not in ("<", "<=", ">", ">="))
+    tests = [x.sql for x in (*(compared(*pair) for pair in pairs), *join.rest)]
+    return _all([*tests[:2], f"coalesce({_all(tests[2:])}, false)"])
+
+
 def _join(join: Join, left: str, right: str) -> _Select:
     items = {c: c.sql for c in join.columns}
-    on = _all(x.sql for x in join.conditions)
+    on = _on(join)
     operators = {pair.operator for pair in join.pairs}
     if join.mark:
         return _Select(items | {join.mark: _mark(join, right)}, f"FROM {left}")

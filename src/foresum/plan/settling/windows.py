@@ -28,7 +28,8 @@ def settle_window(window: Window, beneath: Order, fresh: Namer) -> Rel:
     tied = {column: call for column, call in calls.items() if column not in counting}
     for some, own in ((tied, window.order), (counting, order)):
         if some:
-            some = {c: _ordered(call, order, bool(known)) for c, call in some.items()}
+            minding = (*ENDS, *LISTS) * bool(known) + ("any_value",) * bool(window.order)
+            some = {c: _ordered(call, order, call.name in minding) for c, call in some.items()}
             rel = _with_choices(Window([rel], some, window.partition, own), fresh)
     return rel
 
@@ -95,7 +96,7 @@ def _ordered(call: Call, order: Keys, is_known: bool) -> Call:
     order = own_keys(call, order) if call.name in LISTS else order
     if call.name in (*_VALUES, *LISTS) and _counts_rows(call) and not call.order:
         return call if call.name in _VALUES else replace(call, order=order)
-    if call.name in _VALUES or (call.name in (*ENDS, *LISTS) and is_known):
+    if call.name in _VALUES or is_known:
         return replace(call, order=total((*call.order, *order), ()))
     return call
 

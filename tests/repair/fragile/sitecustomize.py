@@ -1,7 +1,8 @@
 """On a node's PYTHONPATH, this shortens a repair's waits, and lets a worker die in each phase.
 
 The first worker to reach a phase for which there is a file in $PHASES takes that file, and dies.
-While there is a file `cut-NAME`, that worker can neither give nor get a replica.
+While there is a file `cut-NAME`, that worker can neither give nor get a replica. With a
+file `hosts`, each two workers have a loopback address of their own.
 """
 
 import os
@@ -13,6 +14,7 @@ from foresum.coordinator.catalog.sources import surveying
 from foresum.coordinator.repair import files
 from foresum.model.errors import Unavailable
 from foresum.pieces.store import Draft
+from foresum.worker.node import Worker
 from foresum.worker.sources import replicas, scrubbing
 from foresum.worker.storage.pieces import WorkerPieces
 
@@ -42,7 +44,13 @@ async def replicate(self, call, *args, real=WorkerPieces.replicate, **options):
     return await real(self, call, *args, **options)
 
 
-WorkerPieces.replicate = replicate
+def run(self, address, *args, real=Worker.run):
+    if Path(os.environ["PHASES"], "hosts").exists():
+        address = f"127.0.0.{int(self.name[-1]) // 2 + 1}:{address.rpartition(':')[2]}"
+    return real(self, address, *args)
+
+
+Worker.run, WorkerPieces.replicate = run, replicate
 die_after(replicas, "_prove", "offered")
 die_after(replicas, "_read", "read")
 die_after(Draft, "extend", "written")

@@ -1,0 +1,64 @@
+"""Copies count by host, and a replica goes only for a reason."""
+
+import os
+
+import pytest
+from msgspec.structs import replace
+
+from foresum.coordinator.repair.reckoning import Pool, reckon
+from foresum.model.catalog.entry import Entry, Places
+from foresum.model.synopses.placement import Site
+from foresum.pieces import PieceStore
+from foresum.tables.replicas import LEASE, Label, with_chunks, with_holders, with_piece
+from foresum.tables.safety import Safety
+from foresum.worker.sources.shelf import Shelf
+from simulation.cluster import table_of
+
+ENTRY = Entry(name="t", copies=2)
+
+
+def replicated(on, files=12):
+    table = table_of([64 << 20] * files, lambda: ("a1",))
+    chunks = [with_piece("t", replace(chunk, stamps=(1,))) for chunk in table.chunks]
+    return replace(table, chunks=[with_holders(chunk, (), [on]) for chunk in chunks])
+
+
+def sites(*names):
+    return {name: Site(name[0]) for name in names}
+
+
+def test_a_second_worker_on_a_machine_makes_no_other_machines_replica_spare():
+    table = replicated("b1")
+    stocks = {"a1": set(), "a2": set(), "b1": {chunk.piece for chunk in table.chunks}}
+    for _ in range(5):
+        pool = Pool(sites(*stocks), stocks, {}, dict.fromkeys(stocks, 1.0))
+        found = reckon(ENTRY, table, Places(), pool, stocks.keys(), set())
+        table = with_chunks(table, found.changed)
+        for copy, _ in found.extra:
+            stocks[copy.target].add(copy.key)
+        assert not found.spare.get("b1")
+    assert stocks["a2"] and all("b1" in chunk.holders for chunk in table.chunks)
+
+
+@pytest.mark.parametrize(("others", "short"), [(["a3"], 0), (["b1"], 1)])
+def test_two_copies_on_one_host_are_short_if_there_is_another(others, short):
+    table, pool = replicated("a2", files=1), sites("a1", "a2", *others)
+    assert Safety(pool, Places(), 2).count_short(table) == (short, 0)
+    assert len(reckon(ENTRY, table, Places(), Pool(pool, {}), set(pool), set()).short) == short
+
+
+@pytest.mark.parametrize("reason", ["deleted", "replaced", "purged", "surplus"])
+def test_a_removed_replica_is_kept_for_a_day_unless_it_is_purged_or_spare(tmp_path, reason):
+    shelf, id = Shelf(PieceStore(tmp_path).of(LEASE)), replicated("b1").chunks[0].piece
+    with shelf.pieces.draft() as draft:
+        draft.append(0, b"rows")
+        draft.commit(id)
+    shelf.label({id: Label("logs/a.csv", "", 4, {}, 1)})
+    shelf.remove({id: reason})
+    shelf.expire()
+    kept = [path.read_bytes() for path in tmp_path.glob("file-copies/removed/*/logs/a.csv")]
+    assert not shelf.stock() and kept == [b"rows"] * (reason in ("deleted", "replaced"))
+    for folder in tmp_path.glob("file-copies/removed/*"):
+        os.utime(folder, (0, 0))
+    shelf.expire()
+    assert not shelf.stock(with_removed=True)

@@ -242,7 +242,7 @@ class Job:
             self._newest = later
         has_moved = manifest.moves > newest.moves
         is_void = manifest.moves - manifest.rehomed > newest.moves
-        for sentence in [MOVED] * is_void + [*manifest.stale] * (is_first or has_moved):
+        for sentence in [MOVED] * is_void + [*manifest.warnings] * (is_first or has_moved):
             # It names the job, as Python shows each text only once.
             warnings.warn(harmless(f"job {self.id}: {sentence}"), stacklevel=2)
         self._store.paths(manifest, self._near)  # from a coordinator that has just answered

@@ -159,7 +159,7 @@ def as_html(manifest: Manifest, cells: pa.Table) -> str:
         style = ' style="opacity: 0.6"' if row in minor else ""
         rows.append(f"<tr{style}>{line}{doubt}</tr>")
     footer = html.escape("; ".join([status(manifest), *notes(manifest, len(cells))]))
-    warnings = "".join(f"<p><b>Warning</b>: {html.escape(line)}</p>" for line in manifest.stale)
+    warnings = "".join(f"<p><b>Warning</b>: {html.escape(line)}</p>" for line in manifest.warnings)
     return (
         f'<div class="tex2jax_ignore mathjax_ignore"><table><thead><tr>{head}</tr></thead>'
         f"<tbody>{''.join(rows)}</tbody></table><p><b>{manifest.grade}</b>: {footer}</p>"

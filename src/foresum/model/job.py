@@ -104,6 +104,8 @@ class Job(Struct, frozen=True):
     """Of the table that it aggregates."""
     checked: float | None = None
     """When its tables' files were last checked, as Unix time."""
+    absent: tuple[str, ...] = ()
+    """The workers whose own disks count for those tables, and could not be seen."""
     moves: int = 0
     """How often it has moved to a newer version of a table."""
     left: tuple[str, ...] = ()

@@ -166,13 +166,13 @@ PLAIN = Shortcut(Plan, safe=PRUNING.safe - _COMPUTED, unsafe=_COMPUTED, name="pl
 REUSE = Shortcut(
     Job,
     safe=features("Job.", "id user submitted request table synopsis lookups edition format stale")
-    | features("Job.", "guards lineage checked moves follows")
+    | features("Job.", "guards lineage checked absent moves follows")
     | features("Job.", "groups visible reads")
     | features("Job.", "others whole written originals loans")
     | features("Loan.", "takers givers")
     | features("Job.", "origins")
     | features("Pin.", "table synopsis lineage follows")
-    | features("Guard.", "id owner private era never_shared is_traced shows renames")
+    | features("Guard.", "id owner private era never_shared is_traced is_made shows renames")
     | features("Seen.", "table guard columns")
     | features("Request.", "sql params time_zone seed reuse stop_when_ready allow_stale")
     | features("Request.", "error confidence targets headline simultaneous")

@@ -105,6 +105,9 @@ class StageSnapshot(Struct, frozen=True):
     """Whether `manifest` keeps its answer, as it does a small exact one while the job runs."""
 
 
+MOST_NAMED = 20
+
+
 class Manifest(Struct, frozen=True):
     """One snapshot. Stored as a blob, which the ledger names."""
 
@@ -137,7 +140,8 @@ class Manifest(Struct, frozen=True):
     demand: Demand | None = None
     """In a job's first snapshot, if a rollup could serve it."""
     checked: float | None = None
-    """The job's own, like `stale`."""
+    absent: tuple[str, ...] = ()
+    """These two are the job's own, like `stale`."""
     reused: bool = False
     """Whether it is a copy of another job's."""
     laid: ChunkSet = field(default_factory=ChunkSet)
@@ -186,6 +190,13 @@ class Manifest(Struct, frozen=True):
     def is_enough(self) -> bool:
         """For a job that is to stop when ready. With no measure, nothing would mark an estimate."""
         return self.answer.ready and bool(self.measures)
+
+    @property
+    def warnings(self) -> tuple[str, ...]:
+        """What every client is told with its rows."""
+        names = ", ".join(self.absent[:MOST_NAMED]) + " and more" * (len(self.absent) > MOST_NAMED)
+        unseen = f"it lacks any file that has come only to workers which are absent: {names}"
+        return (*self.stale, unseen) if self.absent and not self.stale else self.stale
 
     @property
     def num_rows(self) -> int:

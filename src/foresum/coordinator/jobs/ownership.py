@@ -171,7 +171,9 @@ class Ownership:
         async with tenure.turn:
             job, epoch = tenure.job, tenure.epoch  # only now is it sure to say what it reads
             manifest = replace(order.manifest, stale=job.stale, checked=job.checked)
-            manifest = replace(manifest, moves=len(job.left), rehomed=job.rehomed)
+            manifest = replace(
+                manifest, moves=len(job.left), rehomed=job.rehomed, absent=job.absent
+            )
             if self.moves and manifest.version == 1:
                 await self._move(
                     tenure, self.moves.before_first(job, epoch, tenure.began, manifest)

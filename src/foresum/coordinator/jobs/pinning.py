@@ -41,6 +41,7 @@ def pin(
         lineage=main.lineage,
         follows=not main.pinned,
         checked=min(times, default=0.0) or None,
+        absent=tuple(sorted({name for entry in entries.values() for name in entry.absent})),
         others={e.name: Pin(e.table or "", e.synopsis, e.lineage, not e.pinned) for e in others},
         whole=None if others else main.lookup,
     )

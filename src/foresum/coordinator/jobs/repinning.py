@@ -156,7 +156,11 @@ def _reads_after(job: Job, old: Table, new: Table) -> ColumnsByTable:
 def _told_of(job: Job, entry: Entry) -> Job:
     """With what is known now of whether that table is stale."""
     others = tuple(line for line in job.stale if not line.startswith(f"{entry.name} may "))
-    return replace(job, stale=staleness(entry, job.visible) + others)
+    return replace(
+        job,
+        stale=staleness(entry, job.visible) + others,
+        absent=tuple(sorted({*job.absent, *entry.absent})),
+    )
 
 
 def _outdated(why: str) -> TableError:

@@ -180,6 +180,8 @@ async def download(request: web.Request) -> web.StreamResponse:
     response.content_type = MEDIA_TYPES[asked.format]
     if manifest.stale:
         response.headers["Foresum-Stale"] = "true"
+    if manifest.absent:
+        response.headers["Foresum-Absent"] = str(len(manifest.absent))
     piece: bytes | memoryview = b""
     write = partial(
         _write, request, response, require_access=session(request).keeping_access(job.id)
@@ -317,6 +319,7 @@ def _view(manifest: Manifest, cells: pa.Table, offset: int, total: int) -> dict[
         "omitted": answer.omitted,
         "waiting_on": answer.waiting_on,
         "stale": manifest.stale,
+        "absent": manifest.absent,
         "checked": manifest.checked,
         "reused": manifest.reused,
     }

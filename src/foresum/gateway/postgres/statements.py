@@ -144,7 +144,7 @@ class StatementRunner:
             else:
                 made = await self._outcomes.answer(session, write.request, write.since)
                 effect = replace(effect, job=made.job)
-                tag, warnings = f"SELECT {made.num_rows}", made.stale
+                tag, warnings = f"SELECT {made.num_rows}", made.warnings
         self._transaction.write = write._replace(effect=effect, answered=time.monotonic())
         return tag, warnings
 
@@ -159,7 +159,7 @@ class StatementRunner:
             tokens = await self._with_user(tokens, params, _query_in)
             request, _ = await self._meant(self._request(tokens, params))
         manifest = await self._outcomes.unload(self._plain, request, deadline)
-        return f"COPY {manifest.values(manifest.answer.cells)['rows'][0]}", manifest.stale
+        return f"COPY {manifest.values(manifest.answer.cells)['rows'][0]}", manifest.warnings
 
     async def commit(self, sent_after: float) -> None:
         """Unless it was sent after the reply to its write, both may have been held up together."""
@@ -326,7 +326,9 @@ class StatementRunner:
             await patiently(lambda: require(is_due))
 
         headings = _headings(manifest.names, kinds, bounded)
-        return _with_numerics(ResultSet(headings, pieces, manifest.stale, require_access), numerics)
+        return _with_numerics(
+            ResultSet(headings, pieces, manifest.warnings, require_access), numerics
+        )
 
 
 def _headings(names: list[str], kinds: list[pa.DataType], bounded: list[int]) -> list[Heading]:

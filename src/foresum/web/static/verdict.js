@@ -59,6 +59,7 @@ export function showFreshness(job, snapshot, tables) {
     .filter(({ stale }) => stale)
     .map(({ name, stale }) => `${name} may differ from its files: ${stale}`);
   const warnings = new Set([...(snapshot?.stale ?? []), ...since]);
+  if (snapshot?.absent?.length) warnings.add(`Workers not seen: ${snapshot.absent.join(", ")}`);
   say($("stale"), [...warnings].map(visible).join("\n"));
   const isCounted = ({ version }) => version === snapshot.table_version;
   const isBehind = own?.length && snapshot.table_version && !own.some(isCounted);

@@ -11,10 +11,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from foresum.fold import limbs
+from foresum.fold.texts import TEXT_TYPES
 
 _NARROW_TYPES = (pa.int8(), pa.int16(), pa.int32())
 _TRIED_ROWS, _MOST_CODES = 2_000, 1_000
 """A dictionary travels with every slice of its column, so it must be short."""
+_LONG_TEXT = 64
 
 
 def narrowest(largest: int) -> pa.DataType:
@@ -50,6 +52,18 @@ def expand(column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:
     """The column as it was before `compact`, when it was of this type."""
     is_compact = pa.types.is_dictionary(column.type) or pa.types.is_signed_integer(column.type)
     return column.cast(kind) if is_compact and column.type != kind else column
+
+
+def bulk(rows: pa.Table) -> int:
+    """Their bytes, with those that long texts in dictionaries will take once they are expanded."""
+    size = int(rows.nbytes)
+    for column in rows.columns:
+        if pa.types.is_dictionary(column.type) and column.type.value_type in TEXT_TYPES:
+            for chunk in column.chunks:
+                lengths = pc.binary_length(chunk.dictionary)
+                if (pc.max(lengths).as_py() or 0) > _LONG_TEXT:
+                    size += pc.sum(lengths.take(chunk.indices)).as_py() or 0
+    return size
 
 
 def plain(column: pa.ChunkedArray) -> pa.ChunkedArray:

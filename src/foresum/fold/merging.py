@@ -14,6 +14,7 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.fold.blocks import Extent
+from foresum.fold.compact import bulk
 from foresum.fold.cutting import RANGES, Arranged, in_cache, morsels
 from foresum.fold.sections import Section
 from foresum.fold.spill import Spill
@@ -40,7 +41,7 @@ class Merger:
         rest, taken, room = iter(parts), [], self.spill.memory
         for part in rest:
             taken.append(part)
-            room -= part.nbytes
+            room -= _size(section, part)
             if room < 0 and not section.combines:  # no row need meet another
                 yield stack(taken)
                 taken, room = [], self.spill.memory
@@ -65,7 +66,7 @@ class Merger:
             writer.add(section, part)
         path = writer.close().path
         try:
-            for part, size in self._spans(str(path)):
+            for part, size in self._spans(section, str(path)):
                 read = partial(_rows_of, part)
                 is_stuck = size > self.spill.memory and can_thin(section)
                 rows = thin_whole(self.plan, section, read) if is_stuck else read()
@@ -73,16 +74,22 @@ class Merger:
         finally:
             path.unlink(missing_ok=True)
 
-    def _spans(self, path: str) -> Iterator[tuple[Extent, int]]:
+    def _spans(self, section: Section, path: str) -> Iterator[tuple[Extent, int]]:
         """Neighbouring partitions that fit in memory, or one that does not; and their size."""
         first = total = 0
         for place in range(RANGES):
-            size = sum(block.rows.nbytes for block in Extent(path, place, place + 1).read())
+            blocks = Extent(path, place, place + 1).read()
+            size = sum(_size(section, block.rows) for block in blocks)
             if total and total + size > 0.9 * self.spill.memory:
                 yield Extent(path, first, place), total
                 first, total = place, 0
             total += size
         yield Extent(path, first, RANGES), total
+
+
+def _size(section: Section, rows: pa.Table) -> int:
+    """The keys of a load of groups are expanded. Those of a load of values stay coded."""
+    return bulk(rows) if section.values is None else int(rows.nbytes)
 
 
 def _rows_of(part: Extent) -> Iterator[pa.Table]:

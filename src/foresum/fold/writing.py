@@ -16,6 +16,7 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.fold.blocks import Block
+from foresum.fold.compact import bulk
 from foresum.fold.cutting import MORSEL_ROWS, Arranged, Places, arrange, morsels, places, ranges
 from foresum.fold.sections import Section
 from foresum.fold.sorting import Sorter
@@ -75,7 +76,7 @@ class RunWriter:
     def write(self, block: Block) -> None:
         self._spill.append(self._path, block.encode())
         self._rows += len(block.rows)
-        self._size += block.rows.nbytes
+        self._size += bulk(block.rows)
         self._counts += np.diff(block.ends) if block.ends else len(block.rows)
 
     def discard(self) -> None:

@@ -17,7 +17,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from foresum.model.errors import NO_BLOB, NotFound
+from foresum.model.errors import NoBlob, NotFound
 from foresum.system import sync
 
 FORMAT = "v1"
@@ -56,7 +56,7 @@ class BlobReader:
             if id not in self.damaged:
                 log.error("%s does not match its hash", path)
             self.damaged.add(id)
-        raise NotFound(f"{NO_BLOB} {id}")
+        raise NoBlob.of(id)
 
     def _path(self, id: str) -> Path:
         if not ID.fullmatch(id):
@@ -121,7 +121,7 @@ class LocalBlobStore(BlobReader):
     def read_some(self, ids: list[str], enough: int) -> dict[str, bytes]:
         """Those that are here, until they come to `enough` bytes. `NotFound` if none is."""
         found: dict[str, bytes] = {}
-        failure: Exception = NotFound(f"{NO_BLOB} {ids[0]}")
+        failure: Exception = NoBlob.of(ids[0])
         for id in ids:
             try:
                 with suppress(NotFound):

@@ -26,7 +26,7 @@ from msgspec import Struct
 from foresum.blobs.local import SMALL, LocalBlobStore, blob_id, owner_of
 from foresum.blobs.pages import PageWriter
 from foresum.blobs.versions import Versions
-from foresum.model.errors import NO_BLOB, NotFound, QueryError, Unavailable
+from foresum.model.errors import NoBlob, NotFound, QueryError, Unavailable
 from foresum.system import Background
 from foresum.wire import Channel, Handlers, bulk
 
@@ -278,7 +278,7 @@ class Blobs:
         """Ask the peers in turn, but do not wait long for one before asking the next too."""
         unasked = list(self._peers)
         asking: set[asyncio.Task[dict[str, bytes]]] = set()
-        failure: BaseException = NotFound(f"{NO_BLOB} {ids[0]}")
+        failure: BaseException = NoBlob.of(ids[0])
         try:
             while unasked or asking:
                 if unasked:

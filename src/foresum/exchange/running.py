@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Protocol
 
+import duckdb
 import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
@@ -104,7 +105,7 @@ def run_fragment(engine: Engine, task: RunFragment, space: Workspace) -> TaskOut
         sql = for_usual_doubles(task.sql) if SUM_PARTS[0] in task.sql else task.sql
         return _produce(engine, replace(task, sql=sql), route, space)
     except (QueryError, Unsupported) as error:
-        is_unusual = sql != task.sql and str(error).startswith("Conversion Error")
+        is_unusual = sql != task.sql and isinstance(error.__cause__, duckdb.ConversionException)
         if not (is_unusual or isinstance(error, Unsupported)):
             raise
     return _produce(engine, _read_by_duckdb(task), route, space)

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any, NamedTuple, NoReturn
 
 import duckdb
+import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.executors.confinement import cap_memory
@@ -157,11 +158,19 @@ def _is_the_machines(fault: duckdb.Error) -> bool:
     return isinstance(fault, duckdb.IOException) and any(text in str(fault) for text in texts)
 
 
+def _is_too_large(error: Exception) -> bool:
+    """For memory, or for one of Arrow's arrays, which holds 2 GB of text."""
+    if isinstance(error, pa.ArrowInvalid):
+        return str(error).startswith(("offset overflow", "Take operation overflowed"))
+    kinds = MemoryError, OutOfMemory, pa.ArrowCapacityError
+    return isinstance(error, kinds) and not isinstance(error, OutOfDisk)
+
+
 def _explain(error: Exception) -> Exception:
     """The error as the node should raise it."""
     if isinstance(error, OutOfMemory) and str(error).startswith(SPILL_LIMIT):
         return _explain_spill(Path(tempfile.gettempdir()))
-    if isinstance(error, MemoryError | OutOfMemory) and not isinstance(error, OutOfDisk):
+    if _is_too_large(error):
         detail = str(error).partition("\n")[0] or "an allocation was refused"
         return OutOfMemory(f"the query needs more memory than it may have ({detail})")
     if fault := _engine_fault(error):

@@ -155,6 +155,7 @@ def _crash(code: int, said: str) -> Crashed:
     cause = signal.strsignal(-code) if code < 0 else f"exit code {code}"
     lines = said.partition(STACK_DUMP)[0].strip().splitlines()
     error = Crashed(f"the process that ran it died ({cause}{': ' + lines[-1] if lines else ''})")
+    error.signum = max(0, -code)
     error.add_note(said[-LAST_WORDS:])
     return error
 

@@ -38,7 +38,6 @@ THREADED_BYTES = 1 << 20
 """A larger call is copied on a thread."""
 MOST_RESTARTS = 2
 """Of a paused call that is ended for its memory. Then it counts as too large."""
-KILLED = f"({signal.strsignal(signal.SIGKILL)}"
 log = logging.getLogger(__name__)
 
 
@@ -354,7 +353,7 @@ class _Executor:
             isinstance(error, FileNotFoundError) and call and call.result.cancelled()
         ):
             log.warning("a call failed in its executor", exc_info=error)
-        if isinstance(error, Crashed) and KILLED in str(error):
+        if isinstance(error, Crashed) and error.signum == signal.SIGKILL:
             self._on_killed()
         if reply.is_spent or self.is_last_call:
             self.end()

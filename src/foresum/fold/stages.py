@@ -34,7 +34,7 @@ from foresum.model.messages.tasks import Gather, Held, Reduce, fits
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
 from foresum.model.table import Chunk, Layout
-from foresum.scan import stream_rows
+from foresum.scan import query, stream_rows
 from foresum.scan.columns import key_types, value_types
 from foresum.scan.guard import sparing_excluded_rows
 from foresum.scan.source import ChunkSource
@@ -44,6 +44,7 @@ Pieces = Callable[[Plan], Iterable[pa.Table]]
 
 
 COALESCED_BYTES = 2 << 20
+FRUGAL_ROWS = 2048
 _GROUPS = "groups"
 
 
@@ -173,9 +174,12 @@ def listed(
     lookups: Lookups,
     source: ChunkSource,
     plan: Plan,
+    is_frugal: bool = False,
 ) -> Iterator[pa.Table]:
+    """The kernel takes many rows at once, however long their texts."""
+    stream, length = (query.stream_rows, FRUGAL_ROWS) if is_frugal else (stream_rows, MORSEL_ROWS)
     for chunk in chunks:
-        yield from stream_rows(engine, plan, layout, chunk, lookups, source, MORSEL_ROWS)
+        yield from stream(engine, plan, layout, chunk, lookups, source, length)
 
 
 @sparing_excluded_rows

@@ -7,7 +7,6 @@ import errno
 import re
 from collections.abc import Sequence
 
-NO_BLOB = "there is no blob"
 CALLERS_FAULTS = frozenset(
     (errno.ENAMETOOLONG, errno.EINVAL, errno.EILSEQ, errno.E2BIG, errno.EMSGSIZE, errno.EOVERFLOW)
 )
@@ -35,6 +34,9 @@ class OutOfMemory(QueryError):
 
 class Crashed(QueryError):
     """The process that ran the query died."""
+
+    signum = 0
+    """The signal that ended it, if one did. It does not cross a link."""
 
 
 class TableError(Error):
@@ -76,6 +78,14 @@ class Stale(TableError):
 
 class NotFound(Error):
     """There is no such table, job, snapshot or stored object."""
+
+
+class NoBlob(NotFound):
+    """No coordinator has a stored object. A client sees only `NotFound`."""
+
+    @classmethod
+    def of(cls, id: str) -> "NoBlob":
+        return cls(f"there is no blob {id}")
 
 
 class Denied(Error):

@@ -41,6 +41,7 @@ def narrow(work: Work, failed: Slice, error: Exception, tries: int) -> Exception
         work.most_chunks = len(chunks) // 2
         return None
     work.failures += 1
+    work.job.is_frugal |= isinstance(error, OutOfMemory)
     if work.failures < tries:
         return None
     if isinstance(error, OutOfMemory):

@@ -157,6 +157,8 @@ def _order(work: Work, begun: Slice, is_behind: bool) -> Order[Any]:
             task = replace(task, inline_rows=0, kept_rows=0)
         is_remote = work is begun.works[0] and s3.is_url(begun.chunks[0].path)
         ahead = list(islice(work.queue.values(), MOST_CHUNKS * is_remote))
-        job = work.job
-        return Order(job.name, job.spec, task, work.inputs, work.run, work.cuts_first, ahead)
+        job, cuts_first = work.job, work.cuts_first or work.job.is_frugal
+        return Order(
+            job.name, job.spec, task, work.inputs, work.run, cuts_first, ahead, job.is_frugal
+        )
     return Order(work.job.name, work.job.spec, work.task, work.inputs)

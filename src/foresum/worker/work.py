@@ -64,6 +64,8 @@ class Job:
     """Of its latest run, if it has made one."""
     crashed_chunks: int = 0
     """Since it last scanned one."""
+    is_frugal: bool = False
+    """Whether it has run out of memory by itself, as a scan of very long values does."""
     is_forgotten: bool = False
 
     def __post_init__(self) -> None:

@@ -11,7 +11,7 @@ from contextlib import asynccontextmanager
 from foresum.coordinator.jobs.store import JobStore
 from foresum.ledger import revision_of
 from foresum.model.catalog.entry import FENCE
-from foresum.model.errors import NO_BLOB, Error, NotFound
+from foresum.model.errors import Error, NoBlob
 
 
 @asynccontextmanager
@@ -20,9 +20,8 @@ async def if_overtaken(store: JobStore, kind: type[Error]) -> AsyncIterator[None
     fence = revision_of(store.mirror.records, FENCE)
     try:
         yield
-    except NotFound as error:
-        if str(error).startswith(NO_BLOB):
-            await store.mirror.sync()
-            if revision_of(store.mirror.records, FENCE) != fence:
-                raise kind("a table changed while it was being read") from error
+    except NoBlob as error:
+        await store.mirror.sync()
+        if revision_of(store.mirror.records, FENCE) != fence:
+            raise kind("a table changed while it was being read") from error
         raise

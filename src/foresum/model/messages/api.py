@@ -6,7 +6,7 @@ import pyarrow as pa
 from msgspec import Meta, Struct
 
 from foresum.model.catalog.access import Grant
-from foresum.model.errors import kind_of
+from foresum.model.errors import NoBlob, NotFound, kind_of
 from foresum.model.forecast import Forecast
 from foresum.model.fragments import FragmentGraph
 from foresum.model.job import Job, Positive, Progress, Request, Seed
@@ -33,7 +33,7 @@ class Failure(Struct, frozen=True):
 
     @classmethod
     def of(cls, error: Exception) -> "Failure":
-        return cls(kind_of(error).__name__, str(error))
+        return cls((NotFound if isinstance(error, NoBlob) else kind_of(error)).__name__, str(error))
 
 
 class JobInfo(Struct, frozen=True):

@@ -7,7 +7,7 @@ given a mark in the place of its list.
 
 import re
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from typing import Literal, NamedTuple, cast, get_args
 
 from foresum.model.errors import QueryError
@@ -18,6 +18,8 @@ Kind = Literal["view", "table"]
 
 SHOW_TABLES = "SELECT table_name AS name FROM information_schema.tables ORDER BY 1"
 BY_SQL = "SQL cannot drop or replace one"
+MOST_PIVOTS, MOST_SEARCHED = 16, 1_000_000
+"""Each may have all the tokens after it searched, on a coordinator's event loop."""
 _WORTH_READING = re.compile(r"\b(create|drop|copy|explain|show|pivot|pivot_wider)\b", re.IGNORECASE)
 _AFTER_ON = {"using", "group", "order", "limit", "offset", "union", "except", "intersect"}
 _FORMS = (
@@ -91,8 +93,9 @@ def read_statement(sql: str) -> Statement:
 def place_of_destination(tokens: list[Token]) -> int | None:
     """Which token is the path, if they are a `COPY ... TO 'path'`."""
     pairs = enumerate(pairwise(tokens), 1) if tokens and tokens[0].text.lower() == "copy" else ()
-    places = (at for at, (a, b) in pairs if a.text.lower() == "to" and b.text.startswith("'"))
-    return next((at for at in places if not _depth(tokens[:at])), None)
+    places = [at for at, (a, b) in pairs if a.text.lower() == "to" and b.text.startswith("'")]
+    depths = list(accumulate((t.text == "(") - (t.text == ")") for t in tokens)) if places else []
+    return next((at for at in places if not depths[at]), None)
 
 
 def copied_query(source: list[Token]) -> list[Token]:
@@ -102,10 +105,6 @@ def copied_query(source: list[Token]) -> list[Token]:
     if not source or (source[opening:] and (source[-1].text != ")" or not within)):
         raise QueryError("Parser Error: write COPY (query) or COPY table (columns)")
     return statements(f"SELECT {within or '*'} FROM {table}" if table else within)[0]
-
-
-def _depth(tokens: list[Token]) -> int:
-    return sum((token.text == "(") - (token.text == ")") for token in tokens)
 
 
 def _explain(tokens: list[Token]) -> Statement:
@@ -181,10 +180,12 @@ def _change(tokens: list[Token]) -> Statement:
 
 
 def _marked(tokens: list[Token]) -> list[Token]:
-    marked = list(tokens)
+    marked, pivots = list(tokens), 0
     for at, token in enumerate(tokens):
         is_name = at > 0 and tokens[at - 1].text.lower() in ("as", ".")
         if token.kind == "word" and token.name in ("pivot", "pivot_wider") and not is_name:
+            if (pivots := pivots + 1) > MOST_PIVOTS and pivots * len(tokens) > MOST_SEARCHED:
+                raise QueryError(f"A query of this length may have {MOST_PIVOTS} PIVOTs at most.")
             for first, last in _unlisted(tokens, at + 1):
                 marked[first] = marked[first]._replace(text=f"({marked[first].text}")
                 marked[last] = marked[last]._replace(text=f"{marked[last].text}) IN _unlisted")

@@ -67,6 +67,8 @@ class Order(Generic[T]):
     cuts_first: bool = False
     ahead: Sequence[Chunk] = ()
     """The scan's next chunks, if they are worth fetching early."""
+    is_frugal: bool = False
+    """Whether a scan lists only a few rows at a time."""
 
 
 class Kind(Generic[T]):

@@ -55,7 +55,9 @@ def _list(engine: Engine, context: Context, order: Order[Scan]) -> Product:
 
     def pieces(plan: Plan) -> Iterator[pa.Table]:
         with _reading(context, [order]) as source:
-            yield from fold.listed(engine, layout, task.chunks, lookups, source, plan)
+            yield from fold.listed(
+                engine, layout, task.chunks, lookups, source, plan, order.is_frugal
+            )
 
     return shuffle.cut(layout, pieces, ids, max(task.inline_rows, task.kept_rows), order.run)
 

@@ -177,9 +177,17 @@ def listed(
     is_frugal: bool = False,
 ) -> Iterator[pa.Table]:
     """The kernel takes many rows at once, however long their texts."""
-    stream, length = (query.stream_rows, FRUGAL_ROWS) if is_frugal else (stream_rows, MORSEL_ROWS)
     for chunk in chunks:
-        yield from stream(engine, plan, layout, chunk, lookups, source, length)
+        read = engine, plan, layout, chunk, lookups, source
+        if is_frugal:
+            yield from map(_copied, query.stream_rows(*read, FRUGAL_ROWS))
+        else:
+            yield from stream_rows(*read, MORSEL_ROWS)
+
+
+def _copied(rows: pa.Table) -> pa.Table:
+    """DuckDB frees none of a batch's columns while any one is kept."""
+    return pa.table([pa.concat_arrays([c.combine_chunks()]) for c in rows.columns], rows.schema)
 
 
 @sparing_excluded_rows

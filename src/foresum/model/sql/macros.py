@@ -147,13 +147,16 @@ def _whole_micros() -> str:
 
 
 def _truncation() -> str:
+    """A macro copies its argument at each mention, and calls nest. So a lambda names it once."""
     own = "system.main.date_trunc(unit, x)"
     sizes = (f"WHEN lower(unit) IN {tuple(u.split())} THEN {n}" for n, u in _MICROSECONDS.items())
-    size, instant = f"(CASE {' '.join(sizes)} END)", f"{WHOLE_MICROS}(x)::TIMESTAMPTZ"
-    past = _remainder(f"epoch_us({instant}::TIMESTAMP)", size)
-    cut = f"cast_to_type(make_timestamptz(epoch_us({instant}) - {past}), {own})"
+    size, instant = f"(CASE {' '.join(sizes)} END)", f"{WHOLE_MICROS}(_given['t'])::TIMESTAMPTZ"
+    past = _remainder(f"epoch_us({instant}::TIMESTAMP)", "_given['size']")
+    each = f"coalesce(make_timestamptz(epoch_us({instant}) - {past}), {instant})"
+    given = f"[struct_pack(t := x, size := {size})]"
+    cut = f"cast_to_type(list_transform({given}, lambda _given: {each})[1], {own})"
     is_zoned = f"typeof({own}) = 'TIMESTAMP WITH TIME ZONE'"
-    return f"CASE WHEN {is_zoned} AND {size} IS NOT NULL THEN coalesce({cut}, {own}) ELSE {own} END"
+    return f"CASE WHEN {is_zoned} AND {size} IS NOT NULL THEN {cut} ELSE {own} END"
 
 
 def _product_error() -> str:

@@ -7,8 +7,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import duckdb
+import numpy as np
 import psutil
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import foresum
@@ -54,6 +56,30 @@ def test_a_count_by_user_of_many_rows_in_small_files_is_answered(shared_cluster,
             assert db.submit(sql).result().to_pylist() == [{"n": 4, "c": 600_000}]
         finally:
             table.drop()
+
+
+def test_a_million_repeats_of_a_few_long_texts_are_grouped_and_counted(db, tmp_path):
+    ids, texts = np.arange(1_000_000), [f"{n:02}" * 1600 for n in range(20)]
+    markup = pa.DictionaryArray.from_arrays(ids % 20, texts)
+    rows = pa.table({"id": ids, "user_id": ids // 2, "markup": markup})
+    pq.write_table(rows, tmp_path / "0.parquet", row_group_size=50_000, store_schema=False)
+    db.add_table("ads", tmp_path, samples=False)
+    medians = db.submit("SELECT markup, median(id) AS m FROM ads GROUP BY 1 ORDER BY 1").result()
+    assert medians.to_pydict() == {"markup": texts, "m": [499_990 + n for n in range(20)]}
+    sql = "SELECT user_id, count(DISTINCT markup) AS n FROM ads GROUP BY 1 ORDER BY 2, 1 LIMIT 1"
+    assert db.submit(sql).result().to_pylist() == [{"user_id": 0, "n": 2}]
+
+
+@pytest.mark.parametrize(
+    "rows", ["logs", "(FROM logs QUALIFY x = min(x) OVER (PARTITION BY name))"]
+)
+def test_truncations_nest_in_a_time_zone(db, rows):
+    """The first row is in the second of the two hours that are called 1 a.m. on that day."""
+    moment = "TIMESTAMPTZ '2026-11-01 06:30:30Z' + to_seconds(x)"
+    for unit in ("second", "minute", "minute", "hour"):
+        moment = f"date_trunc('{unit}', {moment})"
+    job = db.submit(f"SELECT min({moment})::TEXT AS t FROM {rows}", time_zone="America/New_York")
+    assert job.result().to_pylist() == [{"t": "2026-11-01 01:00:00-05"}]
 
 
 def test_a_short_query_with_a_vast_tree_is_not_parsed_by_the_main_process(cluster, db):

@@ -16,6 +16,7 @@ import pytest
 import foresum
 from foresum.model.config import Limits
 from foresum.model.errors import JobStopped, QueryError, Unavailable
+from foresum.model.tuning import ExchangeTuning, Tuning
 from tests.waiting import PATIENCE, eventually
 
 
@@ -31,8 +32,10 @@ def out(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def cluster(out):
-    limits = Limits(lookup_mb=1)
-    with foresum.LocalCluster(workers=2, planners=1, limits=limits, outputs=[out]) as cluster:
+    limits, tuning = Limits(lookup_mb=1), Tuning(exchange=ExchangeTuning(broadcast_bytes=1 << 20))
+    with foresum.LocalCluster(
+        workers=2, planners=1, limits=limits, tuning=tuning, outputs=[out]
+    ) as cluster:
         yield cluster
 
 
@@ -80,6 +83,15 @@ def test_truncations_nest_in_a_time_zone(db, rows):
         moment = f"date_trunc('{unit}', {moment})"
     job = db.submit(f"SELECT min({moment})::TEXT AS t FROM {rows}", time_zone="America/New_York")
     assert job.result().to_pylist() == [{"t": "2026-11-01 01:00:00-05"}]
+
+
+def test_a_join_is_planned_again_if_its_few_rows_prove_too_long_to_broadcast(db, tmp_path):
+    rows = "SELECT i + 1 AS x, repeat(md5((i % 4)::TEXT), 100) AS markup FROM range(4000) r(i)"
+    write(tmp_path / "0.parquet", rows)
+    db.add_table("reports", tmp_path, samples=False)
+    job = db.submit("SELECT sum(length(markup || name)) AS n FROM logs JOIN reports USING (x)")
+    assert job.result().to_pylist() == [{"n": 2 * 4000 * 3232}]
+    assert any("planned again" in event.text for event in job.log()) and job.verify() == []
 
 
 def test_a_short_query_with_a_vast_tree_is_not_parsed_by_the_main_process(cluster, db):

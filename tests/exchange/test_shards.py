@@ -1,12 +1,14 @@
 """Fragments that read a table's shards."""
 
 import random
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from foresum.engine import Engine
+from foresum.model.messages.tasks import Failed
 from foresum.scheduler.fragments.levelling import level
 from foresum.scheduler.placement import assign
 from tests.exchange.graphs import BOT, SMALL, Logs, join, rows_of, window
@@ -91,6 +93,17 @@ def test_files_are_read_only_if_no_worker_can_give_a_shard(logs, over_shards, tm
         (tmp_path / "shardgxbx1.pack").write_bytes(b"rot")
     assert rows_of(played.result()) == truth
     assert any(task.scan for _, task in played.ran) == (loss != "one holder")
+
+
+def test_files_are_read_if_a_shards_holders_find_one_changed_and_one_is_gone(logs, over_shards):
+    """Only a task of files can say which table has lost which file, and any worker can run it."""
+    job, truth = window(logs, "views")
+    run = (played := over_shards(job, "views"))._run
+    failure = partial(Failed, "chunk", "it has gone", 0)
+    played._run = lambda worker, task: failure if task.shards else run(worker, task)
+    for name in ("w0", "w2", "w4"):
+        played.replace(name)
+    assert rows_of(played.result()) == truth
 
 
 def test_shards_are_shared_evenly_among_their_holders():

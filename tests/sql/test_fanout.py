@@ -2,6 +2,8 @@
 
 from itertools import product
 
+import numpy as np
+import pyarrow as pa
 import pytest
 
 from foresum.engine import Engine
@@ -48,3 +50,17 @@ def test_it_is_what_duckdb_matches_at_most(condition, texts, types):
         assert max(counts.to_pylist()) <= fanout <= 4, (ours, theirs)
         checked += 1
     assert checked > 15
+
+
+@pytest.mark.parametrize(("rows", "passes"), [(1000, 2), (2_000_000, 0)])
+def test_compiling_seldom_runs_a_joined_subquery_and_never_a_costly_one(rows, passes):
+    engine, asked = Engine(), []
+    run, names = engine.query, [f"s{n}" for n in range(20)]
+    engine.query = lambda sql, **tables: asked.append(sql) or run(sql, **tables)
+    totals = ", ".join(f"max(a + {n}) AS {name}" for n, name in enumerate(names))
+    sums = ", ".join(f"sum({name})" for name in names)
+    sql = f"SELECT {sums} FROM t JOIN (SELECT a, {totals} FROM orders GROUP BY 1) ON x = a"
+    layout, orders = Layout("parquet", (Column("x", "BIGINT"),)), pa.table({"a": np.arange(rows)})
+    plan = compile_query(engine, Request(sql), "t", layout, {"orders": orders}, 0.0)
+    assert sum('"orders"' in each for each in asked) == passes
+    assert (plan.fanout, len(plan.lookup_ranges)) == ((1, 20) if passes else (2**62, 0))

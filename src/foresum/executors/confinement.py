@@ -8,7 +8,8 @@ allocate. So the kernel is asked to refuse memory past a ceiling. Most code then
 import ctypes
 import resource
 import sys
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pyarrow as pa
@@ -16,6 +17,7 @@ import pyarrow as pa
 SLACK_MB = 1024
 """For stacks and allocators' reserves, which the kernel counts though they are unused."""
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD = -1, -3
+KEPT_ARRAY_BYTES = 32 << 20
 
 
 def cap_memory(memory_mb: int) -> None:
@@ -37,5 +39,17 @@ def cap_memory(memory_mb: int) -> None:
 def _keep_freed_memory() -> None:
     """By default, malloc returns a freed array to the kernel, and the next one faults it back."""
     libc = ctypes.CDLL(None)
-    libc.mallopt(M_MMAP_THRESHOLD, 32 << 20)
+    libc.mallopt(M_MMAP_THRESHOLD, KEPT_ARRAY_BYTES)
     libc.mallopt(M_TRIM_THRESHOLD, 64 << 20)
+
+
+@contextmanager
+def returning_freed_memory() -> Iterator[None]:
+    """malloc cannot put an aligned array where one of its size was, if small ones lie around that.
+    So a long series of like arrays takes as much memory as if none were freed."""
+    mallopt = ctypes.CDLL(None).mallopt if sys.platform == "linux" else lambda *_: 0
+    mallopt(M_MMAP_THRESHOLD, 256 << 10)
+    try:
+        yield
+    finally:
+        mallopt(M_MMAP_THRESHOLD, KEPT_ARRAY_BYTES)

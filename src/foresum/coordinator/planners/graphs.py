@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.planners.edges import EdgeExecution
 from foresum.coordinator.planners.pivoting import PivotExecution
+from foresum.coordinator.planners.recutting import RecutExecution
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.config import Config
 from foresum.model.digests import digested
@@ -294,7 +295,7 @@ class GraphJobs:
 
             if prepared.lists_values:
                 return PivotExecution(host, prepared, question, run_list, run_query)
-            return run_query(prepared)
+            return RecutExecution(host, prepared, question, run_query)
 
         def answering(host: Host, prepared: PreparedGraph) -> Execution:
             def finish(answer: Answer) -> None:

@@ -1,6 +1,7 @@
 """Ask DuckDB for the types of a plan's expressions, and for what its lookups hold."""
 
 import math
+import re
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
@@ -28,6 +29,9 @@ T = TypeVar("T")
 
 MOST_FANOUT = 2**62
 """It stands for no limit."""
+MOST_READ = 30_000_000
+"""Of lookups' rows, each counted once for each step that it passes. That takes a few seconds."""
+_GATHERS = re.compile("GROUP BY|DISTINCT| OVER | JOIN ")
 _CHUNK = Column("_chunk", "UINTEGER")
 _NARROW = ("TINYINT", "SMALLINT", "INTEGER", "BIGINT", "UTINYINT", "USMALLINT", "UINTEGER")
 _ARITHMETIC = ("sum", "avg", "var_pop", "var_samp")
@@ -43,7 +47,7 @@ class Typer:
         lookups: dict[str, pa.Table],
     ) -> None:
         self._engine, self._joins, self._lookups = engine, joins, lookups
-        self._columns = columns
+        self._columns, self._left = columns, MOST_READ
         self._from = f"FROM ({no_rows([*columns, _CHUNK])}) AS t {' '.join(j.sql for j in joins)}"
 
     def aggregation(self, cut: Cut) -> tuple[tuple[Key, ...], tuple[Aggregate, ...]]:
@@ -121,15 +125,14 @@ class Typer:
         ranges = []
         for join in (join for join in self._joins if not join.lookup.source.args):
             read = {name for value in values for name in value.columns(join.lookup.alias)}
-            for name in (
-                c.name for c in join.lookup.columns if c.name in read and is_numeric(c.type)
-            ):
-                sql = f"{join.lookup.alias}.{quote(name)}"
-                ends = self._row(
-                    f"SELECT min({sql})::DOUBLE, max({sql})::DOUBLE FROM {join.lookup.sql}"
-                )
-                if all(end is not None and math.isfinite(end) for end in ends):
-                    ranges.append((sql, ends[0], ends[1]))
+            numbers = (c for c in join.lookup.columns if c.name in read and is_numeric(c.type))
+            names = [f"{join.lookup.alias}.{quote(c.name)}" for c in numbers]
+            if names and self._can_read(join, steps=0):
+                items = ", ".join(f"min({sql})::DOUBLE, max({sql})::DOUBLE" for sql in names)
+                row = self._row(f"SELECT {items} FROM {join.lookup.sql}")
+                for sql, *ends in zip(names, row[::2], row[1::2], strict=True):
+                    if all(end is not None and math.isfinite(end) for end in ends):
+                        ranges.append((sql, ends[0], ends[1]))
         return tuple(ranges)
 
     def most_matches(self, join: Join, where: Sequence[Expr] = (), casts: bool = False) -> int:
@@ -140,9 +143,19 @@ class Typer:
         """
         if join.kind in ("SEMI", "ANTI"):
             return 1
-        if join.lookup.source.args:
+        if join.lookup.source.args or not self._can_read(join, steps=1):
             return MOST_FANOUT
         return int(self._row(most_matches_sql(join, where, self.types, casts))[0] or 1)
+
+    def _can_read(self, join: Join, steps: int) -> bool:
+        """Compiling has a limit of time. Past a budget, what a lookup holds is left unknown, which
+        can only widen bounds. A subquery that groups has about a step for each of its columns."""
+        source = join.lookup.source.sql
+        rows = sum(len(each) * source.count(quote(name)) for name, each in self._lookups.items())
+        cost = rows * (steps + len(join.lookup.columns) * bool(_GATHERS.search(source)))
+        if is_within := cost <= self._left:
+            self._left -= cost
+        return is_within
 
     def types(self, items: list[str]) -> list[str]:
         def bind(items: list[str]) -> list[str]:

@@ -22,6 +22,7 @@ from foresum.model.sql.types import INTEGERS
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Column, Table
 from foresum.plan import Binder, TableFacts, Tree, cut, lookup_facts, plan_tree
+from foresum.plan.cutting.cutter import SMALL_BYTES
 from foresum.plan.leaf.compiler import check_targets
 from foresum.plan.slicing import Core, NoSlice, edge_totals
 from foresum.plan.staging.cutter import blank
@@ -99,11 +100,12 @@ def prepare_graph(
     lookups: dict[str, pa.Table],
     floors: Floors,
     pivots: Sequence[Values] = (),
+    small_bytes: int = SMALL_BYTES,
 ) -> PreparedGraph:
     """Plan the query, and prune each scan. Raises `QueryError` if the query is refused."""
     by_name = {each.table.name: each for each in tables}
     tree = _bound(job, by_name, lookups, pivots)
-    graph = plan_tree(job.request, tree, is_unloaded=bool(job.unloads))
+    graph = plan_tree(job.request, tree, small_bytes, bool(job.unloads))
     if not tree.lists_values:
         check_targets(job.request, [column.name for column in graph.columns])
     if job.unloads and not tree.lists_values:
@@ -129,6 +131,18 @@ def prepare_graph(
     if isinstance(slices, NoSlice):
         return prepared(graph)._replace(no_slices=str(slices), lists_values=tree.lists_values)
     return prepared(graph)._replace(slices=(slices, prepared(slices.graph)))
+
+
+def prepare_warily(
+    engine: Engine,
+    job: Job,
+    tables: Sequence[PinnedTable],
+    lookups: dict[str, pa.Table],
+    floors: Floors,
+) -> PreparedGraph:
+    """For the exact answer alone, with no rows taken to be few."""
+    prepared = prepare_graph(engine, job, tables, lookups, floors, small_bytes=0)
+    return prepared._replace(slices=None, no_slices="its first plan has been given up")
 
 
 def writing_graph(

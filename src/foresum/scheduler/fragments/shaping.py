@@ -72,6 +72,10 @@ RESCANNED = 4
 """It needs so many times more, if the rows that fail it must be scanned a second time."""
 
 
+class Misjudged(QueryError):
+    """Rows that the plan took to be few are too many to be read whole. Another plan may do."""
+
+
 @dataclass(frozen=True)
 class Pipeline:
     """One or more fragments that run in the same tasks, and the rows that those tasks share out."""
@@ -160,19 +164,19 @@ class Shaper:
         yield from self._launch(fragment, pipeline)
 
     def _measured(
-        self, fragments: Collection[int], most: float = inf, refusal: str = ""
+        self, fragments: Collection[int], most: float = inf, refusal: QueryError | None = None
     ) -> Planning[list[Dataset]]:
         """Waits for the fragments' outputs. It refuses the job once they pass `most` bytes."""
         while True:
             begun = [self._datasets[id] for id in fragments if id in self._datasets]
-            if sum(dataset.size for dataset in begun) > most:
-                raise QueryError(refusal)
+            if refusal and sum(dataset.size for dataset in begun) > most:
+                raise refusal
             if len(begun) == len(fragments) and all(dataset.is_measured for dataset in begun):
                 return begun
             yield WAIT
 
     def _relation(
-        self, fragment: Fragment, read: Input, most: float = inf, refusal: str = ""
+        self, fragment: Fragment, read: Input, most: float = inf, refusal: QueryError | None = None
     ) -> Planning[Relation]:
         datasets = yield from self._measured(read.fragments, most, refusal)
         columns = self._graph.fragments[read.fragments[0]].columns
@@ -292,13 +296,14 @@ class Shaper:
         first = replace(below.program, wholes=(*below.program.wholes, *sides))
         return Pipeline(program_of(self._work, fragment, [], {tail.relation: first}), 0)
 
-    def _cap(self, fragment: Fragment) -> tuple[int, str]:
-        """The most bytes that each whole input may have, and the words of the refusal."""
+    def _cap(self, fragment: Fragment) -> tuple[int, QueryError]:
+        """The most bytes that each whole input may have, and the refusal of more."""
         most, where = max(self._tuning.broadcast_bytes, self._work.lookup_bytes), "to every worker"
         if fragment.is_single:
             most, where = self._tuning.one_node_bytes, "to one worker"
         why = f"{fragment.last_resort or 'the query'} must bring over {in_mb(most)} of rows {where}"
-        return most, f"{why}, which is the limit. Filter or aggregate the rows first"
+        kind = QueryError if fragment.last_resort else Misjudged
+        return most, kind(f"{why}, which is the limit. Filter or aggregate the rows first")
 
     def _tasks(self, pipeline: Pipeline, more_shared: int = 0) -> int:
         shared = pipeline.shared + more_shared

@@ -1,12 +1,13 @@
 """Counting chunks in full, for one job or for several at once."""
 
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 
 import pyarrow as pa
 
 from foresum import fold, scan
 from foresum.engine import Engine
+from foresum.executors.confinement import returning_freed_memory
 from foresum.model.codec import ChunkSet
 from foresum.model.messages.tasks import Scan, fits
 from foresum.model.plan import Plan
@@ -28,7 +29,8 @@ class ScanKind(Kind[Scan]):
         if len(orders) > 1 or not orders[0].cuts_first:
             with suppress(Scattered):
                 return _group(engine, context, orders)
-        return [_list(engine, context, orders[0])]
+        with returning_freed_memory() if orders[0].is_frugal else nullcontext():
+            return [_list(engine, context, orders[0])]
 
 
 def _group(engine: Engine, context: Context, orders: list[Order[Scan]]) -> list[Product]:

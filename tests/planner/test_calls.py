@@ -170,3 +170,36 @@ async def test_an_executor_is_added_beside_calls_that_work_for_long(patient_queu
     endless = [ask(patient_queue, user, spin) for user in "ab"]
     assert await asyncio.wait_for(ask(patient_queue, "c", echo, 1), 60) == 1
     assert all(call.cancel() for call in endless)
+
+
+def spin_at(_, gate: Path) -> None:
+    gate.with_suffix(".pids").write_text(f"{os.getpid()}\n")
+    while not gate.exists():
+        pass
+
+
+async def test_a_call_that_has_worked_is_put_off_and_not_one_that_is_only_late(queue, tmp_path):
+    busy, late = tmp_path / "busy", tmp_path / "late"
+    calls = [ask(queue, user, spin_at, busy) for user in "abc"]
+    calls.append(ask(queue, "z", wait_at, late))
+    await until(lambda: pids_at(late))
+    os.kill(*pids_at(late), signal.SIGSTOP)
+    await asyncio.sleep(2 * TUNING.slow_call)
+    assert await ask(queue, "d", echo, 1) == 1
+    os.kill(*pids_at(late), signal.SIGCONT)
+    late.touch()
+    busy.touch()
+    await asyncio.gather(*calls)
+    assert len(pids_at(late)) == 1
+
+
+async def test_a_late_call_that_was_put_off_takes_its_turn_beside_endless_ones(queue, tmp_path):
+    gate, late = tmp_path / "gate", tmp_path / "late"
+    call = ask(queue, "z", wait_at, late)
+    await until(lambda: pids_at(late))
+    os.kill(*pids_at(late), signal.SIGSTOP)
+    late.touch()
+    endless = [ask(queue, user, wait_at, gate) for user in "abcd"]
+    assert await asyncio.wait_for(call, 60) == "late"
+    gate.touch()
+    await asyncio.gather(*endless)

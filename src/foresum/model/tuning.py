@@ -124,7 +124,7 @@ class PlannerTuning(Section, frozen=True):
     quick_call: float = 0.1
     """A call that has run for longer no longer keeps others waiting."""
     slow_call: float = 1.0
-    """One that has run for longer may be ended and put off, if no executor is left for others."""
+    """One that has had more CPU may be ended and put off, if no executor is left for others."""
     cancel_grace: float = 0.3
     """A call that is no longer wanted may end by itself in this time, which saves its executor."""
 

@@ -6,7 +6,8 @@ starved machine all calls are slow, and new executors, which must be sent every 
 make them slower. So a call is long only if it also takes several times as long as compiles now do,
 and has spent its time at work: not in waiting for a core or for this loop, nor in loading a table.
 Memory limits how many there can be, so when none is left the newest slow call is ended and put off.
-It starts again, never to be put off again, when the slow calls leave room for the quick ones.
+It starts again, never to be put off again, when the slow calls leave room for the quick ones. Only
+CPU makes a call slow. One that is merely very late goes last, and may then take another's place.
 
 A call that ends or stalls its executor is tried a few times, and then fails with the cause.
 """
@@ -33,6 +34,8 @@ and the workers wait for the first, and the second is the last thing that a job 
 UNUSUAL, RECENT = 8, 15
 LOADED_BYTES_A_SECOND = 100e6
 """Of CPU. An executor takes in a table's summaries, and indexes them, at least so quickly."""
+LATE = 20
+"""A call that has not had the CPU of a slow one keeps its place for so many times as long."""
 STALLED = 5
 """A call that lasts so many times its limit of CPU, without reaching it, is started again."""
 Meter = Callable[[float], None]
@@ -56,7 +59,8 @@ class Ticket:
     is_working: bool = False
     """Whether the present try has had more CPU than a quick call takes."""
     is_slow: bool = False
-    """Whether it has been put off."""
+    """Whether any try has had the CPU of a slow call."""
+    was_put_off: bool = False
 
     @property
     def user(self) -> str:
@@ -114,6 +118,8 @@ class CallQueue:
             quick = self._tuning.quick_call + call.sent / LOADED_BYTES_A_SECOND
             if not ticket.is_working and self._loop.time() - ticket.began >= quick:
                 ticket.is_working = call.cpu_so_far() >= quick
+            if ticket.is_working and not ticket.is_slow:
+                ticket.is_slow = call.cpu_so_far() >= self._tuning.slow_call
         self._dispatch()
 
     def _start_next(self, now: float) -> bool:
@@ -124,13 +130,14 @@ class CallQueue:
         )
         if sum(quick) >= tuning.executors:
             return False
-        refused: set[tuple[str, bool]] = set()
+        refused: set[tuple[str, bool, bool]] = set()
         for ticket in sorted(self._waiting, key=self._place):
-            if (ticket.user, ticket.is_slow) not in refused and now >= ticket.rests_until:
+            kind = ticket.user, ticket.was_put_off, ticket.is_slow
+            if kind not in refused and now >= ticket.rests_until:
                 if self._make_room(ticket, now):
                     self._start(ticket, now)
                     return True
-                refused.add((ticket.user, ticket.is_slow))
+                refused.add(kind)
         return False
 
     def _place(self, ticket: Ticket) -> tuple[float, float]:
@@ -145,19 +152,26 @@ class CallQueue:
     def _make_room(self, ticket: Ticket, now: float) -> bool:
         most, running = self._tuning.most_executors, list(self._running)
         own = [other for other in running if other.user == ticket.user]
-        if ticket.is_slow:
-            return len(running) < most - self._tuning.executors and len(own) < most // 2 - 1
+        if ticket.was_put_off:
+            staying = [other for other in running if ticket.is_slow or other.was_put_off]
+            mine = sum(other.user == ticket.user for other in staying)
+            if len(staying) >= most - self._tuning.executors or mine >= most // 2 - 1:
+                return False
         if len(running) < most and len(own) < most // 2:
             return True
-        rivals = own if len(own) >= most // 2 else running
-        slow = [t for t in rivals if not t.is_slow and now - t.began > self._tuning.slow_call]
-        if slow:
-            counts = Counter(other.user for other in running)
-            victim = max(slow, key=lambda other: (counts[other.user], other.began))
+        if victim := self._victim(own if len(own) >= most // 2 else running, now):
             self._running.pop(victim).cancel()
-            victim.is_slow = True
+            victim.was_put_off = True
             self._waiting.append(victim)
-        return bool(slow)
+        return victim is not None
+
+    def _victim(self, rivals: list[Ticket], now: float) -> Ticket | None:
+        rivals = [other for other in rivals if not other.was_put_off]
+        if slow := [other for other in rivals if other.is_slow]:
+            counts = Counter(other.user for other in self._running)
+            return max(slow, key=lambda other: (counts[other.user], other.began))
+        late = [other for other in rivals if now - other.began > LATE * self._tuning.slow_call]
+        return min(late, key=lambda other: other.began, default=None)
 
     def _start(self, ticket: Ticket, now: float) -> None:
         self._waiting.remove(ticket)

@@ -161,6 +161,8 @@ def test_tables_and_jobs_are_managed_by_commands(run, db, ad_log):
 
 def test_statements_end_at_semicolons_outside_quotes():
     assert split("SELECT 'é;'; ; SELECT\n2; -- done\n") == (["SELECT 'é;'", "SELECT\n2"], "")
+    assert split("SELECT 1; /* a; note */\n") == (["SELECT 1"], "")
+    assert split("/* a; note\n") == ([], "/* a; note\n")
     assert split("SELECT 'a;\n") == ([], "SELECT 'a;\n")
     assert split("-- note\nSELECT 1\n") == ([], "-- note\nSELECT 1\n")
 

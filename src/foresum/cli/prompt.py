@@ -18,6 +18,7 @@ from foresum.cli.completion import Names
 from foresum.cli.options import SHARE, Output
 from foresum.cli.session import Session
 from foresum.model.errors import Error
+from foresum.model.sql.lexing import statements
 
 HELP = """\
 SELECT ...;        run a query; Ctrl-C stops it and keeps the best answer so far
@@ -35,13 +36,13 @@ FORMATS = ("table", "csv", "json")
 
 def split(text: str) -> tuple[list[str], str]:
     """The statements that end in `text`, and what follows the last of them."""
-    data, statements, start, tokens = text.encode(), [], 0, 0
-    for at, kind in duckdb.tokenize(text):
-        tokens += kind != duckdb.token_type.comment or data[at : at + 2] == b"/*"
+    data, ended, start = text.encode(), [], 0
+    for at, _ in duckdb.tokenize(text):
         if data[at : at + 1] == b";":
-            statements += [data[start:at].decode().strip()] if tokens > 1 else []
-            start, tokens = at + 1, 0
-    return statements, data[start:].decode() if tokens else ""
+            ended.append(data[start:at].decode().strip())
+            start = at + 1
+    rest = data[start:].decode()
+    return list(filter(statements, ended)), rest if statements(rest) else ""
 
 
 class Shell:
@@ -97,8 +98,8 @@ class Shell:
             if not self._pending and line.lstrip().startswith("."):
                 yield line.strip()
                 continue
-            statements, self._pending = split(self._pending + line)
-            yield from statements
+            ended, self._pending = split(self._pending + line)
+            yield from ended
         if self._pending:
             yield self._pending
 

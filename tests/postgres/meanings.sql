@@ -54,8 +54,34 @@ select -n as n, count(*) from t group by t.n order by n::numeric
 select generate_series(1, 3)
 select round(extract(day from g) / 2) from generate_series(timestamp '2024-01-01', timestamp '2024-01-03', interval '1 day') z(g) order by 1 limit 2 * (0 + 1)
 select round(2.5::float8), 'a_b' like 'a\_b', 0.0004::float8::numeric, 16777217::float
+round((b::float / 7)::numeric, 2), (b::float / 100)::numeric(18, 2), (b / nullif(j::float, 0)::numeric)
+select round(max(u)::numeric, 2) from (select b::float / 100 as u from t) z
+with z (a) as (select avg(j) from t where id < 3) select round(a) from z
+select round(a) from (select avg(j) a from t where id < 3 union all select length('abc')) z order by 1
+select a::numeric from (select extract(second from ts) a from t union all select 1) z order by 1
+select sum((f::float8 / 9)::numeric), sum((f::double precision / 9)::numeric) / count(*) from t
+select x::float8 from t where id <> 5 order by x desc limit 1
+select count(*) from (select distinct on (f) f::int from t) z
+select id from t where exists (select 1 from (select i::bigint from t where id = 1) z where i = 7) order by 1
+select -id as "ID" from t order by id
+nullif(n, '10.054'), nullif('2024-01-31', d), x::bytea = '\x3132', x::bytea::text, trim(chr(160) || s)
+E'caf\u00e9\n\x41\101\'\ud83d\ude00', E'\xc3\xa9''\\'
+(d::text || ' 12:00+02')::timestamp, coalesce(ts, '2024-07-01 12:00+02'), ts > any(array['2024-07-01 23:00+02']::timestamp[])
+l[i - 8], l[1:i - 8], l || array[9], array_cat(l, l), i <> all(null::int[]), l <@ array[1, 2, 3], l @> array[null]::int[]
+lag(i, 1, 0.5) over (order by id), lead(i, 1, f) over (order by id)
+split_part(s, p, 1), split_part(s, '', 2), i >> 33, b >> 65, greatest(v, interval '1 month')
+f not in ('Inf'::float8, -'Inf'::float8) and round(f) > 2
+s like '%' || null || round(f) || '%'
+with z as (select round(f) from t) select 1
 
 -- These are refused.
+ts >= '2024-01-15 1:00 PM'
+d >= '03/01/24'
+ts = any('{03/01/24}'::date[])
+coalesce(tz, '2024-07-01 1:00 PST')
+(d::text || ' 12:00 BST')::timestamptz
+(d::text || ' 1:00 PM')::timestamp
+select "x" from (select 1 as "X", 2 as "x" from t) z
 i / 2
 (d - e) / 7
 extract(minute from ts)::int / 15

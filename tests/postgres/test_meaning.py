@@ -92,3 +92,61 @@ def test_a_view_keeps_the_meaning_of_the_port_that_made_it(pg, db):
 )
 def test_duckdbs_own_forms_still_run(pg, sql):
     assert pg.execute(sql).fetchall()
+
+
+def test_a_views_numerics_round_as_numerics_do(pg, db):
+    items = "avg(j) AS mean, max(f)::numeric AS exact, max(f)::float8::float8 AS real"
+    pg.execute(f"CREATE VIEW pg_means AS SELECT {items} FROM pg_meant WHERE id < 3")
+    pg.execute("CREATE VIEW pg_above AS SELECT * FROM pg_means")
+    for view in "pg_above", "pg_means":
+        rounded = pg.execute(f"SELECT round(mean), round(exact), round(real) FROM {view}")
+        assert rounded.fetchall() == [(1, 3, 2)]
+        db.table(view).drop()
+
+
+def test_a_view_that_0_4_0_cut_to_six_digits_is_mended(db):
+    stored = (
+        "SELECT CAST(printf('%.6g', CAST(b AS DOUBLE)) AS DOUBLE) AS whole, "
+        "CAST(printf('%.6g', r) AS DOUBLE) AS short FROM pg_meant WHERE (id = 1)"
+    )
+    db.submit(f"CREATE VIEW pg_cut AS {stored}").result()
+    assert db.submit("FROM pg_cut").result().to_pylist() == [{"whole": 10000000001, "short": 0.1}]
+    db.table("pg_cut").drop()
+
+
+def test_long_and_nested_forms_are_not_refused_for_their_rewriting(pg, db):
+    key, tail = " || '-' || ".join(["coalesce(i::text, '')"] * 24), "s"
+    for _ in range(5):
+        tail = f"substr({tail}, strpos({tail}, 'l') + 1, 50)"
+    pairs = ", ".join(f"({n}, {n % 5})" for n in range(2500))
+    for item, where in (key, "true"), (tail, "true"), ("id", f"(i, j) IN ({pairs})"):
+        sql = f"SELECT max({item}) AS most FROM pg_meant WHERE {where}"
+        assert pg.execute(sql).fetchone() == (db.submit(sql).result()[0][0].as_py(),)
+
+
+def test_a_search_path_without_the_only_schema_is_refused(pg):
+    pg.execute('SET search_path = "$user", public')
+    with pytest.raises(psycopg.errors.InvalidParameterValue, match="must have public"):
+        pg.execute("SET search_path = scratch")
+
+
+@pytest.mark.xfail(strict=True, reason="these have DuckDB's meaning")
+@pytest.mark.parametrize(
+    ("item", "value"),
+    [
+        ("(3 * id / 10.0) % 0.1", 0),
+        ("substring('ab' from 'a|ab')", "ab"),
+        ("""'{"a": [1, 2]}'::json ->> 'a'""", "[1, 2]"),
+        ("""'{"a": 1}'::json ->> '$.a'""", None),
+    ],
+)
+def test_digits_alternatives_and_json_are_postgress(pg, item, value):
+    assert run(pg, item).fetchone() == (value,)
+
+
+@pytest.mark.xfail(strict=True, reason="a made table keeps a numeric mean as a float")
+def test_a_made_tables_numerics_round_as_numerics_do(pg):
+    pg.execute("CREATE TABLE pg_mean AS SELECT avg(j) AS mean FROM pg_meant WHERE id < 3")
+    rounded = pg.execute("SELECT round(mean) FROM pg_mean").fetchall()
+    pg.execute("DROP TABLE pg_mean")
+    assert rounded == [(1,)]

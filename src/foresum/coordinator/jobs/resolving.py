@@ -54,7 +54,7 @@ class Resolver:
         entries, due = dict[str, Entry](), list(names)
         for name in due:
             if table_key(name) not in map(table_key, entries):
-                entry = entries[name] = await self._entry(caller, name)
+                entry = entries[name] = await self.entry(caller, name)
                 due += entry.view.reads if entry.view else ()
         views = {name: entry.view.sql for name, entry in entries.items() if entry.view}
         if views or not self.providers.keys().isdisjoint(entries):
@@ -94,7 +94,7 @@ class Resolver:
                 raise
             raise type(error)(without_views(str(error), written, views)) from None
 
-    async def _entry(self, caller: Caller, name: str) -> Entry:
+    async def entry(self, caller: Caller, name: str) -> Entry:
         if (held := caller.uncommitted) and held.has_effect:
             if held.is_of(name):
                 return await self._holding.entry(caller, held)

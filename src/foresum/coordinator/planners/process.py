@@ -10,6 +10,7 @@ import gc
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from typing import TypeVar, cast
 from weakref import WeakKeyDictionary
 
@@ -370,7 +371,7 @@ class PlannerProcess:
 
     async def _translate(self, _: Link, ask: Translate) -> Translation:
         args = ask.sql, ask.params, ask.columns
-        function = compared_types if ask.is_for_types else translate
+        function = compared_types if ask.is_for_types else partial(translate, views=ask.views)
         return await self.compile("", ask.caller.user, function, args)
 
     async def _name_tables(self, _: Link, order: NameTables) -> list[str]:

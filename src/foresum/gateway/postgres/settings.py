@@ -166,6 +166,8 @@ def _check(values: dict[str, str], name: str) -> None:
             raise ValueError("it is a number of ms, s, min or h")
         elif name.endswith("_read_only") and values[name].lower() not in TRUTHS:
             raise ValueError("it is on or off")
+        elif name == "search_path" and "public" not in re.split(r'[\s,"]+', values[name].lower()):
+            raise ValueError("it must have public, which is the only schema")
         if name.startswith(OURS):
             _request(values, "")
     except (ValueError, KeyError, OSError) as error:

@@ -19,6 +19,12 @@ from foresum.model.sql.parameters import Parameter, Typed
 
 FRACTION = re.compile(r"\s*[+-]?(\d+\.\d*|\.\d+|\d+(?=e))(e[+-]?\d{1,3})?\s*", re.I | re.A)
 BYTES = re.compile(r"\\x([0-9a-f]{2})*", re.I)
+ESCAPING = re.compile(r"[eE]'((?:[^'\\]|\\.|'')*+)'", re.S)
+ESCAPE = re.compile(
+    rb"(?P<points>(\\u[0-9a-fA-F]{0,4}|\\U[0-9a-fA-F]{0,8})+)"
+    rb"|(?P<byte>\\([bfnrt]|[0-7]{1,3}))|\\x(?P<hex>[0-9a-fA-F]{1,2})|\\.|''",
+    re.S,
+)
 TEXTS = {"text", "varchar", "char", "character", "bpchar", "string", "name", "json"}
 BESIDE_TEXT = {"VARCHAR", "ENUM", "STRUCT", "MAP", "NULL", ""}
 """Text stays text where it is compared with one of these types."""
@@ -120,11 +126,11 @@ def respelled(tokens: list[Token]) -> list[Token]:
     for at, token in enumerate(tokens):
         if token.kind != "string" or token.text[0] == "$":
             continue
-        text = token.value if token.text[0] == "'" else token.text[2:-1].replace("''", "'")
-        if token.text[0] != "'":  # drivers double the backslashes, and use no other escape
-            if "\\" in text.replace("\\\\", ""):
+        text = token.value
+        if token.text[0] != "'":
+            if not (found := ESCAPING.fullmatch(token.text)):
                 continue
-            text = text.replace("\\\\", "\\")
+            tokens[at] = token._replace(text=f" {literal(text := _unescaped(found[1]))}")
         is_bytes = "bytea" in (cast_of(tokens, at), word_at(tokens, at - 1))
         if text.startswith("{") and takes_array(tokens, at):
             items = ("NULL" if i is None else _literal(i, is_bytes) for i in _items(text))
@@ -132,6 +138,25 @@ def respelled(tokens: list[Token]) -> list[Token]:
         elif is_bytes:
             tokens[at] = token._replace(text=_literal(text, is_bytes))
     return tokens
+
+
+def _unescaped(text: str) -> str:
+    """Of an E'...' string. DuckDB takes some of its escapes for plain letters."""
+
+    def meant(found: re.Match[bytes]) -> bytes:
+        if found["points"]:
+            halves = found[0].decode("unicode_escape").encode("utf-16", "surrogatepass")
+            return halves.decode("utf-16").encode()
+        if found["hex"]:
+            return bytes([int(found["hex"], 16)])
+        return (
+            found[0].decode("unicode_escape").encode("latin-1") if found["byte"] else found[0][1:]
+        )
+
+    try:
+        return ESCAPE.sub(meant, text.encode()).decode()
+    except UnicodeError as error:
+        raise SqlError("22021", "the escapes in a string do not spell valid text") from error
 
 
 def _literal(text: str, is_bytes: bool) -> str:

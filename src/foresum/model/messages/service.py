@@ -130,6 +130,8 @@ class Translate(UsersAsk[Translation], frozen=True):
     """The types in each table that it names. The coordinator fills these in for its planner."""
     is_for_types: bool = False
     """Whether only `Translation.compared` is wanted."""
+    views: dict[str, str] = {}
+    """The queries of the views that it reads. The coordinator fills these in too."""
 
 
 class CancelByKey(Ask[None], frozen=True):

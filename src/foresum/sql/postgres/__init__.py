@@ -2,11 +2,14 @@
 
 Most SQL means the same to both. A form that both accept with different values is rewritten to give
 Postgres's, or is refused with what to write in its place. A form that only DuckDB accepts keeps
-DuckDB's meaning. The result is plain SQL, so jobs, views and reuse know nothing of this package.
+DuckDB's meaning. Rules run from the leaves up, and each sees the types that those below it left.
+The result is plain SQL, so jobs, views and reuse know nothing of this package.
 journal/bug-postgres-sql-had-duckdbs-meaning.md says how the forms were found.
 """
 
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Iterator, Mapping, Sequence, Set
+from contextlib import contextmanager
+from itertools import chain, filterfalse
 
 import pyarrow as pa
 
@@ -14,7 +17,17 @@ from foresum.engine import Engine
 from foresum.model.errors import QueryError
 from foresum.model.messages.service import Translation
 from foresum.model.sql.parameters import Parameter
-from foresum.sql.postgres import comparisons, lists, numbers, ordering, texts, times
+from foresum.sql.postgres import (
+    comparisons,
+    functions,
+    lists,
+    literals,
+    names,
+    numbers,
+    ordering,
+    texts,
+    times,
+)
 from foresum.sql.postgres.kinds import TRACED
 from foresum.sql.postgres.reading import Reading, Rule, form_of
 from foresum.sql.syntax.check import check
@@ -23,11 +36,13 @@ from foresum.sql.syntax.mistake import pointing_into
 from foresum.sql.syntax.parse import Node, keep_names, name_items, unparse, walk
 
 _RULES: list[Mapping[str, Rule]] = [
+    functions.RULES,
     numbers.RULES,
     texts.RULES,
     times.RULES,
     lists.RULES,
     comparisons.RULES,
+    literals.RULES,
 ]
 _TYPED = TRACED.union(*_RULES)
 
@@ -39,37 +54,50 @@ def translate(
     columns: Mapping[str, Mapping[str, str]] = {},
     given: Mapping[str, pa.Table] = {},
     also: Set[str] = frozenset(),
+    views: Mapping[str, str] = {},
 ) -> Translation:
     """`columns` has the types of each table and view that the query may read, by its name.
 
     It may also read the `given` rows, and the engine's own views. `also` is as for `check`.
+    `views` has the queries of those among `columns`.
     """
     with pointing_into(sql):
-        reading = Reading(engine, sql, params, columns, given, _TYPED)
-        check(reading.query, also)
-    query, refusal = reading.query, ""
-    changes = {id(node): (node, new) for node, new in ordering.nulls_first(reading)}
-    for node in walk(query):  # no rule sees another's work
-        try:
-            with pointing_into(sql):
-                if new := _rewritten(reading, node):
-                    changes[id(node)] = node, new
-        except QueryError as error:
-            refusal = refusal or str(error)
-    numerics = numbers.numeric_items(reading)
+        reading = Reading(engine, sql, params, columns, given, _TYPED, views)
+        check(query := reading.query, also)
+        is_renamed, refusals = names.name_sought_items(reading), list[str]()
+        layers, changes = reading.layers(), reading.changes
+        quoted = list(filter(reading.is_quoted, walk(query)))  # their places give them their types
+        for layer in (*(filterfalse(reading.is_quoted, each) for each in layers), quoted):
+            found = ((node, _rewritten(reading, node, refusals)) for node in layer)
+            reading.change({id(node): new for node, new in found if new})
+        numerics = numbers.numeric_items(reading)
+    with _noting(sql, refusals):
+        for node, new in chain(ordering.nulls_first(reading), names.other_cases(reading)):
+            changes[id(node)] = new
     name_items(engine, numerics)
     keep_names(engine, query, lambda item: any(id(node) in changes for node in walk(item)))
-    for node, new in reversed(changes.values()):
-        become(node, new | {key: node[key] for key in node.keys() & {"alias"}})
+    for node in (node for layer in layers for node in layer if id(node) in changes):
+        become(node, changes[id(node)] | {key: node[key] for key in node.keys() & {"alias"}})
     used = {node["identifier"] for node in walk(query) if node.get("class") == "PARAMETER"}
     return Translation(
-        sql=unparse(engine, query) if changes else sql,
+        sql=unparse(engine, query) if changes or is_renamed else sql,
         spent=sorted(reading.marks - used),
         numerics=[item["alias"] for item in numerics],
-        refusal=refusal or reading.doubt,
+        refusal=next(iter(refusals), reading.doubt),
     )
 
 
-def _rewritten(reading: Reading, node: Node) -> Node | None:
-    found = (rules[form](reading, node) for rules in _RULES if (form := form_of(node)) in rules)
-    return next(filter(None, found), None)
+def _rewritten(reading: Reading, node: Node, refusals: list[str]) -> Node | None:
+    form = form_of(node)
+    with _noting(reading.sql, refusals):
+        return next(filter(None, (x[form](reading, node) for x in _RULES if form in x)), None)
+    return None
+
+
+@contextmanager
+def _noting(sql: str, refusals: list[str]) -> Iterator[None]:
+    try:
+        with pointing_into(sql):
+            yield
+    except QueryError as error:
+        refusals.append(str(error))

@@ -6,13 +6,16 @@ All marks are equal, so an expression still matches its group's key. The plan ha
 only once, and its other copies take that one's types.
 
 A mark cannot be evaluated, so the binder folds no operand away. But it must evaluate some
-constants, such as a LIMIT. So constant operands are marked in a SELECT of their own.
+constants, such as a LIMIT. So constant operands are marked in a SELECT of their own. A quoted
+literal is its own mark, and its type is the one that it is cast to.
 """
 
+import json
 import re
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from typing import Any
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import product
+from typing import Any, NamedTuple
 
 import msgspec
 import pyarrow as pa
@@ -29,7 +32,10 @@ from foresum.sql.syntax.parse import Node, is_table, parse, stored_name, unparse
 _MARK = "operand of unknown type"
 _PARTS = "SELECT CASE WHEN '' THEN 0 END FROM t PIVOT (count(*) FOR k IN (NULL))"
 _VARYING = {"SUBQUERY", "WINDOW", "STAR", "GROUPING_FUNCTION", "unnest"}
-_NUMBERED = re.compile(rf"'{_MARK} (\d+)'".encode())
+_NUMBERED = re.compile(rf"'{_MARK} (\d+):".encode())
+_ALIASES = {"FLOAT8": "DOUBLE", "FLOAT4": "FLOAT", "TEXT": "VARCHAR", "BOOL": "BOOLEAN"}
+_ALIASES |= {"INT2": "SMALLINT", "INT4": "INTEGER", "INT8": "BIGINT"}
+_ALIASES |= {"TIMESTAMPTZ": "TIMESTAMP WITH TIME ZONE"}
 
 
 def operand_types(
@@ -39,72 +45,96 @@ def operand_types(
     params: Sequence[Parameter],
     columns: Mapping[str, Mapping[str, str]],
     given: Mapping[str, pa.Table],
+    changes: Mapping[int, Node] = {},
+    quoted: Mapping[int, str] = {},
 ) -> dict[int, str]:
     """By the `id` of each operand, which comes with its SELECT. Raises if the query does not bind.
 
-    An operand that is never evaluated, as in an unused CTE, is left out.
+    Nodes give way to their `changes`, and `quoted` has the text of operands that are literals. An
+    operand that is never evaluated, as in an unused CTE, is left out.
     """
-    template, numbers = parse(engine, _PARTS), {id(x): n for n, (x, _) in enumerate(operands)}
-    constants = [_mark(x, numbers.pop(id(x)), template) for x, _ in operands if _is_constant(x)]
+    numbers = {id(x): n for n, (x, _) in enumerate(operands)}
+    marker = _Marker(parse(engine, _PARTS), numbers, changes, quoted)
+    apart = [x for x, _ in operands if id(x) not in quoted and is_constant(x)]
+    own = [numbers.pop(id(x)) for x in apart]
+    constants = list(map(marker.mark, marker.copy(apart), own))
     beside = [parse(engine, "SELECT 1") | {"select_list": constants}] * bool(constants)
-    parts = (unparse(engine, part) for part in (_marked(query, numbers, template), *beside))
-    sql = "FROM " + ", ".join(f"({part})" for part in parts)
+    sql = "FROM " + ", ".join(f"({unparse(engine, x)})" for x in (marker.copy(query), *beside))
     if params:
-        sql = fill(sql, parse(engine, sql), list(params))
+        tree = parse(engine, sql)
+        used = {node.get("identifier") for node in walk(tree)}
+        sql = fill(sql, tree, {str(n): x for n, x in enumerate(params, 1) if str(n) in used})
     tables = [
         f"{quote(name)} AS ({no_rows([Column(*each) for each in types.items()])})"
         for name, types in columns.items()
     ]
     text = (f"WITH {', '.join(tables)} {sql}" if tables else sql).encode()
-    places = {found.start(): int(found[1]) for found in _NUMBERED.finditer(text)}
-    text = _NUMBERED.sub(lambda found: f"'{_MARK}'".encode().ljust(len(found[0])), text)
+    places = {found.end() - 1: int(found[1]) for found in _NUMBERED.finditer(text)}
+    text = _NUMBERED.sub(lambda found: b"'".rjust(len(found[0])), text)
     rows = engine.query(
         f"FROM (SELECT json_serialize_plan({literal(text.decode())})::TEXT)", **given
     )
-    if (plan := msgspec.json.decode(rows[0][0].as_py()))["error"]:
-        raise QueryError(plan["error_message"])
-    types = {id(operands[places[at]][0]): kind for at, kind in _found(plan) if at in places}
-    for key in shape, _loose_shape:
-        _share_among_twins(operands, types, key)
+    plan = json.loads(rows[0][0].as_py() or "{}")  # msgspec takes no infinity
+    if plan.get("error", True):
+        raise QueryError(plan.get("error_message", "its error is not valid text"))
+    found = ((id(operands[places[x[0]]][0]), x[1], x[2]) for x in _found(plan) if x[0] in places)
+    types = {x: kind for x, is_cast, kind in found if is_cast == (x in quoted)}
+    _share_among_twins(operands, types)
     return types
 
 
-def _share_among_twins(
-    operands: list[tuple[Node, Node]], types: dict[int, str], key: Callable[[Node], bytes]
-) -> None:
-    """An operand takes the type of those that are written alike, in its own SELECT if any are."""
-    keyed = [(id(x), id(select), key(x)) for x, select in operands if len(types) < len(operands)]
-    twins = defaultdict[bytes, dict[int, str]](dict)
-    for operand, select, written in keyed:
-        twins[written] |= {select: types[operand]} if operand in types else {}
-    for operand, select, written in keyed:
-        if operand not in types and (known := twins[written]):
-            types[operand] = known.get(select) or next(iter(known.values()))
+def _share_among_twins(operands: list[tuple[Node, Node]], types: dict[int, str]) -> None:
+    """An operand takes the type of those written alike, if they agree. Its SELECT's come first."""
+    for scope, key in product((id, bool), (shape, _loose_shape)):
+        keyed = [(id(x), (scope(own), key(x))) for x, own in operands if len(types) < len(operands)]
+        twins = defaultdict[object, set[str]](set)
+        for operand, written in keyed:
+            twins[written] |= {types[operand]} if operand in types else set()
+        for operand, written in keyed:
+            if len(twins[written]) == 1:
+                types.setdefault(operand, *twins[written])
 
 
-def _marked(value: Any, numbers: dict[int, int], template: Node) -> Any:
-    """A copy, in which a table such as `system.jobs` also has a name that a CTE can take."""
-    if isinstance(value, list):
-        return [_marked(item, numbers, template) for item in value]
-    if not isinstance(value, dict):
-        return value
-    copy = {key: _marked(item, numbers, template) for key, item in value.items()}
-    if is_table(copy) and (name := stored_name(copy)) != copy["table_name"]:
-        copy["alias"] = copy["alias"] or copy["table_name"]
-        copy |= {"table_name": name, "schema_name": "", "qualified_name": {"path": [name]}}
-    if copy.get("pivot_enum"):  # its values are not yet known
-        copy |= {"pivot_enum": "", "entries": template["from_table"]["pivots"][0]["entries"]}
-    return _mark(copy, numbers[id(value)], template) if id(value) in numbers else copy
+class _Marker(NamedTuple):
+    template: Node
+    numbers: Mapping[int, int]
+    changes: Mapping[int, Node]
+    quoted: Mapping[int, str]
+
+    def copy(self, value: Any) -> Any:
+        """In it, a table such as `system.jobs` also has a name that a CTE can take."""
+        if isinstance(value, list):
+            return list(map(self.copy, value))
+        if not isinstance(value, dict):
+            return value
+        number, new = self.numbers.get(id(value)), value
+        if number is not None and id(value) in self.quoted:
+            return self._text(number, self.quoted[id(value)]) | {"alias": value["alias"]}
+        while id(new) in self.changes:
+            new = self.changes[id(new)]
+        copy = {key: self.copy(item) for key, item in new.items()}
+        if is_table(copy) and (name := stored_name(copy)) != copy["table_name"]:
+            copy["alias"] = copy["alias"] or copy["table_name"]
+            copy |= {"table_name": name, "schema_name": "", "qualified_name": {"path": [name]}}
+        if copy.get("pivot_enum"):  # its values are not yet known
+            entries = self.template["from_table"]["pivots"][0]["entries"]
+            copy |= {"pivot_enum": "", "entries": entries}
+        if number is not None:
+            name = value["alias"] or value.get("column_names", [""])[-1]
+            return self.mark(copy, number) | {"alias": name}
+        return copy | {key: value[key] for key in value.keys() & {"alias"}}
+
+    def mark(self, operand: Node, number: int) -> Node:
+        case: Node = self.template["select_list"][0]
+        check = {"when_expr": self._text(number, _MARK), "then_expr": operand}
+        return case | {"case_checks": [check]}
+
+    def _text(self, number: int, text: str) -> Node:
+        constant: Node = self.template["select_list"][0]["case_checks"][0]["when_expr"]
+        return constant | {"literal": {"kind": "STRING", "text": f"{_MARK} {number}:{text}"}}
 
 
-def _mark(operand: Node, number: int, template: Node) -> Node:
-    case: Node = template["select_list"][0]
-    text = {"kind": "STRING", "text": f"{_MARK} {number}"}
-    mark = case["case_checks"][0]["when_expr"] | {"literal": text}
-    return case | {"case_checks": [{"when_expr": mark, "then_expr": operand}]}
-
-
-def _is_constant(operand: Node) -> bool:
+def is_constant(operand: Node) -> bool:
     def varies(node: Node) -> bool:
         if "column_names" in node:
             return node["column_names"][0].lower() not in CLOCKS
@@ -115,13 +145,30 @@ def _is_constant(operand: Node) -> bool:
     return not any(map(varies, walk(operand)))
 
 
-def _found(plan: Node) -> Iterator[tuple[int, str]]:
-    for check in (check for node in walk(plan) for check in node.get("case_checks", ())):
-        mark, *_ = check["when_expr"].get("children") or [{}]
-        if mark.get("value", {}).get("value") == _MARK:
-            then = check["then_expr"]  # a constant has its type in its value, and an AND has none
-            kind = then.get("return_type") or then.get("value", {}).get("type")
-            yield mark["query_location"], _name(kind or {"id": "BOOLEAN"})
+def _found(plan: Node) -> Iterator[tuple[int, bool, str]]:
+    """The place of each mark, whether it is a literal that is cast, and the type."""
+    for node in walk(plan):
+        if node.get("type") == "OPERATOR_CAST":
+            for at, kind in _cast_to(node["children"][0], node["return_type"]):
+                yield at, True, _name(kind)
+        elif node.get("expression_class") == "BOUND_CONSTANT":  # a call's arguments are folded
+            for at, kind in _cast_to(node, node["value"]["type"]):
+                yield at, True, _name(kind)
+        for check in node.get("case_checks", ()):
+            mark, *_ = check["when_expr"].get("children") or [{}]
+            if mark.get("value", {}).get("value") == _MARK:
+                then = check["then_expr"]  # a constant has its type in its value, and an AND none
+                own = then.get("return_type") or then.get("value", {}).get("type")
+                yield mark["query_location"], False, _name(own or {"id": "BOOLEAN"})
+
+
+def _cast_to(value: Node, kind: Node) -> Iterator[tuple[int, Node]]:
+    """The literals in a value that is cast, with what each becomes, unless that is text."""
+    if "value" in value and kind["id"] != "VARCHAR":
+        yield value["query_location"], kind
+    elif value.get("qname", {}).get("path", [""])[-1] == "list_value" and kind["id"] == "LIST":
+        for item in value["children"]:
+            yield from _cast_to(item, kind["type_info"]["child_type"])
 
 
 def _name(kind: Node) -> str:
@@ -131,8 +178,10 @@ def _name(kind: Node) -> str:
 
 
 def _loose_shape(node: Node) -> bytes:
-    """`t.k` matches `k`."""
+    """`t.k` matches `k`, and a type its other names."""
     copy: Node = msgspec.json.decode(msgspec.json.encode(node))
     for part in walk(copy):
         del part.get("column_names", [])[:-1]
+        if name := part.get("type_name", "").upper():
+            part |= {"type_name": _ALIASES.get(name, name), "qualified_name": None}
     return shape(copy)

@@ -1,7 +1,5 @@
 """Comparisons of rows that hold a null, and operands that Postgres widens where DuckDB narrows."""
 
-import re
-
 from foresum.sql.postgres.kinds import Kind, kind_of
 from foresum.sql.postgres.reading import (
     COMPARISONS,
@@ -36,6 +34,8 @@ def _rows(reading: Reading, node: Node) -> Node | None:
         return None
     if kind in _NULL_TESTS:
         test = " AND ".join(f"_{n} {_NULL_TESTS[kind]}" for n in range(width))
+    elif kind == "COMPARE_IN" and _is_plain_filter(reading, node, rows[1:]):
+        return None
     elif kind in _EQUALITIES:
         starts = range(width, width * len(rows), width)
         each = (" AND ".join(f"_{n} = _{at + n}" for n in range(width)) for at in starts)
@@ -49,6 +49,17 @@ def _rows(reading: Reading, node: Node) -> Node | None:
     return reading.write(test, *(field for row in rows for field in row))
 
 
+def _is_plain_filter(reading: Reading, node: Node, listed: list[list[Node]]) -> bool:
+    """Whether no listed row holds a null, and a null counts as false. Both then agree."""
+    if any(reading.value(field) is None for row in listed for field in row):
+        return False
+    for outer in reading.above(node):
+        if outer.get("class") != "CONJUNCTION":
+            return outer.get("where_clause") is node
+        node = outer
+    return False
+
+
 def _widen(reading: Reading, node: Node) -> Node | None:
     """Beside an exact number, Postgres makes a `real` a double. DuckDB makes both `real`."""
     parts = operands(node)
@@ -60,15 +71,5 @@ def _widen(reading: Reading, node: Node) -> Node | None:
     return with_operands(node, {id(x): reading.write("CAST(_0 AS DOUBLE)", x) for x in reals})
 
 
-def _quoted_fraction(reading: Reading, node: Node) -> Node | None:
-    """DuckDB would round it to the places of the decimal that it is compared with."""
-    text, outer = node["literal"].get("text", ""), next(reading.above(node))
-    if node["literal"]["kind"] != "STRING" or not re.fullmatch(r"-?[0-9]*\.[0-9]+", text):
-        return None
-    others = operands(outer) if form_of(outer) in COMPARISONS else []
-    is_number = any(reading.type_of(other).startswith("DECIMAL") for other in others)
-    return reading.write(text) if is_number else None
-
-
 RULES: dict[str, Rule] = dict.fromkeys(COMPARISONS, _compare) | dict.fromkeys("+-*/", _widen)
-RULES |= dict.fromkeys(_NULL_TESTS, _rows) | {"CONSTANT": _quoted_fraction}
+RULES |= dict.fromkeys(_NULL_TESTS, _rows)

@@ -7,6 +7,7 @@ a mean or a quotient of exact numbers is a DOUBLE there and a `numeric` in Postg
 from enum import IntEnum
 
 from foresum.model.sql.types import INTEGERS
+from foresum.sql.postgres.origins import Source, Stored, named
 from foresum.sql.postgres.reading import FLOATS, Reading, form_of, operands
 from foresum.sql.syntax.parse import Node
 
@@ -27,45 +28,84 @@ def _names(text: str) -> frozenset[str]:
 
 
 WHOLE = Kind.INTEGER, Kind.BIGINT
-_WIDEST = _names("+ - * / % @ abs mod greatest least min max nullif CASE OPERATOR_COALESCE")
+_WIDEST = _names("+ - * / % & | ~ @ abs mod greatest least min max nullif CASE OPERATOR_COALESCE")
 _FIRST = _names("lag lead first_value last_value nth_value any_value")
 _MEANS = _names("avg stddev stddev_samp stddev_pop variance var_samp var_pop")
 _REAL = _names("round trunc floor ceil ceiling sign sqrt exp ln log log10 pow power ^")
 """These have no form for integers, which they take as floats."""
+_WIDE = _names("BIGINT HUGEINT UINTEGER UBIGINT UHUGEINT")
+_SHORT = _names("""array_length array_position bit_length cardinality char_length character_length
+    json_array_length length ntile octet_length position strpos -""")
+"""These have 32 bits in Postgres. The last is a difference of dates."""
+_UNTRACED = (
+    "Over Postgres, this use of the view's column {} is not supported. "
+    "Cast it to numeric or to float8."
+)
 TRACED = _WIDEST | _FIRST | _MEANS | _REAL | {"sum"}
 """The forms whose kind turns on their operands'."""
 
 
-def kind_of(reading: Reading, node: Node) -> Kind:
-    type, node = reading.type_of(node), reading.origin(node)
+AS_NUMERIC = "CAST(CAST({} AS DOUBLE) AS DOUBLE)"
+"""A `numeric` that is held in a DOUBLE. The idle cast tells that to the readers of a view."""
+
+
+def kind_of(reading: Reading, node: Source, outer: str = "") -> Kind:
+    """`outer` is the type of the column that it gives, if it does."""
+    type = reading.type_of(node) or outer
+    if isinstance(node, Stored):
+        return _of_stored(reading, node, type)
+    if sources := reading.origins.sources(node):
+        return max(kind_of(reading, source, type) for source in sources) or _of_type(type)
     form = form_of(node)
-    if form in ("CONSTANT", "PARAMETER") and not type:
+    if form in ("CONSTANT", "PARAMETER") and not reading.type_of(node):
         if (whole := reading.whole(node)) is not None:
             return Kind(1 + (abs(whole) >= 2**31) + (abs(whole) >= 2**63))
         return Kind.NUMERIC if node.get("literal", {}).get("kind") == "NUMERIC" else Kind.UNTYPED
     if form == "date_part":
         return Kind.NUMERIC if reading.written(node).startswith("extract") else Kind.FLOAT
-    if form == "CAST" and node["type_expr"]["type_name"] == "DECIMAL":
+    if form == "CAST" and (_target(node) == "DECIMAL" or _is_marked(reading, node)):
         return Kind.NUMERIC
     if form in TRACED and (kind := _of_call(reading, node)) not in (Kind.UNTYPED, Kind.OTHER):
         return kind
-    if type in FLOATS or (form == "quantile_cont" and type.startswith("DECIMAL")):
+    if form == "quantile_cont" and type.startswith("DECIMAL"):
         return Kind.FLOAT
-    if type.startswith("DECIMAL"):
+    return _of_type("INTEGER" if type in _WIDE and form in _SHORT else type)
+
+
+def _of_type(type: str) -> Kind:
+    if type in FLOATS:
+        return Kind.FLOAT
+    if type.startswith("DECIMAL") and "[" not in type:
         return Kind.NUMERIC
-    is_stated = form in ("CAST", "PARAMETER", "count", "count_star") or reading.is_stored(node)
-    if type == "BIGINT" and is_stated:  # `length` and its like have 32 bits in Postgres
-        return Kind.BIGINT
-    return Kind.INTEGER if type in INTEGERS else Kind.OTHER
+    return Kind.BIGINT if type in _WIDE else Kind.INTEGER if type in INTEGERS else Kind.OTHER
+
+
+def _of_stored(reading: Reading, column: Stored, type: str) -> Kind:
+    if type not in ("DOUBLE", "DECIMAL(38,0)", *_WIDE) or not (view := reading.view(column.table)):
+        return _of_type(type)
+    sources = named(view.origins.columns(view.query), column.column) or ()
+    kind = max((kind_of(view, source, type) for source in sources), default=_of_type(type))
+    if view.doubt and type == "DOUBLE":  # it may quote what the caller is not to know
+        reading.doubt = _UNTRACED.format(column.column)
+    return kind
+
+
+def _target(node: Node) -> str:
+    return str(node.get("type_expr", {}).get("type_name", ""))
+
+
+def _is_marked(reading: Reading, cast: Node) -> bool:
+    is_double = _target(cast) == _target(cast["child"]) == "DOUBLE"
+    return is_double and reading.written(cast["type_expr"]) == "double"  # no name of Postgres's
 
 
 def _of_call(reading: Reading, node: Node) -> Kind:
     form, parts = form_of(node), operands(node)
-    parts = parts[:1] if form in _FIRST else parts
+    parts = parts[:3:2] if form in ("lag", "lead") else parts[:1] if form in _FIRST else parts
     widest = max((kind_of(reading, part) for part in parts), default=Kind.OTHER)
     if widest not in WHOLE or form in _WIDEST | _FIRST:
         return widest
     if form == "sum":
         return Kind(widest + 1)
-    has_places = form in ("round", "trunc") and len(parts) == 2
+    has_places = form in ("round", "trunc", "log") and len(parts) == 2
     return Kind.NUMERIC if form in _MEANS or has_places else Kind.FLOAT

@@ -1,10 +1,14 @@
 """Arrays, where they are null or empty, or are counted from their end."""
 
-from foresum.sql.postgres.reading import Reading, Rule, form_of, operands
+from foresum.sql.postgres.reading import Reading, Rule, form_of, operands, with_operands
+from foresum.sql.postgres.times import of_instants
 from foresum.sql.syntax.mistake import unsupported
-from foresum.sql.syntax.parse import Node, place, unnested, walk
+from foresum.sql.syntax.parse import Node, place, unnested
 
 _OF_TWO = {
+    "@>": "_0 @> _1 AND (_0 IS NULL OR list_count(_1) = len(_1))",
+    "<@": "_0 <@ _1 AND (_1 IS NULL OR list_count(_0) = len(_0))",
+    "array_cat": "CASE WHEN _0 IS NOT NULL OR _1 IS NOT NULL THEN array_cat(_0, _1) END",
     "array_length": "nullif(array_length(_0, _1), 0)",
     "string_to_array": "CASE WHEN _0 = '' THEN [] WHEN _1 = '' AND _0 IS NOT NULL THEN [_0] "
     "ELSE string_to_array(_0, coalesce(_1, '')) END",
@@ -16,16 +20,38 @@ def _call(reading: Reading, node: Node) -> Node | None:
     return reading.write(_OF_TWO[form_of(node)], *parts) if len(parts) == 2 else None
 
 
-def _subscript(reading: Reading, node: Node) -> None:
+def _subscript(reading: Reading, node: Node) -> Node | None:
+    """To Postgres, a place below zero lies before the array. DuckDB counts it from the end."""
     items, *places = operands(node)
-    if any((reading.whole(at) or 0) < 0 for at in places) and reading.type_of(items) == "LIST":
+    unsure = [at for at in places[:2] if (reading.whole(at) or 0) < 0 or _is_computed(reading, at)]
+    if not unsure or reading.type_of(items) != "LIST":
+        return None
+    if any(map(reading.whole, unsure)):
         hint = "To count from the end, write list_extract(x, -1) or list_slice."
         raise unsupported("Over Postgres, a negative subscript", place(node), hint)
+    before = "CASE WHEN _0 < 0 THEN 0 ELSE _0 END"
+    return with_operands(node, {id(at): reading.write(before, at) for at in unsure})
+
+
+def _is_computed(reading: Reading, at: Node) -> bool:
+    return reading.whole(at) is None and bool(reading.type_of(at))
+
+
+def _concatenate(reading: Reading, node: Node) -> Node | None:
+    """Postgres passes over a null array."""
+    if "LIST" not in map(reading.type_of, parts := operands(node)):
+        return None
+    return reading.write("coalesce(_0 || _1, _0, _1)", *parts)
 
 
 def _any(reading: Reading, node: Node) -> Node | None:
     """DuckDB takes a null array for an empty one."""
-    if not (call := unnested(node)) or not any("column_names" in part for part in walk(call)):
+    if not (call := unnested(node)):
+        return None
+    (items,) = operands(call)
+    while form_of(items) == "CAST":
+        items = items["child"]
+    if form_of(items) in ("list_value", "ARRAY_CONSTRUCTOR") or reading.value(items) is not None:
         return None
     return reading.write(
         "CASE WHEN _0 IS NOT NULL THEN _1 END", *operands(call), node | {"alias": ""}
@@ -37,9 +63,16 @@ def _series(reading: Reading, node: Node) -> Node | None:
     outer = next(reading.above(node))
     is_item = any(node is item for item in outer.get("select_list", ()))
     is_number = is_item or form_of(outer) in ("CAST", *"+-*/")
-    return reading.write("unnest(_0)", node | {"alias": ""}) if is_number else None
+    zoned = of_instants(reading, node)
+    return reading.write("unnest(_0)", (zoned or node) | {"alias": ""}) if is_number else zoned
+
+
+def _count(reading: Reading, node: Node) -> Node | None:
+    """DuckDB's has no sign."""
+    return reading.write("CAST(_0 AS INTEGER)", node | {"alias": ""})
 
 
 RULES: dict[str, Rule] = dict.fromkeys(_OF_TWO, _call)
 RULES |= {"ARRAY_EXTRACT": _subscript, "ARRAY_SLICE": _subscript}
-RULES |= {"SUBQUERY": _any, "generate_series": _series}
+RULES |= {"cardinality": _count, "json_array_length": _count}
+RULES |= {"SUBQUERY": _any, "||": _concatenate, "generate_series": _series}

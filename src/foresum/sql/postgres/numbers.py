@@ -15,7 +15,7 @@ from fractions import Fraction
 
 from foresum.model.sql.parameters import Typed
 from foresum.model.sql.types import INTEGERS
-from foresum.sql.postgres.kinds import TRACED, WHOLE, Kind, kind_of
+from foresum.sql.postgres.kinds import AS_NUMERIC, WHOLE, Kind, kind_of
 from foresum.sql.postgres.reading import (
     COMPARISONS,
     Reading,
@@ -24,7 +24,6 @@ from foresum.sql.postgres.reading import (
     operands,
     with_operands,
 )
-from foresum.sql.postgres.times import has_fraction
 from foresum.sql.syntax.mistake import unsupported
 from foresum.sql.syntax.parse import Node, place, walk
 
@@ -32,7 +31,7 @@ DIGITS, PLACES, MOST_DIGITS = 18, 3, 38
 """DuckDB's bare DECIMAL has the first two. A product of such decimals overflows at 18 digits."""
 LEAST_PLACES = 12
 LAST_BITS = 2.0**-51
-_SIX_DIGITS = "printf('%.6g', _0)"
+_SIX_DIGITS = "printf('%.5e', _0)"
 """Postgres keeps so many of a `real` that it casts to `numeric`."""
 _UNLESS_TINY = f"""CASE WHEN abs(round(TRY_CAST(_0 AS DOUBLE), {DIGITS}) - TRY_CAST(_0 AS DOUBLE))
     > abs(TRY_CAST(_0 AS DOUBLE)) / 1e12 THEN _0 || ' has too many places. Cast it to float8'
@@ -97,19 +96,7 @@ def _nudged(rounding: str, places: int) -> str:
 
 
 def is_in_double(reading: Reading, node: Node) -> bool:
-    """Whether this number is a DOUBLE once the query has been rewritten."""
-    if (type := reading.type_of(node)) == "DOUBLE":
-        return True
-    form = form_of(node := reading.origin(node))
-    if form == "CAST":
-        is_float = reading.type_of(node["child"]) == "FLOAT" or is_in_double(reading, node["child"])
-        return is_bare(node["type_expr"]) and is_float
-    if form == "date_part":
-        return has_fraction(reading, node)
-    if form in ("quantile_cont", "median"):
-        return bool(_percentile(reading, node))
-    is_number = not type or type in INTEGERS or type.startswith("DECIMAL")
-    return is_number and form in TRACED and any(is_in_double(reading, x) for x in operands(node))
+    return reading.type_of(node) == "DOUBLE"
 
 
 def _percentile(reading: Reading, node: Node) -> Node | None:
@@ -145,7 +132,11 @@ def _cast(reading: Reading, node: Node) -> Node | None:
             return _recast(reading, node, "DOUBLE[]")
         case "LIST", [item] if is_bare(item):
             values = list(_numbers([reading.value(part) for part in (child, *operands(child))]))
-            is_read = any("column_names" in part for part in walk(child))
+            is_read = any(
+                form_of(part)
+                not in ("", "CONSTANT", "PARAMETER", "list_value", "ARRAY_CONSTRUCTOR")
+                for part in walk(child)
+            )
             return _recast(reading, node, f"{'DOUBLE' if is_read else _holding(values)}[]")
         case "DECIMAL", []:
             return _bare_cast(reading, node)
@@ -166,9 +157,9 @@ def _bare_cast(reading: Reading, node: Node) -> Node | None:
         type = _deciding(reading, node, constant[0]) or _holding(constant)
         return None if type == "DECIMAL" else _recast(reading, node, type)
     if (type := reading.type_of(child)) == "FLOAT":
-        return _recast(reading, node, "DOUBLE", _SIX_DIGITS)
-    if is_in_double(reading, child):
-        return _recast(reading, node, "DOUBLE")
+        return reading.write(AS_NUMERIC.format(_SIX_DIGITS), child)
+    if type == "DOUBLE":
+        return reading.write(AS_NUMERIC.format("_0"), child)
     if type.startswith("DECIMAL"):  # a bare name could be taken for an alias
         return reading.write("+_0", child) if "column_names" in child else child
     if type in (*INTEGERS, "BOOLEAN"):
@@ -232,9 +223,7 @@ def _deciding(reading: Reading, cast: Node, value: Decimal) -> str | None:
     others, scale = rest if first is cast else [first], 0
     for other in others:
         decimal = _DECIMAL.fullmatch(type := reading.type_of(other))
-        if not (decimal or type in INTEGERS) or is_in_double(reading, other):
-            return None
-        if any(is_bare(part) for part in walk(reading.origin(other))):  # whose places may grow
+        if not (decimal or type in INTEGERS):
             return None
         scale = max(scale, int(decimal[2]) if decimal else 0)
     places = max(scale + 1, LEAST_PLACES)
@@ -247,7 +236,32 @@ def _deciding(reading: Reading, cast: Node, value: Decimal) -> str | None:
 
 
 def _shift(reading: Reading, node: Node) -> Node | None:
-    return reading.write("CASE WHEN _0 < 0 THEN ~((~_0) >> _1) ELSE _0 >> _1 END", *operands(node))
+    """Postgres counts places modulo the width, and keeps the sign."""
+    value, count = operands(node)
+    places = "_1"
+    if not 0 <= (known if (known := reading.whole(count)) is not None else -1) < 32:
+        if (kind := kind_of(reading, value)) not in WHOLE:
+            return None
+        is_long = kind == Kind.BIGINT
+        if not (is_long and "HUGE" in reading.type_of(value)):
+            places = f"(_1 & {63 if is_long else 31})::INT"
+    if form_of(node) == "<<":
+        narrow = "CAST(_0 AS INTEGER)" if "31" in places else "_0"
+        return None if places == "_1" else reading.write(f"{narrow} << {places}", value, count)
+    shifted = f"CASE WHEN _0 < 0 THEN ~((~_0) >> {places}) ELSE _0 >> {places} END"
+    return reading.write(shifted, value, count)
+
+
+def _neighbour(reading: Reading, node: Node) -> Node | None:
+    """DuckDB casts the default to the value's type. Postgres takes one that holds both."""
+    if len(node["arguments"]) != 3:
+        return None
+    value, _, default = operands(node)[:3]
+    is_plain = form_of(default) == "CONSTANT" and kind_of(reading, default) <= Kind.INTEGER
+    if is_plain or reading.type_of(value) == reading.type_of(default) != "":
+        return None
+    widened = reading.write("CASE WHEN true THEN _0 ELSE _1 END", value, default)
+    return _choice(reading, node) or with_operands(node, {id(value): widened})
 
 
 def _statistic(reading: Reading, node: Node) -> Node | None:
@@ -255,9 +269,11 @@ def _statistic(reading: Reading, node: Node) -> Node | None:
     return reading.write("CASE WHEN _0 < 1e308 THEN _0 END", node | {"alias": ""})
 
 
+CHOICES = "CASE", "OPERATOR_COALESCE", "greatest", "least"
 ROUNDINGS = "round", "trunc", "floor", "ceil", "ceiling"
 RULES: dict[str, Rule] = dict.fromkeys(ROUNDINGS, _round)
 RULES |= dict.fromkeys(("corr", "regr_slope"), _statistic)
-RULES |= dict.fromkeys(("CASE", "OPERATOR_COALESCE", "greatest", "least", "lag", "lead"), _choice)
-RULES |= {"/": _divide, ">>": _shift, "CAST": _cast}
+RULES |= dict.fromkeys(CHOICES, _choice)
+RULES |= dict.fromkeys(("lag", "lead"), _neighbour)
+RULES |= {"/": _divide, ">>": _shift, "<<": _shift, "CAST": _cast}
 RULES |= {"quantile_cont": _percentile, "median": _percentile}

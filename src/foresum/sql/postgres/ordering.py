@@ -2,7 +2,8 @@
 
 from collections.abc import Iterator
 
-from foresum.sql.postgres.reading import Reading, form_of, output_name
+from foresum.sql.postgres.origins import output_name
+from foresum.sql.postgres.reading import Reading, form_of
 from foresum.sql.syntax.parse import Node, placed, position, walk
 
 _LISTING = "array_agg", "string_agg"

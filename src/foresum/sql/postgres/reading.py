@@ -1,8 +1,10 @@
 """What a rule may ask about the query that it is rewriting, and how it writes its replacement."""
 
 import re
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence, Set
 from functools import cached_property
+from itertools import islice, takewhile
 from typing import Any
 
 import pyarrow as pa
@@ -10,9 +12,9 @@ import pyarrow as pa
 from foresum.engine import Engine
 from foresum.model.errors import QueryError
 from foresum.model.sql.parameters import Parameter, Typed
-from foresum.sql.postgres.binding import operand_types
-from foresum.sql.syntax.drafting import leaves
-from foresum.sql.syntax.parse import Node, children, parse, table_key, walk
+from foresum.sql.postgres.binding import is_constant, operand_types
+from foresum.sql.postgres.origins import Origins, Stored
+from foresum.sql.syntax.parse import Node, children, parse, walk
 
 Rule = Callable[["Reading", Node], Node | None]
 """Gives a node's replacement, or None to leave it. It raises `Mistake` to refuse it, and changes
@@ -20,7 +22,10 @@ no node."""
 FLOATS = "DOUBLE", "FLOAT"
 COMPARISONS = "COMPARISON", "BETWEEN", "COMPARE_IN", "COMPARE_NOT_IN"
 _UNBOUND = "Over Postgres, a query whose types cannot be found beforehand is not supported."
-_SLOT = re.compile(r"_(\d+)")
+LITERALS = "CONSTANT", "PARAMETER"
+_UNPLANNED = "LAMBDA", "SHOW_REF", "typeof"
+_SLOT, _TEXT = re.compile(r"_(\d+)"), re.compile("'[^']*'")
+MOST_REPEATED = 150
 
 
 def form_of(node: Node) -> str:
@@ -60,10 +65,6 @@ def _replaced(value: Any, replacement: Callable[[Node], Node | None]) -> Any:
     return replacement(value) or {key: _replaced(item, replacement) for key, item in value.items()}
 
 
-def output_name(item: Node) -> str:
-    return table_key(item["alias"] or item.get("column_names", [""])[-1])
-
-
 class Reading:
     def __init__(
         self,
@@ -73,16 +74,49 @@ class Reading:
         columns: Mapping[str, Mapping[str, str]],
         given: Mapping[str, pa.Table],
         typed: Set[str],
+        views: Mapping[str, str] = {},
     ) -> None:
         """`typed` has the forms whose operands' types may be asked for."""
         self._engine, self._text, self._params = engine, sql.encode(), params
         self._tables, self._typed = (columns, given), typed
-        self.query = parse(engine, sql)
+        self.sql, self.query, self._views = sql, parse(engine, sql), views
+        self.changes: dict[int, Node] = {}
+        """By its `id`, the replacement of each node that has been rewritten."""
+        self._read_views: dict[str, Reading] = {}
         self.doubt = ""
         """Why the query must be refused, if a type was asked for and could not be had."""
         nodes = list(walk(self.query))
         self.marks = {node["identifier"] for node in nodes if node.get("class") == "PARAMETER"}
         self._parents = {id(child): node for node in nodes for child in children(node)}
+        self.origins = Origins(columns, self.above)
+
+    def layers(self) -> list[list[Node]]:
+        """Every node, each in a later layer than all that its value comes from."""
+        depths, layers = dict[int, int](), defaultdict[int, list[Node]](list)
+
+        def depth(node: Node) -> int:
+            if id(node) not in depths:
+                depths[id(node)] = 0
+                sources = [x for x in self.origins.sources(node) if not isinstance(x, Stored)]
+                below = max(map(depth, (*children(node), *sources)), default=0)
+                depths[id(node)] = below + ("class" in node)
+                layers[depths[id(node)]].append(node)
+            return depths[id(node)]
+
+        depth(self.query)
+        return [layers[each] for each in sorted(layers)]
+
+    def change(self, changes: Mapping[int, Node]) -> None:
+        """From now on, types are those of the query with these replacements too."""
+        if changes:
+            self.changes |= changes
+            vars(self).pop("_types", None)
+
+    def view(self, name: str) -> "Reading | None":
+        if name in self._views and name not in self._read_views:
+            parts = self._views[name], (), *self._tables, self._typed, self._views
+            self._read_views[name] = Reading(self._engine, *parts)
+        return self._read_views.get(name)
 
     def above(self, node: Node) -> Iterator[Node]:
         """The expressions and queries around a node, from the nearest on."""
@@ -108,9 +142,8 @@ class Reading:
             value = next(iter(self._params[int(node["identifier"]) - 1 :]), None)
             return value.value if isinstance(value, Typed) else value  # type: ignore[return-value]
         literal = node.get("literal", {})
-        return (
-            literal.get("text", "") if literal.get("kind", "NULL_VALUE") != "NULL_VALUE" else None
-        )
+        is_null = literal.get("kind", "NULL_LITERAL") == "NULL_LITERAL"
+        return None if is_null else literal.get("text", "")
 
     def text(self, node: Node) -> str | None:
         return value if isinstance(value := self.value(node), str) else None
@@ -119,9 +152,29 @@ class Reading:
         text = str(self.value(node))
         return int(text) if re.fullmatch(r"-?[0-9]{1,40}", text) else None
 
-    def type_of(self, operand: Node) -> str:
-        """DuckDB's, before any rewriting. Empty for a literal, and for what is never evaluated."""
-        return "" if self._is_untyped(operand) else self._types.get(id(operand), "")
+    def type_of(self, operand: Node | Stored) -> str:
+        """DuckDB's, once it is rewritten. Empty for a literal, and for what is never evaluated."""
+        if isinstance(operand, Stored):
+            return self._tables[0][operand.table][operand.column]
+        while self._is_link(operand):
+            operand = next(self.above(operand))
+        if operand.get("literal", {}).get("kind") == "BOOLEAN":
+            return "BOOLEAN"
+        if self._is_untyped(operand) or id(operand) not in self._asked:
+            return ""
+        if id(operand) not in self._types and not self._may_lack_type(operand):
+            self.doubt = self.doubt or f"{_UNBOUND} Spell each copy of an expression alike."
+        return self._types.get(id(operand), "")
+
+    def is_quoted(self, node: Node) -> bool:
+        """Whether it is a text that takes its type from its place."""
+        if node.get("class") == "PARAMETER":
+            return self._is_untyped(node) and self.text(node) is not None
+        return bool(node.get("literal", {}).get("kind") == "STRING")
+
+    def taken_as(self, text: Node) -> str:
+        """The type that a quoted text is cast to. Empty if it stays text."""
+        return self._types.get(id(text), "")
 
     @cached_property
     def may_have_reals(self) -> bool:
@@ -129,23 +182,25 @@ class Reading:
         types = " ".join(type for table in self._tables[0].values() for type in table.values())
         return "FLOAT" in types or bool(re.search(rb"(?i)real|float4|float\s*\(", self._text))
 
-    def is_stored(self, node: Node) -> bool:
-        """Whether it names a column that one of the query's tables or views has."""
-        names = {table_key(name) for table in self._tables[0].values() for name in table}
-        return table_key(node.get("column_names", [""])[-1]) in names
-
     def origin(self, node: Node) -> Node:
         """The expression that a subquery gives for this column or value, or else the node."""
-        found = None
-        if node.get("subquery_type") == "SCALAR":
-            found = next(iter(node["subquery"]["node"].get("select_list", ())), None)
-        elif "column_names" in node:
-            *table, name = map(table_key, node["column_names"])
-            found = self._item_below(self.select_of(node), table[-1:], name)
-        return self.origin(found) if found else node
+        match self.origins.sources(node):
+            case [dict(source)]:
+                return self.origin(source)
+        return node
 
     def write(self, template: str, *parts: Node) -> Node:
-        """An expression in which `_0`, `_1`, ... are those very nodes, and change as they do."""
+        """An expression in which `_0`, `_1`, ... are those very nodes, and change as they do.
+
+        If it would repeat a large one, it names each once, or nested calls would multiply.
+        """
+        slots = Counter(map(int, re.findall(r"\b_(\d+)\b", _TEXT.sub("", template))))
+        if any(uses > 1 and self._size(parts[n]) > MOST_REPEATED for n, uses in slots.items()):
+            own = [f"_{n}" for n in slots if not self._is_untyped(parts[n])]
+            fields = ", ".join(f"part{slot} := {slot}" for slot in own)
+            either = rf"{_TEXT.pattern}|\b({'|'.join(own)})\b"
+            body = re.sub(either, lambda x: f"_parts.part{x[1]}" if x[1] else x[0], template)
+            template = f"list_transform([struct_pack({fields})], lambda _parts: {body})[1]"
 
         def part(node: Node) -> Node | None:
             slot = _SLOT.fullmatch(".".join(node.get("column_names", ())))
@@ -154,29 +209,30 @@ class Reading:
         item: Node = _replaced(parse(self._engine, f"SELECT {template}")["select_list"][0], part)
         return item
 
-    def _item_below(self, select: Node, table: list[str], name: str) -> Node | None:
-        for leaf in leaves(select["from_table"]) if "from_table" in select else ():
-            inner = leaf["subquery"]["node"] if leaf["type"] == "SUBQUERY" else self._cte(leaf)
-            alias = table_key(leaf["alias"] or leaf.get("table_name", ""))
-            if inner and table in ([], [alias]) and not leaf["column_name_alias"]:
-                items: list[Node] = inner.get("select_list", [])
-                found = next((item for item in items if output_name(item) == name), None)
-                if not found and any(item["class"] == "STAR" for item in items):
-                    found = self._item_below(inner, [], name)
-                if found:
-                    return found
-        return None
+    def _size(self, node: Node) -> int:
+        """Its expressions, once it has been rewritten."""
+        node = self.changes.get(id(node), node)
+        return ("class" in node) + sum(map(self._size, children(node)))
 
-    def _cte(self, table: Node) -> Node | None:
-        around, name = list(self.above(table)), table_key(table.get("table_name", ""))
-        for query in around:
-            for entry in query.get("cte_map", {}).get("map", ()):
-                body: Node = entry["value"]["query_node"]
-                if any(body is each for each in around):  # it cannot read itself, or later ones
-                    break
-                if table_key(entry["key"]) == name:
-                    return None if entry["value"]["aliases"] else body
-        return None
+    def _is_link(self, node: Node) -> bool:
+        """Within a chain of `||` all have one type, and a mark on each would be too deep."""
+        outer = (node, *islice(self.above(node), 2))
+        return [form_of(each) for each in outer] == ["||"] * 3
+
+    def _may_lack_type(self, operand: Node) -> bool:
+        """Whether its value is never used, or lies in a form that Postgres does not have."""
+        for outer in self.above(operand):
+            form = form_of(outer) or outer.get("from_table", {}).get("type")
+            if form in _UNPLANNED or self._is_null(outer):
+                return True
+        return self.origins.is_unused(operand)
+
+    def _is_null(self, node: Node) -> bool:
+        """Whether the binder may fold it to a null, as it does most calls that are given one."""
+        if form_of(node) in LITERALS:
+            return self.value(node) is None
+        is_call = node.get("class") in ("FUNCTION", "CAST", "OPERATOR")
+        return is_call and any(map(self._is_null, operands(node)))
 
     def _is_untyped(self, node: Node) -> bool:
         """Such an operand takes its type from its place, or may not stand in a CASE."""
@@ -184,19 +240,30 @@ class Reading:
             values = self._params[int(node["identifier"]) - 1 :]
             return isinstance(next(iter(values), None), str | None)
         is_empty = form_of(node) == "list_value" and not operands(node)  # as is a slice's open end
-        return is_empty or form_of(node) in ("CONSTANT", "LAMBDA", "STAR", "row")
+        return is_empty or form_of(node) in ("CONSTANT", "LAMBDA", "STAR", "TYPE", "row")
+
+    @cached_property
+    def _asked(self) -> dict[int, Node]:
+        """The nodes whose types may be asked for."""
+        asked: list[Node] = []
+        for node in walk(self.query):
+            asked += operands(node) if form_of(node) in self._typed else ()
+            if len(sources := self.origins.sources(node)) > 1:
+                asked += (source for source in sources if not isinstance(source, Stored))
+            if self.is_quoted(node):  # the binder may fold it away with the constant that it is in
+                asked += takewhile(lambda x: "class" in x and is_constant(x), self.above(node))
+        return {id(x): x for x in asked if not (self._is_untyped(x) or self._is_unmarked(x))}
+
+    def _is_unmarked(self, node: Node) -> bool:
+        return self._is_link(node) or self._parents[id(node)].get("function") is node
 
     @cached_property
     def _types(self) -> dict[int, str]:
-        asked = [
-            (operand, self.select_of(node))
-            for node in walk(self.query)
-            if form_of(node) in self._typed
-            for operand in operands(node)
-            if not self._is_untyped(operand)
-        ]
+        texts = [x for x in walk(self.query) if self.is_quoted(x) and id(x) not in self.changes]
+        asked = [(x, self.select_of(x)) for x in (*self._asked.values(), *texts)]
+        known = *self._tables, self.changes, {id(x): self.text(x) or "" for x in texts}
         try:
-            return operand_types(self._engine, self.query, asked, self._params, *self._tables)
+            return operand_types(self._engine, self.query, asked, self._params, *known)
         except QueryError as error:
             self.doubt = f"{_UNBOUND} DuckDB says: {error}"
             return {}

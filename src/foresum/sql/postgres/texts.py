@@ -3,8 +3,9 @@
 import re
 
 from foresum.engine import literal
+from foresum.model.sql.types import decimal_scale
 from foresum.sql.postgres.kinds import Kind, kind_of
-from foresum.sql.postgres.numbers import MOST_DIGITS, ROUNDINGS, is_bare, is_in_double
+from foresum.sql.postgres.numbers import CHOICES, MOST_DIGITS, ROUNDINGS, is_bare, is_in_double
 from foresum.sql.postgres.reading import Reading, Rule, form_of, operands, with_operands
 from foresum.sql.syntax.mistake import unsupported
 from foresum.sql.syntax.parse import Node, place
@@ -13,6 +14,8 @@ _LIKES = {"~~": "like", "~~*": "ilike", "!~~": "not_like", "!~~*": "not_ilike"}
 _PART = re.compile(r"\\.|\[\^?\]?(?:\[:\w+:\]|\\.|[^]])*\]|\(\?|.", re.DOTALL)
 """Of a pattern: an escape, a class in brackets, the start of a group that does not capture, or one
 character."""
+_INTERVAL_TEXT = r"""regexp_replace(replace(CAST(_0 AS VARCHAR), ' month', ' mon'),
+    '(-1 (year|mon|day))( |$)', '\1s\3', 'g')"""
 _SIMILAR = {"%": ".*", "_": ".", ".": r"\.", "^": r"\^", "$": r"\$"}
 
 
@@ -50,6 +53,9 @@ def _regular(reading: Reading, node: Node) -> Node | None:
         slots[count : count + 1] = [f"'{flags}s'"]
     if count == 3 and "\\&" in (new := reading.text(parts[2]) or ""):
         slots[2] = literal(re.sub(r"\\.", lambda x: x[0].replace("&", "0"), new))
+    if name == "regexp_split_to_array":
+        edges = "CASE WHEN _1 IS NULL THEN NULL WHEN _0 = '' THEN ['']"
+        return reading.write(f"{edges} ELSE {name}({', '.join(slots)}) END", *parts)
     is_same = all(slot.startswith("_") for slot in slots)
     return None if is_same else reading.write(f"{name}({', '.join(slots)})", *parts)
 
@@ -77,6 +83,9 @@ def _substring(reading: Reading, node: Node) -> Node | None:
         return reading.write(f"CASE WHEN regexp_matches(_0, _1, 's') THEN {found} END", *parts)
     if (reading.whole(start) or 0) > 0:
         return None
+    if reading.type_of(start) == "VARCHAR":
+        what = "Over Postgres, substring with a pattern that is not a constant"
+        raise unsupported(what, place(node), "Write regexp_extract.")
     length = ", CASE WHEN _1 >= 1 THEN _2 WHEN _1 + _2 < 1 THEN 0 ELSE _1 + _2 - 1 END"
     call = f"substring(_0, CASE WHEN _1 < 1 THEN 1 ELSE _1 END{length * (len(parts) == 3)})"
     return reading.write(re.sub("_[12]", r"CAST(\g<0> AS BIGINT)", call), *parts)
@@ -99,7 +108,11 @@ def _cast(reading: Reading, node: Node) -> Node | None:
 
 def _concatenate(reading: Reading, node: Node) -> Node | None:
     parts, is_operator = operands(node), form_of(node) == "||"
-    if is_operator and any(reading.type_of(part) == "LIST" for part in parts):
+    types = set(map(reading.type_of, parts))
+    if is_operator and "BLOB" in types and any(map(reading.is_quoted, parts)):
+        what = "Over Postgres, joining bytes to a quoted text"
+        raise unsupported(what, place(node), "Write a cast of the text to bytea.")
+    if is_operator and ("LIST" in types or types <= {"BLOB", ""}):
         return None
     spelled = [
         reading.write("left(CAST(_0 AS VARCHAR), 1)", part)
@@ -116,8 +129,10 @@ def _spelled(reading: Reading, value: Node) -> Node | None:
     if (type := reading.type_of(value)) == "LIST":
         hint = "Write array_to_string or to_json."
         raise unsupported("Over Postgres, turning an array into text", place(value), hint)
+    if type == "BLOB":
+        return reading.write(r"'\x' || lower(hex(_0))", value)
     if type == "INTERVAL":
-        return reading.write("replace(CAST(_0 AS VARCHAR), ' month', ' mon')", value)
+        return reading.write(_INTERVAL_TEXT, value)
     origin, is_float = reading.origin(value), type == "FLOAT" or is_in_double(reading, value)
     if kind_of(reading, value) == Kind.NUMERIC:
         places = [*map(reading.whole, operands(origin)[1:]), 0][0]
@@ -129,11 +144,21 @@ def _spelled(reading: Reading, value: Node) -> Node | None:
         is_parsed = is_cast and reading.type_of(origin["child"]) in ("", "VARCHAR")
         if is_parsed and reading.text(origin["child"]) is not None:
             return reading.write("CAST(_0 AS VARCHAR)", origin["child"])
-        if is_parsed or (is_float and not is_cast):
+        varies = form_of(origin) in ROUNDINGS or _mixes_places(reading, origin)
+        if is_parsed or varies or (is_float and not is_cast):
             hint = "State its places, as in round(x, 2)::text."
             raise unsupported("Over Postgres, turning this numeric into text", place(value), hint)
     whole = r"regexp_replace(CAST(_0 AS VARCHAR), '\.0$', '')"
+    whole = f"replace(regexp_replace({whole}, '-?nan', 'NaN'), 'inf', 'Infinity')"
     return reading.write(whole, value) if is_float else None
+
+
+def _mixes_places(reading: Reading, choice: Node) -> bool:
+    """Postgres keeps the places of the number that is chosen, and DuckDB the most of any."""
+    parts = operands(choice) if form_of(choice) in CHOICES else []
+    types = {type for type in map(reading.type_of, parts) if type}
+    written = (text.partition(".")[2] for text in map(reading.text, parts) if text)
+    return len({*map(decimal_scale, types), *map(len, written)}) > 1
 
 
 def _format(reading: Reading, node: Node) -> None:
@@ -145,14 +170,35 @@ def _format(reading: Reading, node: Node) -> None:
 def _hexadecimal(reading: Reading, node: Node) -> Node | None:
     if len(parts := operands(node)) != 1:
         return None
-    is_short = (
-        reading.type_of(parts[0]) == "INTEGER" or -(2**31) <= (reading.whole(parts[0]) or 0) < 0
-    )
+    is_short = kind_of(reading, parts[0]) == Kind.INTEGER
     return reading.write(f"lower(to_hex(_0{' & 4294967295' * is_short}))", *parts)
+
+
+def _joined(reading: Reading, node: Node) -> Node | None:
+    """To Postgres a null separator is an empty one."""
+    if len(node["arguments"]) != 2 or reading.text(separator := operands(node)[1]) is not None:
+        return None
+    return with_operands(node, {id(separator): reading.write("coalesce(_0, '')", separator)})
+
+
+def _trim(reading: Reading, node: Node) -> Node | None:
+    """DuckDB would take off every kind of space."""
+    parts = operands(node)
+    return reading.write(f"{form_of(node)}(_0, ' ')", *parts) if len(parts) == 1 else None
+
+
+def _split_part(reading: Reading, node: Node) -> Node | None:
+    """To Postgres an empty delimiter splits nothing."""
+    if len(parts := operands(node)) != 3 or reading.text(parts[1]):
+        return None
+    whole = "CASE WHEN _2 IN (1, -1) THEN _0 WHEN _2 IS NOT NULL THEN left(_0, 0) END"
+    return reading.write(f"CASE WHEN _1 = '' THEN {whole} ELSE split_part(_0, _1, _2) END", *parts)
 
 
 RULES: dict[str, Rule] = dict.fromkeys(_LIKES, _like)
 RULES |= dict.fromkeys(("regexp_matches", "regexp_replace", "regexp_split_to_array"), _regular)
 RULES |= dict.fromkeys(("substring", "substr"), _substring)
 RULES |= dict.fromkeys(("||", "concat", "concat_ws"), _concatenate)
+RULES |= dict.fromkeys(("trim", "ltrim", "rtrim"), _trim) | {"split_part": _split_part}
+RULES |= {"string_agg": _joined}
 RULES |= {"regexp_full_match": _similar, "CAST": _cast, "format": _format, "to_hex": _hexadecimal}

@@ -3,31 +3,17 @@
 import re
 
 from foresum.engine import literal
-from foresum.sql.postgres.reading import COMPARISONS, Reading, Rule, form_of, operands
+from foresum.sql.postgres.reading import Reading, Rule, form_of, operands, with_operands
 from foresum.sql.syntax.mistake import unsupported
 from foresum.sql.syntax.parse import Node, place
 
 _MICROSECONDS = dict.fromkeys(("second", "seconds", "sec", "secs", "s"), 10**6)
 _MICROSECONDS |= dict.fromkeys(("millisecond", "milliseconds", "msec", "msecs", "ms"), 10**3)
-_ZONES = "(?i).*/.*|UTC|GMT|UCT|Z|Zulu|EST|MST|HST|Japan|Egypt|Libya|Cuba|Eire|Iran|[a-z-]{6,}"
+ZONES = r"[a-z]+/\S*|UTC|GMT|UCT|Z|Zulu|EST|MST|HST|Japan|Egypt|Libya|Cuba|Eire|Iran|[a-z-]{6,}"
 """Those that mean the same to both. To Postgres, CET has no summer time and UTC+3 lies west."""
 _NAME_A_PLACE = "Name a place, such as Europe/Paris, or a fixed zone, such as Etc/GMT-1."
-_ZONED = re.compile(r"(\d{4}-\d\d-\d\d[ T]\d\d:[\d:.]+) ?([+-][\d:]+|(?![AP]M)[A-Z]\S*)", re.I)
 _INSTANT = "TIMESTAMP WITH TIME ZONE"
 _NAIVE = "TIMESTAMP", "TIMESTAMP_NS", "TIMESTAMP_MS", "TIMESTAMP_S"
-
-
-def _type(reading: Reading, node: Node) -> str:
-    """Once the query has been rewritten."""
-    origin = reading.origin(node)
-    is_truncated = form_of(origin) == "date_trunc" and len(operands(origin)) == 2
-    is_zoned = is_truncated and _type(reading, operands(origin)[1]) in ("DATE", _INSTANT)
-    return _INSTANT if is_zoned else reading.type_of(node)
-
-
-def has_fraction(reading: Reading, part: Node) -> bool:
-    """Whether this `date_part` keeps a fraction in Postgres that DuckDB drops."""
-    return _unit(reading, part) in _MICROSECONDS
 
 
 def _unit(reading: Reading, node: Node) -> str:
@@ -43,7 +29,7 @@ def _part(reading: Reading, node: Node) -> Node | None:
     ):
         what = "Over Postgres, date_part of a unit that is not a constant"
         raise unsupported(what, place(node), "Write a CASE with a call for each unit.")
-    if not has_fraction(reading, node):
+    if _unit(reading, node) not in _MICROSECONDS:
         return None
     size = _MICROSECONDS[_unit(reading, node)]
     return reading.write(f"date_part('microseconds', _1) / {size}", *operands(node))
@@ -51,7 +37,7 @@ def _part(reading: Reading, node: Node) -> Node | None:
 
 def _truncate(reading: Reading, node: Node) -> Node | None:
     """Postgres takes a date for its local midnight, and its centuries begin in year 1."""
-    if len(parts := operands(node)) != 2 or (type := _type(reading, parts[1])) == "INTERVAL":
+    if len(parts := operands(node)) != 2 or (type := reading.type_of(parts[1])) == "INTERVAL":
         return None
     time = "CAST(_1 AS TIMESTAMPTZ)" if type == "DATE" else "_1"
     if _unit(reading, node) in ("century", "centuries", "millennium", "millennia"):
@@ -61,8 +47,13 @@ def _truncate(reading: Reading, node: Node) -> Node | None:
 
 def _subtract(reading: Reading, node: Node) -> Node | None:
     """Postgres gives the time that has passed. DuckDB leaves out a change of the clocks."""
-    types = [_type(reading, part) for part in operands(node)]
-    if len(types) != 2 or _INSTANT not in types or not {*types} <= {_INSTANT, "DATE", *_NAIVE}:
+    types = [
+        reading.type_of(part) or _INSTANT * bool(re.match(r"\d{4}-", reading.text(part) or ""))
+        for part in operands(node)
+    ]
+    if _INSTANT not in map(reading.type_of, operands(node)):
+        return None
+    if len(types) != 2 or not {*types} <= {_INSTANT, "DATE", *_NAIVE}:
         return None
     in_utc = "timezone('UTC', CAST(_{} AS TIMESTAMPTZ))".format
     return reading.write(f"{in_utc(0)} - {in_utc(1)}", *operands(node))
@@ -76,32 +67,39 @@ def _at_time_zone(reading: Reading, node: Node) -> Node | None:
         _require_shared(zone, parts[0])
         return None if time == "_1" else reading.write(f"timezone(_0, {time})", *parts)
     unknown = f"_0 || {literal(f' is not supported over Postgres. {_NAME_A_PLACE}')}"
-    checked = f"CASE WHEN regexp_full_match(_0, '{_ZONES}') THEN _0 ELSE {unknown} END"
+    checked = f"CASE WHEN regexp_full_match(_0, '(?i){ZONES}') THEN _0 ELSE {unknown} END"
     return reading.write(f"timezone({checked}, {time})", *parts)
 
 
 def _require_shared(zone: str, node: Node) -> Node | None:
-    if not re.fullmatch(_ZONES, zone):
+    if not re.fullmatch(ZONES, zone, re.I):
         raise unsupported(f"Over Postgres, the time zone {zone[:60]}", place(node), _NAME_A_PLACE)
     return None
 
 
-def _zoned_text(reading: Reading, node: Node) -> Node | None:
-    """Postgres ignores the zone in the text of a time that has none."""
-    if not (found := _ZONED.fullmatch(reading.text(node) or "")):
+def of_instants(reading: Reading, node: Node) -> Node | None:
+    """Postgres has no form of this call for dates, and so takes each for its local midnight."""
+    parts = operands(node)
+    if len(parts) != 3 and not any(map(reading.is_quoted, parts)):
         return None
-    outer = next(reading.above(node))
-    if outer.get("class") == "CAST":
-        types = {outer["type_expr"]["type_name"].upper()}
-    elif not {outer.get("class"), outer["type"]}.isdisjoint(COMPARISONS):
-        types = {_type(reading, part) for part in operands(outer)}
-    else:
+    if not set(map(reading.type_of, parts)).isdisjoint(_NAIVE):
         return None
-    if reading.type_of(node):  # it is a parameter with a type of its own
+    dates = (part for part in parts if reading.type_of(part) == "DATE")
+    new = {id(date): reading.write("CAST(_0 AS TIMESTAMPTZ)", date) for date in dates}
+    return with_operands(node, new) if new else None
+
+
+def _extreme(reading: Reading, node: Node) -> Node | None:
+    """DuckDB's takes a month for longer than any number of days."""
+    parts = operands(node)
+    if any(reading.whole(x) is not None for x in parts):  # which saves binding the query
         return None
-    if types & {"TIMESTAMPTZ", _INSTANT}:
-        return None if found[2][0] in "+-" else _require_shared(found[2], node)
-    return reading.write(literal(found[1])) if types.intersection(_NAIVE) else None
+    if "INTERVAL" not in map(reading.type_of, parts):
+        return None
+    sign = ">" if form_of(node) == "greatest" else "<"
+    slots = ", ".join(f"_{n}" for n in range(len(parts)))
+    choice = f"CASE WHEN _kept IS NULL OR _next {sign} _kept THEN _next ELSE _kept END"
+    return reading.write(f"list_reduce([{slots}], lambda _kept, _next: {choice})", *parts)
 
 
 def _cast(reading: Reading, node: Node) -> None:
@@ -111,4 +109,5 @@ def _cast(reading: Reading, node: Node) -> None:
 
 
 RULES: dict[str, Rule] = {"date_part": _part, "date_trunc": _truncate, "timezone": _at_time_zone}
-RULES |= {"-": _subtract, "CAST": _cast, "CONSTANT": _zoned_text, "PARAMETER": _zoned_text}
+RULES |= {"age": of_instants}
+RULES |= {"-": _subtract, "CAST": _cast, "greatest": _extreme, "least": _extreme}

@@ -7,6 +7,7 @@ that is given at submit, such as `system.jobs`, gets the one name that it is pin
 from collections.abc import Iterator, Mapping
 
 from foresum.engine import Engine, quote
+from foresum.sql.syntax.mending import view_query
 from foresum.sql.syntax.mistake import Mistake, pointing_into
 from foresum.sql.syntax.parse import (
     Node,
@@ -34,7 +35,7 @@ def spell_out(engine: Engine, sql: str, views: Mapping[str, str]) -> str:
             if key in texts:
                 name = f"{key} (view)"
                 if name not in ctes:
-                    body = rename(parse(engine, texts[key]), (*within, key))
+                    body = rename(view_query(engine, texts[key]), (*within, key))
                     (entry,) = parse(engine, f"WITH {quote(name)} AS (FROM t) FROM t")["cte_map"][
                         "map"
                     ]

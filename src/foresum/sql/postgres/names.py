@@ -1,0 +1,79 @@
+"""Names that Postgres looks up otherwise. These are settled before any rule runs.
+
+To Postgres the item `bid::int` is called `bid`, and `"K"` is another name than `k`.
+"""
+
+from collections.abc import Iterator
+
+from foresum.engine import quote
+from foresum.sql.postgres.functions import SHARED
+from foresum.sql.postgres.origins import output_name
+from foresum.sql.postgres.reading import Reading, form_of
+from foresum.sql.syntax.mistake import unsupported
+from foresum.sql.syntax.parse import Node, place, table_key, walk
+
+
+def name_sought_items(reading: Reading) -> bool:
+    """Give an item Postgres's name for it, if the query uses that name. False if none needs it."""
+    nodes, is_changed = list(walk(reading.query)), False
+    for select in (node for node in nodes if "select_list" in node):
+        own, items = set(map(id, walk(select))), select["select_list"]
+        outside = (node for node in nodes if "column_names" in node and id(node) not in own)
+        sought = {table_key(node["column_names"][-1]) for node in (*_keys(select), *outside)}
+        sought -= set(map(output_name, items))
+        for item in items if all(item["class"] != "STAR" for item in items) else ():
+            if not output_name(item) and table_key(name := _name_of(reading, item)) in sought:
+                item["alias"], is_changed = name, True
+                sought.remove(table_key(name))
+    return is_changed
+
+
+def other_cases(reading: Reading) -> Iterator[tuple[Node, Node]]:
+    """Each key that DuckDB would take for an item in another case, with what means the column."""
+    for select in (node for node in walk(reading.query) if "select_list" in node):
+        aliased = [item for item in select["select_list"] if item["alias"]]
+        for key in _keys(select):
+            alike = [item for item in aliased if output_name(item) == output_name(key)]
+            names = {_folded(reading, item["alias"]) for item in alike}
+            if len(names) > 1:
+                raise _ambiguous(key)
+            is_itself = all(output_name(item | {"alias": ""}) == output_name(key) for item in alike)
+            if not (is_itself or _folded(reading, key["column_names"][0]) in names):
+                yield key, reading.write("coalesce(_0)", dict(key))
+        if select is not reading.query:
+            names = {_folded(reading, item["alias"]) for item in aliased}
+            if len(set(map(table_key, names))) < len(names):
+                raise _ambiguous(aliased[0])
+
+
+def _ambiguous(node: Node) -> Exception:
+    what = "Over Postgres, using two names that differ only in case"
+    return unsupported(what, place(node), "Name them apart.")
+
+
+def _folded(reading: Reading, name: str) -> str:
+    return name if quote(name) in reading.sql else table_key(name)
+
+
+def _keys(select: Node) -> Iterator[Node]:
+    """The bare names in its ORDER BY and DISTINCT ON, where an item comes before a column."""
+    for each in select["modifiers"]:
+        terms = (term["expression"] for term in each.get("orders", ()))
+        keys = (*terms, *each.get("distinct_on_targets", ()))
+        yield from (key for key in keys if len(key.get("column_names", ())) == 1)
+
+
+def _name_of(reading: Reading, item: Node) -> str:
+    match form := form_of(item):
+        case "COLUMN_REF":
+            return str(item["column_names"][-1])
+        case "CAST" | "COLLATE":
+            return _name_of(reading, item["child"])
+        case "CASE":
+            return _name_of(reading, item["else_expr"])
+        case "ARRAY_EXTRACT" | "ARRAY_SLICE":
+            return _name_of(reading, item["children"][0])
+        case "SUBQUERY" if item["subquery_type"] == "SCALAR":
+            inner = item["subquery"]["node"].get("select_list")
+            return str(inner[0]["alias"] or _name_of(reading, inner[0])) if inner else ""
+    return form if form in SHARED and reading.written(item).startswith(form) else ""

@@ -1,0 +1,139 @@
+"""A column's sources, through subqueries, CTEs, unions, aliases and outer queries."""
+
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from itertools import takewhile, zip_longest
+from typing import NamedTuple
+
+from foresum.sql.syntax.drafting import leaves
+from foresum.sql.syntax.parse import Node, is_table, stored_name, table_key, walk
+
+
+class Stored(NamedTuple):
+    """A column of a table or a view."""
+
+    table: str
+    column: str
+
+
+Source = Node | Stored
+Columns = list[tuple[str, list[Source]]]
+"""In order, each with its `table_key`. A union's has a source in each arm."""
+
+
+def output_name(item: Node) -> str:
+    return table_key(item["alias"] or item.get("column_names", [""])[-1])
+
+
+def named(columns: Columns, name: str) -> list[Source] | None:
+    return next((sources for each, sources in columns if each == table_key(name)), None)
+
+
+class Origins:
+    def __init__(
+        self, tables: Mapping[str, Iterable[str]], above: Callable[[Node], Iterator[Node]]
+    ) -> None:
+        self._tables, self._above = tables, above
+        self._known: dict[int, Columns] = {}
+
+    def sources(self, node: Node) -> list[Source]:
+        """One step back from a column or a subquery's value. Empty if that cannot be told."""
+        if node.get("subquery_type") == "SCALAR":
+            return [x for _, each in self.columns(node["subquery"]["node"])[:1] for x in each]
+        if "column_names" not in node:
+            return []
+        *table, name = map(table_key, node["column_names"])
+        found = (named(columns, name) for columns in self._scopes(node, table[-1:]))
+        return next((sources for sources in found if sources is not None), [])
+
+    def columns(self, query: Node) -> Columns:
+        if id(query) not in self._known:
+            self._known[id(query)] = list(self._columns(query))
+        return self._known[id(query)]
+
+    def is_unused(self, node: Node) -> bool:
+        """Whether it lies in a CTE that nothing reads."""
+        around = list(self._above(node))
+        tables = (table for table in walk(around[-1]) if is_table(table))
+        bodies = {id(body) for query in around for body in _ctes(query).values()}
+        if (body := next((each for each in around if id(each) in bodies), None)) is None:
+            return False
+        return all(self.is_unused(table) for table in tables if self._cte(table)[0] is body)
+
+    def _scopes(self, node: Node, table: list[str]) -> Iterator[Columns]:
+        """The columns that a name may mean, from the nearest on."""
+        around = list(self._above(node))
+        within = {id(node), *map(id, around)}
+
+        def is_apart(part: Node) -> bool:
+            inner = part.get("subquery", {}).get("node") or part.get("function")
+            cells = (cell for row in part.get("values", ()) for cell in row)
+            return within.isdisjoint(map(id, (part, inner, *cells)))
+
+        for query in around:
+            if "from_table" in query and within.isdisjoint(map(id, _ctes(query).values())):
+                yield from self._of(takewhile(is_apart, leaves(query["from_table"])), table)
+                items = () if table else takewhile(is_apart, query["select_list"])
+                if all(map(is_apart, leaves(query["from_table"]))):
+                    yield [(output_name(item), [item]) for item in items if item["alias"]]
+
+    def _columns(self, query: Node) -> Iterator[tuple[str, list[Source]]]:
+        if query.get("setop_type") == "UNION_BY_NAME":
+            arms = list(map(self.columns, query["children"]))
+            for name in dict.fromkeys(name for arm in arms for name, _ in arm):
+                yield name, [source for arm in arms for source in named(arm, name) or ()]
+        elif "setop_type" in query:
+            for alike in zip(*map(self.columns, query["children"]), strict=False):
+                yield alike[0][0], [source for _, sources in alike for source in sources]
+        for item in query.get("select_list", ()):
+            if item["class"] == "STAR":
+                yield from self._starred(query, item)
+            else:
+                yield output_name(item), [item]
+
+    def _starred(self, query: Node, star: Node) -> Columns:
+        table = [table_key(star["relation_name"])] if star["relation_name"] else []
+        new = {table_key(each["key"]): [each["value"]] for each in star["replace_list"]}
+        return [
+            (name, new.get(name, sources))
+            for columns in self._of(leaves(query["from_table"]), table)
+            for name, sources in columns
+            if name not in map(table_key, star["exclude_list"])
+        ]
+
+    def _of(self, parts: Iterable[Node], table: list[str]) -> Iterator[Columns]:
+        for leaf in parts:
+            if table in ([], [table_key(leaf["alias"] or leaf.get("table_name", ""))]):
+                yield _renamed(self._of_leaf(leaf), leaf.get("column_name_alias", []))
+
+    def _of_leaf(self, leaf: Node) -> Columns:
+        if leaf["type"] == "SUBQUERY":
+            return self.columns(leaf["subquery"]["node"])
+        if not is_table(leaf):
+            cells = zip(*leaf.get("values", ()), strict=False)
+            return [(f"col{number}", list(each)) for number, each in enumerate(cells)]
+        body, aliases = self._cte(leaf)
+        if body:
+            return _renamed(self.columns(body), aliases)
+        table = table_key(stored_name(leaf))
+        return [(table_key(name), [Stored(table, name)]) for name in self._tables.get(table, ())]
+
+    def _cte(self, table: Node) -> tuple[Node | None, list[str]]:
+        around, name = list(self._above(table)), table_key(table["table_name"])
+        for query in around:
+            for entry in query.get("cte_map", {}).get("map", ()):
+                body: Node = entry["value"]["query_node"]
+                if any(body is each for each in around):  # it cannot read itself, or later ones
+                    break
+                if table_key(entry["key"]) == name:
+                    return body, entry["value"]["aliases"]
+        return None, []
+
+
+def _ctes(query: Node) -> dict[str, Node]:
+    entries = query.get("cte_map", {}).get("map", ())
+    return {entry["key"]: entry["value"]["query_node"] for entry in entries}
+
+
+def _renamed(columns: Columns, aliases: list[str]) -> Columns:
+    pairs = zip_longest(aliases, columns)
+    return [(table_key(alias or old[0]), old[1] if old else []) for alias, old in pairs]

@@ -1,0 +1,28 @@
+"""All that Foresum shares with Postgres, against a real server."""
+
+import pytest
+
+from foresum.sql.postgres.functions import NAMESAKES, SHARED
+from foresum.sql.syntax.functions import AGGREGATES, SCALARS, WINDOWS
+from tests.postgres.composed import Trial
+from tests.postgres.server import INITDB, real_postgres
+
+pytestmark = pytest.mark.skipif(not INITDB, reason="needs a PostgreSQL server")
+
+
+@pytest.fixture(scope="module")
+def server():
+    with real_postgres() as connection:
+        yield connection
+
+
+def test_each_function_that_both_have_is_listed(server):
+    rows = server.execute("SELECT proname FROM pg_proc UNION SELECT oprname FROM pg_operator")
+    assert {name for (name,) in rows} & (SCALARS | AGGREGATES | WINDOWS) == SHARED | NAMESAKES
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_each_expression_gives_postgress_value_or_is_refused(server, seed):
+    (trial := Trial(server)).run(seed, 500)
+    assert not trial.differences, "\n".join(trial.differences)
+    assert trial.counts["refused"] < 75

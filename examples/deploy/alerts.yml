@@ -110,7 +110,7 @@ groups:
           summary: Some files have no live copy, so jobs wait or fail. system.tables names the absent workers.
 
       - alert: ForesumPurgeUnfinished
-        expr: max(foresum_purge_pending_nodes) > 0
+        expr: max(foresum_purge_pending_nodes) > 0 or max(foresum_purges_left) > 0
         for: 1h
         labels: {severity: warning}
         annotations:

@@ -15,8 +15,9 @@ from foresum.cluster import operate
 from foresum.coordinator import backup, prefixes
 from foresum.coordinator.audit import records
 from foresum.coordinator.audit.archive import Archive
+from foresum.coordinator.catalog.receipts import Receipt
 from foresum.coordinator.jobs.unloading import STAGINGS, Staging
-from foresum.coordinator.purging import made
+from foresum.coordinator.purging import clearing, made
 from foresum.ledger import Record
 from foresum.model.catalog.access import Caller
 from foresum.model.catalog.audit import AuditRecord
@@ -62,7 +63,10 @@ def test_a_restore_keeps_what_was_erased_and_ends_what_was_under_way(tmp_path, m
         return loaded | {STAGINGS + destination.token: encode(staging), key: encode(early)}
 
     monkeypatch.setattr(operate, "loading_order", under_way)
-    with started(workers=1) as (cluster, _), patient(cluster) as db:
+    with (
+        started(workers=1, outputs=[str(tmp_path / "out")]) as (cluster, _),
+        patient(cluster) as db,
+    ):
         shutil.copy(old, tmp_path / "people/b.parquet")
         db.add_table("people", tmp_path / "people", samples=False).drop()
         operate.restore(cluster.config, tmp_path / "backup.tar")
@@ -71,6 +75,30 @@ def test_a_restore_keeps_what_was_erased_and_ends_what_was_under_way(tmp_path, m
         eventually(lambda: db.last_purge("people").is_clean)
         assert (cluster.nodes[0].folder / "purged").exists()
         assert not Path(destination.staging).exists()
+
+        later = put(tmp_path / f"out/team/.foresum-{'1' * 24}/a.parquet", [ERASED]).parent
+        info = purge(db, "people")
+        assert info.stray_folders == (str(later),) and not info.is_clean
+        shutil.rmtree(later)
+        assert db.last_purge("people").is_clean
+
+
+def test_receipts_lose_the_hashes_of_common_ids():
+    for name, own in ("people", {}), ("other", {"id": b"own"}):
+        entry = Entry(name=name, large_keys={"id": b"own"}, others_keys={"id": b"learnt"})
+        left = clearing._blank(Receipt(entry=entry), "people").entry
+        assert (left.large_keys, left.others_keys) == (own, {})
+
+
+async def test_earlier_records_lose_the_names_of_a_made_tables_columns():
+    about = {"tables": ("m", "t"), "columns": ("m.zoe", "m.z@b", "t.n"), "sql": 'zoe, "z@b", "n"'}
+    before, after = (AuditRecord(str(at), at, "", "query", **about) for at in (1.0, 3.0))
+    archive = Archive(Mock(), mirror := Mock(listeners=[]), Mock())
+    create = records.as_put(AuditRecord("2", 2.0, "", "create_table", tables=("m",)))
+    mirror.listeners[0]({key: Record(value, 1) for key, value in create.items()})
+    clean = await archive._cleaner()
+    assert clean(before) == before
+    assert clean(after) == replace(after, columns=("m.*", "t.n"), sql='?, ?, "n"')
 
 
 def test_both_records_of_a_purge_keep_their_bars_and_absent_workers():

@@ -26,6 +26,8 @@ def test_a_clean_coordinator_that_copies_a_purged_blob_is_waited_for_again(tmp_p
         eventually(lambda: any(ERASED.encode() in f.read_bytes() for f in settled(late)))
         [erased] = [f.name for f in settled(late) if ERASED.encode() in f.read_bytes()]
         late.kill()
+        for half_received in "tmp123", "000000000000000a.snap.db":
+            (cluster.nodes[0].folder / "etcd/data/member/snap" / half_received).write_text(ERASED)
         db.table("people").drop()
         purge(db, "people")
         eventually(lambda: db.last_purge("people").absent == (late.name,))

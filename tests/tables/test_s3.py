@@ -27,7 +27,7 @@ pytestmark = pytest.mark.skipif(not shutil.which("weed"), reason="SeaweedFS is n
 @pytest.fixture(scope="module")
 def server(tmp_path_factory):
     with seaweed(tmp_path_factory.mktemp("s3")) as (port, store), Proxy(port) as proxy:
-        yield store, proxy
+        yield store, proxy, port
 
 
 @pytest.fixture
@@ -232,6 +232,40 @@ def test_a_cluster_queries_it(store, url):
         db.add_table("t", url).wait()
         result = db.submit("SELECT k, sum(x) AS x FROM t GROUP BY k ORDER BY k").result()
     assert result.to_pydict() == {"k": ["a", "b"], "x": [6, 40]}
+
+
+@pytest.mark.filterwarnings("ignore:.*may differ from its files")
+@pytest.mark.parametrize(
+    "local",
+    [
+        1,
+        pytest.param(
+            100_000, marks=pytest.mark.xfail(strict=True, reason="only its footer is known")
+        ),
+    ],
+)
+def test_an_erased_object_is_known_however_it_is_put_back(
+    server, store, url, tmp_path, monkeypatch, local
+):
+    for name, value in environment(server[2]).items():  # the proxy passes on no body
+        monkeypatch.setenv(name, value)
+    random = np.random.default_rng(0)
+    old = {f"{n}.parquet": parquet({"x": random.random(n)}) for n in (1, 100_000)}
+    kept = parquet({"x": [1.0, 2.0]})
+    for name, data in (old | {"kept.parquet": kept}).items():
+        put(store, f"{url}/{name}", data)  # in parts
+        if name in ("kept.parquet", f"{local}.parquet"):
+            (tmp_path / name).write_bytes(data)
+    with foresum.LocalCluster(workers=1, planners=1) as cluster, foresum.connect(cluster.url) as db:
+        db.add_table("t", url, samples=False).drop()
+        for name in old:
+            s3.delete(f"{url}/{name}")
+        assert db.purge("t").is_clean
+        for name, data in old.items():
+            s3.put(f"{url}/{name}", data)
+        for source in tmp_path, url:
+            info = db.add_table("t", source, samples=False, replace=True).info
+            assert info.rows == 2 and "purged" in info.stale
 
 
 def test_a_build_fetches_most_objects_once_and_passes_over_a_bad_one(engine, store, proxy, url):

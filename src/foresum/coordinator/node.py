@@ -153,7 +153,9 @@ class Coordinator:
         self.catalog.columns.describe = self.jobs.describe
         shared = Entries(self.ledger, self.blobs), self.store, self.workers
         catalog = self.catalog
-        beginning = Beginning(*shared[:2], catalog.refresher, frozenset(members), catalog.enrol)
+        self._archive = Archive(config.audit, self.mirror, self.blobs)
+        purging = frozenset(members), catalog.enrol, self._archive, config.outputs
+        beginning = Beginning(shared[0], self.store, catalog.refresher, *purging)
         cleaning = Inspector(*shared), self.planners, self._sweep, self._scrub
         unlearning = Unlearning(*shared[:2], catalog.traffic, self.ownership)
         self._cleaner = Cleaner(name, folder, beginning, unlearning, *cleaning)
@@ -162,7 +164,6 @@ class Coordinator:
         self._pack_repair = PackRepair(*repairing)
         self._shard_repair = ShardRepair(*repairing, self._pinned_synopses)
         self._tokens, self._recorder = Tokens(self.mirror), Recorder(self.mirror)
-        self._archive = beginning.archive = Archive(config.audit, self.mirror, self.blobs)
         self._door = Door(name, self.store, self.catalog, self._tokens, self._recorder)
         self._gateways = Gateways(config, self.member, folder / "blobs")
 

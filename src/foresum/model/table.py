@@ -110,6 +110,8 @@ class Chunk(Struct, frozen=True, array_like=True, omit_defaults=True):
     """The most originals that it has had, if it has fewer now."""
     piece: str = ""
     """The id of its replicas, which are the copies that the pool has made, if it ever made one."""
+    content: str = ""
+    """Of an object in S3, a fingerprint of its bytes. Its ETag also depends on how it was put."""
 
     @property
     def replicas(self) -> tuple[str, ...]:

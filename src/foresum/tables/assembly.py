@@ -67,6 +67,7 @@ class _Copy(NamedTuple):
     """Its place among the new summaries of its shape, or None if it is as it was."""
     logged: Logged | None
     inode: int
+    content: str = ""
 
     def at(self, path: str) -> Listed:
         return Listed(path, self.size, self.stamp, self.logged, self.inode)
@@ -125,7 +126,9 @@ class Survey:
         """And which chunks have another file at their path on some worker."""
 
         known = {
-            (holder, c.path): _Copy(c.size, stamp, c.fingerprint, c.shape, None, c.logged, inode)
+            (holder, c.path): _Copy(
+                c.size, stamp, c.fingerprint, c.shape, None, c.logged, inode, c.content
+            )
             for c in self._old.values()
             for holder, stamp, inode in c.copies
         }
@@ -177,7 +180,7 @@ class Survey:
                 row = self._counts[shape]
                 copy = _Copy(
                     file.size, file.stamp, fingerprint, shape, row, file.logged, file.inode
-                )
+                )._replace(content=group.contents.get(file.path, ""))
                 self._copies[file.path][holder] = self._updated(
                     holder, file.path, copy, group.shape
                 )
@@ -376,6 +379,7 @@ class Survey:
             first.shape,
             logged=first.logged,
             inodes=inodes if any(inodes) else (),
+            content=first.content,
         )
         return chunk, None if same else first.row
 

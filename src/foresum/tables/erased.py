@@ -27,9 +27,11 @@ from msgspec.structs import replace
 
 from foresum.model.errors import ChunkError
 from foresum.model.table import Chunk, Column, Shape, Table
-from foresum.tables.inspection import Findings
+from foresum.tables.inspection import Findings, content_of
+from foresum.tables.parquet.footers import Wanted
 from foresum.tables.sources.mounts import folder_of, with_parents
 from foresum.tables.stores import s3, storage
+from foresum.tables.stores.downloads import GAP_BYTES, Copy
 
 Digests = npt.NDArray[np.uint64]
 DIGEST = np.dtype("<u8")
@@ -47,14 +49,21 @@ def take_digests(order: TakeDigests, folder: Path) -> list[int]:
     found = []
     for path in order.paths:
         with suppress(ChunkError), storage.blame(path):
-            mark = s3.current(path).etag if s3.is_url(path) else storage.fingerprint(folder / path)
-            found += digests_of(path, mark)
+            if not s3.is_url(path):
+                found += digests_of(path, storage.fingerprint(folder / path))
+                continue
+            found += digests_of(path, (version := s3.current(path)).etag)
+            if (is_parquet := path.endswith(".parquet")) or version.size <= GAP_BYTES:
+                with Copy(path, version) as copy:
+                    copy.start(Wanted(()) if is_parquet else None)
+                    copy.wait()
+                    found += digests_of(path, content_of(Path(copy.path), is_parquet))
     return found
 
 
-def digests_of(path: str, fingerprint: str) -> list[int]:
+def digests_of(path: str, *fingerprints: str) -> list[int]:
     values = sorted(name for name in path.split("/")[:-1] if "=" in name)
-    texts = {fingerprint, "/".join([fingerprint, *values])}
+    texts = {text for own in fingerprints if own for text in (own, "/".join([own, *values]))}
     return list(map(digest, texts))
 
 
@@ -75,7 +84,9 @@ def digests_in(table: Table, ids: Iterable[int] | None = None) -> Digests:
     """Of these chunks, or of all. A file with no rows has nothing to erase, and many are alike."""
     places = np.arange(len(table.ids)) if ids is None else np.searchsorted(table.ids, list(ids))
     chunks = (table.chunks[n] for n in places[table.summaries["rows"].to_numpy()[places] > 0])
-    return np.array([d for c in chunks for d in digests_of(c.path, c.fingerprint)], DIGEST)
+    return np.array(
+        [d for c in chunks for d in digests_of(c.path, c.fingerprint, c.content)], DIGEST
+    )
 
 
 def without(findings: Findings, holder: str, denied: Collection[tuple[str, str]]) -> Findings:
@@ -139,7 +150,7 @@ class Screen:
         if not (len(self.erased) or self.bars):
             return {}
         files = [
-            (holder, file, fingerprint)
+            (holder, file, (fingerprint, group.contents.get(file.path, "")))
             for holder, found in findings
             for group in found.groups
             for file, fingerprint, rows in zip(
@@ -147,7 +158,7 @@ class Screen:
             )
             if rows != 0
         ]
-        own = [set(digests_of(file.path, fingerprint)) for _, file, fingerprint in files]
+        own = [set(digests_of(file.path, *marks)) for _, file, marks in files]
         asked, in_folder = np.array(list(set().union(*own)), DIGEST), cache(self._in_folder)
 
         def among(digests: Digests) -> set[int]:
@@ -155,7 +166,10 @@ class Screen:
 
         departed = among(self.departed)
         erased, suspects, known = among(self.erased) - departed, [], set[int]()
-        for (holder, file, _), digests in zip(files, own, strict=True):
+        for (holder, file, (fingerprint, content)), digests in zip(files, own, strict=True):
+            if content and departed.issuperset(digests_of(file.path, fingerprint)):
+                known |= digests  # a purge has found this very object, and may not have read it
+                continue
             purged = 0.0 if digests <= departed else in_folder(holder, folder_of(file.path))
             is_barred = file.stamp < max(purged, self.bars.get(holder, 0.0)) * 1e9
             if is_barred or digests & erased:

@@ -4,6 +4,7 @@ A Parquet file costs one footer, and a text file one reading. A file that cannot
 reported, and does not stop the batch, as another worker may hold a sound copy.
 """
 
+import hashlib
 import time
 from collections.abc import Container, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
@@ -37,7 +38,7 @@ from foresum.tables.schema import stated_types
 from foresum.tables.sources import unfinished
 from foresum.tables.sources.listing import SIDE_FOLDERS, Listed, kind_of, of_status
 from foresum.tables.stores import s3, storage
-from foresum.tables.stores.downloads import Copy, SmallThreads
+from foresum.tables.stores.downloads import GAP_BYTES, Copy, SmallThreads
 from foresum.tables.text import delimited, jsonl
 from foresum.tables.text.dialect import compression_of, verify_archive
 
@@ -94,6 +95,8 @@ class Group(Struct, frozen=True):
     fingerprints: list[str]
     summaries: pa.Table
     """A row for each file, with columns numbered as in the shape."""
+    contents: dict[str, str] = {}
+    """By path, as `Chunk.content`."""
 
 
 class Findings(Struct, frozen=True):
@@ -108,7 +111,7 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
     engine.use_time_zone("UTC")
     described: dict[str, tuple[Column, ...]] = {}
     found: dict[Shape, list[tuple[Listed, str, dict[str, Any]]]] = {}
-    problems: dict[str, str] = {}
+    problems, contents = dict[str, str](), dict[str, str]()
     stated = stated_types(engine, order.reader.types)
     old_fields = OldFields(engine, [folder / p for p in order.paths if not s3.is_url(p)])
     for path, held in _each_held(order, folder):
@@ -128,6 +131,8 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
                         else jsonl.examine(*facts)
                     )
                     _refuse_error_records(path, shape, stated)
+                if s3.is_url(path):
+                    contents[path] = content_of(local, form == "parquet")
         except ChunkError as error:
             problems[path] = str(error)
         except QueryError as error:
@@ -147,7 +152,8 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
         files, fingerprints, rows = map(list, zip(*results, strict=True))
         names = dict.fromkeys(name for row in rows for name in row)
         summaries = pa.table({name: _array([row.get(name) for row in rows]) for name in names})
-        groups.append(Group(shape, files, fingerprints, summaries))
+        own = {file.path: contents[file.path] for file in files if file.path in contents}
+        groups.append(Group(shape, files, fingerprints, summaries, own))
     local_problems = [path for path in problems if not s3.is_url(path)]
     rowless = [p for p in local_problems if unfinished.lacks_footer(folder / p)]
     return Findings(groups, problems, rowless)
@@ -161,6 +167,16 @@ def _refuse_error_records(path: str, shape: Shape, stated: Container[str]) -> No
             "it holds Firehose's error records. Use a glob that leaves their prefix out or, "
             "to read them, state the type of rawData"
         )
+
+
+def content_of(copy: Path, is_parquet: bool) -> str:
+    """Of an object. It is as a local file's fingerprint, unless only the footer was fetched."""
+    if not is_parquet or (size := copy.stat().st_size) <= GAP_BYTES:
+        return storage.fingerprint(copy)
+    with copy.open("rb") as file:
+        file.seek(size - 8)
+        file.seek(size - 8 - int.from_bytes(file.read(4), "little"))
+        return hashlib.sha256(str(size).encode() + file.read()).hexdigest()[:24]
 
 
 def hash_whole(path: str, folder: Path) -> Hashed:

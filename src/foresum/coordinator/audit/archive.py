@@ -13,6 +13,8 @@ import io
 import logging
 import secrets
 import time
+from bisect import bisect
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Set
 from contextlib import suppress
 
@@ -25,7 +27,7 @@ from msgspec import Struct, convert
 from msgspec.structs import asdict, replace
 
 from foresum.blobs import Blobs
-from foresum.coordinator.audit.records import OPEN, remasked
+from foresum.coordinator.audit.records import OPEN, remasked, without_columns
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.ledger import Change, Mirror, Record, revision_of
 from foresum.ledger.batcher import MOST_KEYS
@@ -37,7 +39,7 @@ from foresum.model.errors import NotFound, Unavailable
 
 SEALED = "audit/sealed/"
 TICK, DAY = 2.0, 86_400.0
-MADE, UPLOADED = "create_table", "upload_table"
+MADE, *_ = WRITES = "create_table", "upload_table", "add_table"
 OPEN_BYTES = 4 << 20
 OPEN_SECONDS = 3600.0
 TEXTS = pa.list_(pa.string())
@@ -53,8 +55,8 @@ class Segment(Struct, frozen=True):
     """These two are the times of its records."""
     sealed: float
     format: int = 1
-    is_masked: bool = False
-    """Whether its records are known to hold no value. Those that 0.2.0 wrote may hold some."""
+    is_clean: bool = False
+    """Whether a purge has seen that its records hold no value. Earlier releases' may hold some."""
 
 
 class Archive:
@@ -87,7 +89,7 @@ class Archive:
         rows = await asyncio.to_thread(_rows, map(remasked, _decoded(values.values())))
         blob = await self._blobs.put(await asyncio.to_thread(_parquet, rows), OWNER)
         span = pc.min_max(rows["time"]).as_py()
-        segment = encode(Segment(blob, span["min"], span["max"], time.time(), is_masked=True))
+        segment = encode(Segment(blob, span["min"], span["max"], time.time()))
         change = Change({FENCE: fence}, {SEALED + secrets.token_hex(8): segment})
         if await self._mirror.commit(change):
             keys = tuple(values)
@@ -96,22 +98,44 @@ class Archive:
 
     async def remask(self) -> None:
         """Rewrite the records that may hold values. A purge does this before it sweeps."""
-        view = self._mirror.records
+        view, clean = self._mirror.records, await self._cleaner()
         for key in list(self._open):
             if stored := view.get(key):
                 record = decode(stored.value, AuditRecord)
-                if (clean := remasked(record)) != record:  # to seal it would mask it too
-                    await self._mirror.commit(Change({key: stored.revision}, {key: encode(clean)}))
-        while key := next((key for key, each in self._sealed.items() if not each.is_masked), ""):
+                if (new := clean(record)) != record:
+                    await self._mirror.commit(Change({key: stored.revision}, {key: encode(new)}))
+        while key := next((key for key, each in self._sealed.items() if not each.is_clean), ""):
             expect = {each: revision_of(view, each) for each in (FENCE, key)}
-            segment = replace(self._sealed[key], is_masked=True)
+            segment = replace(self._sealed[key], is_clean=True)
             with suppress(NotFound):
-                records = unsealed(await self._blobs.get(segment.blob))
-                rows = await asyncio.to_thread(_rows, map(remasked, records))
-                blob = await self._blobs.put(await asyncio.to_thread(_parquet, rows), OWNER)
-                segment = replace(segment, blob=blob)
+                old = await asyncio.to_thread(unsealed, await self._blobs.get(segment.blob))
+                if (records := await asyncio.to_thread(list, map(clean, old))) != old:
+                    rows = await asyncio.to_thread(_rows, records)
+                    blob = await self._blobs.put(await asyncio.to_thread(_parquet, rows), OWNER)
+                    segment = replace(segment, blob=blob)
             if not await self._mirror.commit(Change(expect, {key: encode(segment)})):
                 await self._mirror.sync()
+
+    async def _cleaner(self) -> Callable[[AuditRecord], AuditRecord]:
+        writes, by_table = await self._open_writes(), defaultdict(list)
+        for segment in [each for each in self._sealed.values() if not each.is_clean]:
+            with suppress(NotFound):
+                writes += await self._writes(segment.blob)
+        for at, table, action in sorted(writes):
+            by_table[table].append((at, action))
+
+        def clean(record: AuditRecord) -> AuditRecord:
+            for table in record.tables:
+                earlier = bisect(own := by_table.get(table.lower(), []), (record.time, ""))
+                if earlier and own[earlier - 1][1] == MADE:
+                    record = without_columns(record, table)
+            return remasked(record)
+
+        return clean
+
+    async def _open_writes(self) -> list[tuple[float, str, str]]:
+        values = [value for value, _ in self._open.values()]
+        return await asyncio.to_thread(lambda: _writes_in(_rows(_decoded(values))))
 
     async def read(self, wanted: AuditFilter) -> pa.Table:
         """Newest first. It has every record whose call was answered before this one."""
@@ -131,10 +155,8 @@ class Archive:
 
     async def made_by_queries(self, tables: Set[str]) -> set[str]:
         """Those of these, in lower case, whose rows were last written by a query."""
-        values = [value for value, _ in self._open.values()]
-        segments = sorted(self._sealed.values(), key=lambda segment: -segment.last)
-        writes = await asyncio.to_thread(lambda: _writes_in(_rows(_decoded(values))))
-        for segment in segments:
+        writes = await self._open_writes()
+        for segment in sorted(self._sealed.values(), key=lambda segment: -segment.last):
             writes = [write for write in writes if write[1] in tables]
             if tables <= {table for at, table, _ in writes if at > segment.last}:
                 break
@@ -193,7 +215,7 @@ def _read(data: bytes | memoryview) -> pa.Table:
 
 def _writes_in(rows: pa.Table) -> list[tuple[float, str, str]]:
     """The time, table and action of each."""
-    rows = rows.filter(pc.field("action").isin([MADE, UPLOADED]) & (pc.field("outcome") == "ok"))
+    rows = rows.filter(pc.field("action").isin(WRITES) & (pc.field("outcome") == "ok"))
     return [(r["time"], t.lower(), r["action"]) for r in rows.to_pylist() for t in r["tables"]]
 
 

@@ -165,6 +165,17 @@ def remasked(record: AuditRecord) -> AuditRecord:
     return replace(record, sql=masked(record.sql, chain(record.tables, columns)))
 
 
+def without_columns(record: AuditRecord, table: str) -> AuditRecord:
+    """Without the names of a made table's columns, which earlier releases kept."""
+    named = {each for each in record.columns if each.startswith(f"{table}.")}
+    if not named - {f"{table}.*"}:
+        return record
+    columns = dict.fromkeys(f"{table}.*" if each in named else each for each in record.columns)
+    kept = [*record.tables, *(c.removeprefix(f"{t}.") for t in record.tables for c in columns)]
+    sql = masked(record.sql, kept, (each.removeprefix(f"{table}.") for each in named))
+    return replace(record, columns=tuple(columns), sql=sql)
+
+
 @cache
 def _action_of(kind: type) -> str:
     if issubclass(kind, service.AboutJob) and kind.action == "read":

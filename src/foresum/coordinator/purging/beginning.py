@@ -24,6 +24,8 @@ from foresum.coordinator.jobs.doomed import purge_of
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.purging import erasing, made
 from foresum.coordinator.purging.rewriting import rewritten
+from foresum.coordinator.purging.strays import stray_folders
+from foresum.coordinator.restoring import RESTORED
 from foresum.coordinator.workers import NAMES
 from foresum.ledger import Change
 from foresum.model.catalog.entry import FENCE, Entry, Places
@@ -57,6 +59,7 @@ class Beginning:
     enrol: Callable[[], Awaitable[set[str]]]
     """Gives every worker that has been seen and not forgotten, once the ledger lists them."""
     archive: Archive | None = None
+    outputs: tuple[str, ...] = ()
 
     async def begin(self, attempt: Attempt, name: str, user: str) -> None:
         """The table may have been dropped, in which case only what it left behind goes."""
@@ -160,6 +163,8 @@ class Beginning:
         purge = erasing.with_bars(purge, last, source, forgotten, history.places)
         unknown = await self._of_unknown_origin()
         purge = replace(purge, made=made.at_first(view, purge, jobs, last, unknown))
+        if RESTORED in view:
+            purge = replace(purge, strays=await stray_folders(looker.workers, view, self.outputs))
         history = await erasing.after_purge(histories, looker, history, table)
         left = {history_key(name): encode(history)}
         if old and old.source:
@@ -176,7 +181,7 @@ class Beginning:
     async def _of_successor(self, purge: Purge, forgotten: Set[str]) -> Purge:
         nodes = self.coordinators, frozenset(await self.enrol())
         again = Purge(purge.table, purge.user, purge.began, Removed(), *nodes, purge.successor)
-        again = replace(again, made=purge.made, noted=purge.noted)
+        again = replace(again, made=purge.made, noted=purge.noted, strays=purge.strays)
         return replace(again, is_of_lineage=True, barred=purge.bars(forgotten), source=purge.source)
 
     async def _taken(self, old: Entry) -> tuple[Table, Places]:

@@ -75,7 +75,7 @@ class Metrics:
         self._stale = Counter("stale_jobs", "Jobs that ended here, and said so", **ours)
         self._age = Histogram("file_check_age_seconds", "At submit", buckets=AGES, **ours)
         self._tables, self._network = (
-            TableGauges(catalog, censuses, purges, **ours),
+            TableGauges(catalog, censuses, purges, pool.store.mirror.records, **ours),
             Network(pool, **ours),
         )
         pool.store.listeners.append(self._follow)

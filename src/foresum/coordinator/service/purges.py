@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.purging import made
 from foresum.coordinator.purging.cleaning import Cleaner
+from foresum.coordinator.purging.strays import stray_folders
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.service.pool import PoolAnswers
 from foresum.model.catalog.access import Caller
@@ -44,7 +45,8 @@ class PurgeAnswers:
         facts = purge.table, purge.user, purge.began, purge.removed
         tables = made.remaining(pool.store.mirror.records, purge)
         files = await self.cleaner.beginning.unseen_files(purge)
-        return PurgeInfo(*facts, working, absent, tuple(sorted(waits)), tables, files)
+        strays = await stray_folders(pool.workers, pool.store.mirror.records, purge.strays)
+        return PurgeInfo(*facts, working, absent, tuple(sorted(waits)), tables, files, strays)
 
 
 def _require_operator(caller: Caller) -> None:

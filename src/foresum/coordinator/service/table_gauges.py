@@ -16,6 +16,8 @@ from foresum.coordinator.catalog.health import (
     freshness,
 )
 from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.purging.made import remaining
+from foresum.ledger import View
 from foresum.model.catalog.access import Caller
 from foresum.model.catalog.entry import Entry
 from foresum.model.catalog.purge import Purge
@@ -28,7 +30,12 @@ PATIENCE = 2.0
 
 class TableGauges:
     def __init__(
-        self, catalog: Catalog, censuses: Censuses, purges: Mapping[str, Purge], **options: Any
+        self,
+        catalog: Catalog,
+        censuses: Censuses,
+        purges: Mapping[str, Purge],
+        view: View,
+        **options: Any,
     ) -> None:
         self._catalog, self._censuses, self._purges = catalog, censuses, purges
         self._tables = Gauge("tables", "By freshness", ["freshness"], **options)
@@ -40,6 +47,8 @@ class TableGauges:
         self._unreachable = Gauge("unreachable_files", "With no copy on a live worker", **options)
         self._short_shards = Gauge("short_shards", "With too few whole copies", **options)
         self._unclean = Gauge("purge_pending_nodes", "That a purge has yet to clean", **options)
+        self._left = Gauge("purges_left", "That wait for an operator", **options)
+        self._view = view
 
     async def read(self) -> None:
         entries = list(map(self._catalog.following.describe, self._catalog.access.tables(OPERATOR)))
@@ -50,6 +59,7 @@ class TableGauges:
         self._bytes.set(sum(entry.size for entry in entries))
         purges = self._purges.values()
         self._unclean.set(len({node for p in purges for node in p.coordinators | p.workers}))
+        self._left.set(sum(bool(p.unseen or (p.made and remaining(self._view, p))) for p in purges))
         with suppress(Error, TimeoutError):
             reads = self._read_synopses(entries), self._read_copies(entries)
             await asyncio.wait_for(asyncio.gather(*reads), PATIENCE)

@@ -105,6 +105,8 @@ class Purge(Struct, frozen=True):
     """The tables that queries had made from its rows when it began, or have been since."""
     noted: dict[str, float] = {}
     """Of those, by key, the time of the last purge at which each still had the old rows."""
+    strays: tuple[str, ...] = ()
+    """As `PurgeInfo.stray_folders`, when it began."""
 
     def bars(self, forgotten: Set[str]) -> dict[str, float]:
         """With those that are now forgotten, and have not been back since it began."""
@@ -127,10 +129,13 @@ class PurgeInfo(Struct, frozen=True):
     unseen_files: tuple[str, ...] = ()
     """The first few files whose originals are missing, so that the table may have old rows of them.
     Put each back, corrected, or give it up."""
+    stray_folders: tuple[str, ...] = ()
+    """The hidden folders of COPYs that a restore has forgotten. Delete each."""
 
     @property
     def is_clean(self) -> bool:
-        return not (self.working or self.absent or self.made_tables or self.unseen_files)
+        left = self.made_tables, self.unseen_files, self.stray_folders
+        return not (self.working or self.absent or any(left))
 
 
 class PurgeTable(TableWrite[PurgeInfo], frozen=True):
@@ -152,6 +157,12 @@ class Inventory(Struct, frozen=True):
     jobs: set[str]
     scratch: set[str]
     """Executors' files, and folders that are being deleted."""
+
+
+class FindStagings(Struct, frozen=True):
+    """Asks a worker for the paths of all staging folders in or at these places."""
+
+    places: list[str]
 
 
 class ClearScratch(Struct, frozen=True):

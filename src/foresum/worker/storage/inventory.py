@@ -10,10 +10,11 @@ import shutil
 from pathlib import Path
 
 from foresum.executors import Executors
-from foresum.model.catalog.purge import DropDrafts, Inventory, TakeInventory
+from foresum.model.catalog.purge import DropDrafts, FindStagings, Inventory, TakeInventory
 from foresum.model.pieces import Lease
 from foresum.pieces import PieceStore
 from foresum.system import DRAFT, files_under
+from foresum.unload.finding import find_stagings
 from foresum.wire import Handlers
 from foresum.worker.storage.pieces import WorkerPieces
 
@@ -26,7 +27,11 @@ def handlers(executors: Executors, pieces: WorkerPieces) -> Handlers:
         return await asyncio.to_thread(_inventory, pieces.store)
 
     folder = pieces.store.folder
-    return {TakeInventory: take, DropDrafts: lambda _, __: asyncio.to_thread(_drop_drafts, folder)}
+    return {
+        TakeInventory: take,
+        DropDrafts: lambda _, __: asyncio.to_thread(_drop_drafts, folder),
+        FindStagings: lambda _, order: asyncio.to_thread(find_stagings, order),
+    }
 
 
 def _inventory(store: PieceStore) -> Inventory:

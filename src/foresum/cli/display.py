@@ -190,8 +190,11 @@ def _opened(path: Path | None, mode: str) -> Iterator[IO[Any]]:
     in_place = path.exists() and not path.is_file()
     place = nullcontext(path) if in_place else drafted(path.resolve())
     try:
-        with place as draft, draft.open(mode) as file:
-            yield file
+        with place as draft:
+            if path.is_file():
+                draft.touch(path.stat().st_mode & 0o666 | 0o200)
+            with draft.open(mode) as file:
+                yield file
     except OSError as error:
         raise Error(f"cannot write {path}: {error.strerror}") from error
 

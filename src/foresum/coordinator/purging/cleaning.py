@@ -161,7 +161,7 @@ class Cleaner:
             await self.scrub(cleared)
             tell(f"{self.name} has a query whose temporary files are older than the purge")
             await self._outlast_spills()
-            await self._outlast_stagings(cleared, tell)
+            await self._outlast_stagings(tell)
             workers = list(self.inspector.workers.live)
             await self.inspector.await_clean(workers, tell)  # of its own builds
             await self.sweep()  # of copies that were on their way
@@ -183,11 +183,11 @@ class Cleaner:
             await self.planners.clear_scratch()
             await asyncio.sleep(TICK)
 
-    async def _outlast_stagings(self, cleared: int, tell: Tell) -> None:
+    async def _outlast_stagings(self, tell: Tell) -> None:
         """The hidden folders of earlier COPYs, but for those of jobs that still run."""
         keys = [key for key in self._view if key.startswith(STAGINGS)]
         for key in keys:
-            while (record := self._view.get(key)) and record.revision < cleared:
+            while record := self._view.get(key):
                 if (staging := decode(record.value, Staging)).job in self._store.running:
                     break
                 tell("the hidden folder of a COPY that has ended is yet to be removed")

@@ -155,6 +155,29 @@ def test_a_file_that_is_deleted_between_a_drop_and_an_add_stays_deleted(pool):
     assert pool.total() == 10
 
 
+def test_a_replica_that_was_set_aside_does_not_undo_a_later_deletion(pool):
+    pool.put([0], x=[1])
+    pool.put([1], "b.parquet", x=[10])
+    table = pool.add()
+    retire(pool, 0)
+    table.drop()
+    pool.put([1], x=[1])
+    table = pool.add(forget_absent=True)
+    pool.path(1).unlink()
+    assert table.refresh().refresh().info.chunks == 1
+
+
+def test_a_file_that_was_given_up_counts_when_its_replica_turns_up(pool):
+    pool.put([0], x=[1])
+    pool.put([1, 2, 3], "b.parquet", x=[10])
+    table = pool.add()
+    retire(pool, 0)
+    pool.lose(*pool.keepers(), with_disk=False)
+    assert table.refresh(forget_absent=True).info.chunks == 1
+    pool.start_all()
+    assert table.refresh().info.chunks == 2 and pool.total() == 11
+
+
 def test_a_deletion_can_be_undone_until_a_purge(pool):
     pool.put([0], x=[1], who=["cy@erased.org"])
     pool.put([0], "b.parquet", x=[10], who=["bob"])

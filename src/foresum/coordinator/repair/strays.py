@@ -48,6 +48,7 @@ from foresum.tables.replicas import (
     label_of,
     pieces_of,
 )
+from foresum.tables.stores.storage import is_conclusive
 
 Stocks = Mapping[str, list[Replica]]
 Verdicts = dict[str, dict[str, Reason]]
@@ -102,10 +103,14 @@ class Sweeper:
         rest = [(name, replica) for name, replica in rest if not replica.is_removed]
         self._unnamed_since = {r.id: self._unnamed_since.get(r.id, now) for _, r in rest}
         fates = await trace(self._workers, {r.id: r.label for _, r in rest if r.label})
+        held = {r.id for stock in stocks.values() for r in stock if not r.is_rotten}
         known, aside, self.is_waiting = _names(mirror.records), defaultdict(list), False
         for name, replica in rest:
             patience = seconds if replica.family in owners else dropped_seconds
-            if (fate := fates.get(replica.id, "unknown")) == "unknown":
+            fate, rival = fates.get(replica.id, "unknown"), _rival(replica, owners, held)
+            if fate == "unknown" and not (
+                rival and replica.label and _is_alike(rival, replica.label)
+            ):
                 aside[name].append(replica.title)
             elif now < self._unnamed_since[replica.id] + patience:
                 self.is_waiting = True
@@ -116,31 +121,40 @@ class Sweeper:
                 log.warning("%s has set aside its copies of %s", name, in_brief(titles))
         self.aside = dict(aside)
         await remove(self._workers, verdicts)
-        held = {replica.id for stock in stocks.values() for replica in stock}
         for entry, _, chunks in owners.values():
             if back := await Retirements(entries).among(entry.name, held & chunks.keys()):
                 await Retirements(entries).revoke(entry, back)
-        return {name for name in verdicts if verdicts[name]} | await self._label(stocks, owners)
+        labelled = await self._label(stocks, owners, held)
+        return labelled | {name for name in verdicts if verdicts[name]}
 
-    async def _label(self, stocks: Stocks, owners: Mapping[str, Owner]) -> set[str]:
-        labels, live = defaultdict[str, dict[str, Label]](dict), self._workers.live
+    async def _label(self, stocks: Stocks, owners: Mapping[str, Owner], held: set[str]) -> set[str]:
+        labels = defaultdict[str, dict[str, Label]](dict)
         for name, replica in ((n, each) for n in stocks for each in stocks[n]):
             is_full = len(labels.get(name, ())) >= MOST_LABELS
             if is_full or replica.is_removed or replica.family not in owners:
                 continue
-            (entry, table, chunks), old = owners[replica.family], replica.label
+            (entry, _, chunks), old = owners[replica.family], replica.label
             if chunk := chunks.get(replica.id):
                 homes = set(chunk.holders[: len(chunk.stamps)])
                 if old is None or old.is_passed_over or set(old.homes) != homes:
                     blob = entry.places
                     places = await self._entries.load(blob, Places) if blob else Places()
                     labels[name][replica.id] = label_of(chunk, places)
-            elif old and not old.is_passed_over and (rival := table.by_path.get(old.path)):
-                is_other = rival.fingerprint != old.fingerprint
-                if is_other and live.keys() & rival.holders:
-                    labels[name][replica.id] = replace(old, is_passed_over=True)
+            elif old and not old.is_passed_over and _rival(replica, owners, held):
+                labels[name][replica.id] = replace(old, is_passed_over=True)
         await ask_all(self._workers, {n: LabelReplicas(labels[n]) for n in labels}, type(None))
         return set(labels)
+
+
+def _rival(replica: Replica, owners: Mapping[str, Owner], held: set[str]) -> Chunk | None:
+    """The chunk that its table has at its path, if that has a sound replica of its own."""
+    owner, label = owners.get(replica.family), replica.label
+    chunk = owner[1].by_path.get(label.path) if owner and label else None
+    return chunk if chunk and chunk.piece in held else None
+
+
+def _is_alike(chunk: Chunk, label: Label) -> bool:
+    return chunk.fingerprint == label.fingerprint and is_conclusive(chunk.path, chunk.size)
 
 
 async def _owners(entries: Entries, mirror: Mirror, stocks: Stocks) -> dict[str, Owner]:

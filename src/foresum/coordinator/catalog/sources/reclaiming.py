@@ -72,6 +72,7 @@ async def search(
     gone = await retired.among(table.name, {replica.id for _, replica in held})
     held = [(name, replica) for name, replica in held if replica.id not in gone]
     labels = {replica.id: replica.label for _, replica in held if replica.label}
+    await _pass_over(workers, held, table)
     fates = await trace(workers, labels)
     held = [(name, r) for name, r in held if fates.get(r.id, "unknown") == "unknown"]
     passed_over = {r.id for _, r in held if r.label and r.label.is_passed_over}
@@ -84,6 +85,18 @@ async def search(
         else:
             others.append(f"{replica.title} on {name}")
     return Search(list(wanted.values()), others, {name for name, _ in held})
+
+
+async def _pass_over(workers: Workers, held: list[tuple[str, Replica]], table: Table) -> None:
+    """Marks those at whose paths a user now has a file, so that none outlives its deletion."""
+    unmarked = [(n, r.id, r.label) for n, r in held if r.label and not r.label.is_passed_over]
+    paths = table.by_path.keys() & {label.path for _, _, label in unmarked}
+    fates = await trace(workers, {p: replicas.label_of(table.by_path[p], Places()) for p in paths})
+    marked = defaultdict[str, dict[str, Label]](dict)
+    for name, id, label in unmarked:
+        if fates.get(label.path) == "there":
+            marked[name][id] = replace(label, is_passed_over=True)
+    await ask_all(workers, {n: replicas.LabelReplicas(marked[n]) for n in marked}, type(None))
 
 
 async def take_back(

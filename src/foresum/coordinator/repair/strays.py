@@ -25,7 +25,7 @@ from msgspec.structs import replace
 from foresum.coordinator.catalog.builds.holding import ask_all
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.history import Histories
-from foresum.coordinator.catalog.sources.reclaiming import trace
+from foresum.coordinator.catalog.sources.reclaiming import covers, trace
 from foresum.coordinator.catalog.sources.retiring import Retirements
 from foresum.coordinator.catalog.sources.surveying import in_brief
 from foresum.coordinator.restoring import CLOSED
@@ -202,7 +202,7 @@ async def _on_record(
     for family in names.keys() & {replica.family for _, replica in unnamed}:
         ids = {r.id for _, r in unnamed if r.family == family and not r.is_removed}
         retired |= await Retirements(entries).among(names[family], ids)
-    erased = await _erased(entries, purges, {r.id: r.label for _, r in unnamed if r.label})
+    erased = await _erased(entries, purges, [replica for _, replica in unnamed])
     for name, replica in unnamed:
         made = 0.0 if replica.id in retired else replica.made
         if replica.id in erased or made < cleaning.get((replica.family, name), -inf):
@@ -212,12 +212,23 @@ async def _on_record(
     return verdicts
 
 
-async def _erased(entries: Entries, purges: list[Purge], labels: Mapping[str, Label]) -> set[str]:
-    """By a purge of any table, as two may have had the same files."""
-    digests = {id: digests_of(label.path, label.fingerprint) for id, label in labels.items()}
-    asked, erased = np.array([d for own in digests.values() for d in own], DIGEST), set[int]()
-    for purge in purges if labels else ():
-        screen = await Histories(entries).screen(purge.table, "", None)
+async def _erased(entries: Entries, purges: list[Purge], replicas: list[Replica]) -> set[str]:
+    """By a purge of their table, or of any other that had files at their paths."""
+    labels = {replica.id: (replica.family, replica.label) for replica in replicas if replica.label}
+    digests = {id: digests_of(label.path, label.fingerprint) for id, (_, label) in labels.items()}
+    asked, found = np.array([d for own in digests.values() for d in own], DIGEST), set[str]()
+    for name in (purge.table for purge in purges if labels):
+        screen = await (histories := Histories(entries)).screen(name, "", None)
         is_erased = np.isin(asked, screen.erased) & ~np.isin(asked, screen.departed)
-        erased.update(asked[is_erased].tolist())
-    return {id for id, own in digests.items() if not erased.isdisjoint(own)}
+        if not (erased := set(asked[is_erased].tolist())):
+            continue
+        (entry, _), history = await entries.read(name), await histories.read(name)
+        sources = [*history.sources, entry.source if entry else ""]
+        sources = [source for source in sources if source.startswith(ON_WORKERS)]
+        found |= {
+            id
+            for id, (family, label) in labels.items()
+            if not erased.isdisjoint(digests[id])
+            if family == family_of(name) or any(covers(source, label.path) for source in sources)
+        }
+    return found

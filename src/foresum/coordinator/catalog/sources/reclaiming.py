@@ -21,6 +21,7 @@ from foresum.coordinator.catalog.sources.losses import tenancy_of
 from foresum.coordinator.catalog.sources.retiring import Retirements
 from foresum.coordinator.workers import Workers
 from foresum.model.catalog.entry import Places
+from foresum.model.errors import Unavailable
 from foresum.model.table import POOL, Chunk, Table
 from foresum.tables import Findings, Inspect, Survey, replicas
 from foresum.tables.erased import Screen, without
@@ -63,8 +64,18 @@ async def search(
 ) -> Search:
     """On these workers. The last of the `tables` is the one to add to, and follows the others."""
     table, order = tables[-1], ListReplicas(replicas.family_of(tables[-1].name))
-    names = [name for name in names if name in workers.live]
-    stocks = await ask_each(workers, [(order, [n], CALL_SECONDS) for n in names], list[Replica])
+
+    async def stock(name: str) -> list[Replica]:
+        """A worker that has left is searched when it returns."""
+        worker = workers.live.get(name)
+        try:
+            return await worker.link.call(order, list[Replica], CALL_SECONDS) if worker else []
+        except Unavailable:
+            if worker and worker.link.closed.done():
+                return []
+            raise
+
+    stocks = await asyncio.gather(*map(stock, names := list(names)))
     if not any(stocks):
         return Search([], [], set())
     named = await asyncio.to_thread(lambda: set[str]().union(*map(replicas.pieces_of, tables)))
@@ -79,7 +90,7 @@ async def search(
     wanted, others = dict[str, Aside](), []
     for name, replica in held:
         label = None if replica.id in passed_over else labels.get(replica.id)
-        if label and label.path not in table.by_path and _covers(source, label.path):
+        if label and label.path not in table.by_path and covers(source, label.path):
             aside = wanted.setdefault(replica.id, Aside(replica.id, label, []))
             aside.keepers.extend([] if replica.is_rotten else [name])
         else:
@@ -157,7 +168,7 @@ def _held(chunk: Chunk, aside: Aside, absent: set[str]) -> Chunk:
     return replicas.with_holders(chunk, (), aside.keepers)
 
 
-def _covers(source: str, path: str) -> bool:
+def covers(source: str, path: str) -> bool:
     if Path(path).is_relative_to(source.removeprefix(ON_WORKERS)):
         return True
     walk = Walk(source, Path(os.devnull))

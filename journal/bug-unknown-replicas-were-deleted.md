@@ -1,0 +1,20 @@
+# A drop or a restore deleted last copies
+
+Found by a review of the design, and a reproduction of the known issues on real processes.
+
+**How it showed.** After a restore, a drop and an add, or `forget_absent` at a coordinator that lacked links to live
+workers, fresh exact answers lacked files for good.
+
+**Cause.** A replica that no table named was deleted.
+
+**Fix.** The commit that takes a file out of its table writes a record of it (`sources/retiring.py`), and
+`repair/strays.py` removes a replica only for a reason. It then lies in `file-copies/removed` for a day. Any other is
+set aside with a label, and a table of its name takes it back (`sources/reclaiming.py`), unless the worker that had the
+original says that it was deleted. Refusing a drop was the other choice, but would have broken programs after every
+drain. Two faults of the first version were found by its own tests: a replica that was set aside undid the deletion of a
+later file at its path, and a purge reached an unrelated table's file of the same bytes.
+
+**Cost.** Disk for a day of deleted files' replicas, and 9 bytes of the catalog for each file that leaves a table. A
+dropped table's last copies stay until a purge.
+
+**Test.** `tests/repair/test_last_copies.py`, and `tests/repair/test_model.py`.

@@ -32,7 +32,10 @@ def out(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def cluster(out):
-    limits, tuning = Limits(lookup_mb=1), Tuning(exchange=ExchangeTuning(broadcast_bytes=1 << 20))
+    limits, tuning = (
+        Limits(lookup_mb=1),
+        Tuning(exchange=ExchangeTuning(broadcast_bytes=1 << 20, one_node_bytes=8 << 20)),
+    )
     with foresum.LocalCluster(
         workers=2, planners=1, limits=limits, tuning=tuning, outputs=[out]
     ) as cluster:
@@ -92,6 +95,35 @@ def test_a_join_is_planned_again_if_its_few_rows_prove_too_long_to_broadcast(db,
     job = db.submit("SELECT sum(length(markup || name)) AS n FROM logs JOIN reports USING (x)")
     assert job.result().to_pylist() == [{"n": 2 * 4000 * 3232}]
     assert any("planned again" in event.text for event in job.log()) and job.verify() == []
+
+
+TOO_MANY = pytest.mark.xfail(strict=True, reason="its quartiles bring every number to one worker")
+
+
+@pytest.mark.parametrize(
+    ("count", "times"), [(20_000, 40), pytest.param(3_000_000, 0, marks=TOO_MANY)]
+)
+def test_a_table_too_large_for_one_worker_is_summarized(db, tmp_path, count, times):
+    rows = f"SELECT i, hash(i) AS h, repeat(md5(i::TEXT), {times}) AS body FROM range({count}) r(i)"
+    write(tmp_path / "0.parquet", rows)
+    db.add_table(f"pages_{count}", tmp_path, samples=False)
+    i, _, body = db.submit(f"SUMMARIZE pages_{count}").result().to_pylist()
+    assert (i["q50"], i["max"]) == (str(count // 2 - 1), str(count - 1))
+    assert body["count"] == count and body["approx_unique"] == (count if times else 1)
+
+
+def test_a_costly_subquery_of_a_lookup_is_worked_out_once(shared_cluster):
+    names = [f"m{n}" for n in range(20)]
+    totals = ", ".join(f"max(id + {n}) AS {name}" for n, name in enumerate(names))
+    sql = f"""SELECT min({" + ".join(names)} - 20 * id) AS n
+        FROM events JOIN (SELECT id, {totals} FROM orders GROUP BY 1) ON id = publisher_id"""
+    with foresum.connect(shared_cluster.url) as db:
+        table = db.upload("orders", pa.table({"id": np.arange(1_500_000) % 50_000}))
+        try:
+            assert (job := db.submit(sql)).result().to_pylist() == [{"n": 190}]
+            assert job.snapshot().manifest.fragments
+        finally:
+            table.drop()
 
 
 def test_a_short_query_with_a_vast_tree_is_not_parsed_by_the_main_process(cluster, db):

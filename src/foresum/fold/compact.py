@@ -16,7 +16,7 @@ from foresum.fold.texts import TEXT_TYPES
 _NARROW_TYPES = (pa.int8(), pa.int16(), pa.int32())
 _TRIED_ROWS, _MOST_CODES = 2_000, 1_000
 """A dictionary travels with every slice of its column, so it must be short."""
-_LONG_TEXT = 64
+_LONG_TEXT, _MOST_RESERVED = 64, 64 << 20
 
 
 def narrowest(largest: int) -> pa.DataType:
@@ -51,7 +51,7 @@ def compact(rows: pa.Table, keys: Iterable[str]) -> pa.Table:
 def expand(column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:
     """The column as it was before `compact`, when it was of this type."""
     is_compact = pa.types.is_dictionary(column.type) or pa.types.is_signed_integer(column.type)
-    return column.cast(kind) if is_compact and column.type != kind else column
+    return _cast(column, kind) if is_compact and column.type != kind else column
 
 
 def bulk(rows: pa.Table) -> int:
@@ -68,7 +68,7 @@ def bulk(rows: pa.Table) -> int:
 
 def plain(column: pa.ChunkedArray) -> pa.ChunkedArray:
     """Without a dictionary."""
-    return column.cast(column.type.value_type) if pa.types.is_dictionary(column.type) else column
+    return _cast(column, column.type.value_type) if pa.types.is_dictionary(column.type) else column
 
 
 def share_dictionaries(tables: list[pa.Table]) -> list[pa.Table]:
@@ -83,10 +83,21 @@ def share_dictionaries(tables: list[pa.Table]) -> list[pa.Table]:
     return tables
 
 
+def _cast(column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:
+    """Arrow reserves a dictionary's mean length for each row, however rare its long texts are."""
+    if not (pa.types.is_dictionary(column.type) and column.num_chunks):
+        return column.cast(kind)
+    mean = max(c.dictionary.nbytes // max(1, len(c.dictionary)) for c in column.chunks)
+    if len(column) <= (step := max(1, _MOST_RESERVED // max(1, mean))):
+        return column.cast(kind)
+    parts = (column[start : start + step].cast(kind) for start in range(0, len(column), step))
+    return pa.chunked_array([pa.concat_arrays(part.chunks) for part in parts], kind)
+
+
 def _shortened(column: pa.ChunkedArray) -> pa.ChunkedArray:
     """A column that came with a dictionary, in narrow codes, or without if that is too long."""
     if not column.num_chunks or len(column.chunk(0).dictionary) > _MOST_CODES:
-        return column.cast(column.type.value_type)
+        return plain(column)
     return _shared([column], column.type.value_type)[0]
 
 
@@ -112,7 +123,7 @@ def _recode(codes: pa.Array, new: pa.Array) -> pa.Array:
 def _shared(columns: list[pa.ChunkedArray], kind: pa.DataType) -> list[pa.ChunkedArray]:
     uncoded = sum(len(column) for column in columns if not pa.types.is_dictionary(column.type))
     if 4 * uncoded > sum(map(len, columns)):
-        return [column.cast(kind) for column in columns]
+        return [_cast(column, kind) for column in columns]
     coded = [c if pa.types.is_dictionary(c.type) else c.dictionary_encode() for c in columns]
     chunks = [chunk for column in coded for chunk in column.chunks]
     if not chunks:

@@ -34,6 +34,7 @@ from foresum.model.snapshot import Answer, ChunkStates, Manifest
 from foresum.model.synopses.rollup import Demand
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import NO_TABLE, Table
+from foresum.plan.leaf.typer import repeats_much
 from foresum.planner import Inputs, Planner
 from foresum.planner.composite.graphs import (
     Floors,
@@ -185,14 +186,17 @@ class GraphJobs:
         return prepared
 
     async def instead_of(self, job: Job, plan: Plan, key: str = "") -> PreparedGraph | None:
-        """The fragments of a job that one stage could answer, if only they can be ready early."""
-        if STAGE_MARK in job.id or not is_never_early(plan):
+        """The fragments of a job that one stage could answer, if only they can be ready early, or
+        if they work out once what each of its scans would."""
+        is_repeating = repeats_much(plan, await self._lookups(job))
+        if STAGE_MARK in job.id or not (is_repeating or is_never_early(plan)):
             return None
         tables = await self.tables(job)
-        if may_be_sliced(plan, *tables[0][1:], self._process.config.tuning.planner):
+        if is_repeating or may_be_sliced(plan, *tables[0][1:], self._process.config.tuning.planner):
             with suppress(QueryError):
                 prepared = await self.prepare(job, tables, {}, key)
-                if prepared.slices and not any(f.last_resort for f in prepared.graph.fragments):
+                is_sound = not any(f.last_resort for f in prepared.graph.fragments)
+                if is_sound and (is_repeating or prepared.slices):
                     return prepared
         return None
 
@@ -293,9 +297,12 @@ class GraphJobs:
             def run_query(own: PreparedGraph) -> Execution:
                 return answering(host, change(own))
 
-            if prepared.lists_values:
-                return PivotExecution(host, prepared, question, run_list, run_query)
-            return RecutExecution(host, prepared, question, run_query)
+            def run(own: PreparedGraph, small_bytes: int) -> Execution:
+                if own.lists_values:
+                    return PivotExecution(host, own, question, run_list, run_query, small_bytes)
+                return run_query(own)
+
+            return RecutExecution(host, prepared, question, run)
 
         def answering(host: Host, prepared: PreparedGraph) -> Execution:
             def finish(answer: Answer) -> None:

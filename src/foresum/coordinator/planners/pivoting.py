@@ -18,10 +18,11 @@ class PivotExecution(Replanned):
         question: tuple[object, ...],
         run_list: Callable[[PreparedGraph, Callable[[Answer], None]], Execution],
         run_query: Callable[[PreparedGraph], Execution],
+        small_bytes: int,
     ) -> None:
         """`question` has the arguments of `prepare_graph` that come before the values."""
         self._host, self._question, self._known = host, question, list[Values]()
-        self._run_list, self._run_query = run_list, run_query
+        self._run_list, self._run_query, self._small_bytes = run_list, run_query, small_bytes
         self._running = run_list(first, self._take)
 
     def _take(self, answer: Answer) -> None:
@@ -29,7 +30,8 @@ class PivotExecution(Replanned):
             raise QueryError("The values of this PIVOT are too long to be the names of columns.")
         self._known.append(answer.cells[0].to_pylist())
         self._running = None
-        self._host.call("compiling", prepare_graph, (*self._question, self._known), self._go_on)
+        args = *self._question, self._known, self._small_bytes
+        self._host.call("compiling", prepare_graph, args, self._go_on)
 
     def _go_on(self, prepared: PreparedGraph) -> None:
         if prepared.lists_values:

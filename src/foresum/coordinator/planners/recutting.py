@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from math import inf
 
+from foresum.plan.cutting.cutter import SMALL_BYTES
 from foresum.planner.composite.graphs import PreparedGraph, prepare_warily
 from foresum.scheduler import Execution, Host
 from foresum.scheduler.fragments.shaping import Misjudged
@@ -15,19 +16,21 @@ class RecutExecution(Replanned):
         host: Host,
         first: PreparedGraph,
         question: tuple[object, ...],
-        run: Callable[[PreparedGraph], Execution],
+        run: Callable[[PreparedGraph, int], Execution],
     ) -> None:
-        """`question` has the arguments of `prepare_warily`."""
-        self._host, self._question, self._run, self._is_recut = host, question, run, False
-        self._running = run(first)
+        """`question` has the arguments of `prepare_warily`. `run` is told the `small_bytes`."""
+        self._host, self._question, self._run, self._first = host, question, run, first
+        self._refusal: Misjudged | None = None
+        self._running = run(first, SMALL_BYTES)
 
     def step(self, now: float) -> float:
         try:
             return super().step(now)
-        except Misjudged:
-            if self._is_recut:
+        except Misjudged as refusal:
+            if self._refusal:
                 raise
-        dispatcher, self._running, self._is_recut = self._host.dispatcher, None, True
+            self._refusal = refusal
+        dispatcher, self._running = self._host.dispatcher, None
         dispatcher.note("some rows are far larger than was guessed, so it is planned again")
         for owner in dict.fromkeys(dispatcher.owners.values()):
             owner.stop()
@@ -35,4 +38,6 @@ class RecutExecution(Replanned):
         return inf
 
     def _go_on(self, prepared: PreparedGraph) -> None:
-        self._running = self._run(prepared)
+        if self._refusal and prepared.graph == self._first.graph:
+            raise self._refusal
+        self._running = self._run(prepared, 0)

@@ -8,7 +8,7 @@ from functools import reduce
 from foresum.model.sql.types import has_twins
 from foresum.plan.cutting.exchanges import Exchange, Exchanges, Wanted
 from foresum.plan.cutting.placed import Placed, Slot, whole
-from foresum.plan.cutting.sizes import WIDE, Rows
+from foresum.plan.cutting.sizes import WIDE, Rows, Sizes
 from foresum.plan.expressions import Call, Expr, columns_in, constant, function, not_null
 from foresum.plan.fallible import may_fail
 from foresum.plan.settling.order import told_apart
@@ -23,11 +23,13 @@ from foresum.plan.tree import (
     Project,
     Received,
     Rel,
+    Window,
 )
 
 _KEPT = (("LEFT", "FULL", "ANTI", "MARK", "SINGLE"), ("RIGHT", "FULL"))
 """For each side, the joins that keep its rows that have no match."""
 _NESTED = re.compile(r"STRUCT|TUPLE|MAP|UNION|\[")
+_MOST_BROADCAST_CELLS = 16_000_000
 _RARE = 0.5
 """A side is worth filtering the other by if it is likely to have under this share of its rows."""
 
@@ -52,7 +54,8 @@ def place_join(exchanges: Exchanges, join: Join, wanted: Wanted, place: Place) -
     operation = "a join" if pairs else "a join or subquery with no equality between its sides"
     if copied is not None and sides[1 - copied].is_split:
         is_ready = all(_ready(sides[side], pairs, side) for side in (0, 1))
-        if (is_small and not is_ready) or not pairs or _is_of_lookups(sides[copied]):
+        is_at_hand = _is_of_lookups(sides[copied]) and not _makes_much(sizes, join.inputs[copied])
+        if (is_small and not is_ready) or not pairs or is_at_hand:
             rows = exchanges.broadcast(sides[copied], join.inputs[copied], operation)
             if copied:
                 return sides[0].map(lambda left: join.over(left, rows))
@@ -89,6 +92,12 @@ def _padded_apart(exchanges: Exchanges, join: Join, kept: Rel, place: Place) -> 
     }
     padded = place(unmatched, frozenset()).map(Project([], items).over)
     return Placed(place(inner, frozenset()).branches + padded.branches, is_split=True)
+
+
+def _makes_much(sizes: Sizes, rel: Rel) -> bool:
+    """Whether it must be sent, though it is of lookups, and may be too large to broadcast."""
+    is_made = any(isinstance(each, Aggregate | Window | Join) for each in rel.walk())
+    return is_made and sizes.rows(rel).most * len(rel.columns) > _MOST_BROADCAST_CELLS
 
 
 def _is_of_lookups(side: Placed) -> bool:

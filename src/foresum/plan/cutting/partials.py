@@ -1,6 +1,7 @@
 """Split an operator into a partial one, which runs before an exchange, and a final one."""
 
 from dataclasses import replace
+from functools import reduce
 from typing import NamedTuple
 
 from foresum.plan.expressions import (
@@ -9,19 +10,33 @@ from foresum.plan.expressions import (
     Namer,
     both,
     cast,
+    columns_in,
     compared,
     constant,
     not_null,
     only_if,
 )
 from foresum.plan.lowering import Lowering
-from foresum.plan.tree import Aggregate, Filter, Project, Rel, Window, adding
+from foresum.plan.tree import (
+    Aggregate,
+    Filter,
+    Join,
+    Project,
+    Rel,
+    Scan,
+    Tree,
+    Window,
+    adding,
+    keeping,
+)
 
 _MERGES = dict.fromkeys(("count", "count_star", "count_if", "sum"), "sum") | {
     name: name for name in ("min", "max", "bool_and", "bool_or", "bit_and", "bit_or", "bit_xor")
 }
 _PICKS = {"arg_min_null": "min", "arg_max_null": "max"}
 """In a settled tree, rows that tie under one of these have the same value."""
+_COLUMNS_A_SCAN = 32
+"""Each that is counted with DISTINCT has a grouping set, and one call can tell only 63 apart."""
 
 
 class Halves(NamedTuple):
@@ -89,6 +104,30 @@ def without_distinct(rel: Aggregate, fresh: Namer) -> Rel:
     inner = Aggregate([below], rel.keys + extra, partial, sets, marks)
     outer = Aggregate([inner], keys, final | counted)
     return Project([outer], {column: values.get(column, column) for column in rel.columns})
+
+
+def with_mergeable_apart(rel: Aggregate, tree: Tree) -> Rel | None:
+    """For a total over a large table that one task must take, as a quantile is. The calls that
+    read other columns are taken in further scans, so that those columns need not go to it."""
+    (source,), rest = rel.inputs, [call for call in rel.calls.values() if not is_mergeable(call)]
+    is_plain = all(isinstance(each, Scan | Project | Filter) for each in source.walk())
+    if rel.keys or rel.sets or not (rest and is_plain and tree.reads_large(rel)):
+        return None
+    brought = set(columns_in(x for call in rest for x in call.reads))
+    others = [column for column in source.columns if column not in brought]
+    scans = {column: 1 + place // _COLUMNS_A_SCAN for place, column in enumerate(others)}
+    parts: dict[int, dict[Expr, Call]] = {}
+    for column, call in rel.calls.items():
+        scan = max((scans.get(each, 0) for each in columns_in(call.reads)), default=0)
+        parts.setdefault(scan, {})[column] = call
+    if len(parts) == 1:
+        return None
+    totals: list[Rel] = []
+    for calls in parts.values():
+        read = columns_in(x for call in calls.values() for x in call.reads)
+        totals.append(Aggregate([keeping(source, list(read))], [], calls))
+    joined = reduce(lambda a, b: Join([a, b], "INNER", [], []), totals)
+    return Project([joined], {column: column for column in rel.columns})
 
 
 def top_rows(rel: Filter) -> dict[Window, Expr]:

@@ -11,6 +11,7 @@ from foresum.plan.cutting.partials import (
     halves,
     is_mergeable,
     top_rows,
+    with_mergeable_apart,
     without_distinct,
 )
 from foresum.plan.cutting.placed import Placed, whole
@@ -102,6 +103,8 @@ class Placer:
     def _aggregate(self, rel: Aggregate, wanted: Wanted) -> Placed:
         """Partial groups may be few, so they wish for no key that a later operator does not."""
         (source,), exchanges, fresh = rel.inputs, self._exchanges, self._tree.fresh
+        if self._sizes.is_wary and (parted := with_mergeable_apart(rel, self._tree)):
+            return self.place(parted, wanted)
         has_distinct = any(call.is_distinct for call in rel.calls.values())
         if has_distinct and can_split(rel) and not self._sizes.is_small(source):
             return self.place(without_distinct(rel, fresh), wanted)

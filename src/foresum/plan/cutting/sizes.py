@@ -49,6 +49,11 @@ class Sizes:
         self._totals = set[Expr]()
         self._text_bytes = max([32, *(t.bytes // max(t.rows, 1) for t in tree.tables.values())])
 
+    @property
+    def is_wary(self) -> bool:
+        """Whether nothing is taken to be small, as after a plan that brought too much together."""
+        return not self._small_bytes
+
     def is_small(self, rel: Rel) -> bool:
         """Whether one task, or every task, may read the relation whole."""
         is_fixed = (

@@ -9,7 +9,7 @@ import pyarrow as pa
 
 from foresum.engine import Engine, quote
 from foresum.model.errors import QueryError
-from foresum.model.plan import Aggregate, Key
+from foresum.model.plan import Aggregate, Key, Plan
 from foresum.model.sql.types import FLOATS, is_moment, is_numeric
 from foresum.model.table import Column
 from foresum.plan.leaf.cut import Cut
@@ -32,6 +32,7 @@ MOST_FANOUT = 2**62
 MOST_READ = 30_000_000
 """Of lookups' rows, each counted once for each step that it passes. That takes a few seconds."""
 _GATHERS = re.compile("GROUP BY|DISTINCT| OVER | JOIN ")
+_MANY_ROWS = 1_000_000
 _CHUNK = Column("_chunk", "UINTEGER")
 _NARROW = ("TINYINT", "SMALLINT", "INTEGER", "BIGINT", "UTINYINT", "USMALLINT", "UINTEGER")
 _ARITHMETIC = ("sum", "avg", "var_pop", "var_samp")
@@ -180,6 +181,13 @@ class Typer:
             [question], lambda _: [self._engine.query(sql, **self._lookups)]
         )
         return [column[0].as_py() for column in row.columns]
+
+
+def repeats_much(plan: Plan, lookups: dict[str, pa.Table]) -> bool:
+    """Whether each of its scans would work out a subquery that was too costly to run here."""
+    rows = sum(len(lookups[name]) for name in plan.lookups if name in lookups)
+    is_unread = plan.fanout == MOST_FANOUT and _GATHERS.search(plan.joins)
+    return bool(is_unread and rows >= _MANY_ROWS and not plan.listing)
 
 
 def _call(primitive: Primitive) -> str:

@@ -73,7 +73,7 @@ RESCANNED = 4
 
 
 class Misjudged(QueryError):
-    """Rows that the plan took to be few are too many to be read whole. Another plan may do."""
+    """Some rows are too many to be read whole, and another plan may not need them to be."""
 
 
 @dataclass(frozen=True)
@@ -300,9 +300,10 @@ class Shaper:
         """The most bytes that each whole input may have, and the refusal of more."""
         most, where = max(self._tuning.broadcast_bytes, self._work.lookup_bytes), "to every worker"
         if fragment.is_single:
-            most, where = self._tuning.one_node_bytes, "to one worker"
+            limit, where = self._tuning.one_node_bytes, "to one worker"
+            most = limit if fragment.last_resort else min(most, limit)
         why = f"{fragment.last_resort or 'the query'} must bring over {in_mb(most)} of rows {where}"
-        kind = QueryError if fragment.last_resort else Misjudged
+        kind = Misjudged if fragment.is_single or not fragment.last_resort else QueryError
         return most, kind(f"{why}, which is the limit. Filter or aggregate the rows first")
 
     def _tasks(self, pipeline: Pipeline, more_shared: int = 0) -> int:

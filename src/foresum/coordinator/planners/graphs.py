@@ -298,9 +298,8 @@ class GraphJobs:
                 return answering(host, change(own))
 
             def run(own: PreparedGraph, small_bytes: int) -> Execution:
-                if own.lists_values:
-                    return PivotExecution(host, own, question, run_list, run_query, small_bytes)
-                return run_query(own)
+                steps = question, run_list, run_query, small_bytes
+                return PivotExecution(host, own, *steps) if own.lists_values else run_query(own)
 
             return RecutExecution(host, prepared, question, run)
 

@@ -119,7 +119,8 @@ def with_mergeable_apart(rel: Aggregate, tree: Tree) -> Rel | None:
     parts: dict[int, dict[Expr, Call]] = {}
     for column, call in rel.calls.items():
         scan = max((scans.get(each, 0) for each in columns_in(call.reads)), default=0)
-        parts.setdefault(scan, {})[column] = call
+        # Beside a DISTINCT, an extreme would be kept for each value, and a text's cannot spill.
+        parts.setdefault(-scan if call.is_distinct else scan, {})[column] = call
     if len(parts) == 1:
         return None
     totals: list[Rel] = []

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from foresum.model.codec import decode
 from foresum.model.errors import Error
 from foresum.model.messages.custody import CopyRuns, CustodyOrder, FindRuns, ResumeReduce
+from foresum.model.messages.exchange import OUTPUT_PREFIX
 from foresum.model.messages.labels import RunLabel
 from foresum.model.messages.tasks import Failed, Held, Holding, Outcome
 from foresum.model.pieces import FetchExact, FetchHeavy, Replicate, job_lease
@@ -80,7 +81,8 @@ class Custody:
 
     async def _find(self, order: FindRuns) -> list[Held]:
         pieces = await self._pieces.server.pieces_of(job_lease(order.job))
-        labels = (decode(piece.label, RunLabel) for piece in pieces if piece.label)
+        runs = (each for each in pieces if each.label and not each.id.startswith(OUTPUT_PREFIX))
+        labels = (decode(piece.label, RunLabel) for piece in runs)
         own = (label.held for label in labels if label.lineage == order.lineage)
         return [replace(run, worker=self._name) for run in own]
 

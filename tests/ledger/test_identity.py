@@ -204,3 +204,17 @@ async def test_a_member_that_crashed_restarts_while_another_is_dead(tmp_path):
         await kill(restarted, dead)
         restarted.start()
         await asyncio.wait_for(recovered(restarted), 8)
+
+
+@pytest.mark.parametrize("mistake", ["renamed", "renamed everywhere", "grown"])
+async def test_a_member_that_the_cluster_was_not_founded_with_gets_no_vote(tmp_path, mistake):
+    async with replicas(tmp_path, 3) as (first, second, third):
+        new = [replace(third.member, name=f"c{n}", port=third.member.port + 5 * n) for n in (3, 4)]
+        seats = (third.member, *new) if mistake == "grown" else new[:1]
+        config = replace(first.config, coordinators=(first.member, second.member, *seats))
+        for replica in (first, second) if mistake == "renamed everywhere" else ():
+            replica.etcd._config = config
+        (stranger := Replica(config, new[0], tmp_path / "new")).start()
+        with pytest.raises(Error, match="this cluster's coordinators are c0, c1, c2"):
+            await asyncio.wait_for(stranger._life, 60)
+        assert len((await first.ledger.request("cluster/member/list", {}))["members"]) == 3

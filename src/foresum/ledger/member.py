@@ -86,7 +86,9 @@ class EtcdMember:
         self.handlers: Handlers = {
             **self._vouching.handlers,
             AskStanding: lambda _, __: replace(
-                self._standing, ticket="" if self.ledger.doubt else self._vouching.ticket
+                self._standing,
+                ticket="" if self.ledger.doubt else self._vouching.ticket,
+                seats=tuple(member.name for member in self._config.coordinators),
             ),
             WriteOff: lambda _, message: self._written_off.add(message.name),
         }
@@ -147,6 +149,7 @@ class EtcdMember:
         if await self._barrier(everyone):
             await self._catch_up(len(absent & self._written_off))
             if self._standing.log is None or self._standing.damaged:
+                await self._require_a_seat(everyone)
                 await self._rejoin(everyone[next(iter(self._ledgers))].cluster)
             else:
                 await self._run_etcd(None, self._resume)
@@ -217,6 +220,20 @@ class EtcdMember:
                 f"Start {self._me.name} on its folder of theirs, or on an empty one"
             )
             raise Error(why) if await self._barrier(strangers) else Unavailable(why)
+
+    async def _require_a_seat(self, everyone: dict[str, Standing]) -> None:
+        """A further voter would have etcd want a larger quorum than `starters` ever starts."""
+        mine = {member.name for member in self._config.coordinators}
+        members = (await self._administer("list", {}))["members"]
+        voters = {member["name"] for member in members if "name" in member}
+        running = (set(each.seats) for each in everyone.values() if each.state == "running")
+        for theirs in running if voters <= mine else [voters]:
+            if theirs and theirs != mine:
+                raise Error(
+                    f"this cluster's coordinators are {', '.join(sorted(theirs))}. One that moves "
+                    "keeps its name. To change their names or number, back the cluster up and "
+                    "restore it into a new one"
+                )
 
     def _may_start(self, everyone: dict[str, Standing]) -> bool:
         return self._me.name in starters(everyone)

@@ -41,6 +41,8 @@ class Standing(Struct, frozen=True):
     """For `vouching`. Empty unless it has caught up, and been vetted, since etcd started."""
     proposed: str = ""
     """The id that its cluster is to take, if it has none."""
+    seats: tuple[str, ...] = ()
+    """The names of the coordinators in its configuration."""
 
     def is_stranger_to(self, other: "Standing") -> bool:
         """An empty disk is of no cluster."""

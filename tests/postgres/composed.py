@@ -31,7 +31,7 @@ LEAVES = {
     "N": "i;j;b;f;r;n;0;1;2;-1;33;0.5;2.5;'1.254';i::float;(id - 3)",
     "S": "s;p;x;'';'a';',';'l+';' a ';'é';'%';'g';'day';'2026-07-01 12:00 BST';(chr(160) || s)",
     "D": "ts;tz;d;e;tm;'2024-01-15';'2024-01-15 1:00 PM';'03/01/24';'2024-07-01 23:00+02'",
-    "T": "v;interval '90 minutes';interval '1 month';'-1 day';interval '1.5 days'",
+    "T": "v;interval '90 min';interval '1 mon';'-1 d';interval '1.5 days';interval '1 mon -1 sec'",
     "B": "o;true;(i > 2)",
     "A": "l;array[1, 2];null::int[];array[3, null];string_to_array(s, ',')",
     "U": r"""x::bytea;'\x3132';'{"a": 1.5, "0": "é"}'::json;'[1, "a", null]'::json""",
@@ -58,6 +58,7 @@ SELECT coalesce(oprname, proname), CASE WHEN oprname IS NULL THEN prokind ELSE '
         THEN typcategory::text ELSE '?' END
     FROM unnest(proargtypes) WITH ORDINALITY a(type, n) JOIN pg_type t ON t.oid = type ORDER BY n)
 FROM pg_proc p LEFT JOIN pg_operator ON oprcode = p.oid AND proname <> ALL(%s) ORDER BY 1, 2, 3"""
+LONG_FLOAT = re.compile(r"-?(?=[\d.]{15})\d+\.\d+(e[+-]\d+)?")
 THROUGH = [
     "SELECT {outer} FROM ({inner}) q ORDER BY id",
     "WITH q (c) AS ({inner}) SELECT {outer} FROM q ORDER BY id",
@@ -86,6 +87,8 @@ def is_same(ours, theirs):
         ours = dt.timedelta(days, microseconds=ours.nanoseconds // 1000)
     if isinstance(ours, list) and isinstance(theirs, list):
         return len(ours) == len(theirs) and all(map(is_same, ours, theirs))
+    if all(isinstance(x, str) and LONG_FLOAT.fullmatch(x) for x in (ours, theirs)):
+        return math.isclose(float(ours), float(theirs), rel_tol=1e-14)
     if all(isinstance(x, int | float | Decimal) for x in (ours, theirs)):
         a, b = float(ours), float(theirs)
         close = 1e-9 if isinstance(theirs, Decimal) and abs(b) > 1e9 else 1e-11  # it may be whole

@@ -73,8 +73,19 @@ split_part(s, p, 1), split_part(s, '', 2), i >> 33, b >> 65, greatest(v, interva
 f not in ('Inf'::float8, -'Inf'::float8) and round(f) > 2
 s like '%' || null || round(f) || '%'
 with z as (select round(f) from t) select 1
+date_trunc('month', tz) + interval '1 month -1 second', tz - interval '1 day 2 hours', tz + (-v), tz + '1 month -1 day'
+select max(i) from (select i from t union all select '1000') z
+select count(*) from (select ts from t except select '2000-01-01') z
+select min(x) from (values (1.5), ('1.25')) z(x)
+d between '2024-01-31 10:00' and now(), (n + 0.02) * 1e6 = 10070000, n * 1e-2 = 0.1005, nullif(r, 0.1) is null
 
 -- These are refused.
+select count(z) from t a left join t z on a.i = z.j
+select id from t z where z is null
+regexp_replace(s, '^.', 'x', 'gn')
+'{"/a": 1}'::json ->> '/a'
+i::bit(4)
+array[s]::varchar(1)[]
 ts >= '2024-01-15 1:00 PM'
 d >= '03/01/24'
 ts = any('{03/01/24}'::date[])
@@ -108,3 +119,4 @@ format('%s', s)
 l::text
 l[-1]
 (n / 3)::text
+array[d::text || ' 1:00 PM']::timestamp[]

@@ -124,6 +124,15 @@ def test_long_and_nested_forms_are_not_refused_for_their_rewriting(pg, db):
         assert pg.execute(sql).fetchone() == (db.submit(sql).result()[0][0].as_py(),)
 
 
+def test_a_table_with_its_schema_is_no_cte(pg):
+    sql = "with t as (select * from public.t where id > 4) select count(*) from t, (from public.t)"
+    assert run(pg, sql).fetchall() == [(12,)]
+
+
+def test_an_untyped_fraction_beside_a_real_is_a_real(pg):
+    assert run(pg, "select id from t where r = %s", ["0.1"]).fetchall() == [(1,)]
+
+
 def test_a_search_path_without_the_only_schema_is_refused(pg):
     pg.execute('SET search_path = "$user", public')
     with pytest.raises(psycopg.errors.InvalidParameterValue, match="must have public"):
@@ -137,10 +146,12 @@ def test_a_search_path_without_the_only_schema_is_refused(pg):
         ("(3 * id / 10.0) % 0.1", 0),
         ("substring('ab' from 'a|ab')", "ab"),
         ("""'{"a": [1, 2]}'::json ->> 'a'""", "[1, 2]"),
-        ("""'{"a": 1}'::json ->> '$.a'""", None),
+        ("r in (select 0.1)", False),
+        ("(select x from (select 9 as i, i + 1 as x) z)", 8),
+        ("(select count(*) from unnest(array[[1, 2], [3, 4]]))", 4),
     ],
 )
-def test_digits_alternatives_and_json_are_postgress(pg, item, value):
+def test_rarer_forms_have_postgress_values(pg, item, value):
     assert run(pg, item).fetchone() == (value,)
 
 

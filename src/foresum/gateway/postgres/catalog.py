@@ -15,7 +15,7 @@ from foresum.gateway.postgres import types
 from foresum.gateway.postgres.settings import VERSION, SessionSettings
 from foresum.model.catalog import information
 from foresum.model.messages.service import TableColumns
-from foresum.model.sql.lexing import Token, literal, spell
+from foresum.model.sql.lexing import STORED, Token, literal, spell
 from foresum.model.sql.parameters import Parameter, Typed
 
 EMPTY = {
@@ -183,7 +183,8 @@ def unqualified(tokens: list[Token]) -> list[Token]:
     for token in tokens:
         schema = kept[-2].name if len(kept) > 1 and kept[-1].text == "." else ""
         if schema == "pg_catalog" or (schema == "public" and token.name in tables):
-            token = token._replace(before=kept[-2].before + " " * (not kept[-2].before))
+            mark = STORED * (schema == "public" and "with" in names)
+            token = token._replace(before=(kept[-2].before or " ") + mark)
             del kept[-2:]
         kept.append(token)
     return kept

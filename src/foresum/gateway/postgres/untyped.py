@@ -79,6 +79,8 @@ async def settled(
 
     async def reading(number: int) -> Parameter:
         """An equality would take any two types, so it counts by the other side's."""
+        if "FLOAT" in compared.get(str(number + 1), ()):  # a decimal would widen that operand
+            return params[number]
         written, *rest = readings[number]
         written = Typed("VARCHAR", written) if isinstance(written, str) else written
         may_be_text = BESIDE_TEXT.issuperset(compared.get(str(number + 1), ()))

@@ -19,6 +19,8 @@ TOKEN = re.compile(
     |(?P<sign>::|[0-9]+(?:\.[0-9]*)?|.)""",
     re.VERBOSE | re.DOTALL,
 )
+STORED = "/* public. */"
+"""Before a name that a Postgres client wrote with its schema, so that it means no CTE."""
 NESTING = re.compile(r"/\*|\*/")
 
 

@@ -43,6 +43,7 @@ _RULES: list[Mapping[str, Rule]] = [
     lists.RULES,
     comparisons.RULES,
     literals.RULES,
+    names.RULES,
 ]
 _TYPED = TRACED.union(*_RULES)
 
@@ -64,7 +65,8 @@ def translate(
     with pointing_into(sql):
         reading = Reading(engine, sql, params, columns, given, _TYPED, views)
         check(query := reading.query, also)
-        is_renamed, refusals = names.name_sought_items(reading), list[str]()
+        is_renamed = names.uncover_tables(reading) | names.name_sought_items(reading)
+        refusals: list[str] = []
         layers, changes = reading.layers(), reading.changes
         quoted = list(filter(reading.is_quoted, walk(query)))  # their places give them their types
         for layer in (*(filterfalse(reading.is_quoted, each) for each in layers), quoted):

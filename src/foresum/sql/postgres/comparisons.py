@@ -72,4 +72,4 @@ def _widen(reading: Reading, node: Node) -> Node | None:
 
 
 RULES: dict[str, Rule] = dict.fromkeys(COMPARISONS, _compare) | dict.fromkeys("+-*/", _widen)
-RULES |= dict.fromkeys(_NULL_TESTS, _rows)
+RULES |= dict.fromkeys(_NULL_TESTS, _rows) | {"nullif": _widen}

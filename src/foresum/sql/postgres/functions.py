@@ -37,6 +37,8 @@ _UNLIKE = {
     "string_agg": ("BLOB",),
 }
 """The types of a first argument that DuckDB spells otherwise."""
+_AS_POINTER = """CASE WHEN left(_0, 1) IN ('', '/', '$')
+    THEN '/' || replace(replace(_0, '~', '~0'), '/', '~1') ELSE _0 END"""
 
 
 def _spelling(reading: Reading, node: Node) -> None:
@@ -59,11 +61,14 @@ def _digest(reading: Reading, node: Node) -> Node | None:
 
 
 def _field(reading: Reading, node: Node) -> Node | None:
-    """DuckDB takes an empty key for the whole document."""
+    """DuckDB takes an empty key for the whole document, and some others for paths."""
     _, key = operands(node)
+    if (reading.text(key) or "").startswith(("/", "$")):
+        hint = "Write json_extract_string, in whose path a key may be quoted."
+        raise unsupported("Over Postgres, a key that begins with / or $", place(key), hint)
     if reading.text(key) != "" and reading.type_of(key) != "VARCHAR":
         return None
-    return with_operands(node, {id(key): reading.write("if(_0 = '', '/', _0)", key)})
+    return with_operands(node, {id(key): reading.write(_AS_POINTER, key)})
 
 
 def _tiles(reading: Reading, node: Node) -> None:

@@ -8,6 +8,7 @@ import re
 
 from foresum.engine import literal
 from foresum.model.sql.types import INTEGERS
+from foresum.sql.postgres.kinds import Kind, kind_of
 from foresum.sql.postgres.reading import FLOATS, LITERALS, Reading, Rule, form_of, operands
 from foresum.sql.postgres.times import ZONES
 from foresum.sql.syntax.mistake import unsupported
@@ -23,6 +24,7 @@ _NAIVE, _ZONED = (
 """For a type with no zone, and one with. The group leaves out the zone, which the first ignores."""
 _AS_ISO = "Write it as 2026-03-01 13:00:00, with an offset or a place such as Europe/Paris if any."
 _FRACTION = re.compile(r"\s*([+-]?(?:\d+\.\d*|\.\d+))\s*")
+_NUMBER = re.compile(r"\s*[+-]?(\d+\.?\d*|\.\d+)\s*", re.A)
 _HEX = re.compile(r"\\x((?:[0-9a-f]{2})*)", re.I)
 _ESCAPED = re.compile(r"(\\x[0-9a-f]{2})+|[^\\]*", re.I)
 """As a gateway has respelled bytes that are cast."""
@@ -31,9 +33,28 @@ _SURE = re.compile(r"[^\d\\]*|[+-]?\d+|\d{4}-\d\d-\d\d([ T]\d\d:\d\d(:\d\d(\.\d+
 
 
 def _literal(reading: Reading, node: Node) -> Node | None:
-    if not reading.is_quoted(node) or _SURE.fullmatch(text := reading.text(node) or ""):
+    if not reading.is_quoted(node):
         return None
-    outer, type = next(reading.above(node)), reading.taken_as(node)
+    return _in_column(reading, node) or _in_expression(reading, node)
+
+
+def _in_column(reading: Reading, node: Node) -> Node | None:
+    """In a union it has the other arms' type, where DuckDB would make text of them."""
+    text = reading.text(node) or ""
+    number, time = _NUMBER.fullmatch(text), re.fullmatch(_ZONED, text)
+    for other in reading.origins.beside(node) if number or time else ():
+        if number and Kind.UNTYPED < kind_of(reading, other) < Kind.OTHER:
+            return reading.write(text)
+        if time and _is_time(type := reading.type_of(other)):
+            return reading.write(f"CAST({literal(text if 'ZONE' in type else time[1])} AS {type})")
+    return None
+
+
+def _in_expression(reading: Reading, node: Node) -> Node | None:
+    outer, text = next(reading.above(node)), reading.text(node) or ""
+    if _SURE.fullmatch(text) and not (form_of(outer) == "BETWEEN" and ":" in text):
+        return None
+    type = reading.taken_as(node)
     if form_of(outer) == "BETWEEN":  # which is two comparisons to Postgres
         type = reading.type_of(outer["input"]) or type
     if _is_time(type):
@@ -42,7 +63,8 @@ def _literal(reading: Reading, node: Node) -> Node | None:
         if found[1] != text and outer.get("input") is node:
             hint = "Write a cast of it."  # Postgres would give it the type of each end in turn
             raise unsupported("Over Postgres, a quoted zone before BETWEEN", place(node), hint)
-        return None if "ZONE" in type or found[1] == text else reading.write(literal(found[1]))
+        meant = re.sub(rf"( +|T){_CLOCK}", "", found[1]) if type == "DATE" else found[1]
+        return None if "ZONE" in type or meant == text else reading.write(literal(meant))
     if type == "BLOB" and not _ESCAPED.fullmatch(text):
         if not (found := _HEX.fullmatch(text)):
             raise unsupported("Over Postgres, an escape in bytes", place(node), r"Write '\x0102'.")
@@ -55,7 +77,7 @@ def _literal(reading: Reading, node: Node) -> Node | None:
 
 def _cast(reading: Reading, node: Node) -> Node | None:
     child, target = node["child"], node["type_expr"]
-    is_list = target["type_name"] == "LIST"
+    is_list = target["type_name"].upper() == "LIST"
     type = (target["children"][0] if is_list else target)["type_name"].upper()
     if node["try_cast"] or not _is_time(type):
         return None

@@ -6,11 +6,14 @@ To Postgres the item `bid::int` is called `bid`, and `"K"` is another name than 
 from collections.abc import Iterator
 
 from foresum.engine import quote
+from foresum.model.sql.lexing import STORED
 from foresum.sql.postgres.functions import SHARED
 from foresum.sql.postgres.origins import output_name
-from foresum.sql.postgres.reading import Reading, form_of
+from foresum.sql.postgres.reading import Reading, Rule, form_of
 from foresum.sql.syntax.mistake import unsupported
-from foresum.sql.syntax.parse import Node, place, table_key, walk
+from foresum.sql.syntax.parse import Node, is_table, place, table_key, walk
+
+_OWN = "{} (with)"
 
 
 def name_sought_items(reading: Reading) -> bool:
@@ -26,6 +29,22 @@ def name_sought_items(reading: Reading) -> bool:
                 item["alias"], is_changed = name, True
                 sought.remove(table_key(name))
     return is_changed
+
+
+def uncover_tables(reading: Reading) -> bool:
+    """Rename each CTE that hides a table which is written with its schema. False if none does."""
+    nodes = list(walk(reading.query))
+    reads = [(x, reading.origins.cte(x)[0]) for x in nodes if is_table(x)]
+    hiding = {id(body) for table, body in reads if body and reading.follows(table, STORED)}
+    for table, body in reads:
+        if id(body) in hiding and not reading.follows(table, STORED):
+            name = _OWN.format(written := table["table_name"])
+            table |= {"table_name": name, "qualified_name": {"path": [name]}}
+            table["alias"] = table["alias"] or written
+    for entry in (entry for node in nodes for entry in node.get("cte_map", {}).get("map", ())):
+        if id(entry["value"]["query_node"]) in hiding:
+            entry["key"] = _OWN.format(entry["key"])
+    return bool(hiding)
 
 
 def other_cases(reading: Reading) -> Iterator[tuple[Node, Node]]:
@@ -77,3 +96,15 @@ def _name_of(reading: Reading, item: Node) -> str:
             inner = item["subquery"]["node"].get("select_list")
             return str(inner[0]["alias"] or _name_of(reading, inner[0])) if inner else ""
     return form if form in SHARED and reading.written(item).startswith(form) else ""
+
+
+def _whole_row(reading: Reading, node: Node) -> None:
+    """To DuckDB it is never null, even where an outer join has found no match."""
+    if reading.origins.is_row(node):
+        joins = {each.get("join_type") for each in walk(reading.select_of(node))}
+        if "NULL" in form_of(next(reading.above(node))) or joins & {"LEFT", "RIGHT", "FULL"}:
+            what = "Over Postgres, a whole row that may be null"
+            raise unsupported(what, place(node), "Name one of its columns.")
+
+
+RULES: dict[str, Rule] = {"COLUMN_REF": _whole_row}

@@ -138,6 +138,9 @@ def _cast(reading: Reading, node: Node) -> Node | None:
                 for part in walk(child)
             )
             return _recast(reading, node, f"{'DOUBLE' if is_read else _holding(values)}[]")
+        case "BIT", _ if "(" in reading.written(target):
+            hint = "Write bin, or & with a mask."
+            raise unsupported("Over Postgres, a cast to so many bits", place(target), hint)
         case "DECIMAL", []:
             return _bare_cast(reading, node)
         case "DECIMAL", _ if reading.type_of(child) == "FLOAT":
@@ -252,6 +255,20 @@ def _shift(reading: Reading, node: Node) -> Node | None:
     return reading.write(shifted, value, count)
 
 
+def _exponent(reading: Reading, node: Node) -> Node | None:
+    """`1e6` is exact to Postgres. To DuckDB it is a float, and makes one of a decimal beside it."""
+    text, outer = node["literal"].get("text", ""), next(reading.above(node))
+    if node["literal"]["kind"] != "NUMERIC" or "e" not in text.lower():
+        return None
+    if form_of(outer) not in (*"+-*%", *COMPARISONS) or abs(Decimal(text).adjusted()) > DIGITS:
+        return None
+    if len(plain := f"{Decimal(text):f}") > DIGITS:
+        return None
+    if not any(reading.type_of(part).startswith("DECIMAL") for part in operands(outer)):
+        return None
+    return reading.write(f"CAST({plain} AS DECIMAL({DIGITS + 1}, {len(plain.partition('.')[2])}))")
+
+
 def _neighbour(reading: Reading, node: Node) -> Node | None:
     """DuckDB casts the default to the value's type. Postgres takes one that holds both."""
     if len(node["arguments"]) != 3:
@@ -276,4 +293,4 @@ RULES |= dict.fromkeys(("corr", "regr_slope"), _statistic)
 RULES |= dict.fromkeys(CHOICES, _choice)
 RULES |= dict.fromkeys(("lag", "lead"), _neighbour)
 RULES |= {"/": _divide, ">>": _shift, "<<": _shift, "CAST": _cast}
-RULES |= {"quantile_cont": _percentile, "median": _percentile}
+RULES |= {"CONSTANT": _exponent, "quantile_cont": _percentile, "median": _percentile}

@@ -39,16 +39,29 @@ class Origins:
         """One step back from a column or a subquery's value. Empty if that cannot be told."""
         if node.get("subquery_type") == "SCALAR":
             return [x for _, each in self.columns(node["subquery"]["node"])[:1] for x in each]
-        if "column_names" not in node:
-            return []
+        return self._lookup(node) or [] if "column_names" in node else []
+
+    def _lookup(self, node: Node) -> list[Source] | None:
         *table, name = map(table_key, node["column_names"])
         found = (named(columns, name) for columns in self._scopes(node, table[-1:]))
-        return next((sources for sources in found if sources is not None), [])
+        return next((sources for sources in found if sources is not None), None)
 
     def columns(self, query: Node) -> Columns:
         if id(query) not in self._known:
             self._known[id(query)] = list(self._columns(query))
         return self._known[id(query)]
+
+    def beside(self, item: Node) -> list[Source]:
+        """The others that fill its column, if it is an item of a union or a cell of VALUES."""
+        queries = takewhile(lambda each: "cte_map" in each, self._above(item))
+        columns = (sources for query in queries for _, sources in self.columns(query))
+        widest = max((x for x in columns if id(item) in map(id, x)), key=len, default=[])
+        return [source for source in widest if source is not item]
+
+    def is_row(self, node: Node) -> bool:
+        """Whether a name stands for a whole row of a table."""
+        *table, name = map(table_key, node["column_names"])
+        return not table and self._lookup(node) is None and any(self._scopes(node, [name]))
 
     def is_unused(self, node: Node) -> bool:
         """Whether it lies in a CTE that nothing reads."""
@@ -57,7 +70,7 @@ class Origins:
         bodies = {id(body) for query in around for body in _ctes(query).values()}
         if (body := next((each for each in around if id(each) in bodies), None)) is None:
             return False
-        return all(self.is_unused(table) for table in tables if self._cte(table)[0] is body)
+        return all(self.is_unused(table) for table in tables if self.cte(table)[0] is body)
 
     def _scopes(self, node: Node, table: list[str]) -> Iterator[Columns]:
         """The columns that a name may mean, from the nearest on."""
@@ -111,13 +124,13 @@ class Origins:
         if not is_table(leaf):
             cells = zip(*leaf.get("values", ()), strict=False)
             return [(f"col{number}", list(each)) for number, each in enumerate(cells)]
-        body, aliases = self._cte(leaf)
+        body, aliases = self.cte(leaf)
         if body:
             return _renamed(self.columns(body), aliases)
         table = table_key(stored_name(leaf))
         return [(table_key(name), [Stored(table, name)]) for name in self._tables.get(table, ())]
 
-    def _cte(self, table: Node) -> tuple[Node | None, list[str]]:
+    def cte(self, table: Node) -> tuple[Node | None, list[str]]:
         around, name = list(self._above(table)), table_key(table["table_name"])
         for query in around:
             for entry in query.get("cte_map", {}).get("map", ()):

@@ -132,6 +132,9 @@ class Reading:
         start, length = node["query_location"], node["query_location_length"]
         return self._text[start : start + length].decode(errors="replace").lower() if length else ""
 
+    def follows(self, node: Node, text: str) -> bool:
+        return self._text[: node["query_location"]].endswith(text.encode())
+
     def value(self, node: Node) -> Parameter:
         """Of a literal or a parameter, also if it is cast to text or an integer. Otherwise None."""
         if node["class"] == "CAST" and not node["type_expr"]["children"]:
@@ -252,6 +255,7 @@ class Reading:
                 asked += (source for source in sources if not isinstance(source, Stored))
             if self.is_quoted(node):  # the binder may fold it away with the constant that it is in
                 asked += takewhile(lambda x: "class" in x and is_constant(x), self.above(node))
+                asked += (x for x in self.origins.beside(node) if not isinstance(x, Stored))
         return {id(x): x for x in asked if not (self._is_untyped(x) or self._is_unmarked(x))}
 
     def _is_unmarked(self, node: Node) -> bool:

@@ -49,6 +49,9 @@ def _regular(reading: Reading, node: Node) -> Node | None:
         return None
     pattern, slots = _parts(reading, parts[1]), [f"_{n}" for n in range(min(len(parts), 9))]
     flags = reading.text(parts[count]) if parts[count:] else ""
+    if not set(flags or "").isdisjoint("nmp"):
+        hint = "Start the pattern with (?m) for ^ and $ to match at each line."
+        raise unsupported("Over Postgres, a flag for lines", place(parts[count]), hint)
     if (pattern is None or "." in pattern) and re.fullmatch("[gic]*", str(flags)):
         slots[count : count + 1] = [f"'{flags}s'"]
     if count == 3 and "\\&" in (new := reading.text(parts[2]) or ""):
@@ -93,6 +96,10 @@ def _substring(reading: Reading, node: Node) -> Node | None:
 
 def _cast(reading: Reading, node: Node) -> Node | None:
     target = node["type_expr"]
+    for item in target["children"] if target["type_name"].upper() == "LIST" else ():
+        if item["type_name"].upper() == "VARCHAR" and item["children"]:
+            what = "Over Postgres, an array of texts of a stated length"
+            raise unsupported(what, place(item), "Write text[].")
     if target["type_name"].upper() not in ("VARCHAR", "TEXT", "BPCHAR"):
         return None
     length = reading.whole(target["children"][0]) if target["children"] else None

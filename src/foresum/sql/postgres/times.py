@@ -45,7 +45,36 @@ def _truncate(reading: Reading, node: Node) -> Node | None:
     return reading.write(f"date_trunc(_0, {time})", *parts) if type == "DATE" else None
 
 
+def _shift(reading: Reading, node: Node) -> Node | None:
+    """Postgres adds months, then days, then the time. DuckDB takes a negative time off first."""
+    parts = operands(node)
+    if len(parts) != 2 or any(_is_one_unit(reading, part) for part in parts):
+        return None
+    by_type = {
+        reading.type_of(part) or "INTERVAL" * reading.is_quoted(part): part for part in parts
+    }
+    if by_type.keys() != {_INSTANT, "INTERVAL"}:
+        return None
+    sign, span = form_of(node), "CAST(_1 AS INTERVAL)"
+    minutes = f"date_part('hour', {span}) * 60 + date_part('minute', {span})"
+    time = f"to_microseconds(({minutes}) * 60000000 + date_part('microseconds', {span}))"
+    shifted = f"_0 {sign} ({span} - {time}) {sign} {time}"
+    return reading.write(shifted, by_type[_INSTANT], by_type["INTERVAL"])
+
+
+def _is_one_unit(reading: Reading, node: Node) -> bool:
+    """Whether it is written as a number of one unit of time, or of none."""
+    if form_of(node) in ("CAST", "*"):
+        return any(_is_one_unit(reading, x) for x in operands(node) if reading.whole(x) is None)
+    is_call = re.fullmatch("to_[a-z]+s", form_of(node))
+    return bool(is_call or re.fullmatch(r"\s*-?\d+\s*[a-zA-Z]*\s*", reading.text(node) or ""))
+
+
 def _subtract(reading: Reading, node: Node) -> Node | None:
+    return _elapsed(reading, node) or _shift(reading, node)
+
+
+def _elapsed(reading: Reading, node: Node) -> Node | None:
     """Postgres gives the time that has passed. DuckDB leaves out a change of the clocks."""
     types = [
         reading.type_of(part) or _INSTANT * bool(re.match(r"\d{4}-", reading.text(part) or ""))
@@ -109,5 +138,5 @@ def _cast(reading: Reading, node: Node) -> None:
 
 
 RULES: dict[str, Rule] = {"date_part": _part, "date_trunc": _truncate, "timezone": _at_time_zone}
-RULES |= {"age": of_instants}
+RULES |= {"age": of_instants, "+": _shift}
 RULES |= {"-": _subtract, "CAST": _cast, "greatest": _extreme, "least": _extreme}

@@ -39,7 +39,7 @@ from foresum.planner.reduce.finishing import Finishing
 from foresum.planner.scans.listing import Waves
 from foresum.planner.scans.priority import PriorityScan
 from foresum.planner.scans.stealing import Stealing
-from foresum.planner.scans.sweep import Sweep, quick_bulk, usual_urgent_wait
+from foresum.planner.scans.sweep import Sweep, is_racing, quick_bulk, usual_urgent_wait
 from foresum.planner.scans.tasks import Scans
 from foresum.planner.shards.cells import CellShardReads
 from foresum.planner.shards.scouting import Scouting
@@ -88,7 +88,7 @@ class RunningStage:
         spec = JobSpec(job.user, job.submitted, plan, table.layout, job.lookups, partitions)
         units = path and (replace(path.read, size=0, rows=0, work=0.0, files=[]), path.chunks)
         self._lineage = sha256(encode((spec, job.table, EDITION, units))).hexdigest()[:32]
-        spec = replace(spec, lineage=self._lineage)
+        spec = replace(spec, lineage=self._lineage, is_racing=is_racing(job))
         self.dispatcher = Dispatcher(
             name, spec, shared.pool, shared.outlet, shared.tuning, job.table, life.note
         )
@@ -332,6 +332,8 @@ class RunningStage:
                 self.life.move("queued", "its exact answer costs little more than deeper samples")
             elif self._rounds.is_hopeless:
                 self.life.move("queued", "it can be ready only when it is exact")
+            elif self._sweep.is_racing:
+                self.life.move("queued", "its files keep going, so the oldest cannot wait")
 
     def _prune(self) -> None:
         if self.empty and not self._was_complete and (chunks := self.empty & self.scans.waiting):
@@ -366,6 +368,8 @@ class RunningStage:
         is_reading = self.rollups.awaited or (may_help and not self.shards.runs.held)
         if self.scans.waiting and self._is_quick(now):
             self.life.move("queued", f"the {len(self.scans.waiting)} chunks to scan are quick")
+        elif self.scans.waiting and self._sweep.is_racing:
+            self.life.move("queued", "its files keep going, so the oldest cannot wait")
         elif now < self._rounds.resting:
             if self.scans.waiting:
                 self.life.move("queued", f"{len(self.scans.waiting)} chunks are not in the shards")
@@ -390,13 +394,18 @@ class RunningStage:
             else:
                 self._put_off_at = -inf
 
+    @property
+    def _has_a_lead(self) -> bool:
+        """Whether the oldest files are counted. Samples would be read before them."""
+        return not any(chunk in self.scans.uncounted for chunk in self._sweep.next_to_go)
+
     def _is_quick(self, now: float) -> bool:
         quick = quick_bulk(self.scans.machines(now), self._tuning, now)
         return is_quick(self.plan, self.table, self.scans.waiting, quick)
 
     def _estimate(self, now: float) -> None:
         life, rounds = self.life, self._rounds
-        if now < rounds.put_off:
+        if now < rounds.put_off or (self._sweep.is_racing and not self._has_a_lead):
             return
         is_eager = not (self._publisher.is_ready or rounds.is_hopeless)
         is_enough = self._priority_scan.is_nearly_done if life.is_in("ranked") else None
@@ -460,7 +469,7 @@ class RunningStage:
         publisher, rounds = self._publisher, self._rounds
         is_first = publisher.is_blank and rounds.is_open and not rounds.is_hopeless
         is_coming = (is_first or rounds.is_pruning) and now >= rounds.put_off
-        is_recent = now < rounds.began + self._head_start
+        is_recent = now < rounds.began + self._head_start and not self._sweep.is_racing
         return is_recent and (is_coming or (publisher.is_ready and not publisher.is_idle()))
 
     @property

@@ -27,6 +27,7 @@ from foresum.tables.parquet.footers import Wanted
 from foresum.tables.relation import ROW_NUMBER, LocalChunk, hides, relation
 from foresum.tables.stores import s3, storage
 from foresum.tables.stores.downloads import Window
+from foresum.tables.stores.holding import Holdings
 from foresum.tables.text import copies
 
 ChooseBlocks = Callable[[Chunk, int], Sequence[int]]
@@ -38,11 +39,22 @@ class ChunkSource:
     """Safe to share between threads, unless it comes from `reading`."""
 
     def __init__(
-        self, folder: Path, window: Window | None = None, replicas: LeasedPieces | None = None
+        self,
+        folder: Path,
+        window: Window | None = None,
+        replicas: LeasedPieces | None = None,
+        held: Holdings | None = None,
     ) -> None:
         self._folder = str(folder.absolute())
         """Where this worker's own chunks lie."""
-        self._window, self._replicas = window, replicas
+        self._window, self._replicas, self._held = window, replicas, held
+
+    def holding(self, held: Holdings, chunks: Iterable[Chunk]) -> "ChunkSource":
+        """A source that can read these local files even if they are deleted from now on."""
+        for chunk in chunks:
+            if not s3.is_url(chunk.path):
+                held.hold(os.path.join(self._folder, chunk.path), chunk)  # noqa: PTH118
+        return ChunkSource(Path(self._folder), self._window, self._replicas, held)
 
     @contextmanager
     def reading(
@@ -54,7 +66,8 @@ class ChunkSource:
         this process's next calls. It changes nothing for files that are on a disk.
         """
         with Window(_remote(chunks), _remote(ahead)) as window:
-            yield self if self._window else ChunkSource(Path(self._folder), window, self._replicas)
+            facts = Path(self._folder), window, self._replicas, self._held
+            yield self if self._window else ChunkSource(*facts)
 
     @contextmanager
     def open(
@@ -139,11 +152,15 @@ class ChunkSource:
             return window.path(chunk, wanted(chunk), verifies)
 
         paths, stamps = [], list[tuple[LocalChunk, int]]()
-        with Window(_remote(chunks)) as own:
+        with Window(_remote(chunks)) as own, ExitStack() as copied:
             for chunk in chunks:
                 with storage.blame(chunk.path, chunk.id):
                     if s3.is_url(chunk.path):
                         path = download(own if blocks else self._window or own, chunk)
+                    elif self._held and self._held.has_deleted(chunk):
+                        path = str(kept := copied.enter_context(self._held.copied(chunk)))
+                        copy = replace(chunk, stamps=(kept.stat().st_ctime_ns,))
+                        storage.check(path, copy, wanted(chunk) if verifies else None)
                     else:
                         path, copy = self._copy_of(chunk)
                         if copy is not chunk:

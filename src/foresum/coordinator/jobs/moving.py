@@ -5,6 +5,9 @@ loss is already known. A job of a pinned table is never moved for that. A job th
 edition took is moved too, even to the same version, so that it keeps nothing which that one found.
 So is one that waits, if a purge must remove a rollup that it pins.
 
+A job whose table could not be looked at in time for its submit publishes nothing until it has been,
+unless it allows a stale answer. It is then moved, even to the same version, and is stale no more.
+
 A job that has published keeps its snapshots, and the versions that they name. It then starts again,
 as its runs may hold chunks that have left the table. So each snapshot is wholly of one version.
 If only the chunks' holders have changed, as after a repair, it goes on from its last snapshot.
@@ -74,6 +77,8 @@ class Moves:
         self._rereads: LRUCache[tuple[str, float], int] = LRUCache(4096)
 
     async def before_first(self, job: Job, epoch: int, began: float, first: Manifest) -> bool:
+        if job.stale and not job.request.allow_stale and await self._freshen(job, epoch, began):
+            return True
         is_done = first.exact and (job.stale or first.elapsed > YOUNG_SECONDS)
         if is_done or job.moves >= MOST_EARLY_MOVES:
             return False
@@ -88,7 +93,7 @@ class Moves:
     async def after_loss(self, job: Job, epoch: int, loss: Loss) -> bool:
         """Raises `JobStopped` at its deadline, and `Fenced` if it is to read the file again."""
         pin = next(pin for pin in job.pins if pin.table == loss.table)
-        async with self._waiting(job, epoch):
+        async with self._waiting(job, epoch, "its table's files to settle"):
             if not await self._await_change(job, pin, loss.chunk) or job.moves >= MOST_MOVES:
                 return False
             if job.moves >= HASTY_MOVES:
@@ -125,8 +130,24 @@ class Moves:
         await self._commit(repinned, [pin.table for pin in repinned.pins], epoch, fence)
         return True
 
+    async def _freshen(self, job: Job, epoch: int, began: float) -> bool:
+        """At its deadline, it has the stale answer."""
+        with suppress(JobStopped, TableError):
+            for entry in self._repinning.stale_tables(job):
+                async with self._waiting(job, epoch, "its table's files to be listed"):
+                    while not await self._following.has_looked(entry.lineage, began):
+                        await asyncio.sleep(QUIET_SECONDS)
+                        status = self._store.running.get(job.id)
+                        if status is None or status.progress.epoch != epoch:
+                            return False
+            fence = await self._fence()
+            if fresh := await self._repinning.freshened(job, began):
+                await self._commit(fresh, [], epoch, fence)
+                return True
+        return False
+
     @asynccontextmanager
-    async def _waiting(self, job: Job, epoch: int) -> AsyncIterator[None]:
+    async def _waiting(self, job: Job, epoch: int, why: str) -> AsyncIterator[None]:
         """It has no planner meanwhile, to say why it waits or to heed its deadline."""
 
         async def say() -> None:
@@ -138,7 +159,7 @@ class Moves:
                     )
                 )
 
-        budget, why = Budget(job.request, job.submitted, 0.0), "its table's files to settle"
+        budget = Budget(job.request, job.submitted, 0.0)
         saying = asyncio.create_task(say())
         try:
             async with asyncio.timeout(

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Container
+from math import inf
 
 from msgspec.structs import replace
 
@@ -14,6 +15,7 @@ from foresum.coordinator.catalog.uploads import retyping
 from foresum.coordinator.jobs.pinning import staleness
 from foresum.model.catalog.access import Guard
 from foresum.model.catalog.entry import Entry, is_name
+from foresum.model.catalog.withholding import STALE
 from foresum.model.errors import Fenced, TableError
 from foresum.model.job import EDITION, ColumnsByTable, Job, Pin
 from foresum.model.table import Chunk, Table
@@ -34,7 +36,28 @@ class Repinning:
         """On that table's newest version. None if the table has been dropped or replaced."""
         if (stored := await self._entry(job, pin)) is None:
             return None
-        entry = await self._for_job(stored, with_rows)
+        return await self._on(job, pin, await self._for_job(stored, with_rows))
+
+    def stale_tables(self, job: Job) -> list[Entry]:
+        """Those that were stale when it pinned them, and have not been dropped since."""
+        entries = (self._catalog.access.entry(line.partition(STALE)[0]) for line in job.stale)
+        return [e for e in entries if e and e.source and e.guard.id == _guard(job, e.name).id]
+
+    async def freshened(self, job: Job, asked: float) -> Job | None:
+        """With no stale table, for a job that was submitted by then. None if some still is."""
+        for stored in self.stale_tables(job):
+            for pin in [pin for pin in job.pins if pin.lineage == stored.lineage]:
+                has_rows = pin.table == job.table and job.whole is not None
+                entry = await self._for_job(stored, has_rows, asked)
+                if not pin.follows and entry.table != pin.table:
+                    return None
+                job = await self._on(job, pin, entry)
+            for name in [name for name in job.lookups if name.lower() == stored.name.lower()]:
+                job = await self._with_lookup(job, name, asked)
+                job = replace(job, reads={n: c for n, c in job.reads.items() if n != name.lower()})
+        return None if job.stale else job
+
+    async def _on(self, job: Job, pin: Pin, entry: Entry) -> Job:
         new = Pin(entry.table or "", entry.synopsis, entry.lineage, not entry.pinned)
         if pin.table == job.table:
             whole = None if job.others else entry.lookup
@@ -98,7 +121,7 @@ class Repinning:
             job = replace(job, lookups=job.lookups | copies, originals=originals, loans=loans)
         return replace(job, edition=EDITION, reads={})
 
-    async def _with_lookup(self, job: Job, name: str) -> Job:
+    async def _with_lookup(self, job: Job, name: str, asked: float = inf) -> Job:
         """Files are read again. Of an upload, it keeps the rows that it pinned."""
         if is_given(name):
             return job
@@ -112,7 +135,7 @@ class Repinning:
             return replace(job, lookups=job.lookups | {name: await self._blobs.put(data, OWNER)})
         if stored is None or stored.guard.id != _guard(job, name).id:
             raise _outdated(f"{name} has since been dropped or replaced")
-        entry = await self._for_job(stored, is_joined=True)
+        entry = await self._for_job(stored, is_joined=True, asked=asked)
         if (rows := entry.lookup) is None:
             raise _outdated(f"{name} has since become too large to be joined to in the same way")
         if (columns := job.visible.get(name.lower())) is not None:
@@ -130,8 +153,8 @@ class Repinning:
         is_kin = entry.table == pin.table or not old.by_path.keys().isdisjoint(new.by_path)
         return entry if is_kin and entry.guard.id == _guard(job, old.name).id else None
 
-    async def _for_job(self, stored: Entry, is_joined: bool) -> Entry:
-        entry = await self._catalog.following.for_job(stored, is_joined)
+    async def _for_job(self, stored: Entry, is_joined: bool, asked: float = inf) -> Entry:
+        entry = await self._catalog.following.for_job(stored, is_joined, asked)
         if entry.lineage != stored.lineage:
             raise Fenced(f"{stored.name} has just been replaced")
         return entry

@@ -51,6 +51,8 @@ class JobSpec(Struct, frozen=True):
     """How many key partitions a held run has."""
     lineage: str = ""
     """A digest of all that a scanned run depends on, besides its chunks."""
+    is_racing: bool = False
+    """Whether its files keep being deleted, so that those still to be read must be held open."""
 
 
 def fragment_spec(user: str, submitted: float, time_zone: str) -> JobSpec:

@@ -12,6 +12,7 @@ from statistics import median
 from pyroaring import BitMap
 
 from foresum.estimate import Ranking
+from foresum.model.job import Job
 from foresum.model.messages.tasks import ALL_ROWS
 from foresum.model.table import BYTE_SECONDS
 from foresum.model.tuning import PlannerTuning
@@ -25,7 +26,12 @@ from foresum.scheduler.pacing import Steps
 from foresum.scheduler.pool import NEARLY_IDLE, Machine
 
 BUSY_SHARE = 0.4
-RACING_MOVES = 2
+RACING_MOVES, LEAD = 2, 8
+
+
+def is_racing(job: Job) -> bool:
+    """Whether its files keep going. The oldest go next, and one that is counted may go."""
+    return job.moves >= RACING_MOVES
 
 
 def usual_wait(machines: dict[str, Machine], now: float) -> float:
@@ -67,8 +73,11 @@ class Sweep:
 
     @property
     def is_racing(self) -> bool:
-        """Whether its files keep going. The oldest go next, and one that is counted may go."""
-        return self._context.source.job.moves >= RACING_MOVES
+        return is_racing(self._context.source.job)
+
+    @property
+    def next_to_go(self) -> list[int]:
+        return self._by_age[:LEAD]
 
     @cached_property
     def _by_age(self) -> list[int]:

@@ -19,6 +19,8 @@ PARTITION_TYPES = (
     *(pa.types.is_integer, pa.types.is_decimal, pa.types.is_boolean),
     *(pa.types.is_string, pa.types.is_large_string, pa.types.is_date, pa.types.is_timestamp),
 )
+AMBIGUOUS = -2
+"""In the place of an id, for a name that a mapping gives to several fields."""
 
 
 class Declared(Struct, frozen=True):
@@ -55,6 +57,8 @@ class Commit(NamedTuple):
     """Where most of them lie."""
     doubt: str = ""
     """Why it may not be the newest."""
+    rivals: frozenset[str] = frozenset()
+    """The later ones, which may have been committed."""
 
 
 def unsupported(what: str, remedy: str = "", kind: type[TableError] = TableError) -> TableError:

@@ -37,6 +37,7 @@ FROM_Z85 = str.maketrans(
     f"{string.digits}{string.ascii_letters.swapcase()}!#$%&()*+-;<=>?@^_`{{|}}~",
 )
 """To the alphabet of Python's base 85."""
+MAPPED_BY = b"delta.columnMapping.id", b"delta.columnMapping.physicalName"
 WIDENED = re.compile(r"partition value .\d{4}-\d\d-\d\d. to timestamp_ntz")
 
 
@@ -56,7 +57,7 @@ def read(root: str) -> Commit:
     mapping: Any = metadata.configuration.get("delta.columnMapping.mode", "none").lower()
     if "columnMapping" not in features and table.protocol().min_reader_version != 2:
         mapping = "none"  # the setting counts only where the protocol allows for it
-    columns = pa.schema(table.schema().to_arrow()).empty_table()
+    columns = pa.schema(map(_canonical, pa.schema(table.schema().to_arrow()))).empty_table()
     paths = [_located(path, root) for path in adds["path"].to_pylist()]
     keys = [
         partition_texts(
@@ -73,6 +74,22 @@ def read(root: str) -> Commit:
         for path, vector, *values in zip(paths, vectors, *keys, strict=True)
     ]
     return Commit(Declared(columns, mapping=mapping), files, root)
+
+
+def _canonical(field: pa.Field) -> pa.Field:
+    """With only the metadata that files are matched by, in one order, so that its digest repeats.
+
+    deltalake gives a new order at each reading, and an identity column's mark moves at each commit.
+    """
+    kind, noted = field.type, field.metadata or {}
+    if pa.types.is_struct(kind):
+        kind = pa.struct(map(_canonical, kind))
+    elif pa.types.is_map(kind):
+        kind = pa.map_(_canonical(kind.key_field), _canonical(kind.item_field))
+    elif pa.types.is_list(kind):
+        kind = pa.list_(_canonical(kind.value_field))
+    kept = {key: noted[key] for key in MAPPED_BY if key in noted}
+    return pa.field(field.name, kind, field.nullable, kept or None)
 
 
 def _located(url: str, root: str) -> str:

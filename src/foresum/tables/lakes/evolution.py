@@ -14,7 +14,7 @@ from foresum.engine import Engine, quote
 from foresum.model.errors import TableError
 from foresum.model.table import Column, Logged, Shape, Table
 from foresum.tables.conversion import field_paths, fields_of, members_of, unquoted
-from foresum.tables.lakes.commit import Declared
+from foresum.tables.lakes.commit import AMBIGUOUS, Declared
 from foresum.tables.schema import RESERVED, UNTYPED_PART, is_temporal
 
 KEYS = {
@@ -23,6 +23,7 @@ KEYS = {
     "name": b"delta.columnMapping.physicalName",
 }
 """By a table's mapping, where the metadata of a declared field has what it is known by."""
+REMAP = "Rewrite the file, or correct the property schema.name-mapping.default"
 ZONELESS = re.compile(r"TIMESTAMP(?!TZ| WITH)")
 
 
@@ -102,11 +103,19 @@ def renamed(
         by_key = {_declared_key(declared, field): field for field in present}
         taken = {field.name.lower() for field in present}
         physical = {(field.metadata or {}).get(KEYS["name"]) for field in present}
+        matched = dict[str, str]()
         for field, column in zip(fields, own, strict=True):
             path, is_taken = parent + field.name.lower(), column.name.lower() in taken
             key = _stored_key(declared, field, path)
             if key is None and (is_taken or field.name.encode() in physical):
                 raise ValueError(f"its field {path} has no id, and is in no name mapping")
+            if key == str(AMBIGUOUS):
+                raise ValueError(
+                    f"its field {path} has no id, and the name mapping gives that name to two "
+                    f"columns, as after a rename to a name that was in use. {REMAP}"
+                )
+            if key in by_key and (twin := matched.setdefault(key, field.name)) != field.name:
+                raise ValueError(f"its fields {parent}{twin} and {path} have one id. {REMAP}")
             if (now := by_key.get(key or "")) is None:
                 yield Column(f"{column.name} (dropped {key})", column.type) if is_taken else column
             else:
@@ -167,7 +176,7 @@ def _stored_key(declared: Declared, field: pa.Field, path: str) -> str | None:
         return str(field.name.lower())
     id = int((field.metadata or {}).get(KEYS["none"], -1))
     id = declared.aliases.get(path, -1) if id < 0 else id
-    return None if id < 0 else str(id)
+    return None if id == -1 else str(id)
 
 
 def _paths(fields: Iterable[pa.Field], parent: str) -> Iterator[str]:

@@ -8,10 +8,12 @@ looked at each time, as those of any source are.
 import json
 import os
 import re
+import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from importlib import import_module
+from math import inf
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -21,7 +23,7 @@ from foresum.model.errors import Error, HasDeletes, TableError, Unavailable
 from foresum.model.table import Logged
 from foresum.tables.lakes.commit import Commit, Declared
 from foresum.tables.sources import managed
-from foresum.tables.sources.listing import CATALOG, ON_WORKERS, Listed, of_status
+from foresum.tables.sources.listing import CATALOG, ON_WORKERS, Listed, of_object, of_status
 from foresum.tables.sources.managed import METADATA
 from foresum.tables.stores import s3, storage
 from foresum.tables.stores.downloads import SmallThreads
@@ -66,11 +68,19 @@ class Source:
         self._is_logged = source.startswith(CATALOG) or self._names_metadata()
         self.log_folder: str | None = None
         """Where its next commit will appear, if that is on a file system."""
+        self._read_at = -inf
+        self._rivals: dict[str, float] = {}
+        """Those of its commit, each with a monotonic time at which it was not yet there."""
+
+    @property
+    def sure_until(self) -> float:
+        """No commit before this monotonic time is missing from its last listing."""
+        return min(self._rivals.values(), default=inf) if self._is_logged else inf
 
     def list(self, plainly: Callable[[], list[Listed]], afresh: bool = False) -> Listing:
         """A plain listing refuses whatever lies under a log, so a log is sought only after that."""
         if afresh:
-            self._kept, self._unlisted = None, {}
+            self._kept, self._unlisted, self._rivals, self._read_at = None, {}, {}, -inf
         if self._is_logged and (listing := self._by_log()):
             return listing
         try:
@@ -87,7 +97,7 @@ class Source:
         return is_placed or bool(METADATA.fullmatch(name))
 
     def _by_log(self) -> Listing | None:
-        self.log_folder = None
+        self.log_folder, began = None, time.monotonic()
         log = None if self._source.startswith(ON_WORKERS) else self._find()
         self._is_logged = log is not None
         if log is None:
@@ -95,7 +105,10 @@ class Source:
         with self._blame(log.format):
             if self._kept is None or self._kept[0] != log.state:
                 self._kept = log.state, log.read(_module(log.format))
-            return self._looked_at(self._kept[1])
+            commit = self._kept[1]
+            self._rivals = {name: self._rivals.get(name, self._read_at) for name in commit.rivals}
+            self._read_at = began
+            return self._looked_at(commit)
 
     def _looked_at(self, commit: Commit) -> Listing:
         counts = Counter(file.path for file in commit.files)
@@ -125,7 +138,7 @@ class Source:
                 return _Log("iceberg", state, lambda iceberg: iceberg.read(root))
         is_sure = self._is_logged
         if commits := _delta_commits(folder := f"{root}/_delta_log", is_sure):
-            log = _Log("delta", commits, lambda delta: delta.read(root))
+            log = _Log("delta", commits, lambda delta: _delta_commit(delta, root, commits))
         elif commits := _inside(folder := f"{root}/metadata", is_sure, WITH_HINT):
             log = _Log("iceberg", commits, lambda ice: ice.read_folder([c[0] for c in commits]))
         else:
@@ -167,7 +180,7 @@ def _objects(commit: Commit) -> dict[str, Listed]:
 
     with suppress(TableError):  # any true fault is met again as each file is asked about
         if commit.folder.rstrip("/") in needed:
-            return {entry[0]: Listed(*entry) for entry in s3.walk(commit.folder, skips=skips)}
+            return {entry[0]: of_object(entry) for entry in s3.objects(commit.folder, skips=skips)}
     return {}
 
 
@@ -182,10 +195,27 @@ def _delta_commits(folder: str, is_sure: bool) -> list[tuple[str, object]]:
     return _inside(folder, is_sure)
 
 
+def _delta_commit(delta: Any, root: str, log: list[tuple[str, object]]) -> Commit:
+    """deltalake passes over a commit of no bytes, which a crash may leave of one that had rows."""
+    commit: Commit = delta.read(root)
+    names = {path.rpartition("/")[2]: file for path, file in log}
+    first = max((name[:20] for name in names if re.match(r"\d{20}\.checkpoint", name)), default="")
+    empty = frozenset(
+        name
+        for name, file in names.items()
+        if re.fullmatch(r"\d{20}\.json", name) and name[:20] > first
+        if isinstance(file, Listed) and not file.size
+    )
+    if not empty:
+        return commit
+    doubt = f"the commit {min(empty)} is empty, so its changes may be lost. Restore that file"
+    return commit._replace(doubt=f"{doubt} or, if it had none, write a checkpoint", rivals=empty)
+
+
 def _describe(path: str) -> Listed:
     try:
         if s3.is_url(path):
-            return Listed(*s3.describe(path))
+            return of_object(s3.identify(path))
         return of_status(path, path, os.stat(path))  # noqa: PTH116
     except FileNotFoundError:
         raise TableError(f"{path} is missing") from None
@@ -201,7 +231,7 @@ def _inside(
     found: list[tuple[str, object]] = []
     try:
         if s3.is_url(folder):
-            found = [(entry[0], entry) for entry in s3.inside(folder, after=after)]
+            found = [(entry[0], of_object(entry)) for entry in s3.inside(folder, after=after)]
         else:
             for path in (f"{folder}/{name}" for name in os.listdir(folder)):  # noqa: PTH208
                 with suppress(TableError):  # a writer's draft

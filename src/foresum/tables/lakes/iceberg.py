@@ -7,7 +7,7 @@ a commit costs only the manifests that it adds.
 import io
 import re
 import threading
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, wait
 from functools import cache
@@ -21,7 +21,7 @@ from pyiceberg.catalog import Catalog, load_catalog
 from pyiceberg.io import PY_IO_IMPL, FileIO, InputFile
 from pyiceberg.io.pyarrow import schema_to_pyarrow
 from pyiceberg.manifest import DataFileContent, FileFormat, ManifestFile
-from pyiceberg.schema import index_by_id
+from pyiceberg.schema import index_by_id, index_name_by_id
 from pyiceberg.serializers import NOOP_COMPRESSOR, FromByteStream, GzipCompressor
 from pyiceberg.table.name_mapping import MappedField
 from pyiceberg.transforms import IdentityTransform
@@ -29,6 +29,7 @@ from pyiceberg.transforms import IdentityTransform
 from foresum.model.errors import TableError, Unavailable
 from foresum.model.table import Deletes
 from foresum.tables.lakes.commit import (
+    AMBIGUOUS,
     Commit,
     DataFile,
     Declared,
@@ -125,7 +126,8 @@ def read_folder(files: list[str]) -> Commit:
         return commit
     return commit._replace(
         doubt=f"{newest} is later than the file that {HINT} names, and may have been committed. "
-        f"{NAME_IT}"
+        f"{NAME_IT}",
+        rivals=frozenset(name for name in paths if numbers[name] > numbers[found[0]]),
     )
 
 
@@ -162,8 +164,22 @@ def read(path: str) -> Commit:
             DataFile(located(entry.url), tuple(values), _deletes(entry, marked.get(entry.url, [])))
             for entry, *values in zip(entries, *keys, strict=True)
         ]
-    aliases = dict(_aliases(metadata.name_mapping() or (), ""))
-    return Commit(Declared(columns, True, aliases), files, located(metadata.location))
+    return Commit(Declared(columns, True, _mapping(metadata)), files, located(metadata.location))
+
+
+def _mapping(metadata: Any) -> dict[str, int]:
+    """A rename to a name that another field has had takes it from that one in the mapping. A file
+    with that name and no ids may then have either."""
+    pairs = set(_aliases(metadata.name_mapping() or (), ""))
+    names, owners = Counter(id for _, id in pairs), defaultdict[str, set[int]](set)
+    for schema in metadata.schemas if pairs else ():
+        for id, name in index_name_by_id(schema).items():
+            owners[name.lower()].add(id)
+    given = Counter(alias for alias, _ in pairs)
+    return {
+        alias: AMBIGUOUS if given[alias] > 1 or (names[id] > 1 and owners[alias] - {id}) else id
+        for alias, id in _aliases(metadata.name_mapping() or (), "")
+    }
 
 
 def _deletes(file: Entry, marks: list[Entry]) -> tuple[Deletes, ...]:

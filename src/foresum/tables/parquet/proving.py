@@ -128,6 +128,24 @@ def corrected(table: Table, counted: pa.Table) -> Table | None:
     )
 
 
+def remembering(before: Table, after: Table) -> Table:
+    """Without the footers that it had disproved, and that an inspection has since believed.
+
+    A file is inspected again when it is moved or touched, or its log changes.
+    """
+    shapes = before.layout.shapes
+    if not any(counts := [len(distrusted(shape)) for shape in shapes]):
+        return after
+    known = {c.fingerprint: counts[c.shape] for c in before.chunks if counts[c.shape]}
+    counts = [len(distrusted(shape)) for shape in after.layout.shapes]
+    is_revived = [counts[c.shape] < known.get(c.fingerprint, 0) for c in after.chunks]
+    return corrected(after, pa.table({"is_disproved": pa.array(is_revived, pa.bool_())})) or after
+
+
+def distrusted(shape: Shape) -> set[str]:
+    return {name for name, quirk in shape.quirks or () if quirk == "statistics"}
+
+
 def _distrusting(shape: Shape, names: set[str]) -> Shape:
     more: list[tuple[str, Quirk]] = [
         (column.name, "statistics") for column in shape.columns if column.name.lower() in names

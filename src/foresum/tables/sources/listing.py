@@ -59,7 +59,7 @@ class Listed(Struct, frozen=True, array_like=True, omit_defaults=True):
     """The change time, in nanoseconds."""
     logged: Logged | None = None
     inode: int = 0
-    """0 if it is unknown."""
+    """Of an object, a number for its ETag. 0 if it is unknown."""
     is_open: bool = False
     """Whether a watch has heard a write to it, and no close since."""
 
@@ -80,6 +80,10 @@ def as_listed(chunk: Chunk) -> dict[str, Listed]:
 
 def of_status(path: str, real: str, status: os.stat_result) -> Listed:
     return Listed(path, status.st_size, status.st_ctime_ns, inode=storage.inode(real, status))
+
+
+def of_object(identity: s3.Identity) -> Listed:
+    return Listed(*identity[:3], inode=identity[3])
 
 
 def settle(source: str) -> str:
@@ -146,12 +150,12 @@ def _list_objects(source: str) -> list[Listed]:
                 return "" if managed.is_told_by_names(name) else "/".join([root, *names[:depth]])
         return ""
 
-    entries = [Listed(*entry) for entry in s3.walk(root, start, skips)]
+    entries = [of_object(entry) for entry in s3.objects(root, start, skips)]
     below = _with_asides([entry.path.removeprefix(root).split("/")[1:] for entry in entries])
     found = [e for e, names in zip(entries, below, strict=True) if _takes(e.path, names, pattern)]
     paths = [file.path for file in found]
     if start and any(commits.is_governed(names[0]) for names in below if names):
-        entries += [Listed(*entry[:3]) for entry in s3.inside(root, "_")]
+        entries += [of_object(entry) for entry in s3.inside(root, "_")]
     managed.refuse_s3(f"{root}/{start}", paths, [entry.path for entry in entries])
     with s3.listing(root):
         void = commits.void(paths, {entry.path: entry for entry in entries})

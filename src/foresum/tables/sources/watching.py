@@ -33,6 +33,8 @@ from foresum.tables.stores import s3, storage
 
 WHOLE_SECONDS = 8.0
 """A watched source is listed whole so often, or half as often for a caller who cannot wait."""
+DOUBT_SECONDS = 25.0
+"""A log that may have a later commit only makes its listing seem older, until it seems so old."""
 HISTORY, MOST_DELETED, MOST_CREATED = 256, 4096, 4096
 TORN = "files came and went while they were listed, so some may be missed or counted twice"
 EVENTS = (
@@ -80,6 +82,8 @@ class Seen(Struct, frozen=True):
     """On shared storage, the folders that hold nothing. Other workers may have disks there."""
     created: dict[str, float] = {}
     """For those of the files that were heard to be made, at most how many seconds ago that was."""
+    placed: list[str] = []
+    """Those that were heard to be renamed into place, and not to be written since."""
 
 
 class Stirred(Struct, frozen=True):
@@ -160,6 +164,8 @@ class Watch:
         """The files that are being written. Only their owner could ask the kernel that."""
         self._created: deque[tuple[str, float]] = deque(maxlen=MOST_CREATED)
         """The latest files and folders to be made, and when. One that was moved here may be old."""
+        self._placed: set[str] = set()
+        self._sure_until = inf
         self._has_new_folder = False
         self._footing: object = None
         self._deleted: set[str] = set()
@@ -199,6 +205,9 @@ class Watch:
         else:
             deleted = self._deleted.copy()
             files, declared, doubt = self._lister.list(self._list, is_thorough)
+            if (sure_until := self._lister.sure_until) > began - DOUBT_SECONDS:
+                doubt = ""
+            self._sure_until = inf if doubt else sure_until
             self._declare(declared)
             self._watch_log()
             if self._listings.may_lack and self._walking and not (self._walk or declared):
@@ -228,13 +237,13 @@ class Watch:
             paths = set(self._files)
         files = [self._files[path] for path in sorted(paths) if path in self._files]
         gone = [path for path in paths if path not in self._files]
-        age, is_watched = asked - self._times.listed, self._walk is not None
+        age, is_watched = asked - min(self._times.listed, self._sure_until), self._walk is not None
         facts = is_whole, age, self._took, is_watched, time.time(), self._declared
         deleted = list(self._deleted) if gone or is_whole else []
         is_shared = not self._source.startswith(listing.ON_WORKERS)
         bare = self._walking.bare if self._walking and is_shared else []
-        created = self._ages(files)
-        return Seen(self._digest, files, gone, *facts, self._doubt, deleted, bare, created)
+        created, placed = self._ages(files), [f.path for f in files if f.path in self._placed]
+        return Seen(self._digest, files, gone, *facts, self._doubt, deleted, bare, created, placed)
 
     def hear(self, folder: str, name: str, mask: int) -> None:
         walk = self._walking
@@ -243,12 +252,7 @@ class Watch:
         if walk and mask & ARRIVALS:
             made = time.monotonic() if mask & flags.CREATE else -inf
             self._created.append((listing.join(folder, name), made))
-        if walk and mask & flags.MODIFY:
-            self._open.add(listing.join(folder, name))
-        elif mask & (flags.CLOSE_WRITE | ARRIVALS | DEPARTURES):
-            self._open.discard(listing.join(folder, name))
-        elif mask & (flags.Q_OVERFLOW | flags.MOVE_SELF):
-            self._open.clear()
+        self._hear_writer(listing.join(folder, name), mask, is_plain=walk is not None)
         if walk is None or not name:  # a log or the folder itself has changed, or events were lost
             self._heard.append((None, ARRIVALS | DEPARTURES if mask & flags.Q_OVERFLOW else 0))
             self._stir(walk is not None and not mask & flags.ATTRIB)
@@ -264,6 +268,19 @@ class Watch:
     def close(self) -> None:
         if self._notifier:
             self._notifier.remove(self, self._descriptors)
+
+    def _hear_writer(self, path: str, mask: int, is_plain: bool) -> None:
+        if is_plain and mask & flags.MOVED_TO:
+            self._placed.add(path)
+        elif mask & (flags.MODIFY | flags.CREATE | DEPARTURES):
+            self._placed.discard(path)
+        if is_plain and mask & flags.MODIFY:
+            self._open.add(path)
+        elif mask & (flags.CLOSE_WRITE | ARRIVALS | DEPARTURES):
+            self._open.discard(path)
+        elif mask & (flags.Q_OVERFLOW | flags.MOVE_SELF):
+            self._open.clear()
+            self._placed.clear()
 
     def _ages(self, files: list[Listed]) -> dict[str, float]:
         """A new folder's first files may come before it is watched, so they are given its age."""

@@ -11,6 +11,7 @@ Credentials that have lapsed are no fault of an object's: the work waits, and th
 for new ones.
 """
 
+import hashlib
 import os
 import random
 import re
@@ -65,6 +66,8 @@ _LISTED = ("Key", "Size", "LastModified", "ETag")
 _served = [0.0]
 """The monotonic time of the last reply that was no refusal."""
 
+Identity = tuple[str, int, int, int]
+"""An object's URL, size and change time, and a number for its ETag, or 0 if it has none."""
 Skips = Callable[[str], str]
 """Given an object's URL, a folder above it whose other objects are not needed, if there is one."""
 
@@ -82,7 +85,12 @@ def is_url(path: str) -> bool:
 
 
 def walk(url: str, start: str = "", skips: Skips | None = None) -> Iterator[tuple[str, int, int]]:
-    """The URL, size and change time of the object at `url`, or of each one below it.
+    """The URL, size and change time of each of the `objects`."""
+    return (entry[:3] for entry in objects(url, start, skips))
+
+
+def objects(url: str, start: str = "", skips: Skips | None = None) -> list[Identity]:
+    """The object at `url`, or each one below it.
 
     An empty object that has others below its name only marks a folder. Of those below, only the
     names that begin with `start` are listed.
@@ -90,7 +98,7 @@ def walk(url: str, start: str = "", skips: Skips | None = None) -> Iterator[tupl
     own, refusal = [], None
     with listing(url):
         try:
-            own = [describe(url)]
+            own = [identify(url)]
         except FileNotFoundError:
             pass
         except Outage:
@@ -98,17 +106,17 @@ def walk(url: str, start: str = "", skips: Skips | None = None) -> Iterator[tupl
         except OSError as error:  # keys may reach only what lies below
             refusal = error
         if own and own[0][1]:
-            return iter(own)
-        found = [entry[:3] for entry in _list(url, start, {}, skips)]
+            return own
+        found = list(_list(url, start, {}, skips))
         if refusal and not found:
             raise refusal
-    empty = {path for path, size, _ in found if not size}
-    above = {path[:at] for path, _, _ in found if empty for at in _slashes(path)}
-    return iter([entry for entry in found if entry[1] or entry[0] not in above] or own)
+    empty = {path for path, size, *_ in found if not size}
+    above = {path[:at] for path, *_ in found if empty for at in _slashes(path)}
+    return [entry for entry in found if entry[1] or entry[0] not in above] or own
 
 
-def inside(url: str, start: str = "", after: str = "") -> list[tuple[str, int, int, str]]:
-    """As `walk` gives them, with their ETags, the objects that lie directly in a folder.
+def inside(url: str, start: str = "", after: str = "") -> list[Identity]:
+    """The objects that lie directly in a folder.
 
     Their names begin with `start`, and sort later than `after`.
     """
@@ -119,9 +127,20 @@ def inside(url: str, start: str = "", after: str = "") -> list[tuple[str, int, i
 
 def describe(url: str) -> tuple[str, int, int]:
     """As `walk` gives it, for one object."""
+    return identify(url)[:3]
+
+
+def identify(url: str) -> Identity:
     headers = _head(url)
     changed = parsedate_to_datetime(headers.get("last-modified", ""))
-    return url, int(headers.get("content-length", "")), _nanoseconds(changed)
+    size = int(headers.get("content-length", ""))
+    return url, size, _nanoseconds(changed), number_of(_etag(headers))
+
+
+def number_of(etag: str) -> int:
+    """A proxy may call one weak in a header, and not in a listing."""
+    bare = etag.removeprefix("W/").strip('"').encode()
+    return int.from_bytes(hashlib.blake2b(bare, digest_size=7).digest()) if bare else 0
 
 
 def current(url: str) -> Version:
@@ -212,7 +231,7 @@ def _head(url: str) -> Mapping[str, str]:
 
 def _list(
     url: str, start: str, options: Mapping[str, str], skips: Skips | None = None
-) -> Iterator[tuple[str, int, int, str]]:
+) -> Iterator[Identity]:
     bucket, _, folder = url.removeprefix(SCHEME).rstrip("/").partition("/")
     query = {"list-type": "2", "prefix": (folder and f"{folder}/") + start, **options}
     root, place = f"{SCHEME}{bucket}/", dict[str, str]()
@@ -236,7 +255,8 @@ def _list(
             key, size, changed, etag = (entry.findtext(f"{{*}}{name}", "") for name in _LISTED)
             key = unquote_plus(key) if is_escaped else key
             if not key.endswith("/"):
-                yield root + key, int(size), _nanoseconds(datetime.fromisoformat(changed)), etag
+                stamp = _nanoseconds(datetime.fromisoformat(changed))
+                yield root + key, int(size), stamp, number_of(etag)
         if page.findtext("{*}IsTruncated") != "true":
             return
         if not (token := page.findtext("{*}NextContinuationToken")):

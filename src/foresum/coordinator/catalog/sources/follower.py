@@ -29,7 +29,12 @@ from foresum.coordinator.catalog.sources.looking import (
     has_overtaken,
 )
 from foresum.coordinator.catalog.sources.refreshing import Refresher, Unsettled
-from foresum.coordinator.catalog.sources.surveying import await_workers, expected, in_brief
+from foresum.coordinator.catalog.sources.surveying import (
+    await_workers,
+    expected,
+    in_brief,
+    with_stored_digests,
+)
 from foresum.model.catalog.entry import Entry, Places
 from foresum.model.errors import Error, HasDeletes, NotFound, TableError, Unavailable
 from foresum.model.table import Table
@@ -54,6 +59,7 @@ JOIN_SECONDS = 3.0
 UPGRADE_GAP = 0.2
 GATHER_SECONDS = 0.02
 """Changes come in bursts."""
+BEING_TAKEN = "has changed or gone, and is being refreshed"
 log = logging.getLogger(__name__)
 
 
@@ -113,6 +119,11 @@ class Follower:
     def is_suspect(self) -> bool:
         """Whether files may be lost that the table still has."""
         return self.tried < self.loss_round
+
+    @property
+    def firm_doubts(self) -> list[str]:
+        """A change that is being taken is none. It only keeps `checked` from moving on."""
+        return [why for why in self.doubts.values() if not why.endswith(BEING_TAKEN)]
 
     @property
     def absent(self) -> tuple[str, ...]:
@@ -421,9 +432,7 @@ class Follower:
             if news := {
                 p for p in news if all(p in lost.get(h, ()) for h in table.by_path[p].holders)
             }:
-                self.doubts[holder] = (
-                    f"{in_brief(news)} has changed or gone, and is being refreshed"
-                )
+                self.doubts.setdefault(holder, f"{in_brief(news)} {BEING_TAKEN}")
                 self.lost_at, again = time.monotonic(), set(holders)
                 self.loss_round = max(self.loss_round, self.began)
         looks = looks.then(await self._look(places, again - looks.failed.keys()))
@@ -486,7 +495,9 @@ class Follower:
             if seen.doubt:
                 doubts[holder] = seen.doubt
             if seen.files or seen.gone or seen.is_whole:
-                found = differences(await self._refresher.table(entry), holder, seen)
+                table = await self._refresher.table(entry)
+                seen = await asyncio.to_thread(with_stored_digests, table, seen)
+                found = differences(table, holder, seen)
                 if found.lost:
                     drifted[holder] = found.lost
                     doubts[holder] = (

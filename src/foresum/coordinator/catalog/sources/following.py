@@ -3,7 +3,7 @@ submit, or else says that it is stale.
 
 A `Follower` for each table keeps that true in the background, so a submit nearly always only reads
 a time. It waits for a round, briefly, if the table has been idle, a worker has just joined, or
-files have just been lost.
+files have just been lost. If that is not enough, its job waits for the look: see `jobs.moving`.
 
 Two kinds of job look at the files themselves, as they read none: one that joins to a table's stored
 rows, and one that would reuse another's answer where a rollup would have checked each file.
@@ -94,15 +94,16 @@ class Following:
         follower.learn(entry)
         entry, now = follower.entry, time.monotonic()
         drift = entry.drift[1] if entry.drift[0] == entry.surveys else ""
-        doubts = {*(follower.doubts.values() or [drift])} - {"", entry.refresh_problem}
+        doubts = {*(follower.firm_doubts or [drift])} - {"", entry.refresh_problem}
         if follower.unclaimed:
             paths = in_brief(follower.unclaimed)
             doubts.add(f"only replicas that are set aside are left of {paths}, which it lacks")
         problem = "; ".join(filter(None, [entry.refresh_problem, in_brief(doubts, "; ")]))
-        if follower.unchecked:
+        if follower.unchecked or follower.doubts:
             since = max(since, now - FRESH_SECONDS)
         if follower.checked < since:
-            why = follower.unchecked or "listing them takes too long"
+            why = follower.unchecked or in_brief(follower.doubts.values())
+            why = why or "listing them takes too long"
             problem = problem or f"they have not been checked for {FRESH_SECONDS:.0f} s: {why}"
         age = now - min(follower.checked, follower.absent_checked)
         checked = time.time() - age if age < inf else None
@@ -119,8 +120,9 @@ class Following:
         entry = replace(entry, checked=checked, absent=follower.absent)
         return replace(entry, refresh_problem=problem or None)
 
-    async def for_job(self, entry: Entry, is_joined: bool) -> Entry:
-        """The entry to pin. It may be a newer one."""
+    async def for_job(self, entry: Entry, is_joined: bool, asked: float = inf) -> Entry:
+        """The entry to pin, for a job that is submitted now, or was by then. It may be newer."""
+        asked = min(asked, time.monotonic())
         if not entry.source:
             return await self._upgrades.retyped(entry)
         entry = await self._upgrades.for_job(entry)
@@ -129,7 +131,7 @@ class Following:
             self._proved[entry.lineage] = built
         follower, now = self._follower(entry), time.monotonic()
         follower.use()
-        if follower.checked < now - FRESH_SECONDS + 1 and not follower.doubts:
+        if follower.checked < asked - FRESH_SECONDS + 1 and not follower.firm_doubts:
             is_due = follower.newcomers() or follower.has_regained_workers
             since = now if is_due else max(now - FRESH_SECONDS / 2, follower.relearnt)
             await follower.await_round(since, ROUND_SECONDS)
@@ -139,15 +141,30 @@ class Following:
         if follower.deletes and not follower.entry.pinned:
             raise TableError(f"{entry.name} would count rows that are deleted: {follower.deletes}")
         if is_joined and (entry.lookup or self._lookups.may_lack_rows(entry)):
-            entry = await self._pin_with_rows(follower)
+            entry = await self._pin_with_rows(follower, asked)
         else:
-            entry = self._pin(follower, entry)
+            entry = self._pin(follower, entry, asked)
         if self._has_drifted(entry):  # so that a job reads each file that it needs, or fails by it
             entry = replace(entry, synopsis=None)
         if not entry.refresh_problem and (late := await self._unlisted(follower)):
             problem = f"the files on {in_brief(late)} are not yet counted"
             return replace(entry, refresh_problem=problem)
         return entry
+
+    async def has_looked(self, lineage: str, asked: float) -> bool:
+        """Whether no further look could clear a job that was submitted by then. It waits a little.
+
+        An absent worker's own disk is not waited for, nor is one that fails.
+        """
+        follower = self._followers.get(lineage)
+        if follower is None or follower.firm_doubts or follower.entry.refresh_problem:
+            return True
+        if follower.checked >= asked - FRESH_SECONDS and not await self._unlisted(follower):
+            return True
+        is_due = follower.is_failing or follower.newcomers()
+        if not await follower.await_round(time.monotonic() if is_due else asked, ROUND_SECONDS):
+            return False
+        return not follower.is_failing or follower.entry.source.startswith(ON_WORKERS)
 
     async def may_reuse(self, entry: Entry) -> bool:
         """Whether no file is lost, where that is cheap to prove. If not, it is looked into."""
@@ -267,10 +284,10 @@ class Following:
             return late
         return late.difference((await self._refresher.places(follower.entry)).listed)
 
-    def _pin(self, follower: Follower, entry: Entry) -> Entry:
+    def _pin(self, follower: Follower, entry: Entry, asked: float) -> Entry:
         if self._followers.get(entry.lineage) is not follower:
             raise Fenced(f"{entry.name} has just been dropped or replaced")
-        return self.describe(entry, time.monotonic() - FRESH_SECONDS)
+        return self.describe(entry, asked - FRESH_SECONDS)
 
     async def _look(self, entry: Entry, holders: list[str]) -> Differences | None:
         """None if an answer did not come in time, and those that did show no difference."""
@@ -282,10 +299,10 @@ class Following:
                 found = Differences(*(a + b for a, b in zip(found, more, strict=True)))
         return None if looks.failed and not any(found) else found
 
-    async def _pin_with_rows(self, follower: Follower) -> Entry:
+    async def _pin_with_rows(self, follower: Follower, asked: float) -> Entry:
         """The version whose rows were read, if one that has no stored rows has overtaken it."""
-        before, read = self._pin(follower, follower.entry), await self._joinable(follower)
-        entry = self._pin(follower, read)
+        before, read = self._pin(follower, follower.entry, asked), await self._joinable(follower)
+        entry = self._pin(follower, read, asked)
         if entry.lookup or not read.lookup:
             return entry
         return replace(

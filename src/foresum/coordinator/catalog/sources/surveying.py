@@ -21,7 +21,13 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.sources import losses
 from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
-from foresum.coordinator.catalog.sources.looking import UNMOUNTED, Looker, Looks, differences
+from foresum.coordinator.catalog.sources.looking import (
+    UNMOUNTED,
+    Looker,
+    Looks,
+    copy_of,
+    differences,
+)
 from foresum.coordinator.catalog.sources.losses import Listings, Lost
 from foresum.coordinator.catalog.sources.screening import screened
 from foresum.coordinator.workers import Workers
@@ -45,6 +51,8 @@ from foresum.tables import (
 )
 from foresum.tables.erased import Screen
 from foresum.tables.lakes.commit import Declared
+from foresum.tables.lakes.evolution import declared_columns, field_ids
+from foresum.tables.parquet.proving import remembering
 from foresum.tables.sources.listing import as_listed
 from foresum.tables.sources.watching import Seen
 
@@ -129,6 +137,7 @@ async def resurvey(
     paths = {path for found in changes.values() for path in chain(*found)}
     first, outdated = previous, await asyncio.to_thread(losses.outdated, previous, places, looks)
     vanished = {(holder, path) for holder, found in changes.items() for path in found.gone}
+    placed = {(h, path) for h, reply in seen.items() for path in reply.placed if changes[h].lost}
     removed = {
         chunk.path
         for chunk in (previous.chunks if dropped or waiver.remove else ())
@@ -184,12 +193,13 @@ async def resurvey(
         held, listings = await asyncio.to_thread(listings_of, basis)
         for holder in kept.keys() & seen.keys():
             listings[holder] += [file for file in held[holder] if file.path in kept[holder]]
-        facts = partial(begin, basis), listings, screen, is_hasty
+        facts = partial(begin, basis), listings, screen, is_hasty, placed
         found, after, denied = await _inspect(workers, *facts)
         after = await asyncio.to_thread(replicas.carried_over, basis, after)
         if table := await asyncio.to_thread(amending.splice, previous, basis, after):
             break
     assert table is not None
+    table = await asyncio.to_thread(remembering, first, table)
     places = replace(places, folders=places.folders | checked.folders, lost={} if forgets else lost)
     unseen = (paths for holder, paths in places.pending.items() if holder not in seen)
     proving = sorted(found.put_off | set(places.proving).intersection(chain(*unseen)))
@@ -232,6 +242,28 @@ async def without_lost(
     }
     lost = (await losses.check_folders(workers, looks, held, now, places, source)).lost
     return (await asyncio.to_thread(losses.sort_out, table, {}, lost, set(), set(workers.live)))[0]
+
+
+def with_stored_digests(table: Table, seen: Seen) -> Seen:
+    """If a Delta table's schema is still the table's. Older releases' digests did not repeat."""
+    declared, layout = seen.declared, table.layout
+    if declared is None or declared.has_ids or field_ids(declared) != table.field_ids:
+        return seen
+    held = (copy_of(table, SHARED, file.path) for file in seen.files)
+    files = [
+        replace(file, logged=replace(file.logged, schema=old.logged.schema))
+        if file.logged and old and old.logged
+        else file
+        for file, old in zip(seen.files, held, strict=True)
+    ]
+    stated = {c.name.lower(): c.type for c in layout.columns if c.name in layout.stated}
+    with suppress(TableError):
+        if (
+            files != seen.files
+            and declared_columns(Engine(), declared, {}, stated) == layout.columns
+        ):
+            return replace(seen, files=files)
+    return seen
 
 
 def process_of(workers: Workers, name: str) -> str | None:
@@ -322,15 +354,22 @@ async def _inspect(
     listings: Listings,
     screen: Screen,
     is_hasty: bool = False,
+    placed: Collection[tuple[str, str]] = (),
 ) -> tuple[Survey, Table, list[str]]:
-    """Surveys the listings, as if they lacked the files that the screen denies. Says which."""
+    """Surveys the listings, as if they lacked the files that the screen denies. Says which.
+
+    The `placed` copies need not lie still. Or where files keep going, each version would have lost
+    one by the time that it was made.
+    """
     found = await asyncio.to_thread(begin, listings)
     is_text, orders = found.format != "parquet", []
     for holder, files in found.wanted.items():
         sharers = max(1, len(_only(holder) or workers.live))
         for batch in _batches(files, math.ceil(len(files) / sharers), is_text):
             reading = sum(file.size for file in batch) / SLOWEST_BYTES_S if is_text else 0
-            orders.append((found.order(batch), _only(holder), CALL_SECONDS + reading))
+            is_patient = any((holder, file.path) not in placed for file in batch)
+            order = replace(found.order(batch), is_patient=is_patient)
+            orders.append((order, _only(holder), CALL_SECONDS + reading))
     senders = [only[0] if only else SHARED for _, only, _ in orders]
     findings = list(zip(senders, await ask_each(workers, orders, Findings), strict=True))
     findings, denied = await screened(workers, screen, findings)

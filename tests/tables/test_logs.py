@@ -11,12 +11,13 @@ from urllib.parse import parse_qs, unquote, urlparse
 
 import pytest
 from deltalake import write_deltalake
+from msgspec.structs import replace
 
 from foresum.model.errors import TableError, Unavailable
 from foresum.tables import list_files
 from foresum.tables.lakes.finding import Source
 from foresum.tables.stores import s3
-from tests.tables.rig import add, write
+from tests.tables.rig import add, ask, write
 from tests.tables.test_lakes import catalog_in, hinted, iceberg, read, rows
 
 
@@ -87,6 +88,17 @@ def bucket(tmp_path, monkeypatch):
 def lister(source):
     kept = Source(str(source))
     return lambda: kept.list(lambda: list_files(str(source), Path()))
+
+
+@pytest.mark.parametrize("is_of_an_old_release", [False, True])
+def test_a_rewrite_of_one_size_and_time_is_noticed(engine, bucket, tmp_path, is_of_an_old_release):
+    write(path := tmp_path / "t/a.parquet", {"x": [1]})
+    table = add(engine, "s3://logs/t")
+    if is_of_an_old_release:
+        table = replace(table, chunks=[replace(table.chunks[0], inodes=())])
+    assert add(engine, "s3://logs/t", table).everything == table.everything
+    assert write(path, {"x": [2]}).stat().st_size == table.chunks[0].size
+    assert ask(engine, add(engine, "s3://logs/t", table), "SELECT x FROM t") == [(2,)]
 
 
 def test_a_listing_with_milliseconds_agrees_with_an_objects_headers(bucket, tmp_path):

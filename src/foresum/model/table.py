@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Iterable, Set
 from functools import cached_property
+from hashlib import blake2b
 from itertools import chain
 from typing import Annotated, Literal
 
@@ -124,8 +125,15 @@ class Chunk(Struct, frozen=True, array_like=True, omit_defaults=True):
         name. If only replicas are left, `POOL` stands for them."""
         if self.piece and not self.stamps:
             return [(POOL, 0, 0)]
-        inodes = self.inodes or [0] * len(self.stamps)
+        is_object = not self.inodes and self.path.startswith("s3://")  # 0.4.0 stored none of these
+        inodes = self.inodes or [number_of(self.fingerprint) if is_object else 0] * len(self.stamps)
         return list(zip(self.holders[: len(inodes)] or [""], self.stamps, inodes, strict=True))
+
+
+def number_of(etag: str) -> int:
+    """What serves as an object's inode. A proxy may call an ETag weak in a header alone."""
+    bare = etag.removeprefix("W/").strip('"').encode()
+    return int.from_bytes(blake2b(bare, digest_size=7).digest()) if bare else 0
 
 
 def bulk(chunk: Chunk) -> int:

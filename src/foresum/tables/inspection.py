@@ -26,6 +26,7 @@ from foresum.model.table import (
     Logged,
     ReaderOptions,
     Shape,
+    number_of,
 )
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.lakes.deletes import positions
@@ -36,13 +37,13 @@ from foresum.tables.partitions import partition_keys, quirks_of
 from foresum.tables.relation import ROW_NUMBER, hides, reader
 from foresum.tables.schema import stated_types
 from foresum.tables.sources import unfinished
-from foresum.tables.sources.listing import SIDE_FOLDERS, Listed, kind_of, of_status
+from foresum.tables.sources.listing import SIDE_FOLDERS, Listed, kind_of, of_object, of_status
 from foresum.tables.stores import s3, storage
 from foresum.tables.stores.downloads import GAP_BYTES, Copy, SmallThreads
 from foresum.tables.text import delimited, jsonl
 from foresum.tables.text.dialect import compression_of, verify_archive
 
-CLOCK_TICK, S3_TICK = 0.02, 1.2
+CLOCK_TICK = 0.02
 """Change times advance in ticks. A file is read only once a rewrite would get a later one."""
 OVERTAKEN = f"{unfinished.UNFINISHED}, and counts once it has stopped changing"
 """Said of a file that has changed since it was listed. Another listing may find it finished."""
@@ -212,14 +213,14 @@ def _held_still(
 ) -> Iterator[Held]:
     """Raises if it changes."""
     file = _describe(path, folder)
-    tick = S3_TICK if s3.is_url(path) else CLOCK_TICK
-    if abs(age := time.time() - file.stamp / 1e9) < tick:
-        time.sleep(tick - age)
     if s3.is_url(path):
         with Copy(path) as copy:
             copy.start(footers.Wanted(()) if is_parquet else None)
-            yield Path(copy.path), file, copy.wait()
+            etag = copy.wait()
+            yield Path(copy.path), replace(file, inode=number_of(etag)), etag
     else:
+        if abs(age := time.time() - file.stamp / 1e9) < CLOCK_TICK:
+            time.sleep(CLOCK_TICK - age)
         try:
             digest = storage.digest_whole if whole else storage.fingerprint
             yield folder / path, file, digest(folder / path)
@@ -260,7 +261,7 @@ def _hint(path: str, form: FileFormat) -> Iterator[None]:
 
 def _describe(path: str, folder: Path) -> Listed:
     if s3.is_url(path):
-        return Listed(*s3.describe(path))
+        return of_object(s3.identify(path))
     return of_status(path, str(folder / path), (folder / path).stat())
 
 

@@ -11,7 +11,6 @@ Credentials that have lapsed are no fault of an object's: the work waits, and th
 for new ones.
 """
 
-import hashlib
 import os
 import random
 import re
@@ -28,6 +27,7 @@ from urllib.parse import quote, unquote_plus
 from xml.etree import ElementTree
 
 from foresum.model.errors import TableError, Unavailable
+from foresum.model.table import number_of
 from foresum.tables.stores.s3_client import (
     LAPSED,
     Client,
@@ -135,12 +135,6 @@ def identify(url: str) -> Identity:
     changed = parsedate_to_datetime(headers.get("last-modified", ""))
     size = int(headers.get("content-length", ""))
     return url, size, _nanoseconds(changed), number_of(_etag(headers))
-
-
-def number_of(etag: str) -> int:
-    """A proxy may call one weak in a header, and not in a listing."""
-    bare = etag.removeprefix("W/").strip('"').encode()
-    return int.from_bytes(hashlib.blake2b(bare, digest_size=7).digest()) if bare else 0
 
 
 def current(url: str) -> Version:

@@ -105,7 +105,7 @@ def test_a_changed_bit_is_found_or_changes_no_row(tmp_path):
             found += 151
             with pytest.raises(segments.Damaged):
                 segments.check(path)
-    assert found > 0.9 * len(sound)  # a read of whole pages needs no checksum of a block
+    assert found > 0.95 * len(sound)
 
 
 @pytest.mark.parametrize("harm", [lambda b: b"", lambda b: b[:-1], lambda b: b[64:], lambda b: b])

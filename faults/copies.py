@@ -1,237 +1,98 @@
-"""Holds a table of changing files in two copies to a model of those files, through random steps.
+"""Keeps writing results by `COPY ... TO` while nodes fail, and cancels some of those jobs.
 
-    python -m faults.copies --seed 1 --steps 200
-
-After each step, some disk must have every file's bytes, and no fresh answer may differ from the
-model. Before the next, each file must be on two hosts again. The disks are searched for that, and
-the cluster's own count is not believed.
+A destination is read as soon as it appears, and again once its job has ended. Each time it must
+hold DuckDB's rows, once each. An exact job must have written it. In the end nothing else is left.
 """
 
-import argparse
+import itertools
 import random
 import shutil
-import signal
+import threading
 import time
-import warnings
-from collections import defaultdict
-from collections.abc import Callable
-from contextlib import suppress
-from itertools import count
+from functools import partial
 from pathlib import Path
 
-import pyarrow as pa
-import pyarrow.parquet as pq
+import duckdb
 
 import foresum
-from faults.cluster import send
-from foresum.cluster import operate
-from foresum.cluster.local import Node
+from faults.beside import PATIENCE, insist
+from faults.cluster import wait_until
+from faults.raw import Access, Failure
+from faults.record import EXCUSED, Asked, Record
 
-PATIENCE, ROWS = 180.0, 100
-SQL = "SELECT x, count(*) AS n FROM t WHERE sin(x) < 2 GROUP BY x ORDER BY x"
-
-
-class Broken(AssertionError):
-    pass
-
-
-def bytes_of(value: int) -> bytes:
-    pq.write_table(pa.table({"x": [value] * ROWS}), sink := pa.BufferOutputStream())
-    return bytes(sink.getvalue())
+QUERIES = {
+    "rows": ("SELECT auction_id, user_id, device FROM {} WHERE won", "(PARTITION_BY (device))"),
+    "groups": ("SELECT user_id, sum(price_micros) AS spend FROM {} GROUP BY 1 ORDER BY 1", ""),
+}
 
 
-class Model:
-    def __init__(self, cluster: foresum.LocalCluster, seed: int) -> None:
-        self._cluster, self._dice, self._numbers = cluster, random.Random(seed), count()
-        self._workers, self._db = cluster.nodes[1:], foresum.connect(cluster.url)
-        self._hosts = {w.name: w.address.rpartition(":")[0] for w in self._db.pool().workers}
-        self.files: dict[str, int] = {}
-        """By path, the value in every row."""
-        self._changes = [self.add, self.add, self.rewrite, self.rename, self.delete]
-        self._faults = [self.crash, self.pause, self.wipe, self.lose_host, self.drain, self.restart]
-        self._faults += [self.cut_original, self.spoil_index, self.drop, self.restore]
-        for _ in range(6):
-            self.add()
-        self._add_table()
-        self.settle()
+class Copier:
+    def __init__(
+        self, access: Access, record: Record, data: Path, tables: list[str], place: Path, seed: int
+    ) -> None:
+        """`place` is one of the cluster's `outputs`."""
+        self._access, self._record, self._tables, self._place = access, record, tables, place
+        self._dice, self._duck = random.Random(seed), duckdb.connect(config={"threads": 1})
+        for name, (sql, _) in QUERIES.items():
+            self._duck.sql(sql.format(f"'{data}/*.parquet'")).create(f"true_{name}")
+        place.mkdir()
 
-    def run(self, steps: int) -> None:
-        """Each kind of step comes once before any comes again."""
-        kinds, due = self._changes + self._faults, list[Callable[[], None]]()
-        for number in range(steps):
-            due = due or self._dice.sample(kinds, len(kinds))
-            print(number, due[-1].__name__, flush=True)
-            due.pop()()
-            self.settle()
+    def keep_copying(self, over: threading.Event) -> None:
+        with self._access.connect() as db:
+            for number, name in enumerate(itertools.cycle(QUERIES)):
+                complaint = self._once(db, name, self._place / f"{name}-{number}")
+                outcome = "wrong" if complaint else "right"
+                self._record.add(Asked("Python", f"a COPY of {name}", outcome, complaint))
+                if over.is_set():
+                    return
 
-    def add(self, workers: list[Node] | None = None) -> None:
-        workers = workers or self._dice.sample(self._workers, self._dice.randint(1, 2))
-        self._write(self._new_path(), next(self._numbers), workers)
+    def check_leavings(self) -> None:
+        """A cancelled job's output may have come after it ended, and must then be whole."""
+        wait_until(lambda: not list(self._place.glob(".*")), PATIENCE, 0.5)
+        for path in self._place.iterdir():
+            name = path.name.partition("-")[0]
+            if complaint := self._differs(name, path) if name in QUERIES else f"{path} is left":
+                self._record.add(Asked("Python", "a COPY", "wrong", complaint))
 
-    def rewrite(self) -> None:
-        homes = self._homes(path := self._any_file()) or [self._any_worker()]
-        self._write(path, next(self._numbers), homes)
+    def _once(self, db: foresum.Connection, name: str, path: Path) -> str:
+        def has_ended() -> bool:
+            insist(job.refresh)
+            return job.progress.state != "running"
 
-    def rename(self) -> None:
-        new = self._new_path()
-        if homes := self._homes(path := self._any_file()):
-            self.files[new] = self.files.pop(path)
-        for worker in homes:
-            _place(worker, new).parent.mkdir(exist_ok=True)
-            _place(worker, path).rename(_place(worker, new))
+        sql, options = QUERIES[name]
+        sql = f"COPY ({sql.format(self._dice.choice(self._tables))}) TO '{path}' {options}"
+        id = f"copy-{path.name}"
+        job = insist(partial(self._submit, db, id, sql))
+        if self._dice.random() < 0.25:
+            time.sleep(self._dice.uniform(0, 3))
+            insist(job.cancel)
+        while not (path.exists() or has_ended()):
+            wait_until(path.exists, 0.5, 0.001)
+        if path.exists() and (complaint := self._differs(name, path)):
+            return f"as it appeared, {complaint}"
+        wait_until(has_ended, float("inf"), 0.2)
+        if job.progress.state == "cancelled" and not path.exists():
+            return ""
+        if job.progress.state not in ("exact", "cancelled") or not path.exists():
+            return f"job {id} is {job.progress.state}: {job.progress.message or 'with no output'}"
+        complaint = self._differs(name, path)
+        shutil.rmtree(path)
+        return complaint
 
-    def delete(self) -> None:
-        homes = self._homes(path := self._any_file())
-        del self.files[path]
-        for worker in homes:
-            _place(worker, path).unlink()
-        if not homes:
-            self._db.table("t").refresh(remove=path)
+    def _submit(self, db: foresum.Connection, id: str, sql: str) -> foresum.Job:
+        """Every attempt names the same job, as a second one would find its destination taken."""
+        node = self._dice.choice(self._access.coordinators())
+        try:
+            node.call("PUT", f"/v1/jobs/{id}", {"sql": sql, "allow_stale": True}, 10)
+        except Failure as failure:
+            if failure.error in EXCUSED:
+                raise foresum.Unavailable(str(failure)) from None
+            raise
+        return db.job(id)
 
-    def crash(self) -> None:
-        self._any_worker().kill()
-        self._change_meanwhile()
-
-    def restart(self) -> None:
-        self.add()
-        self.rewrite()
-        self._cluster.nodes[0].kill()
-        self.rename()
-
-    def pause(self) -> None:
-        """For long enough to be cut off."""
-        send((worker := self._any_worker()).pids, signal.SIGSTOP)
-        self._until(lambda: worker.name not in {w.name for w in self._db.pool().workers}, "a cut")
-        self._change_meanwhile()
-        send(worker.pids, signal.SIGCONT)
-
-    def wipe(self) -> None:
-        _wipe(self._any_worker())
-
-    def lose_host(self) -> None:
-        domain = self._domain(self._any_worker())
-        for worker in [each for each in self._workers if self._domain(each) == domain]:
-            _wipe(worker)
-
-    def drain(self) -> None:
-        self.add([worker := self._any_worker()])
-        self._db.drain(worker.name)
-        self._until(lambda: not worker.is_running, "a drain")
-        _wipe(worker)
-        if short := self._short(2 if len(self._workers) > 2 else 1):
-            raise Broken(f"a drain left {short} short")
-
-    def cut_original(self) -> None:
-        if homes := self._homes(path := self._any_file())[:1]:
-            _place(homes[0], path).write_bytes(bytes_of(self.files[path])[:50])
-            self.add()
-            with suppress(foresum.TableError):
-                self._db.table("t").refresh()
-            self._is_fresh()
-            self._write(path, self.files[path], homes)
-
-    def spoil_index(self) -> None:
-        (worker := self._any_worker()).kill()
-        for index in worker.folder.glob("file-copies/all/*/.*"):
-            index.write_bytes(index.read_bytes()[::-1])
-
-    def drop(self) -> None:
-        self._db.table("t").drop()
-        self.rename()
-        time.sleep(self._dice.uniform(0, 3))
-        self._add_table()
-
-    def restore(self) -> None:
-        operate.backup(self._cluster.config, backup := self._cluster.folder / "backup.tar")
-        self.drain()
-        _wipe(self._cluster.nodes[0])
-        self._start_all()
-        operate.restore(self._cluster.config, backup)
-        backup.unlink()
-
-    def settle(self) -> None:
-        self._start_all()
-        with suppress(foresum.TableError):  # which makes its answers stale
-            self._db.table("t").refresh()
-        self._until(self._is_fresh, "a fresh answer")
-        self._until(lambda: not self._short(2), "two copies of each file")
-
-    def _is_fresh(self) -> bool:
-        if lost := self._short(1) & self._short(1):  # a search may miss a copy that is on its way
-            raise Broken(f"no disk has {lost}")
-        last = self._db.submit(SQL, reuse=False, allow_stale=True).wait_exact(PATIENCE)
-        counts = {row["x"]: row["n"] for row in last.values.to_pylist()}
-        if not last.stale and counts != dict.fromkeys(self.files.values(), ROWS):
-            raise Broken(f"a fresh answer has {counts}, and the files are {self.files}")
-        return not last.stale
-
-    def _short(self, copies: int) -> set[str]:
-        domains = defaultdict[bytes, set[str]](set)
-        for worker in self._workers:
-            replicas = worker.folder.glob("file-copies/all/[!.]*/[!.]*")
-            with suppress(FileNotFoundError):
-                for file in (*worker.folder.glob("chunks/logs/*/*.parquet"), *replicas):
-                    domains[file.read_bytes()].add(self._domain(worker))
-        return {path for path, x in self.files.items() if len(domains[bytes_of(x)]) < copies}
-
-    def _domain(self, worker: Node) -> str:
-        return self._hosts[worker.name] if len(set(self._hosts.values())) > 1 else worker.name
-
-    def _change_meanwhile(self) -> None:
-        for change in self._dice.sample(self._changes, 3):
-            time.sleep(self._dice.uniform(0, 1))
-            change()
-
-    def _add_table(self) -> None:
-        self._db.add_table("t", "workers:logs", copies=2, samples=False)
-
-    def _start_all(self) -> None:
-        for node in self._cluster.nodes:
-            if not node.is_running:
-                node.start()
-        self._cluster.wait()
-
-    def _until(self, is_so: Callable[[], object], what: str) -> None:
-        deadline = time.monotonic() + PATIENCE
-        while not is_so():
-            if time.monotonic() > deadline:
-                raise Broken(f"no end to the wait for {what}: {self._db.table('t').info.stale}")
-            time.sleep(0.1)
-
-    def _write(self, path: str, value: int, workers: list[Node]) -> None:
-        self.files[path] = value
-        for place in (_place(worker, path) for worker in workers):
-            place.parent.mkdir(parents=True, exist_ok=True)
-            (draft := place.with_name(".draft")).write_bytes(bytes_of(value))
-            draft.rename(place)
-
-    def _new_path(self) -> str:
-        return f"logs/part{self._dice.randrange(3)}/{next(self._numbers)}.parquet"
-
-    def _homes(self, path: str) -> list[Node]:
-        return [worker for worker in self._workers if _place(worker, path).exists()]
-
-    def _any_file(self) -> str:
-        return self._dice.choice(sorted(self.files))
-
-    def _any_worker(self) -> Node:
-        return self._dice.choice(self._workers)
-
-
-def _place(worker: Node, path: str) -> Path:
-    return worker.folder / "chunks" / path
-
-
-def _wipe(node: Node) -> None:
-    node.kill()
-    shutil.rmtree(node.folder)
-
-
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--steps", type=int, default=60)
-    options = parser.parse_args()
-    warnings.simplefilter("ignore")
-    with foresum.LocalCluster(workers=4, planners=1) as local:
-        Model(local, options.seed).run(options.steps)
+    def _differs(self, name: str, path: Path) -> str:
+        ours, true = f"FROM '{path}/**/*.parquet'", f"FROM true_{name}"
+        extra, missing = (
+            len(self._duck.sql(f"{a} EXCEPT ALL {b}")) for a, b in ((ours, true), (true, ours))
+        )
+        return f"{path} has {extra} wrong rows, and lacks {missing}" if extra or missing else ""

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from faults.copies import Broken, Model
+from faults.replicas import Broken, Model
 from tests.repair.rig import quick_cluster
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")

@@ -1,9 +1,12 @@
 """`COPY ... TO`, on a cluster that may write to a folder and to a real S3 server."""
 
 import shutil
+import time
 import uuid
+from contextlib import suppress
 from pathlib import Path
 
+import duckdb
 import psycopg
 import pyarrow as pa
 import pyarrow.dataset as ds
@@ -15,7 +18,7 @@ import foresum
 from benchmarks.seaweed import environment, seaweed
 from foresum.model.config import Limits
 from foresum.model.tuning import ExchangeTuning, Tuning
-from tests.waiting import eventually
+from tests.waiting import PATIENCE, eventually
 
 pytestmark = pytest.mark.skipif(not shutil.which("weed"), reason="SeaweedFS is not installed")
 CHUNKS, ROWS = 12, 40_000
@@ -195,3 +198,117 @@ def test_the_output_is_whole_and_single_though_a_worker_and_the_owner_are_killed
     port = next(m.port for m in cluster.config.coordinators if m.name == victims[0].name)
     with foresum.connect(f"http://127.0.0.1:{port}") as back:
         assert back.job(job.id).refresh().state == "exact"
+
+
+def test_a_cancel_either_leaves_nothing_or_comes_too_late(db, root):
+    """Each is cancelled as soon as it has staged a file, made a plan, or put it in place."""
+    (parent := root / "cancels").mkdir()
+    jobs = []
+
+    def shows(sign):
+        with suppress(FileNotFoundError):
+            return any(parent.glob(sign))
+
+    for n, sign in enumerate([".foresum-*/" + "?" * 24, ".foresum-*/*/_SUCCESS", "{}"] * 4):
+        jobs.append(job := db.submit(f"COPY (FROM t WHERE id < 9) TO '{parent}/{n}'"))
+        deadline = time.monotonic() + PATIENCE
+        while not (shows(sign.format(n)) or (parent / str(n)).exists()):
+            assert time.monotonic() < deadline
+            time.sleep(0.0005)
+        job.cancel()
+    eventually(lambda: not any(parent.glob(".*")))
+    for n, job in enumerate(jobs):
+        assert job.refresh().state == ("exact" if (parent / str(n)).exists() else "cancelled")
+
+
+def test_the_next_owner_only_finishes_an_output_that_has_begun_to_appear(cluster, db, bucket):
+    place = Place(bucket, "s3://", "logs/out/begun")
+    job = db.submit(
+        f"COPY (SELECT range AS k, 1 FROM range(400)) TO '{place.url}' (PARTITION_BY k)"
+    )
+    (owner,) = (node for node in cluster.nodes if node.name == job.progress.owner)
+    eventually(lambda: bucket.get_file_info(f"{place.parent}/it is/k=0/part-0000000.parquet").size)
+    owner.kill()
+    try:
+        job.cancel()
+        assert job.result()["rows"].to_pylist() == [400]
+    finally:
+        owner.start()
+        cluster.wait()
+    eventually(place.is_tidy)
+    assert sum(name.endswith(".parquet") for name in place.files()) == 400
+
+
+@pytest.mark.parametrize(
+    ("values", "is_key"),
+    [
+        ("{'HUGEINT': [(1::HUGEINT << 70) + 1], 'm': MAP {1: (1::HUGEINT << 60) + 1}}", False),
+        ("INTERVAL '1 month 1192 hours 0.001 seconds', NULL", False),
+        ("'NULL', 'NA', '', '7', NULL, '__DEFAULT_PARTITION__'", True),
+        ("'02134', '10001'", True),
+        ("-5, 12, NULL", True),
+        ("DATE '2026-01-02', NULL", True),
+        ("TIMESTAMP '2026-01-02', TIMESTAMP '2026-01-02 03:04:05.678'", True),
+    ],
+)
+def test_what_is_written_reads_back(db, root, values, is_key):
+    query, out = f"SELECT unnest([{values}]) AS k, 1 AS n", root / uuid.uuid4().hex
+    db.query(f"COPY ({query}) TO '{out}' {'(PARTITION_BY k)' * is_key}")
+    db.add_table("back", out, samples=False, replace=True)
+    sql, duck = "SELECT k::VARCHAR AS v FROM {} ORDER BY k", duckdb.connect(config={"threads": 1})
+    due = duck.execute(sql.format(f"({query})")).fetchall()
+    assert duck.execute(sql.format(f"'{out}/**/*.parquet'")).fetchall() == due
+    assert db.submit(sql.format("back")).result()["v"].to_pylist() == [v for (v,) in due]
+
+
+@pytest.mark.parametrize(
+    ("values", "is_key"),
+    [
+        ("INTERVAL '1.000001 seconds'", False),
+        ("INTERVAL '1300 hours'", False),
+        ("[INTERVAL '1 day']", False),
+        ("{'at': TIMETZ '01:00:00+02'}", False),
+        ("2.50", True),
+        ("true", True),
+        ("'07', '12', 'NA'", True),
+        ("'2026-01-02'", True),
+        ("DATE 'infinity'", True),
+    ],
+)
+def test_what_would_not_read_back_is_not_written(db, root, values, is_key):
+    query, out = f"SELECT unnest([{values}]) AS k, 1 AS n", root / uuid.uuid4().hex
+    with pytest.raises(foresum.Error, match=r"would (change|be read back)"):
+        db.query(f"COPY ({query}) TO '{out}' {'(PARTITION_BY k)' * is_key}")
+    assert not out.exists()
+
+
+def test_partitions_are_numbered_in_the_order_of_the_rows(db, root):
+    query = "SELECT range AS k, 1 AS n FROM range(12) ORDER BY k DESC"
+    db.query(f"COPY ({query}) TO '{root}/numbered' (PARTITION_BY k)")
+    files = sorted((root / "numbered").rglob("*.parquet"), key=lambda file: file.name)
+    assert [file.parent.name for file in files] == [f"k={k}" for k in range(11, -1, -1)]
+
+
+@pytest.mark.parametrize("below", ["", "/new/er"])
+def test_an_output_is_as_open_as_its_folder(db, root, below):
+    (folder := root / uuid.uuid4().hex).mkdir()
+    folder.chmod(0o750)
+    db.query(f"COPY (SELECT 1 AS k, 2 AS n) TO '{folder}{below}' (PARTITION_BY k)")
+    paths = [path for path in (folder, *folder.rglob("*")) if ".foresum-" not in str(path)]
+    assert {(p.is_dir(), p.stat().st_mode & 0o777) for p in paths} == {(1, 0o750), (0, 0o640)}
+
+
+def test_a_refused_query_leaves_no_folder(db, root):
+    with pytest.raises(foresum.QueryError):
+        db.submit(f"COPY (SELECT misspelt FROM t) TO '{root}/year/month/day'")
+    eventually(lambda: not (root / "year").exists())
+
+
+def test_no_output_goes_where_a_tables_link_leads(db, root):
+    for name in "linking/recent", "archive":
+        (root / name).mkdir(parents=True)
+    pq.write_table(pa.table({"id": [1]}), root / "linking/recent/a.parquet")
+    (root / "linking/recent/older").symlink_to(root / "archive")
+    db.add_table("linking", root / "linking", samples=False)
+    with pytest.raises(foresum.Refused, match="among a table's files"):
+        db.submit(f"COPY (SELECT 2 AS id) TO '{root}/archive/more'")

@@ -2,21 +2,23 @@
 
 import os
 from contextlib import suppress
+from functools import partial
 from itertools import count
 
 import pytest
 
-from foresum.model.errors import QueryError
+from foresum.model.errors import NotFound, QueryError, Refused
 from foresum.model.unload import (
     Allowance,
     CloseStaging,
-    CommitFiles,
     Destination,
     OpenStaging,
+    PlaceFiles,
+    PrepareFiles,
     StagedFile,
 )
 from foresum.tables.stores import s3
-from foresum.unload.committing import close_staging, commit_files, open_staging, using
+from foresum.unload.committing import close_staging, open_staging, place_files, prepare_files, using
 from tests.unload.test_copy import bucket, place, pytestmark
 
 __all__ = ["bucket", "place", "pytestmark"]
@@ -37,10 +39,10 @@ def attempt(destination, allowance, folder, name, files):
         (folder / "file").write_text(name)
         with using(destination) as store:
             store.stage(folder / "file", file.name)
-    return CommitFiles(destination, allowance, staged, 0)
+    return PrepareFiles(destination, allowance, staged, 0)
 
 
-def crashes(order, folder, after):
+def crashes(call, after):
     steps = count()
 
     def dying(function):
@@ -54,35 +56,58 @@ def crashes(order, folder, after):
     with pytest.MonkeyPatch.context() as patch, suppress(Crash):
         for module, name in (s3, "_send"), (os, "rename"), (os, "fsync"):
             patch.setattr(module, name, dying(getattr(module, name)))
-        commit_files(order, folder)
+        call()
         return False
     return True
 
 
-@pytest.mark.parametrize("then", ["retried", "taken over", "given up"])
-def test_an_output_is_one_attempts_or_absent(place, tmp_path, then):
+@pytest.mark.parametrize("then", ["retried", "taken over", "given up", "decided"])
+def test_an_output_is_the_decided_attempts_or_absent(place, tmp_path, then):
     allowance = Allowance([place.url.rpartition("/")[0]], [])
     for step in count():
         destination = Destination(f"{place.url}{step}", token=f"t{step}")
         open_staging(OpenStaging(destination, allowance), tmp_path)
         first = attempt(destination, allowance, tmp_path, "a", 2)
         second = attempt(destination, allowance, tmp_path, "b", 3)
-        has_crashed = crashes(first, tmp_path, step)
-        again = {"retried": first, "taken over": second}.get(then)
-        receipt = again and commit_files(again, tmp_path)
+        prepare = partial(prepare_files, first, tmp_path)
+        if then == "decided":
+            order = PlaceFiles(destination, prepare())
+            has_crashed = crashes(partial(place_files, order), step)
+        else:
+            has_crashed = crashes(prepare, step)
+            again = {"retried": first, "taken over": second}.get(then)
+            order = again and PlaceFiles(destination, prepare_files(again, tmp_path))
+            assert not any(f"it is{step}/k=" in name for name in place.files())
+        for _ in range(2 * bool(order)):
+            place_files(order)
         close_staging(CloseStaging(destination))
         settled = place.files()
         own = [name for name in settled if name.startswith(f"it is{step}/")]
         parts = [f"{place.parent}/{name}" for name in own if name.endswith(".parquet")]
         content = b"".join(place.store.open_input_file(path).read() for path in parts)
-        assert content in ([b"aa", b"bbb"] if receipt or own else [b""])
-        assert not receipt or receipt.files == len(content)
-        assert bool(own) == (f"it is{step}/_SUCCESS" in own) and place.is_tidy()
-        with suppress(QueryError):
-            commit_files(first, tmp_path)
+        assert content == {"taken over": b"bbb", "given up": b""}.get(then, b"aa")
+        assert bool(own) == (f"it is{step}/_SUCCESS" in own) == bool(order) and place.is_tidy()
+        with pytest.raises((QueryError, Refused)):
+            prepare()
         with pytest.raises(QueryError, match="cannot find what was staged"):
             attempt(destination, allowance, tmp_path, "late", 1)
         assert place.files() == settled
         if not has_crashed:
             break
-    assert step > 5
+    assert step > (1 if then == "decided" else 5)
+
+
+def test_a_plan_that_was_refused_is_never_carried_out(tmp_path):
+    out, allowance = tmp_path / "out", Allowance([str(tmp_path)], [])
+    destination = Destination(str(out), token="t")
+    open_staging(OpenStaging(destination, allowance), tmp_path)
+    plan = prepare_files(attempt(destination, allowance, tmp_path, "a", 2), tmp_path)
+    (out / "theirs").mkdir(parents=True)
+    for folder in out / "theirs", out:
+        with pytest.raises(Refused):
+            place_files(PlaceFiles(destination, plan))
+        folder.rmdir()
+    close_staging(CloseStaging(destination))
+    with pytest.raises(NotFound):
+        place_files(PlaceFiles(destination, plan))
+    assert not list(tmp_path.iterdir())

@@ -1,7 +1,9 @@
 """An unload is a `COPY ... TO` that writes a query's exact answer as Parquet files.
 
-Tasks write their files in a hidden staging folder beside the destination. The job's owner then has
-one attempt's files committed, and the staging folder is removed however the job ends.
+Tasks write their files in a hidden staging folder beside the destination. The job's owner has one
+attempt's files made into a plan, and then writes that plan's name in the ledger. That one commit
+decides. Before it, no row is in the destination, and a job that ends only has its staging deleted.
+After it, the job cannot be cancelled, stopped or moved, and any owner only carries out the plan.
 """
 
 from collections.abc import Sequence
@@ -9,10 +11,32 @@ from typing import Literal
 
 from msgspec import Struct
 
+from foresum.model.catalog.access import Caller
 from foresum.model.errors import QueryError
+from foresum.model.sql.nesting import types_in
+from foresum.model.sql.types import INTEGERS
 from foresum.model.table import Column
 
 Compression = Literal["snappy", "zstd", "gzip", "uncompressed"]
+STAGINGS = "staging/"
+_CHANGED_BY_PARQUET = {"TIME WITH TIME ZONE", "BIT", "BIGNUM", "UNION", "INTERVAL"}
+"""Of a column that is just an INTERVAL, each value is checked instead."""
+_KEY_TYPES = {
+    **dict.fromkeys(INTEGERS, "BIGINT"),
+    **dict.fromkeys(("TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS"), "TIMESTAMP"),
+    **dict.fromkeys(("VARCHAR", "ENUM"), "VARCHAR"),
+    "DATE": "DATE",
+}
+
+
+def key_type(column: Column) -> str:
+    """The type with which a partition's column is read from folders' names."""
+    if column.type.endswith("]") or not (kind := _KEY_TYPES.get(column.type.partition("(")[0])):
+        raise QueryError(
+            f"PARTITION_BY of a {column.type} is not supported, as {column.name} would be read "
+            "back as text. Cast it to VARCHAR, BIGINT, DATE or TIMESTAMP."
+        )
+    return kind
 
 
 class Destination(Struct, frozen=True):
@@ -35,6 +59,28 @@ class Destination(Struct, frozen=True):
         keys = {key.lower() for key in self.partition_by}
         if not keys < names or len(keys) < len(self.partition_by):
             raise QueryError("PARTITION_BY must name some of the query's columns, and not all.")
+        for column in columns:
+            if column.name.lower() in keys:
+                key_type(column)
+            if column.type != "INTERVAL" and (bad := types_in(column.type) & _CHANGED_BY_PARQUET):
+                raise QueryError(
+                    f"COPY of the {min(bad)} in {column.name} is not supported, as Parquet would "
+                    "change it. Cast it to VARCHAR."
+                )
+
+
+class Staging(Struct, frozen=True):
+    """A staging folder's record in the ledger, under `STAGINGS` and its token."""
+
+    job: str
+    """Empty once no job may use it."""
+    caller: Caller
+    destination: Destination
+    opened: float
+    plan: str = ""
+    """The one that has been decided on."""
+    report: str = ""
+    """The blob of the snapshot to publish once that is carried out."""
 
 
 class StagedFile(Struct, frozen=True, array_like=True):
@@ -43,6 +89,8 @@ class StagedFile(Struct, frozen=True, array_like=True):
     """Its `key=value/` folders in the destination."""
     rows: int
     size: int
+    kinds: Sequence[str] = ()
+    """The `key_type` of each of those folders."""
 
 
 class Receipt(Struct, frozen=True):
@@ -70,11 +118,8 @@ class OpenStaging(Struct, frozen=True):
     allowance: Allowance
 
 
-class CommitFiles(Struct, frozen=True):
-    """Asks a worker to put these files in place, unless some attempt of the job has done so.
-
-    The reply is the `Receipt` of whichever attempt did.
-    """
+class PrepareFiles(Struct, frozen=True):
+    """Asks a worker to do all but put these files in place. The reply names the plan."""
 
     destination: Destination
     allowance: Allowance
@@ -92,7 +137,17 @@ class CommitFiles(Struct, frozen=True):
         return {f.name: f"{f.partition}part-{n:07}.parquet" for n, f in enumerate(self.files)}
 
 
+class PlaceFiles(Struct, frozen=True):
+    """Asks a worker to carry out a plan, unless that has been done.
+
+    `Refused` means that it never will be, and `NotFound` that this worker cannot see the files.
+    """
+
+    destination: Destination
+    plan: str
+
+
 class CloseStaging(Struct, frozen=True):
-    """Asks a worker to remove a staging folder. The output is then whole, or never will be."""
+    """Asks a worker to remove a staging folder. It puts nothing in place."""
 
     destination: Destination

@@ -145,6 +145,13 @@ def refuse_half_stored(examples: Mapping[Shape, str], source: str) -> None:
             )
 
 
+def are_codes(texts: set[str]) -> bool:
+    """Whether their leading zeros keep them from being read as numbers."""
+    padded = set(filter(PADDED.fullmatch, texts))
+    is_twice = any((text.lstrip("0") or "0") in texts for text in padded)
+    return is_twice or padded == texts or any(len(text) > MOST_PADDED_DIGITS for text in padded)
+
+
 def _texts(path: str) -> dict[str, str]:
     pairs = (part.partition("=") for part in path.split("/")[:-1] if "=" in part[1:])
     return {unquote(key): text for key, _, text in pairs}
@@ -156,9 +163,7 @@ def _folder_type(engine: Engine, column: pa.Table, before: str | None) -> str:
     words, padded = texts.intersection(NULL_WORDS), set(filter(PADDED.fullmatch, texts))
     texts -= words
     if before in (None, "VARCHAR"):
-        is_code = padded == texts or any(len(text) > MOST_PADDED_DIGITS for text in padded)
-        is_twice = any((text.lstrip("0") or "0") in texts for text in padded)
-        if is_code or is_twice or (before and (words or padded)):
+        if are_codes(texts) or (before and (words or padded)):
             return "VARCHAR"
     elif not texts:
         return UNTYPED

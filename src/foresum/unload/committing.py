@@ -1,25 +1,29 @@
 """The calls by which a job's owner begins and ends an output, and where one may go."""
 
+import hashlib
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from fnmatch import fnmatchcase
+from glob import has_magic
 from pathlib import Path
 
 from msgspec import DecodeError, json
 
-from foresum.model.errors import Denied, QueryError, Refused, Unavailable
+from foresum.model.errors import Denied, NotFound, QueryError, Refused, Unavailable
 from foresum.model.unload import (
     Allowance,
     CloseStaging,
-    CommitFiles,
     Destination,
     OpenStaging,
+    PlaceFiles,
+    PrepareFiles,
     Receipt,
 )
 from foresum.tables.sources.listing import ON_WORKERS
 from foresum.tables.stores import s3
 from foresum.tables.stores.s3_client import NoCredentials, Outage
+from foresum.unload.keys import require_legible
 from foresum.unload.stores import Store, store_of
 
 
@@ -40,27 +44,38 @@ def using(destination: Destination) -> Iterator[Store]:
 
 def open_staging(order: OpenStaging, data: Path) -> None:
     """`data` is the folder that this worker's `workers:` sources are in."""
-    _require_allowed(order.destination, order.allowance, data)
+    _require_allowed(order.destination, order.allowance, data, follows_links=True)
     with using(order.destination) as store:
         store.open()
 
 
-def commit_files(order: CommitFiles, data: Path) -> Receipt:
-    def own_receipt() -> Receipt | None:
-        with suppress(FileNotFoundError, NotADirectoryError, DecodeError):
-            found = json.decode(store.success(), type=Receipt)
-            return found if found.token == order.destination.token else None
-        return None
-
+def prepare_files(order: PrepareFiles, data: Path) -> str:
+    _require_allowed(order.destination, order.allowance, data)
+    require_legible(order.files)
+    plan = hashlib.sha256(json.encode(order.files)).hexdigest()
     with using(order.destination) as store:
+        store.prepare(plan, order.paths, json.encode(order.receipt))
+    return plan
+
+
+def place_files(order: PlaceFiles) -> None:
+    store, path = store_of(order.destination), order.destination.path
+
+    def is_placed() -> bool:
+        with suppress(FileNotFoundError, NotADirectoryError, DecodeError):
+            if json.decode(store.success(), type=Receipt).token == order.destination.token:
+                return True
+        return store.was_placed()
+
+    try:
         try:
-            if own_receipt() is None:
-                _require_allowed(order.destination, order.allowance, data)
-                store.commit(order)
-        except (Refused, FileNotFoundError):
-            if own_receipt() is None:  # or else another attempt was ahead
-                raise
-        return own_receipt() or order.receipt
+            if not is_placed():
+                store.place(order.plan)
+        except FileNotFoundError:
+            if not is_placed():  # or else another attempt was ahead
+                raise NotFound(f"what was staged in {order.destination.staging} is gone") from None
+    except OSError as error:
+        raise Unavailable(f"cannot write to {path}: {error.strerror or error}") from None
 
 
 def close_staging(order: CloseStaging) -> None:
@@ -68,7 +83,9 @@ def close_staging(order: CloseStaging) -> None:
         store.close()
 
 
-def _require_allowed(destination: Destination, allowance: Allowance, data: Path) -> None:
+def _require_allowed(
+    destination: Destination, allowance: Allowance, data: Path, follows_links: bool = False
+) -> None:
     def names(path: str) -> list[str]:
         real = path if s3.is_url(path) else os.path.realpath(data / path.removeprefix(ON_WORKERS))
         return real.rstrip("/").split("/")
@@ -77,8 +94,29 @@ def _require_allowed(destination: Destination, allowance: Allowance, data: Path)
     places = map(names, allowance.places)
     if not any(own[:-1][: len(place)] == place == folder[: len(place)] for place in places):
         raise Denied(f"COPY may write only to a new folder under {' or '.join(allowance.places)}")
-    if any(_overlap(own, names(source)) for source in allowance.sources):
+    sources = list(map(names, allowance.sources))
+    if follows_links and not own[0]:
+        sources += [linked for source in sources if not source[0] for linked in _linked(source)]
+    if any(_overlap(own, source) for source in sources):
         raise Refused(f"{destination.path} is among a table's files, where COPY may not write")
+
+
+def _linked(source: list[str]) -> Iterator[list[str]]:
+    """What a source names by way of each link to a folder."""
+    due, seen = [[""]], set[tuple[str, ...]]()
+    for folder in due:
+        rest = source[len(folder) :] if "**" not in "/".join(source[: len(folder)]) else []
+        if (path := Path("/", *folder)).is_symlink():
+            if (linked := (*os.path.realpath(path).split("/"), *rest)) in seen:
+                continue
+            seen.add(linked)
+            yield list(linked)
+        if rest and not has_magic(rest[0]):
+            due.append([*folder, rest[0]])
+            continue
+        with suppress(OSError), os.scandir(path) as entries:
+            inner = ([*folder, entry.name] for entry in entries if entry.is_dir())
+            due += (each for each in inner if _overlap(each, source))
 
 
 def _overlap(folder: list[str], source: list[str]) -> bool:

@@ -174,7 +174,8 @@ class Ownership:
             manifest = replace(
                 manifest, moves=len(job.left), rehomed=job.rehomed, absent=job.absent
             )
-            if self.moves and manifest.version == 1:
+            is_decided = rules.decision(self._store.mirror.records, job)
+            if self.moves and manifest.version == 1 and not is_decided:
                 await self._move(
                     tenure, self.moves.before_first(job, epoch, tenure.began, manifest)
                 )
@@ -298,6 +299,11 @@ class Ownership:
         try:
             last, progress = None, self._store.status(id).progress
             tenure.carried = progress.cost or 0.0
+            if self.unloads and tenure.job.unloads:
+                decided = await self._persist(tenure, partial(self.unloads.decided, tenure.job))
+                if decided:
+                    await self.publish(Publish(tenure.epoch, decided))
+                    return
             if progress.restarts > MOST_RESTARTS:
                 raise Error(f"it lost its planner {MOST_RESTARTS} times without a new snapshot")
             if self.moves and tenure.job.edition != EDITION:

@@ -9,6 +9,7 @@ timed out is to catch up and apply the rule again.
     progress/<id>             its Progress; every change to the job compares and swaps this key
     snapshot/<id>/<version>   an acknowledged snapshot: its blobs, and its manifest if that is small
     deleted/<id>              kept for a while, so that a late submit cannot bring it back
+    staging/<token>           of a COPY: see `model.unload`
 """
 
 import zlib
@@ -25,6 +26,7 @@ from foresum.model.errors import Fenced, NotFound
 from foresum.model.job import Job, JobState, Progress
 from foresum.model.snapshot import Manifest
 from foresum.model.synopses.rollup import Demand
+from foresum.model.unload import STAGINGS, Staging
 
 JOB, PROGRESS, SNAPSHOT, DELETED = "job/", "progress/", "snapshot/", "deleted/"
 
@@ -92,8 +94,13 @@ def create(
     if revision_of(view, FENCE) != fence:
         raise Fenced("the versions of the tables may have been swept away")
     require_fit("the query", record := encode(job))
+    expect = {PROGRESS + job.id: 0, DELETED + job.id: 0, FENCE: fence}
+    if job.unloads:
+        if staging_of(view, job) is None:
+            raise Fenced("its staging folder has been removed")
+        expect[STAGINGS + job.unloads.token] = view[STAGINGS + job.unloads.token].revision
     return Change(
-        {PROGRESS + job.id: 0, DELETED + job.id: 0, FENCE: fence},
+        expect,
         {JOB + job.id: record, PROGRESS + job.id: encode(Progress(owner, epoch)), **beside},
     )
 
@@ -155,6 +162,8 @@ def conclude(
         return None
     ended = None if state == "running" else now
     held = _held(view, job, epoch)
+    if ended is not None and _is_decided(view, job):
+        raise Fenced(f"job {job} can only be finished")
     change = _swap(view, job, replace(held, state=state, message=message, ended=ended))
     return change if state == "running" else change._replace(delete=_intent(view, job))
 
@@ -184,13 +193,49 @@ def move(view: View, job: Job, epoch: int, version: int, fence: int) -> Change |
         return None
     if progress.version != version or revision_of(view, FENCE) != fence:
         raise Fenced(f"job {job.id} has published, or the version may have been swept away")
+    if decision(view, job):
+        raise Fenced(f"job {job.id} can only be finished")
     change = _swap(view, job.id, replace(progress, restarts=0))
     return Change(change.expect | {FENCE: fence}, change.put | {JOB + job.id: encode(job)})
 
 
+def staging_of(view: View, job: Job) -> Staging | None:
+    record = job.unloads and view.get(STAGINGS + job.unloads.token)
+    staging = decode(record.value, Staging) if record else None
+    return staging if staging and staging.job == job.id else None
+
+
+def decision(view: View, job: Job) -> Staging | None:
+    """The staging of a COPY that can now only be finished."""
+    return staging if (staging := staging_of(view, job)) and staging.plan else None
+
+
+def decide(view: View, job: Job, epoch: int, plan: str, report: str) -> Change | None:
+    """It swaps the progress, so a cancel is either before it or too late.
+
+    No `plan` takes back one that has proved impossible.
+    """
+    progress, staging = _held(view, job.id, epoch), staging_of(view, job)
+    if staging is None:
+        raise Fenced(f"job {job.id} has lost its staging folder")
+    if bool(staging.plan) == bool(plan):
+        return None
+    key, change = STAGINGS + staging.destination.token, _swap(view, job.id, progress)
+    change.expect[key] = view[key].revision
+    change.put[key] = encode(replace(staging, plan=plan, report=report))
+    return change
+
+
+def disown(view: View, key: str) -> Change:
+    """Of a staging that no recorded job has. Once this commits, none will."""
+    staging = decode(view[key].value, Staging)
+    expect = {each: revision_of(view, each) for each in (key, PROGRESS + staging.job)}
+    return Change(expect, {key: encode(replace(staging, job=""))})
+
+
 def cancel(view: View, job: str, now: float) -> Change | None:
     progress = progress_of(view, job)
-    if progress is None or progress.state != "running":
+    if progress is None or progress.state != "running" or _is_decided(view, job):
         return None
     change = _swap(view, job, replace(progress, state="cancelled", message="cancelled", ended=now))
     return change._replace(delete=_intent(view, job))
@@ -238,6 +283,10 @@ def _intent(view: View, job: str) -> tuple[str, ...]:
     return (
         (key,) if makes and (key := intent_key(makes.name, makes.caller.user, job)) in view else ()
     )
+
+
+def _is_decided(view: View, job: str) -> bool:
+    return JOB + job in view and bool(decision(view, decode(view[JOB + job].value, Job)))
 
 
 def _held(view: View, job: str, epoch: int) -> Progress:

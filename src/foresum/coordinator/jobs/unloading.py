@@ -9,12 +9,11 @@ import logging
 import random
 import secrets
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from typing import TypeVar
 
 import pyarrow as pa
-from msgspec import Struct
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs
@@ -22,42 +21,50 @@ from foresum.blobs.versions import Versions
 from foresum.coordinator.access import Access
 from foresum.coordinator.catalog.entries import TABLES
 from foresum.coordinator.jobs import rules
+from foresum.coordinator.jobs.manifests import owner_for
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.workers import Workers
-from foresum.ledger import Change
+from foresum.ledger import Change, Record, View
 from foresum.model.catalog.access import Caller
 from foresum.model.catalog.entry import Entry
 from foresum.model.codec import decode, encode, table_from_bytes
-from foresum.model.errors import Denied, Error, Fenced, Stale, TableError, Unavailable
+from foresum.model.errors import (
+    Denied,
+    Error,
+    Fenced,
+    NotFound,
+    Refused,
+    Stale,
+    TableError,
+    Unavailable,
+)
 from foresum.model.job import Job
 from foresum.model.messages.api import Outline
 from foresum.model.snapshot import Answer, Manifest
 from foresum.model.table import Table
 from foresum.model.unload import (
+    STAGINGS,
     Allowance,
     CloseStaging,
-    CommitFiles,
     Destination,
     OpenStaging,
-    Receipt,
+    PlaceFiles,
+    PrepareFiles,
     StagedFile,
+    Staging,
 )
 from foresum.tables.sources.listing import CATALOG
+from foresum.wire import Link
+
+__all__ = ["STAGINGS", "Staging", "Unloads", "outline_of_report"]
 
 T = TypeVar("T")
 
-STAGINGS = "staging/"
 SWEEP_SECONDS, SUBMIT_SECONDS = 2.0, 120.0
-"""A staging whose job is not in the ledger after the second of these is removed."""
+"""A submit that has not recorded its job after the second of these must begin again."""
+RETRY_SECONDS = 1.0
 REPORT = pa.schema({"path": "string", "files": "int64", "rows": "int64", "bytes": "int64"})
 log = logging.getLogger(__name__)
-
-
-class Staging(Struct, frozen=True):
-    job: str
-    caller: Caller
-    destination: Destination
-    opened: float
 
 
 def outline_of_report() -> Outline:
@@ -75,10 +82,9 @@ class Unloads:
     ) -> None:
         self._places, self._store, self._blobs = list(places), store, blobs
         self._access, self._workers, self._records = access, workers, store.mirror.records
-        self._stagings = set[str]()
-        store.mirror.listeners.append(
-            lambda changes: self._stagings.update(k for k in changes if k.startswith(STAGINGS))
-        )
+        self._seen: dict[str, float] = {}
+        """By key, when each staging was first seen here, by `time.monotonic`."""
+        store.mirror.listeners.append(self._follow)
 
     async def open(self, job: str, caller: Caller, destination: Destination) -> Destination:
         """Gives it with a token. Raises if no output may go there."""
@@ -99,29 +105,30 @@ class Unloads:
             raise
         return destination
 
+    async def decided(self, job: Job) -> Manifest | None:
+        """The snapshot that is to end a job whose output has been decided on."""
+        staging = rules.decision(self._records, job)
+        return staging and decode(await self._blobs.get(staging.report), Manifest)
+
     async def commit(self, job: Job, epoch: int, manifest: Manifest) -> Manifest:
         """Put in place the files that an exact answer lists. Gives the snapshot that says so."""
-        assert job.unloads
-        pages = [table_from_bytes(await self._blobs.get(p.blob)) for p in manifest.answer.pages]
-        rows = (row for cells in (manifest.answer.cells, *pages) for row in cells.to_pylist())
-        files = [StagedFile(**row) for row in rows]
         await self._store.mirror.sync()
-        running = self._store.running.get(job.id)
-        if running is None or running.progress.epoch != epoch:
-            raise Fenced(f"job {job.id} is not running in epoch {epoch}")
-        record = self._records.get(STAGINGS + job.unloads.token)
-        if record is None or decode(record.value, Staging).job != job.id:
-            raise TableError("a COPY does not go on after a restore. Submit it again")
-        if manifest.stale and not job.request.allow_stale:
-            raise Stale.of(manifest.stale, "run the statement with allow_stale")
-        self._access.require_job(decode(record.value, Staging).caller, job, "read")
-        files = [file for file in files if file.rows] or files[:1]
-        order = CommitFiles(job.unloads, await self._allowance(), files, job.moves)
-        receipt = await self._ask(order, Receipt)
-        if receipt.moves != job.moves:
-            raise TableError(f"{job.unloads.path} was written whole, but before its table changed")
-        cells = _cells([(job.unloads.path, receipt.files, receipt.rows, receipt.size)])
-        return replace(manifest, names=REPORT.names, answer=Answer(cells, [0], True))
+        if rules.decision(self._records, job) is None:
+            await self._decide(job, epoch, manifest)
+        staging, report = rules.decision(self._records, job), await self.decided(job)
+        if staging is None or report is None:
+            raise Fenced(f"job {job.id} has another owner")
+        try:
+            await self._place(staging)
+        except (Refused, NotFound):
+            await self._store.settle(lambda view: rules.decide(view, job, epoch, "", ""))
+            raise
+        except Unavailable as error:
+            why = f"it is too late to cancel, and it waits to put its files in place: {error}"
+            await self._store.settle(lambda v: rules.conclude(v, job.id, epoch, "running", why, 0))
+            await asyncio.sleep(RETRY_SECONDS)
+            raise
+        return report
 
     async def close(self, destination: Destination) -> None:
         """If this fails, `run` tries again."""
@@ -135,20 +142,86 @@ class Unloads:
         """Removes the staging of each job that has ended, until it is cancelled."""
         while True:
             await asyncio.sleep(SWEEP_SECONDS)
-            self._stagings -= {key for key in self._stagings if key not in self._records}
-            if self._stagings and is_my_turn():
+            if self._seen and is_my_turn():
                 with suppress(Unavailable):
                     await self._store.mirror.sync()
-                    records = filter(None, map(self._records.get, self._stagings))
-                    over = filter(self._is_over, (decode(r.value, Staging) for r in records))
-                    await asyncio.gather(*(self.close(each.destination) for each in over))
+                    await asyncio.gather(*map(self._sweep, self._seen))
 
-    def _is_over(self, staging: Staging) -> bool:
+    async def _decide(self, job: Job, epoch: int, manifest: Manifest) -> None:
+        assert job.unloads
+        running = self._store.running.get(job.id)
+        if running is None or running.progress.epoch != epoch:
+            raise Fenced(f"job {job.id} is not running in epoch {epoch}")
+        if (staging := rules.staging_of(self._records, job)) is None:
+            raise TableError(
+                "a COPY does not go on after a restore. Unless its output is there, submit it again"
+            )
+        if manifest.stale and not job.request.allow_stale:
+            raise Stale.of(manifest.stale, "run the statement with allow_stale")
+        pages = [table_from_bytes(await self._blobs.get(p.blob)) for p in manifest.answer.pages]
+        rows = (row for cells in (manifest.answer.cells, *pages) for row in cells.to_pylist())
+        files = [StagedFile(**row) for row in rows]
+        files = [file for file in files if file.rows] or files[:1]
+        order = PrepareFiles(job.unloads, await self._allowance(), files, job.moves)
+        plan, receipt = await self._ask(order, str), order.receipt
+        cells = _cells([(job.unloads.path, receipt.files, receipt.rows, receipt.size)])
+        report = replace(manifest, names=REPORT.names, answer=Answer(cells, [0], True))
+        blob = await self._blobs.put(encode(report), owner_for(job.id))
+
+        def rule(view: View) -> Change | None:
+            if change := rules.decide(view, job, epoch, plan, blob):
+                self._access.require_job(staging.caller, job, "read")
+            return change
+
+        await self._store.mirror.sync()
+        await self._store.settle(rule)
+
+    async def _place(self, staging: Staging) -> None:
+        """Raises `Refused` or `NotFound` only if the output will never be whole.
+
+        Files that one worker cannot see may only be on a mount that it lacks.
+        """
+        problem: Error | None = None
+        for link in self._links():
+            try:
+                return await link.call(PlaceFiles(staging.destination, staging.plan), type(None))
+            except Refused:
+                raise
+            except NotFound as error:
+                problem = error
+            except Error as error:
+                raise Unavailable(str(error)) from error
+        assert problem is not None
+        raise problem
+
+    async def _sweep(self, key: str) -> None:
+        if (record := self._records.get(key)) is None:
+            return
+        staging = decode(record.value, Staging)
         status = self._store.jobs.get(staging.job)
         if status and status.job.unloads == staging.destination:
-            return status.progress.state != "running"
-        is_deleted = not staging.job or rules.DELETED + staging.job in self._records
-        return is_deleted or time.time() - staging.opened > SUBMIT_SECONDS
+            if status.progress.state == "running":
+                return
+        elif staging.plan:  # its job has been deleted, which is no reason to leave half an output
+            try:
+                with suppress(Refused, NotFound):
+                    await self._place(staging)
+            except Unavailable as error:
+                log.warning("cannot finish %s yet: %s", staging.destination.path, error)
+                return
+        elif staging.job and rules.DELETED + staging.job not in self._records:
+            if status is None and time.monotonic() - self._seen[key] < SUBMIT_SECONDS:
+                return
+            if not await self._store.mirror.commit(rules.disown(self._records, key)):
+                return
+        await self.close(staging.destination)
+
+    def _follow(self, changes: Mapping[str, Record | None]) -> None:
+        for key, record in changes.items():
+            if record is None:
+                self._seen.pop(key, None)
+            elif key.startswith(STAGINGS):
+                self._seen.setdefault(key, time.monotonic())
 
     async def _forget(self, key: str) -> None:
         await self._store.settle(lambda records: Change({}, {}, (key,)) if key in records else None)
@@ -165,6 +238,10 @@ class Unloads:
         return Allowance(self._places, sorted(sources))
 
     async def _ask(self, order: object, reply: type[T]) -> T:
-        if not (workers := [each for each in self._workers.live.values() if each.is_answering]):
+        return await self._links()[0].call(order, reply)
+
+    def _links(self) -> list[Link]:
+        """To the workers that answer, in a random order."""
+        if not (links := [each.link for each in self._workers.live.values() if each.is_answering]):
             raise Unavailable("no worker is up")
-        return await random.choice(workers).link.call(order, reply)
+        return random.sample(links, len(links))

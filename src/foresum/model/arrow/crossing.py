@@ -18,6 +18,8 @@ from typing import Any
 
 import pyarrow as pa
 
+from foresum.model.sql.nesting import with_types
+
 Kind = Any
 """One of DuckDB's type objects."""
 
@@ -62,7 +64,8 @@ class Crossing:
         items = [f"#{i + 1}" for i in range(len(self._kinds))]
         for i in self._changed:
             leaves = (*_AS_TEXT, *(_LIMITS if i in self._as_text else ()))
-            items[i] = f"CAST({items[i]} AS {_with_text(self._kinds[i], leaves)})"
+            kind = with_types(self._noted[i], dict.fromkeys({*leaves} - {"UNION"}, "VARCHAR"))
+            items[i] = f"CAST({items[i]} AS {kind})"
         items += [test for _, _, test in self._tests]
         select = ", ".join(f"{item} AS c{i}" for i, item in enumerate(items))
         return f"SELECT {select} FROM (\n{sql.rstrip().rstrip(';')}\n)"
@@ -115,18 +118,6 @@ def _members(kind: Kind) -> list[tuple[str, Kind]]:
     """Each with its name, quoted. A union's tag is none."""
     members = kind.children[kind.id == "union" :]
     return [('"' + name.replace('"', '""') + '"' if name else "", each) for name, each in members]
-
-
-def _with_text(kind: Kind, leaves: Collection[str]) -> str:
-    """The same type, but with text in place of these."""
-    if kind.id in ("list", "array"):
-        size = kind.children[1][1] if kind.id == "array" else ""
-        return f"{_with_text(kind.children[0][1], leaves)}[{size}]"
-    if kind.id in ("struct", "tuple", "union", "map"):
-        named = ((name * (kind.id != "map"), each) for name, each in _members(kind))
-        members = (f"{name} {_with_text(each, leaves)}" for name, each in named)
-        return f"{kind.id.upper()}({', '.join(members)})"
-    return "VARCHAR" if str(kind) in leaves else str(kind)
 
 
 def _any_sql(value: str, kind: Kind, leaf: str) -> str | None:

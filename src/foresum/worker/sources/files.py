@@ -21,14 +21,14 @@ from msgspec.structs import replace
 
 from foresum.engine import BATCH_ROWS, Engine
 from foresum.model.errors import Crashed, OutOfMemory
-from foresum.model.unload import CloseStaging, CommitFiles, OpenStaging
+from foresum.model.unload import CloseStaging, OpenStaging, PlaceFiles, PrepareFiles
 from foresum.scan.source import ChunkSource
 from foresum.tables import Findings, Hashed, HashWhole, Inspect, ReadWhole, hash_whole, inspect
 from foresum.tables.erased import TakeDigests, take_digests
 from foresum.tables.sources.mounts import CheckFolders, FindFilled, check_folders, find_filled
 from foresum.tables.sources.watching import Look
 from foresum.tables.stores import s3, storage
-from foresum.unload.committing import close_staging, commit_files, open_staging
+from foresum.unload.committing import close_staging, open_staging, place_files, prepare_files
 from foresum.wire import Handlers
 from foresum.worker.host import WorkerHost
 from foresum.worker.sources.watches import Watches
@@ -70,7 +70,8 @@ def handlers(host: WorkerHost) -> Handlers:
         FindFilled: lambda _, order: asyncio.to_thread(find_filled, order, host.data),
         TakeDigests: lambda _, order: run(order.paths[0], _call, take_digests, order, host.data),
         OpenStaging: lambda _, order: asyncio.to_thread(open_staging, order, host.data),
-        CommitFiles: lambda _, order: asyncio.to_thread(commit_files, order, host.data),
+        PrepareFiles: lambda _, order: asyncio.to_thread(prepare_files, order, host.data),
+        PlaceFiles: lambda _, order: asyncio.to_thread(place_files, order),
         CloseStaging: lambda _, order: asyncio.to_thread(close_staging, order),
         HashWhole: lambda _, order: hash_now(order.path),
         ReadWhole: lambda _, order: run(order.chunks[0].path, _read_whole, host.source, order),

@@ -68,7 +68,11 @@ def cancel(address: Address, ids: tuple[str, ...]) -> None:
     """Stop jobs. They keep their snapshots."""
     db = address.connect()
     for id in ids:
-        db.job(id).cancel()
+        (job := db.job(id)).cancel()
+        if job.progress.state in ("running", "exact"):
+            click.echo(
+                f"it is too late to cancel job {id}, which is {job.progress.state}", err=True
+            )
 
 
 @jobs.command()

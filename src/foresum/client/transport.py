@@ -209,16 +209,18 @@ class Transport:
                 is_in_doubt |= not isinstance(
                     error.__cause__, urllib3.exceptions.NewConnectionError
                 )
+                may_land = is_in_doubt and (is_submit or SINCE_HEADER in headers)
+                told = _doubt(path, error) if may_land else error
                 now = time.monotonic()
                 self._shunned_until[number] = now + SHUNNED
                 failing_since = failing_since or now
                 if taken_at and method != "GET" and error.__cause__ is None:
                     # The work itself failed, as when storage is down. Its 202s were no progress.
-                    self._check_patience(now - (refused_since or now), error)
+                    self._check_patience(now - (refused_since or now), told)
                     refused_since = refused_since or now
                 if following is None:
                     is_urgent = False
-                    self._check_patience(inf if now > until else now - failing_since, error)
+                    self._check_patience(inf if now > until else now - failing_since, told)
                     silence = min(max(SILENCE, now - failing_since), LONGEST_SILENCE)
                     time.sleep(random.uniform(0.05, 0.25))
         raise Error("the connection is closed")
@@ -286,8 +288,8 @@ class Transport:
         return None if response.status == 202 else response.data
 
 
-def _doubt(path: str, refusal: Refused) -> Unavailable:
-    """A refusal for want of room does not settle what became of an earlier attempt."""
+def _doubt(path: str, refusal: Error) -> Unavailable:
+    """A lack of room or of a quorum does not settle what became of an earlier attempt."""
     earlier = f"an earlier attempt at {path} had no answer, and may yet take effect"
     return Unavailable(f"{earlier}. Then: {refusal}")
 

@@ -62,7 +62,7 @@ T = TypeVar("T")
 
 SWEEP_SECONDS, SUBMIT_SECONDS = 2.0, 120.0
 """A submit that has not recorded its job after the second of these must begin again."""
-RETRY_SECONDS = 1.0
+RETRY_SECONDS, CLOSE_SECONDS = 1.0, 120.0
 REPORT = pa.schema({"path": "string", "files": "int64", "rows": "int64", "bytes": "int64"})
 log = logging.getLogger(__name__)
 
@@ -108,7 +108,7 @@ class Unloads:
     async def decided(self, job: Job) -> Manifest | None:
         """The snapshot that is to end a job whose output has been decided on."""
         staging = rules.decision(self._records, job)
-        return staging and decode(await self._blobs.get(staging.report), Manifest)
+        return decode(await self._blobs.get(staging.report), Manifest) if staging else None
 
     async def commit(self, job: Job, epoch: int, manifest: Manifest) -> Manifest:
         """Put in place the files that an exact answer lists. Gives the snapshot that says so."""
@@ -133,7 +133,7 @@ class Unloads:
     async def close(self, destination: Destination) -> None:
         """If this fails, `run` tries again."""
         try:
-            await self._ask(CloseStaging(destination), type(None))
+            await self._links()[0].call(CloseStaging(destination), type(None), CLOSE_SECONDS)
             await self._forget(STAGINGS + destination.token)
         except Error as error:
             log.warning("cannot remove %s yet: %s", destination.staging, error)

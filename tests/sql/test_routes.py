@@ -52,10 +52,10 @@ def long_routes(tmp_path_factory):
 
 
 each_route = pytest.mark.parametrize("route", ["usual", "whole", "fragments"])
-GROUPS = "SELECT buyer, slot, sum(price) AS spend FROM bids GROUP BY ALL"
-WAIT = "to_days(slot) + to_seconds(price * 9)"
+GROUPS = "SELECT buyer, id % 50 AS slot, sum(price) AS spend FROM bids GROUP BY 1, 2"
+WAIT = "to_days(buyer) + to_seconds(price * 9)"
 END = "DATE '2026-02-01' + term"
-TERMS = "(SELECT if(id % 2 = 0, INTERVAL 1 MONTH, INTERVAL 30 DAY) AS term FROM bids)"
+TERMS = "(SELECT id // 2 AS id, if(id % 2, INTERVAL 1 MONTH, INTERVAL 30 DAY) AS term FROM bids)"
 
 
 @each_route
@@ -73,11 +73,11 @@ TERMS = "(SELECT if(id % 2 = 0, INTERVAL 1 MONTH, INTERVAL 30 DAY) AS term FROM 
         "SELECT string_agg('x', 'x') FROM bids",
         f"SELECT DISTINCT ON (buyer) * FROM ({GROUPS} ORDER BY spend DESC) {{}}"
         " | ORDER BY spend DESC",
-        f"SELECT DISTINCT ON (buyer) buyer, slot FROM ({GROUPS} ORDER BY spend LIMIT 50) {{}}"
+        f"SELECT DISTINCT ON (buyer) buyer, slot FROM ({GROUPS} ORDER BY spend LIMIT 150) {{}}"
         " | ORDER BY spend",
         f"WITH c AS ({GROUPS} ORDER BY spend) SELECT slot, lag(spend) OVER (PARTITION BY buyer"
         f" {{0}}),"
-        " row_number() OVER (PARTITION BY slot {0}) FROM c | ORDER BY spend",
+        " row_number() OVER (PARTITION BY slot {0}) FROM c | ORDER BY spend, buyer, slot",
         f"SELECT slot, first(id ORDER BY {WAIT} DESC), last(id ORDER BY {WAIT} DESC)"
         " FROM bids GROUP BY 1",
         f"SELECT slot, arg_max(id, {WAIT}), arg_max(price, {WAIT}), arg_min(id, {WAIT})"
@@ -95,7 +95,8 @@ TERMS = "(SELECT if(id % 2 = 0, INTERVAL 1 MONTH, INTERVAL 30 DAY) AS term FROM 
         " WHERE a.id NOT IN (SELECT id * 2 FROM bids)",
         "SELECT count(*) FROM bids a JOIN (SELECT id AS x, id + id % 2 AS y FROM bids) b"
         " ON a.id = b.x AND a.id = b.y WHERE a.id NOT IN (SELECT id * 3 FROM bids)",
-        f"SELECT count(*) FROM bids a SEMI JOIN {TERMS} ON DATE '2026-03-01' + a.slot = {END}",
+        f"SELECT count(*) FROM bids a SEMI JOIN {TERMS} b"
+        f" ON a.id = b.id AND DATE '2026-03-01' + a.slot = {END}",
         "SELECT id, tier NOT IN (SELECT tier FROM bids b WHERE b.id // 3 = a.id) FROM bids a",
         "SELECT id, slot > ALL (SELECT tier FROM bids b WHERE b.id // 3 = a.id) FROM bids a",
     ],
@@ -195,3 +196,8 @@ def test_a_query_of_a_view_keeps_the_brackets_between_its_clauses(routes, sql):
     spelled = spell_out(routes.usual.engine, sql, {"v": "FROM bids"})
     truth = routes.duck.sql(sql.replace("FROM v", "FROM bids")).to_arrow_table()
     assert not difference(routes.usual.answer(spelled), truth, is_ordered=True)
+
+
+@pytest.mark.xfail(strict=True, reason="DuckDB folds it to a null of a type that has no name")
+def test_a_list_of_parts_of_a_null_time(routes):
+    routes.usual.answer("SELECT date_part(['hour'], NULL::TIMESTAMP), count(*) FROM bids")

@@ -58,6 +58,7 @@ def check(db, duck, sql):
     [
         "SELECT price, lag(price) OVER () AS before FROM small",
         "SELECT price FROM small LIMIT 4",
+        "SELECT price FROM large LIMIT 100000000 OFFSET 199990",
         "SELECT note, price FROM large LIMIT 60000 OFFSET 70000",
         "SELECT price FROM large WHERE price < 0 LIMIT 4",
         "SELECT max(price) AS most FROM (FROM large LIMIT 10)",

@@ -244,6 +244,13 @@ def test_a_new_owner_takes_over_what_the_workers_hold(logs, rig, check):
     assert len(played.ran) == len(calm.ran)
 
 
+def test_workers_that_hash_differently_give_no_answer(logs, rig, monkeypatch):
+    ways = count(1)
+    monkeypatch.setattr("foresum.exchange.routing.hashing_of", lambda _: next(ways))
+    with pytest.raises(QueryError, match="hash keys differently"):
+        rig(join(logs, "views", "clicks")[0]).result()
+
+
 def _of_each_chunk(**changes):
     return lambda scan: scan._replace(chunks=[replace(each, **changes) for each in scan.chunks])
 

@@ -1,5 +1,6 @@
 """Queries that a rewrite once changed. Each is asked as usual, whole, and as fragments."""
 
+import re
 import time
 
 import duckdb
@@ -201,3 +202,16 @@ def test_a_query_of_a_view_keeps_the_brackets_between_its_clauses(routes, sql):
 @pytest.mark.xfail(strict=True, reason="DuckDB folds it to a null of a type that has no name")
 def test_a_list_of_parts_of_a_null_time(routes):
     routes.usual.answer("SELECT date_part(['hour'], NULL::TIMESTAMP), count(*) FROM bids")
+
+
+@pytest.mark.xfail(strict=True, reason="a COPY that outgrows its coordinator runs as fragments")
+def test_fragments_take_an_unordered_limit_in_the_order_of_the_files(routes):
+    routes.check("fragments", "SELECT price FROM bids LIMIT 4")
+
+
+@pytest.mark.xfail(strict=True, reason="only a frame with a fixed end is made of running counts")
+def test_a_sliding_mode_sorts_no_frame(routes):
+    sql = "SELECT mode(tier) OVER (ORDER BY id ROWS 50000 PRECEDING) FROM bids"
+    assert not any(
+        re.search(r"mode\(\w+ ORDER", f.sql) for f in routes.fragments.plan(sql).fragments
+    )

@@ -5,7 +5,7 @@ a month and 30 days. The plan has given the keys one type on all sides of a join
 """
 
 from collections.abc import Iterator, Sequence
-from functools import reduce
+from functools import lru_cache, reduce
 from zlib import crc32
 
 import numpy as np
@@ -13,7 +13,7 @@ import numpy.typing as npt
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from foresum.engine import quote
+from foresum.engine import Engine, quote
 from foresum.exchange import loops
 from foresum.fold.cutting import Places
 from foresum.fold.loops import are_worthwhile
@@ -26,6 +26,13 @@ _SAMPLED_ROWS, _HOT_SHARE = 1024, 1 / 64
 
 def hash_sql(keys: Sequence[str]) -> str:
     return f"hash({', '.join(map(quote, keys))})"
+
+
+@lru_cache(1)
+def hashing_of(engine: Engine) -> int:
+    """Workers that differ in this would send equal keys to different partitions."""
+    values = "7::INT, -7::BIGINT, 7::HUGEINT, 0.7::DOUBLE, 'a', repeat('long', 9), [7], NULL::INT"
+    return int(engine.text(f"hash({values})::VARCHAR"))
 
 
 def routing_sql(route: Partitioner, columns: Sequence[str]) -> str | None:

@@ -124,6 +124,7 @@ def _produce(
             output = _build_filter(engine, task, route, space, draft)
         else:
             output = _partition(engine, task, route, space, draft)
+        output = replace(output, hashing=routing.hashing_of(engine))
         return decode(draft.commit(task.id, encode(output)).label, TaskOutput)
 
 

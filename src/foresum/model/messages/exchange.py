@@ -242,3 +242,5 @@ class TaskOutput(Struct, frozen=True, array_like=True):
     samples: list[bytes] = []
     repeated: int = 0
     """The bytes of the part that has all its rows again, if there is one."""
+    hashing: int = 0
+    """What its maker's DuckDB gives as the hash of some fixed values."""

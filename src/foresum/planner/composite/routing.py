@@ -78,12 +78,10 @@ def is_copied_by_fragments(course: Course) -> bool:
     Fragments give the same rows for one plain aggregation. And only they can list any number.
     """
     listings = [plan.listing for plan in course.plans if plan.listing]
-    if any(each.most is None or each.most > MOST_PASSED_ROWS for each in listings):
-        return not any(
-            each.is_by_place and (each.most or 0) <= MOST_PASSED_ROWS for each in listings
-        )
+    if any(each.is_by_place for each in listings):
+        return False
     is_plain = course.script.rest is None and not any(plan.has_windows for plan in course.plans)
-    return is_plain and not any(each.is_by_place for each in listings)
+    return is_plain or any(each.most is None or each.most > MOST_PASSED_ROWS for each in listings)
 
 
 def has_many_groups(plan: Plan, table: Table) -> bool:

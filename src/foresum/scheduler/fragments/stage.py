@@ -87,11 +87,20 @@ class Outputs:
     """What the current step has spent of `MOST_EFFORT`."""
     cpu_left: float = 0.0
     """The predicted seconds of the splits that have never been done."""
+    hashing: int = 0
+    """As all the outputs have it."""
 
     def forget(self) -> None:
         """The job begins again, with other splits."""
         self.lineage, self.unmade, self.answers = Lineage(), {}, {}
         self.chunks_read = self.cpu_left = 0.0
+
+    def require_same_hashing(self, made: TaskOutput) -> None:
+        self.hashing = self.hashing or made.hashing
+        if made.hashing not in (0, self.hashing):
+            raise QueryError(
+                "its workers hash keys differently. Install one version of DuckDB on all of them"
+            )
 
     def inherit(self, found: TaskOutput, worker: str) -> None:
         self.workers = self.workers or int(found.id.removeprefix(OUTPUT_PREFIX).partition("-")[0])
@@ -368,6 +377,7 @@ class Stage(TaskSet):
         return self._groups * LEAST_REDUCTION > self._grouped_bytes * self.rows_per_byte
 
     def _measure(self, split: Split, measured: TaskOutput) -> None:
+        self._outputs.require_same_hashing(measured)
         self._outputs.unmade.pop(_plain(measured.id), None)
         if not measured.id.endswith(_PASSING):
             self._grouped_bytes += split.size

@@ -1,0 +1,19 @@
+# A distinct list in a window sorted its frame for every row
+
+**Found by:** An independent test that tried other engines' known faults.
+
+**How it showed:** No answer in 100 s for a million rows. A running `mode` or `product` was alike.
+
+**Cause:** Each was given an `ORDER BY` to be repeatable, and DuckDB then sorts each frame anew.
+
+**Fix:** A call over a whole partition is an aggregation that is joined to the rows. Distinct values are sorted
+after they are listed. `settling/running.py` makes `mode` and `entropy` of running counts, `skewness` and `kurtosis`
+of exact sums, and `product` in a fixed pattern of places. Just dropping the order would have let the bits turn on
+how rows were divided.
+
+**Cost:** A running product takes thirteen sorts.
+
+**Test:** `tests/sql/test_routes.py`: the tests of running aggregates and of cost.
+
+**Still open:** `mode`, `entropy` and `product` in a frame with two moving ends or an `EXCLUDE` still cost the rows
+times the frame's width.

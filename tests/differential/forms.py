@@ -24,9 +24,10 @@ class Former(Joiner):
         return f"SELECT l.* FROM {self.relation(depth)} l {kind} JOIN {terms} r ON {on}"
 
     def asof(self, depth: int) -> str:
+        """Its left side is a whole table, as DuckDB itself has hung on a computed one."""
         if self.rng.random() < 0.8:
             return super().asof(depth)
-        rows = f"{self.relation(depth)} l ASOF RIGHT JOIN (SELECT a, t FROM {self.other(depth)}) r"
+        rows = f"visits l ASOF RIGHT JOIN (SELECT a, t FROM {self.other(0)}) r"
         return f"SELECT l.* FROM {rows} ON l.a = r.a AND l.t >= r.t"
 
     def subquery(self, depth: int) -> str:

@@ -33,12 +33,20 @@ def test_a_file_outlives_all_its_originals_until_it_is_written_anew_or_removed(p
     with pytest.raises(foresum.TableError, match="only the pool's copies are left"):
         pool.add(replace=True, forget_absent=True)
     table.refresh(forget_absent=True)
-    assert pool.db.purge(pool.name).is_clean
+
+    def is_purged_but(*files):
+        info = pool.db.last_purge(pool.name)
+        return not info.working + info.absent and info.unseen_files == files
+
+    large, small = f"{pool.name}/day=1/large.parquet", f"{pool.name}/day=2/small.parquet"
+    assert not pool.db.purge(pool.name).is_clean and is_purged_but(large, small)
     table.alter(samples=True).wait()
     assert pool.total() == 1_500_007 and pool.keepers() == [2, 2, 3, 3]
     pool.put([2, 3], "day=2/small.parquet", x=[9])
-    eventually(lambda: pool.total() == 1_500_009)
+    eventually(lambda: is_purged_but(large))
+    assert pool.total() == 1_500_009
     table.refresh(remove="*.parquet")
+    eventually(lambda: pool.db.last_purge(pool.name).is_clean)
     assert pool.total() == 9
     eventually(lambda: not pool.keepers())
 

@@ -21,6 +21,7 @@ from foresum.estimate.gamma import Flags, Floats, Places
 from foresum.estimate.ranges import Range
 from foresum.estimate.terms import aggregates_in
 from foresum.model.job import Request
+from foresum.model.plan import Order
 
 MOST_ROWS = 10_000
 """An early answer shows no more groups than this, unless more are asked for as headline rows."""
@@ -109,7 +110,11 @@ def merit_of(evaluator: Evaluator) -> Range | None:
         return None
     if not counted[0]:
         return ranges.unknown(np.zeros(evaluator.tally.size, np.bool_))
-    term = plan.order[0]
+    return merit_by(evaluator, plan.order[0])
+
+
+def merit_by(evaluator: Evaluator, term: Order) -> Range:
+    """The same, by one sort term."""
     merit = evaluator.of(term.sql) if term.descending else ranges.negative(evaluator.of(term.sql))
     is_null, end = evaluator.may_be_null(term.sql), np.inf if term.nulls_first else -np.inf
     low = np.where(is_null, np.minimum(merit.low, end), merit.low)

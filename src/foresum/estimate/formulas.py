@@ -27,8 +27,9 @@ from foresum.estimate.reach import Design
 from foresum.estimate.rules import COMPARISONS, rule_for
 from foresum.estimate.tally import Tally, floats
 from foresum.estimate.terms import aggregates_in, terms_of
-from foresum.model.plan import Plan
+from foresum.model.plan import Order, Plan
 from foresum.sql import Expr, Limits, read_expressions
+from foresum.sql.expressions.read import sort_key
 
 _BARE = re.compile(r"[akv]\d+")
 _EXTREMES = ("greatest", "least")
@@ -103,6 +104,24 @@ class Evaluator:
     def may_be_null(self, sql: str) -> Flags:
         """By group. One with no value so far may be sure to have one, if it exists at all."""
         return self.of(sql).may_be_null & self._is_nullable(self.formulas.trees[sql])
+
+    def places(self, term: Order) -> Range:
+        """By group, its place in the order of a term that names only keys."""
+        groups = self.tally.exact.append_column("_group", [np.arange(len(self.tally.exact))])
+        place = f"dense_rank() OVER (ORDER BY {sort_key(term)})"
+        return _with_unseen(self._select([place], groups, "ORDER BY _group")[0])
+
+    def is_exact(self, sql: str) -> bool:
+        return _is_exact(self.formulas.trees[sql])
+
+    def blind_windows(self, sql: str) -> list[dict[str, Range]]:
+        """For each of its windows that a group of any size can sway, the estimates that it reads.
+
+        That is every window but a sum of totals, whose bounds allow for all the groups.
+        """
+        plan, parts = self.tally.plan, self.formulas.trees[sql].walk()
+        blind = (x for x in parts if x.kind == "window" and _window_kind(plan, x) != "total")
+        return [{x.sql: self._walk(x) for x in each.args if not _is_exact(x)} for each in blind]
 
     def relation(self, groups: Places) -> pa.Table:
         """These rows of `groups`, with estimates for aggregates, and their numbers as `_group`."""

@@ -55,7 +55,8 @@ class Question:
 
         targets = [plan.outputs[i].sql for i in targets_of(plan, request)]
         self._targets = [self._formulas.trees[text] for text in targets]
-        conditions = [plan.having or "", *(term.sql for term in plan.order[: plan.is_cut])]
+        conditions = [plan.having or "", plan.qualify or ""]
+        conditions += [term.sql for term in plan.order if plan.is_cut]
         self.awaited = aggregates_in(" ".join([*targets, *conditions]), len(plan.aggregates))
         """The aggregates on which readiness depends."""
         self.deciding = self.terms.used_by(" ".join([*targets, *conditions])) or [ROWS]

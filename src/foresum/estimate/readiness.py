@@ -2,6 +2,10 @@
 
 Each condition gives a shortfall: how many times too wide the worst bound is. An answer is ready
 when none is above 1.
+
+A small group holds nothing up while it decides only its own row. A plan has two ways in which it
+can decide another's, on every route: a cut of an order, and a window. The window in an output has
+bounds that allow for this, or none. `_doubtful_cut` and `_doubtful_qualify` judge the rest.
 """
 
 from collections.abc import Iterator
@@ -9,9 +13,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from foresum.estimate.choice import Choice, merit_of
+from foresum.estimate import logic, ranges
+from foresum.estimate.choice import Choice, merit_by, merit_of
 from foresum.estimate.formulas import Evaluator
-from foresum.estimate.gamma import Flags, Floats
+from foresum.estimate.gamma import Flags, Floats, Places
 from foresum.estimate.ranges import Range
 from foresum.estimate.terms import aggregates_in
 from foresum.fold.answer import MOST_POINTS
@@ -49,6 +54,7 @@ def obstacles_of(
         *_missing_groups(evaluator, choice),
         *_doubtful_cut(request, evaluator, choice),
         *_doubtful_having(request, evaluator, choice),
+        *_doubtful_qualify(request, evaluator, choice),
     ]
 
 
@@ -121,29 +127,66 @@ def _doubtful_cut(request: Request, evaluator: Evaluator, choice: Choice) -> Ite
         return
     if not len(choice.shown):
         return
-    targets = targets_of(plan, request).items()
-    own = (target for i, target in targets if plan.outputs[i].sql == plan.order[0].sql)
-    target, (first, last) = next(own, Tolerance(request.error)), choice.shown[[0, -1]]
-    is_ahead = choice.rivals & (merit.value > merit.value[first]) & (plan.offset > 0)
-    is_ahead[-1] = False
-    gaps = [(merit.high[choice.shown].max() - merit.low[is_ahead].min(initial=np.inf), first)]
-    if len(choice.shown) == plan.limit:
-        best = merit.high[choice.rivals & ~is_ahead].max(initial=-np.inf)
-        gaps.append((best - merit.low[choice.shown].min(), last))
-    for gap, edge in gaps:
-        if gap > 0:
-            shortfall = np.fmin(
-                gap / (CUT_TOLERANCES * allowed_by(target, merit.value[edge])), np.inf
-            )
+    places = _places(choice)
+    is_ahead = choice.rivals & (places < places[choice.shown[0]]) & (plan.offset > 0)
+    ahead, behind = np.flatnonzero(is_ahead), np.flatnonzero((choice.rivals & ~is_ahead)[:-1])
+    # A LIMIT with room to spare pushes no row out, but its first rows must be the first.
+    held = choice.shown if len(choice.shown) == plan.limit else choice.shown[choice.headline]
+    unseen = np.flatnonzero(choice.rivals[-1:]) + len(choice.rivals) - 1
+    yield from _upsets(request, evaluator, choice.shown, ahead, choice.shown[0])
+    for rivals in (behind, unseen) if len(held) else ():
+        yield from _upsets(request, evaluator, rivals, held, held[-1])
+
+
+def _places(choice: Choice) -> Floats:
+    """By group, where its estimates put it in the order."""
+    places = np.full(len(choice.rivals), np.inf)
+    places[choice.arranged["_group"].to_numpy()] = np.arange(len(choice.arranged))
+    return places
+
+
+def _upsets(
+    request: Request, evaluator: Evaluator, later: Places, earlier: Places, edge: int
+) -> Iterator[Obstacle]:
+    """How far one of the `later` groups could beat an `earlier` one, against the `edge` group.
+
+    Those that may tie on a term meet again on the next. Two estimates that are only close are no
+    tie: either may win, and the loser is a contender. An unseen group is never listed as one.
+    """
+    plan = evaluator.tally.plan
+    targets = {plan.outputs[i].sql: x for i, x in reversed(targets_of(plan, request).items())}
+    for term in plan.order:
+        if not (len(later) and len(earlier)):
+            return
+        is_exact = evaluator.is_exact(term.sql)
+        merit = ranges.negative(evaluator.places(term)) if is_exact else merit_by(evaluator, term)
+        low, high = np.fmax(merit.low, -np.inf), np.fmin(merit.high, np.inf)
+        if (gap := high[later].max() - low[earlier].min()) > 0:
+            target = targets.get(term.sql, Tolerance(request.error))
+            allowed = CUT_TOLERANCES * allowed_by(target, merit.value[edge]) * (not is_exact)
             reason = "a group that is left out could be well inside the cut"
-            yield Obstacle(float(shortfall), reason, plan.order[0].sql)
+            yield Obstacle(float(np.fmin(gap / allowed, np.inf)), reason, term.sql)
+        if later[-1] < len(low) - 1 and not _picks_a_value(plan, term.sql):
+            earlier = earlier[(merit.is_settled | np.isclose(low, high, 1e-9, 0))[earlier]]
+        earlier = earlier[low[earlier] <= high[later].max()]
+        later = later[high[later] >= low[earlier].min(initial=np.inf)]
+
+
+def _picks_a_value(plan: Plan, sql: str) -> bool:
+    """Groups often have the very same extreme or quantile."""
+    functions = (plan.aggregates[i].function for i in aggregates_in(sql, len(plan.aggregates)))
+    return any(each.startswith(("min", "max", "quantile")) for each in functions)
 
 
 def _may_be_displaced(evaluator: Evaluator, choice: Choice) -> bool:
-    """Whether an unseen group could push out a row, under an ORDER BY on keys."""
-    plan = evaluator.tally.plan
-    is_full = len(choice.shown) == plan.limit or plan.offset > 0
-    return bool(plan.order and is_full and choice.rivals[-1])
+    """Whether unseen groups could push out a row, under an ORDER BY on keys."""
+    plan, shown = evaluator.tally.plan, choice.shown
+    if not (plan.order and plan.is_cut and choice.rivals[-1]):
+        return False
+    if plan.limit is None or plan.offset or len(shown) == plan.limit:
+        return True
+    latest = np.arange(len(shown)) + evaluator.tally.domain.missing_ahead()[shown]
+    return bool((latest[choice.headline] >= plan.limit).any())
 
 
 def displacing_chunks(evaluator: Evaluator, choice: Choice) -> Flags:
@@ -152,7 +195,7 @@ def displacing_chunks(evaluator: Evaluator, choice: Choice) -> Flags:
     The latest day is one, until a row of it is seen, however few it has so far.
     """
     domain = evaluator.tally.domain
-    if not _may_be_displaced(evaluator, choice) or merit_of(evaluator) is not None:
+    if merit_of(evaluator) is not None or not _may_be_displaced(evaluator, choice):
         return np.zeros_like(domain.live)
     return domain.suspects(before=choice.shown)
 
@@ -165,9 +208,26 @@ def _doubtful_having(request: Request, evaluator: Evaluator, choice: Choice) -> 
         return
     smallest = choice.shares.value[choice.shown[choice.headline]].min()
     matters = (choice.in_doubt | choice.rivals) & (choice.shares.value >= smallest)
+    if plan.having and (plan.qualify or (plan.is_cut and plan.order)):  # it may oust a large one
+        truth = logic.truth_of(evaluator.of(plan.having))
+        may_sway = choice.in_doubt | choice.rivals | bool(plan.offset or plan.qualify)
+        matters[:-1] |= (may_sway & (truth.low < truth.high))[:-1]
     for i in aggregates_in(conditions, len(plan.aggregates)):
         shortfalls = shortfalls_of(evaluator.aggregates.range(i), Tolerance(request.error))
         shortfall = float(shortfalls[matters].max(initial=0))
         yield Obstacle(
             shortfall, "it is not yet clear whether a large group passes the HAVING", f"a{i}"
         )
+
+
+def _doubtful_qualify(request: Request, evaluator: Evaluator, choice: Choice) -> Iterator[Obstacle]:
+    """The least of groups can take the first rank. So all must be seen, and each known well."""
+    qualify = evaluator.tally.plan.qualify
+    if not qualify or not (choice.in_doubt | choice.rivals).any():
+        return
+    for estimates in evaluator.blind_windows(qualify):
+        if evaluator.may_have_unseen:
+            yield Obstacle(np.inf, "a group not yet seen could change which rows a window keeps")
+        for sql, bounds in estimates.items():
+            shortfall = shortfalls_of(bounds, Tolerance(request.error))[:-1].max(initial=0)
+            yield Obstacle(float(shortfall), "it is not yet clear which rows a window keeps", sql)

@@ -57,7 +57,12 @@ class Composer:
         numbers = np.arange(len(cells))
         flags = np.isin(numbers, answer.headline), np.isin(numbers, answer.in_doubt)
         rows, counts, is_whole = values_of(cells), dict.fromkeys(found, 1), has_every_row(part)
-        return BoundedRows(rows, found, counts, *flags, is_whole, shows_keys=part.shows_keys)
+        relation = BoundedRows(rows, found, counts, *flags, is_whole, shows_keys=part.shows_keys)
+        if part.is_listed_later:
+            relation.headline[:] = True
+            if not part.is_exact and (answer.unseen != 0 or answer.omitted):
+                relation.obstacle = "a row of the series may not have been seen"
+        return relation
 
     def numbered(self, rows: pa.Table, like: Node, first: int = 0) -> tuple[Node, str]:
         """A query of `rows`, named and typed as that query, and a last column that numbers them."""

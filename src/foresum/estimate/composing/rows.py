@@ -25,6 +25,8 @@ class StageAnswer(NamedTuple):
     is_exact: bool = False
     shows_keys: bool = True
     """Whether its columns include all that it is grouped by."""
+    is_listed_later: bool = False
+    """Whether the query makes a series of its rows, which the stage itself does not know."""
 
 
 @dataclass(eq=False)

@@ -153,6 +153,8 @@ def _has_all_groups(engine: Engine, outer: Outer, table: Table, slices: list[Tot
     """Whether the query's own form shows that the slices have missed no group."""
     tables = {"seen": pa.concat_tables(each.rows for each in slices)}
     sql = f"SELECT count(*) = ({outer.groups_sql}) FROM (SELECT DISTINCT k0 FROM seen)"
+    if outer.buckets:
+        sql += f" WHERE k0 BETWEEN {outer.buckets[0]} AND {outer.buckets[1]}"
     if grid := outer.grid:
         where = " AND ".join(x for each in grid.origins.values() for x in each.conditions)
         plan = replace(outer.plan, keys=grid.parts, filter=where or None)

@@ -34,6 +34,8 @@ class Block:
     joins: list[Join] = field(default_factory=list)
     cut: Cut | None = None
     """With one, `columns` and all that follows are over the groups."""
+    keys: list[bound.Expr] = field(default_factory=list)
+    """The tree's columns that it is grouped by."""
     having: list[Expr] = field(default_factory=list)
     qualify: list[Expr] = field(default_factory=list)
     order: list[Sort] = field(default_factory=list)

@@ -16,12 +16,12 @@ from foresum.plan.leaf.block import Block, Tangled
 from foresum.plan.leaf.cut import aggregate_number
 from foresum.plan.leaf.flattener import Flattener
 from foresum.plan.leaf.joins import arrange
-from foresum.plan.leaf.series import is_series
 from foresum.plan.leaf.twins import with_signs
 from foresum.plan.leaf.typer import Typer
 from foresum.plan.leaf.windows import settle
 from foresum.plan.printer import renumbered
 from foresum.plan.query import written_tree
+from foresum.plan.series import Listed
 from foresum.plan.settling.serial import serial_sql
 from foresum.plan.tree import Rel, Scan, TableFacts, Tree
 from foresum.sql.expressions.expression import Expr, conjoin, conjuncts
@@ -80,7 +80,11 @@ class _Compiler:
         """A plan that has all up to the groups of a block over the table, and that block closed."""
         columns, block = self._tree.tables[self._table].columns, block.closed()
         plan = _below(self._engine, block, self._table, columns, self._lookups)
-        return plan, with_signs(block, plan)
+        return self._marked(plan, block), with_signs(block, plan)
+
+    def _marked(self, plan: Plan, block: Block) -> Plan:
+        is_series = bool(block.keys) and Listed(self._tree).is_series(block.keys)
+        return structs.replace(plan, is_series=is_series)
 
     def _flat(self, block: Block) -> Plan:
         _require_window(block)
@@ -114,7 +118,7 @@ class _Compiler:
             raise Tangled from None
         if any(aggregate.formula for aggregate in plan.aggregates):
             raise Tangled  # `list` and its like see the groups in their order.
-        return plan, with_signs(block, plan)
+        return self._marked(plan, block), with_signs(block, plan)
 
     def _enclosed(self, core: Rel, block: Block) -> Plan:
         """A query that cannot be flattened runs whole, at the end, over the groups."""
@@ -209,7 +213,6 @@ def _below(
         grouping_sets=None if cut.is_plain else cut.sets,
         joins=" ".join(join.sql for join in joins),
         lookups=tuple(lookups),
-        is_series=not cut.listing and is_series(list(cut.keys), keys, block.filter, columns),
         fanout=typer.fanout(block.filter),
         lookup_ranges=typer.lookup_ranges(arguments),
         listing=cut.listing,

@@ -126,7 +126,7 @@ class Flattener:
         if sorts := [sort_expression(*sort) for sort in rows.order]:
             ties = ties_of(list(calls.values()))
             calls = {c: in_order(call, sorts, ties) for c, call in calls.items()}
-        return replace(rows, cut=cut, columns=columns | calls, order=[])
+        return replace(rows, cut=cut, keys=rel.keys, columns=columns | calls, order=[])
 
     def _unnest(self, rel: rels.Unnest, block: Block) -> Block:
         """It is a join of each row to its own lists' items."""

@@ -4,7 +4,7 @@ The most that one key adds to `sum(n)` is far too much for a small bucket. But e
 the bucket's own value, so that sum follows from the count.
 """
 
-from math import inf
+from math import ceil, floor, inf
 from typing import NamedTuple
 
 from foresum.model.sql.types import INTEGERS
@@ -44,10 +44,10 @@ def summed_by(rel: Aggregate, call: Call) -> Buckets | None:
     return next((each for each in buckets_of(rel) if each.number == _bare(number)), None)
 
 
-def most_buckets(rel: Aggregate, key: Amount) -> int:
-    """Gives the most groups of an aggregation by buckets alone, which are never null. Or else 0."""
+def end_buckets(rel: Aggregate, key: Amount) -> tuple[int, int] | None:
+    """Gives the least and greatest key of an aggregation by buckets alone, which are never null."""
     is_known = len(rel.keys) == len(buckets_of(rel)) == 1 and 0 <= key.high - key.low < inf
-    return int(key.high - key.low) + 1 if is_known else 0
+    return (ceil(key.low), floor(key.high)) if is_known else None
 
 
 def _bare(x: Expr) -> Expr:

@@ -1,4 +1,4 @@
-"""Whether a query is a series, and what tells which rows it can have.
+"""What tells which rows a series can have.
 
 Every row of a series is a headline row, so a slice must show that it has missed none. It can if
 each key is a function of one stored column, as that column's summaries and filter then list them.
@@ -8,7 +8,6 @@ It also can if its key comes from a list that the query generates.
 from collections.abc import Container
 from typing import NamedTuple
 
-from foresum.model.sql.types import is_moment
 from foresum.plan.expressions import Expr
 from foresum.plan.printer import to_sql
 from foresum.plan.tree import (
@@ -17,7 +16,6 @@ from foresum.plan.tree import (
     Join,
     Project,
     Scan,
-    SetOperation,
     Shared,
     Tree,
     Unnest,
@@ -96,58 +94,3 @@ class Tracer:
 
 def _columns_of(x: Expr) -> set[Expr]:
     return {part for part in x.walk() if part.is_column}
-
-
-def is_series(tree: Tree, keys: list[Expr]) -> bool:
-    """Whether the keys are time buckets or listed values. An age, of two times, is no bucket."""
-    sources, conditions = dict[Expr, Expr](), list[Expr]()
-    for rel in tree.walk():
-        match rel:
-            case Project():
-                sources |= rel.items
-            case Shared():
-                sources |= rel.names
-            case SetOperation():
-                sources.update(zip(rel.outputs, rel.arms[0], strict=True))
-            case Filter():
-                conditions += rel.conditions
-            case Join():
-                conditions += rel.rest
-
-    def source(x: Expr) -> Expr:
-        while sources.get(x, x) != x:
-            x = sources[x]
-        return x
-
-    listed = {source(term) for each in conditions for term in _listed(each)}
-
-    def is_fixed(key: Expr) -> bool:
-        left, seen, times = [key], set(listed), 0
-        while left:
-            if (x := source(left.pop())) in seen:
-                continue
-            seen.add(x)
-            if is_moment(x.type):
-                times += not _is_constant(x)
-            elif x.is_column:
-                return False
-            else:
-                left += x.args
-        return times < 2
-
-    return bool(keys) and all(map(is_fixed, keys))
-
-
-def _listed(condition: Expr) -> set[Expr]:
-    """The terms that must equal one of some constants, for `condition` to be true."""
-    if condition.name in ("AND", "OR"):
-        join = set.union if condition.name == "AND" else set.intersection
-        return join(*map(_listed, condition.args))
-    terms = {x for x in condition.args if not _is_constant(x)}
-    is_list = condition.name.endswith(("contains", "_has"))
-    is_list |= condition.name in ("=", "IN", "IS NULL", "IS NOT DISTINCT FROM")
-    return terms if is_list and len(terms) == 1 else set()
-
-
-def _is_constant(x: Expr) -> bool:
-    return not any(part.is_column for part in x.walk())

@@ -22,13 +22,14 @@ from foresum.plan.expressions import (
     only_if,
     values_of,
 )
+from foresum.plan.series import Listed
 from foresum.plan.slicing.absence import empty_where
 from foresum.plan.slicing.amounts import Amount
 from foresum.plan.slicing.edges import UNITS, Core, edge_totals
 from foresum.plan.slicing.grids import Grid, grid_of
-from foresum.plan.slicing.histograms import most_buckets, summed_by
+from foresum.plan.slicing.histograms import end_buckets, summed_by
 from foresum.plan.slicing.locality import Ask, KeyFacts, Local, Localizer, NoSlice, Unbounded
-from foresum.plan.slicing.series import Origin, Tracer, is_series
+from foresum.plan.slicing.series import Origin, Tracer
 from foresum.plan.tree import (
     Aggregate,
     Filter,
@@ -70,6 +71,8 @@ class Outer(NamedTuple):
     """A series has a further column for each key whose values the summaries can list."""
     groups_sql: str
     """Or it may have this query, which gives the most groups that there can be."""
+    buckets: tuple[int, int] | None = None
+    """Of a histogram, the first and last of those groups. A heavy key may be in any other."""
     grid: Grid | None = None
     """Or this may list them."""
     period: int | None = None
@@ -148,14 +151,12 @@ def slice_tree(
             tree.root.columns, ((c.name, c.type) for c in tree.columns), strict=True
         )
     ]
-    keys, has_series = (
-        {f"g{i}": x for i, x in enumerate(arms[0].keys)},
-        is_series(tree, arms[0].keys),
-    )
+    keys = {f"g{i}": x for i, x in enumerate(arms[0].keys)}
+    has_series = Listed(tree).is_series(arms[0].keys)
     tracer = Tracer(tree, facts)
     groups_sql = tracer.count_of(arms[0].keys) if has_series else ""
-    if reader.most_groups:
-        groups_sql = f"SELECT {reader.most_groups}"
+    if buckets := reader.buckets:
+        groups_sql = f"SELECT {buckets[1] - buckets[0] + 1}"
     if reader.is_list:
         has_series, groups_sql = True, f"SELECT {len(arms)}"
     origins = {n: own for n, x in keys.items() if has_series and (own := tracer.origin_of(x, n))}
@@ -181,7 +182,7 @@ def slice_tree(
     ctes = tree.ctes | {number: local.rel for number, local in localizer.ctes.items()}
     totals, most = _totals(replace(tree, ctes=ctes), arms, is_distinct)
     names = [column.name for column in totals.columns]
-    outer = Outer(names, most, plan, amounts, key_rows, counts_keys, origins, groups_sql)
+    outer = Outer(names, most, plan, amounts, key_rows, counts_keys, origins, groups_sql, buckets)
     if has_series and not outer.knows_groups:
         outer = outer._replace(grid=grid_of(tracer, arms[0].rows.rel, arms[0].keys))
     times = (i for i, (name, x) in enumerate(keys.items()) if name in origins and x.type in UNITS)
@@ -202,11 +203,11 @@ class _Reader:
         self.cut: Limit | None = None
         self.has_windows = self.is_list = False
         """A *list* has a row for each arm, as a funnel's steps do under UNION ALL."""
-        self.most_groups = 0
-        """A histogram has no more. It is 0 for any other query."""
+        self.buckets: tuple[int, int] | None = None
 
     def is_measure(self, x: Expr) -> bool:
-        return any(part.name == "aggregate" for part in x.walk())
+        """A window over keys alone is one too, as it turns on which groups there are."""
+        return any(part.name in ("aggregate", "window") for part in x.walk())
 
     def values(self, rel: Rel) -> dict[Expr, Expr]:
         if isinstance(rel, Aggregate) and not rel.sets and not rel.groupings:
@@ -272,7 +273,7 @@ class _Reader:
                 raise NoSlice("it has a window that is no plain sum")
             over = escaped(f"{by} {order} {call.frame.sql}")
             values[column] = Expr(
-                f"sum({{}}) OVER ({over})", column.type, (call.args[0].given(below),)
+                f"sum({{}}) OVER ({over})", column.type, (call.args[0].given(below),), "window"
             )
         return values
 
@@ -284,7 +285,7 @@ class _Reader:
         if any(map(rows.is_key_or_null, rel.keys)):
             raise NoSlice("it has a group for each key")
         self.arms.append(_Arm(rows, rel.keys, measures))
-        self.most_groups = most_buckets(rel, rows.amount(rel.keys[0])) if rel.keys else 0
+        self.buckets = end_buckets(rel, rows.amount(rel.keys[0])) if rel.keys else None
         values = {key: Expr(f"k{i}", key.type) for i, key in enumerate(rel.keys)}
         for i, (column, call) in enumerate(rel.calls.items(), first):
             value = Expr(f"a{i}", column.type, name="aggregate")

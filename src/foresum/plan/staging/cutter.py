@@ -27,6 +27,7 @@ from foresum.plan.expressions import Expr, constant, escaped
 from foresum.plan.leaf.compiler import compile_query
 from foresum.plan.printer import renumbered, tree_sql
 from foresum.plan.query import binder_of, written_tree
+from foresum.plan.series import Listed
 from foresum.plan.settling.serial import comes_from, serial_sql, with_ties_broken
 from foresum.plan.sharing import inlined
 from foresum.plan.simplifying import with_conditions_in_joins
@@ -67,6 +68,8 @@ class Stage(NamedTuple):
     """The stages whose exact results it rests on. Until they are in, `sql` is only a likeness."""
     columns: list[Column]
     is_ordered: bool
+    is_listed_later: bool = False
+    """Whether its groups are a series only by conditions that stand outside it."""
 
 
 class Script(NamedTuple):
@@ -166,7 +169,7 @@ class _Cutter:
 
     def cut(self, tree: Tree) -> tuple[Tree, bool]:
         """Gives what remains of the tree, and whether that is only its last stage's result."""
-        self._tables = dict(tree.tables)
+        self._tables, self._values = dict(tree.tables), Listed(tree)
         tree = through(tree, everywhere(partial(with_first_subquery, tree)))
         tree = through(tree, everywhere(partial(decorrelated, tree)), trim)
         self._tree = tree = replace(tree, tables=self._tables)
@@ -275,7 +278,12 @@ class _Cutter:
             needs=needs,
             columns=[Column(n, c.type) for n, c in zip(names, rel.columns, strict=True)],
             is_ordered=comes_from(rel, Sort) or comes_from(rel, Limit),
+            is_listed_later=self._is_listed_later(rel),
         )
+
+    def _is_listed_later(self, rel: Rel) -> bool:
+        keys = next((each.keys for each in rel.walk() if isinstance(each, Aggregate)), [])
+        return self._values.is_series(keys) and not Listed(self._tree.under(rel)).is_series(keys)
 
     def _large_table(self, rel: Rel) -> str:
         return next(name for name in self._tree.tables_in(rel) if self._tables[name].is_large)

@@ -184,6 +184,9 @@ def early_answer(
     request, names = question.request, (stage.name for stage in course.script.stages)
     plans = dict(zip(names, course.plans, strict=True))
     parts = {n: parts[n]._replace(shows_keys=plans[n].shows_keys) for n in course.early}
+    for stage in course.script.stages if not isinstance(request.headline, int) else ():
+        if stage.is_listed_later and stage.name in parts:
+            parts[stage.name] = parts[stage.name]._replace(is_listed_later=True)
     lookups = question.lookups | {name: results[name] for name in results.keys() - parts}
     engine.use_time_zone(request.time_zone)
     with suppress(Unbounded, QueryError):

@@ -95,12 +95,12 @@ def test_files_are_read_only_if_no_worker_can_give_a_shard(logs, over_shards, tm
     assert any(task.scan for _, task in played.ran) == (loss != "one holder")
 
 
-def test_files_are_read_if_a_shards_holders_find_one_changed_and_one_is_gone(logs, over_shards):
+def test_files_are_read_if_one_holder_misses_a_file_and_one_is_gone(logs, over_shards, monkeypatch):
     """Only a task of files can say which table has lost which file, and any worker can run it."""
     job, truth = window(logs, "views")
-    run = (played := over_shards(job, "views"))._run
-    failure = partial(Failed, "chunk", "it has gone", 0)
-    played._run = lambda worker, task: failure if task.shards else run(worker, task)
+    run, failure = Rig._run, partial(Failed, "chunk", "it has gone", 0)
+    monkeypatch.setattr(Rig, "_run", lambda *call: failure if call[-1].shards else run(*call))
+    played = over_shards(job, "views")
     for name in ("w0", "w2", "w4"):
         played.replace(name)
     assert rows_of(played.result()) == truth

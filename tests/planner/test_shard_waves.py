@@ -236,3 +236,14 @@ def test_the_shards_are_read_once_the_scouts_are_in(monkeypatch, found):
         rig.answer(name)
     rig.require_exact()
     assert (rig.reads("fast")[-1].task.program == b"winners") == bool(found)
+
+
+def test_a_cheap_job_has_a_wave_if_a_shard_has_lost_its_holders(monkeypatch):
+    rig = WaveRig(monkeypatch, needs=8, rows=10**6)
+    shards = rig.load.synopsis.shards
+    shards = replace(shards, holders=(("gone", "lost"), *shards.holders[1:]))
+    rig.load.synopsis = replace(rig.load.synopsis, shards=shards)
+    rig.start()
+    rig.answer("cheap")
+    rig.answer("fast")
+    assert rig.estimates == [8] and rig.last.answer.ready

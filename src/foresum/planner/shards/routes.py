@@ -177,7 +177,13 @@ class ShardRoutes:
         tuning = self._context.shared.tuning.planner
         worth = max(1.0, len(self.holders(now)) / SOME_WORKERS)
         worth *= LEAST_GAIN if self.is_crowded else 1
-        return worth * self.exact_seconds(now) < delay * tuning.quick_scan
+        return worth * self.exact_seconds(now) < delay * tuning.quick_scan and not self._has_gap()
+
+    def _has_gap(self) -> bool:
+        """Whether a shard has no holder left. The exact answer then needs all the files."""
+        catalog = self._shards.catalog
+        gone = catalog.held.keys() - self._context.dispatcher.pool.machines.keys()
+        return any(gone.issuperset(catalog.holders[s]) for name in gone for s in catalog.held[name])
 
     def _prospect(self) -> Prospect:
         source, plan, chunks = self._context.source, self._context.plan, self._shards.chunks

@@ -75,6 +75,8 @@ class Places(Struct, frozen=True):
     each with its chunk's id. One that turns up again is no newer than a later chunk there."""
     rotten: dict[str, list[str]] = {}
     """By holder, the replicas' ids of the files whose copies there were found damaged."""
+    examined: dict[str, str] = {}
+    """By worker, the process whose listing was last gone through whole."""
     drained: dict[str, str] = {}
     """The workers that have handed over their files, each with the process that did."""
     loners: list[str] = []

@@ -33,6 +33,7 @@ from foresum.coordinator.catalog.sources.surveying import (
     await_workers,
     expected,
     in_brief,
+    process_of,
     with_stored_digests,
 )
 from foresum.model.catalog.entry import Entry, Places
@@ -104,6 +105,11 @@ class Follower:
         self._examined: dict[str, Link | None] = {}
         """By holder, the link over which all its files, folders and replicas were gone through."""
         self._as_of: dict[str, float] = {}
+        age = max(time.time() - entry.added, 0.0) if entry.added and not entry.surveys else inf
+        self._added = self.used - age
+        """If the table is new, all its holders have been listed since then."""
+        self._absence = ""
+        """What `unchecked` says of absent workers. A survey does not put it out of date."""
         self._unfinished: dict[str, float] = {}
         """The files that are left out while they are written, and since when each has counted."""
         self._noted = entry.survey
@@ -163,7 +169,8 @@ class Follower:
         had_doubts = self.doubts or self.unchecked or self.absent or is_mended
         if entry.surveys > self.entry.surveys and had_doubts:
             self.stir(list(self.doubts))
-            self.doubts, self.unchecked, self.relearnt = {}, "", time.monotonic()
+            self.doubts, self.relearnt = {}, time.monotonic()
+            self.unchecked = self.unchecked if self.unchecked == self._absence else ""
         if entry.surveys > self.entry.surveys:
             self.deletes, self.drifted = "", {}
             self._stirred.update(self._keepers if self.unclaimed else ())
@@ -300,7 +307,8 @@ class Follower:
     def _is_unexamined(self, holder: str, places: Places) -> bool:
         """A worker may have returned with other disks, and with files that were struck off."""
         if worker := self._looker.workers.live.get(holder):
-            return self._examined.get(holder) is not worker.link
+            has_restarted = places.examined.get(holder) != process_of(self._looker.workers, holder)
+            return has_restarted and self._examined.get(holder) is not worker.link
         return holder not in self._examined and lacks_disks(places.folders.get(holder, {}))
 
     async def _note_unfinished(self, looks: Looks) -> None:
@@ -332,6 +340,7 @@ class Follower:
         table, known = await self._refresher.table(self.entry), {*present, *away}
         is_open = away and not self.entry.pinned
         missed = await asyncio.to_thread(unmatched, table, places, away, present) if is_open else ()
+        self._as_of = dict.fromkeys(away, self._added) | self._as_of
         times = [self._as_of.get(h, -inf) for h in ({*present, *missed} if present else known)]
         self.checked = min([*times, *self._unfinished.values()], default=-inf)
         self.absent_checked = min((self._as_of.get(h, -inf) for h in away), default=inf)
@@ -340,7 +349,7 @@ class Follower:
         if not present:
             self.unchecked = "no worker is connected"
         elif missed and not looks.failed:
-            self.unchecked = (
+            self.unchecked = self._absence = (
                 f"new files may be on {in_brief(missed)} alone, which is not connected (if it is "
                 "gone for good, refresh with forget_absent)"
             )

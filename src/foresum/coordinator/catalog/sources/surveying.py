@@ -107,7 +107,7 @@ async def survey(
     begin = partial(Survey, name, source=source, reader=reader, declared=_declared(seen))
     found, table, denied = await _inspect(workers, begin, listings, screen)
     places = await asyncio.to_thread(_placed, Places(sorted(seen), folders), table, seen)
-    return Surveyed(table, places, denied + found.left_out, _doubts(seen))
+    return Surveyed(table, _examined(places, workers, seen), denied + found.left_out, _doubts(seen))
 
 
 def no_files(source: str) -> TableError:
@@ -213,6 +213,7 @@ async def resurvey(
         if name not in dropped and process_of(workers, name) in (None, process)
     }
     places = replace(places, drained=drained, loners=sorted(set(places.loners) - dropped))
+    places = _examined(places, workers, seen)
     left_out, unsure = told_lost(kept) + denied, _doubts(seen)
     unsure += [
         f"{in_brief(untaken)} on {holder} could not be taken"
@@ -264,6 +265,12 @@ def with_stored_digests(table: Table, seen: Seen) -> Seen:
         ):
             return replace(seen, files=files)
     return seen
+
+
+def _examined(places: Places, workers: Workers, seen: Mapping[str, Seen]) -> Places:
+    before = {name: process for name, process in places.examined.items() if name in places.digests}
+    now = {h: process for h in seen if seen[h].is_whole and (process := process_of(workers, h))}
+    return replace(places, examined=before | now)
 
 
 def process_of(workers: Workers, name: str) -> str | None:

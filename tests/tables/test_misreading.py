@@ -209,7 +209,9 @@ def test_zeros_and_infinities_are_doubles(engine, tmp_path):
 def test_a_copy_of_a_partition_is_left_out(tmp_path, monkeypatch, is_in_s3, names, source, counted):
     for name in names:
         write(tmp_path / f"{name}.parquet", {"x": [1]})
-    monkeypatch.setattr(s3, "walk", lambda url, *_: [(f"{url}/{n}.parquet", 1, 1) for n in names])
+    monkeypatch.setattr(
+        s3, "objects", lambda url, *_: [(f"{url}/{n}.parquet", 1, 1, 0) for n in names]
+    )
     monkeypatch.setattr(s3, "inside", lambda _: [])
     found = list_files(f"{'s3://logs/t' if is_in_s3 else tmp_path}/{source}", tmp_path)
     assert "".join(file.path.removesuffix(".parquet")[-1] for file in found) == counted

@@ -20,7 +20,7 @@ def listed(request, tmp_path, monkeypatch):
     def letters(names, source=""):
         for name in names:
             write(tmp_path / name, {"x": [1]})
-        monkeypatch.setattr(s3, "walk", lambda url, *_: [(f"{url}/{n}", 1, 1) for n in names])
+        monkeypatch.setattr(s3, "objects", lambda url, *_: [(f"{url}/{n}", 1, 1, 0) for n in names])
         monkeypatch.setattr(s3, "inside", lambda _: [])
         root = "s3://logs/t" if request.param == "s3" else tmp_path
         return "".join(sorted(file.path[-1] for file in list_files(f"{root}/{source}", tmp_path)))

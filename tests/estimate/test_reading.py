@@ -5,7 +5,6 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from foresum.client.verification import _open_counts
 from foresum.estimate import choose_blocks, depth
 from foresum.model.codec import ChunkSet
 from foresum.model.messages.tasks import Probe
@@ -248,17 +247,6 @@ def test_a_quantile_is_the_same_whether_or_not_its_reads_keep_chunks_apart(shop,
         estimator._by_chunk = by_chunk
         estimates.append(job.look(estimator, job.run([3, 8])))
     assert same(*estimates)
-
-
-def test_verify_passes_over_just_what_an_open_distinct_count_owes_to_its_reads(shop):
-    job, found = shop.job("SELECT count(*), count(DISTINCT price) FROM sales"), []
-    for by_chunk in (False, True):
-        estimator = job.estimator(shop.synopsis, 1)
-        estimator._by_chunk = by_chunk
-        answer = job.look(estimator, job.run([])).answer
-        found += answer.cells.to_pylist()
-    differing = {name for name, cell in found[0].items() if cell != pytest.approx(found[1][name])}
-    assert differing == _open_counts(job.plan, answer) == {"v1", "lo1"}
 
 
 def test_a_cold_table_is_bounded_from_a_sixteenth_of_its_blocks(shop):

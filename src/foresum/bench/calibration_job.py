@@ -88,7 +88,7 @@ class Rehearsal:
             self.store.take_back(loan.fresh)
             return found
         if isinstance(task, Read):
-            opened = self.store.open(engine, task.packs, columns)
+            opened = self.store.open(engine, task.packs, columns, self.plan.counts_distinct)
         else:
             blocks = choose_blocks(task)
             opened = self.source.open(engine, self.table.layout, task.chunks, columns, blocks)

@@ -5,11 +5,12 @@ process folds and estimates. It runs the same code as the job did, so it catches
 twice or left out, a changed file and a damaged snapshot, but not a fault in the arithmetic.
 """
 
-from collections.abc import Container, Iterator
+from collections.abc import Iterator
 from itertools import chain
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from foresum import fold
@@ -18,13 +19,12 @@ from foresum.client.transport import Transport, ahead, route
 from foresum.engine import Engine
 from foresum.estimate import Estimator
 from foresum.estimate.shards import ShardBasis, ShardEstimator, digest
-from foresum.estimate.terms import aggregates_in
 from foresum.model.catalog.versions import load
 from foresum.model.codec import ChunkSet, decode, encode, table_from_bytes
+from foresum.model.errors import Error
 from foresum.model.job import STAGE_MARK
 from foresum.model.messages.api import Compiled
 from foresum.model.messages.tasks import Probe, Read, Scan, ShardRecount
-from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Manifest, Run, ShardList
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Chunk, Table
@@ -38,6 +38,8 @@ TOLERANCE = 1e-7
 earlier edition's exact ones."""
 EXACT_FLOATS = 4
 """The first edition whose exact answers are the same bit for bit."""
+STEADY_COUNTS = 6
+"""The first whose early distinct counts do not depend on how the reads were divided."""
 Task = Scan | Read | Probe | ShardRecount
 
 
@@ -63,9 +65,11 @@ class Verification:
         answer, faults = self.recompute(snapshot.manifest)
         yield from faults
         is_old = self._job.edition < EXACT_FLOATS
-        loose = _open_counts(self._plan, answer) if snapshot.manifest.sampled else set()
-        is_ordered = bool(self._plan.order)
-        yield from differences(self._engine, snapshot, answer, is_ordered, is_old, loose)
+        found = list(differences(self._engine, snapshot, answer, bool(self._plan.order), is_old))
+        has_counts = self._plan.counts_distinct and snapshot.manifest.sampled
+        if found and has_counts and self._job.edition < STEADY_COUNTS:
+            raise Error("it cannot be recomputed, as an earlier release made its distinct counts")
+        yield from found
 
     def recompute(self, manifest: Manifest) -> tuple[Answer, list[str]]:
         """The answer that its lists give, and what is wrong with them."""
@@ -159,9 +163,8 @@ def differences(
     answer: Answer,
     is_ordered: bool,
     is_old: bool = False,
-    loose: Container[str] = (),
 ) -> Iterator[str]:
-    """Between a snapshot's rows and those that were recomputed, but for the `loose` columns."""
+    """Between a snapshot's rows and those that were recomputed."""
     manifest, stored, cells = snapshot.manifest, snapshot.head(snapshot.num_rows), answer.cells
     if snapshot.ready and not answer.ready:
         yield "it is marked ready but its bounds are too wide"
@@ -174,26 +177,10 @@ def differences(
         return
     tolerance = TOLERANCE if is_old or not manifest.exact else 0
     for column in stored.column_names:
-        if column not in loose and not _agree(stored[column], cells[column], tolerance):
+        if not _agree(stored[column], cells[column], tolerance):
             part = column.rstrip("0123456789")
             what = {"v": "values", "lo": "low bounds", "hi": "high bounds", "sub": "subtotals"}
             yield f"the {what[part]} of {manifest.names[int(column[len(part) :])]} differ"
-
-
-def _open_counts(plan: Plan, answer: Answer) -> set[str]:
-    """The values and low bounds that rest on a distinct count with no upper bound.
-
-    Such a count is the most ids that any one read saw, so it depends on how the reads were split.
-    """
-    counts = {i for i, each in enumerate(plan.aggregates) if each.function == "count_distinct"}
-    return {
-        f"{part}{n}"
-        for n, output in enumerate(plan.outputs)
-        if output.is_measure
-        and counts.intersection(aggregates_in(output.sql, len(plan.aggregates)))
-        and answer.cells[f"hi{n}"].null_count
-        for part in ("v", "lo")
-    }
 
 
 def _parts(task: Read | Probe) -> list[Task]:
@@ -205,6 +192,24 @@ def _parts(task: Read | Probe) -> list[Task]:
 def _agree(found: pa.ChunkedArray, wanted: pa.ChunkedArray, tolerance: float) -> bool:
     if found.type != wanted.type or not found.is_null().equals(wanted.is_null()):
         return False
+    if parts := _members(found):
+        return all(_agree(a, b, tolerance) for a, b in zip(parts, _members(wanted), strict=True))
     if not pa.types.is_floating(found.type):
         return bool(found.equals(wanted))
     return np.allclose(found.to_numpy(), wanted.to_numpy(), tolerance, 0, equal_nan=True)
+
+
+def _members(column: pa.ChunkedArray) -> list[pa.ChunkedArray]:
+    """What a nested column is made of. To Arrow, a NaN inside one differs from itself."""
+    kind = column.type
+    if pa.types.is_struct(kind):
+        return list(column.flatten())
+    if pa.types.is_map(kind):
+        return [column.cast(pa.list_(pa.struct([kind.key_field, kind.item_field])))]
+    if pa.types.is_union(kind):
+        whole = column.combine_chunks()
+        codes = pa.chunked_array([whole.type_codes])
+        fields = (pa.chunked_array([whole.field(i)]) for i in range(kind.num_fields))
+        pairs = zip(fields, kind.type_codes, strict=True)
+        return [codes, *(field.filter(pc.equal(codes, code)) for field, code in pairs)]
+    return [pc.list_value_length(column), pc.list_flatten(column)] if kind.num_fields else []

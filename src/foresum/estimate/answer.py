@@ -43,10 +43,11 @@ class Verdict(NamedTuple):
     def with_unseen(self, unseen: float | None) -> "Verdict":
         return self._replace(answer=replace(self.answer, unseen=unseen))
 
-    def in_part(self) -> "Verdict":
+    def in_part(self, omitted: int = 0) -> "Verdict":
         """The same rows, when they were chosen from only some of the groups."""
         reason = "there are too many groups to estimate them all"
-        return Verdict(replace(self.answer, ready=False, waiting_on=reason, unseen=None), np.inf)
+        answer = replace(self.answer, unseen=None, omitted=self.answer.omitted + omitted)
+        return Verdict(replace(answer, ready=False, waiting_on=reason), np.inf)
 
 
 def judge(engine: Engine, request: Request, wide: Evaluator, like: Choice | None = None) -> Verdict:

@@ -75,8 +75,9 @@ def measure(
     if task.only is not None:
         tables["_only"] = task.only
         units = f"FROM ({units}) u SEMI JOIN _only o ON {same_group_sql(plan)}"
+    units = _with_values_numbered(plan, terms, units)
     cell = _cell_sql(plan, task.by_chunk, task.by_group)
-    queries = [_moments_sql(plan, terms, units, cell, task.unsigned, is_probe=False)]
+    queries = [_moments_sql(plan, terms, units, cell, task.unsigned)]
     queries += [_bins_sql(i, units, cell) for i in terms.quantiles]
     queries += [_controls_sql(engine, plan, rows, task)] if task.controls else []
     return engine.query(" UNION ALL BY NAME ".join(f"({sql})" for sql in queries), **tables)
@@ -87,7 +88,7 @@ def _probe(
 ) -> pa.Table:
     terms = terms_of(plan)
     units, cell = _blocks_sql(plan, terms, rows, task), _cell_sql(plan, True, True)
-    sql = _moments_sql(plan, terms, units, cell, task.unsigned, is_probe=True)
+    sql = _moments_sql(plan, terms, units, cell, task.unsigned)
     cells = engine.query(sql, **tables)
     if len(cells) > PROBE_CELLS * len(task.chunks):
         everywhere = pa.repeat(pa.scalar(COLLAPSED, pa.int64()), len(cells))
@@ -146,8 +147,23 @@ def _term_sql(term: Term) -> str:
 
 def _rows_sql(plan: Plan, terms: Terms, rows: Rows, task: Read) -> str:
     condition = "t._chunk NOT IN (FROM _skip)" if task.skip else "true"
-    matching = matching_sql(plan, terms, rows, "t._weight::DOUBLE AS w", condition)
-    return _with_chances(plan, matching, task)
+    unit = "t._weight::DOUBLE AS w" + ", t._pack" * plan.counts_distinct
+    return _with_chances(plan, matching_sql(plan, terms, rows, unit, condition), task)
+
+
+def _with_values_numbered(plan: Plan, terms: Terms, units: str) -> str:
+    """A distinct count's values are numbered within each group, chunk and pack.
+
+    No read parts those rows. So the greatest number is the same however the reads are divided.
+    """
+    part = ", ".join(["_pack", "_chunk", *key_names(plan)])
+    numbers = ", ".join(
+        f"(seen{i} IS NOT NULL)::BIGINT * dense_rank() "
+        f"OVER (PARTITION BY {part} ORDER BY seen{i} NULLS LAST) AS seen{i}"
+        for i in terms.extremes
+        if plan.aggregates[i].function == "count_distinct"
+    )
+    return f"SELECT * REPLACE ({numbers}) FROM ({units})" if numbers else units
 
 
 def _with_chances(plan: Plan, weighted: str, task: Read) -> str:
@@ -223,10 +239,7 @@ def _bins_sql(i: int, units: str, cell: str) -> str:
     return f"SELECT * EXCLUDE edge, {i} AS bin FROM ({bins})"
 
 
-def _moments_sql(
-    plan: Plan, terms: Terms, units: str, cell: str, unsigned: tuple[int, ...], is_probe: bool
-) -> str:
-    """A probe's units are blocks, whose `seen{i}` is an aggregate already."""
+def _moments_sql(plan: Plan, terms: Terms, units: str, cell: str, unsigned: tuple[int, ...]) -> str:
     select = [cell]
     moments = {f"cov{s}_{t}": f"x{s} * x{t} * spread" for s, t in terms.pairs}
     for t, term in enumerate(terms.totals):
@@ -240,7 +253,7 @@ def _moments_sql(
             select.append(f"count(x{t})::DOUBLE AS hits{t}")
     select += [f"sum({sql}) AS {name}" for name, sql in moments.items()]
     for i, merge in terms.extremes.items():
-        seen = f"{merge}(seen{i})" if is_probe else _extreme_sql(plan, i)
+        seen = f"{merge}(seen{i})"
         select.append(f"{to_state(seen, plan.aggregates[i].type)} AS seen{i}")
     units = f"SELECT *, (s <= 1)::DOUBLE AS sure, s - sure AS scale FROM ({units})"
     return f"SELECT {', '.join(select)} FROM ({units}) GROUP BY ALL"

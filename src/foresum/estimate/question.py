@@ -14,6 +14,7 @@ from foresum.estimate.domain import Axis
 from foresum.estimate.formulas import Evaluator, Formulas
 from foresum.estimate.gamma import Floats
 from foresum.estimate.listed import listed_values
+from foresum.estimate.measure import key_names
 from foresum.estimate.ranges import Arithmetic
 from foresum.estimate.reach import Design, Reach
 from foresum.estimate.readiness import targets_of
@@ -78,7 +79,8 @@ class Question:
             listed = with_rows(groups.take(found[found >= 0]), shortlist.filter(found < 0))
             return Scanned(listed, run.state, is_closed=True)
         if len(groups) > MOST_SCANNED and not self.plan.has_windows:
-            return Scanned(self._largest(groups), run.state, is_closed=True)
+            omitted = 0 if self.plan.having or self.plan.is_cut else len(groups) - LARGEST_FEW
+            return Scanned(self._largest(groups), run.state, is_closed=True, omitted=omitted)
         return Scanned(groups, run.state)
 
     def screen(self, tally: Tally, design: Design, is_shortlisted: bool) -> Evaluator:
@@ -123,7 +125,12 @@ class Question:
         )
 
     def _largest(self, groups: pa.Table) -> pa.Table:
+        """Those that tie go by their keys, as their order depends on how runs were merged."""
         owners = (self.terms.owners[t] for t in self.terms.sizes)
         sizes = np.abs([floats(groups["_rows" if i is None else f"a{i}"], 0) for i in owners])
         shares = np.nan_to_num(sizes / np.nansum(sizes, axis=1, keepdims=True)).max(axis=0)[:-1]
-        return groups.take(np.sort(np.argpartition(-shares, LARGEST_FEW)[:LARGEST_FEW]))
+        names = key_names(self.plan)
+        rows = pa.table({name: groups[name] for name in names} | {"_share": shares})
+        rows = rows.append_column("_at", [np.arange(len(groups))])
+        sql = f"SELECT _at FROM rows ORDER BY _share DESC, {', '.join(names)} LIMIT {LARGEST_FEW}"
+        return groups.take(self.engine.query(sql, rows=rows)[0])

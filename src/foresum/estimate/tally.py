@@ -32,6 +32,8 @@ class Scanned(NamedTuple):
     """Whether these are the only groups wanted."""
     is_rounded: bool = False
     """Whether its sums and means were worked out in doubles, and not as the exact answer's are."""
+    omitted: int = 0
+    """So many more groups are sure to be rows of the answer."""
 
 
 class Rest(NamedTuple):

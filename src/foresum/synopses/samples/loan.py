@@ -64,17 +64,22 @@ class PackLoan:
         packs: Sequence[Pack],
         columns: Iterable[str],
         layout: Layout | None = None,
+        numbers_packs: bool = False,
     ) -> Iterator[Rows]:
         """`columns`, `_chunk` and `_weight`, over one or more packs. Raises `UnreadablePack`.
 
-        Packs from before the table's columns changed are converted to `layout`.
+        Packs from before the table's columns changed are converted to `layout`. With
+        `numbers_packs`, one more column, `_pack`, tells their rows apart.
         """
         names, alike = with_own(columns), defaultdict[tuple[str | None, ...], list[pa.Table]](list)
-        for pack in packs:
+        for place, pack in enumerate(packs):
             self._decode(pack.id, names)
             stored = tuple(map(self.lent.outlines[pack.id].types.get, names))
             held = {f"c{i}": name for i, name in enumerate(names) if stored[i]}
-            alike[stored].append(pa.table(self.columns(pack.id, [*held.values()]), list(held)))
+            rows = pa.table(self.columns(pack.id, [*held.values()]), list(held))
+            if numbers_packs:
+                rows = rows.append_column("_pack", pa.repeat(place, len(rows)))
+            alike[stored].append(rows)
         types = self.lent.outlines[packs[0].id].types
         types = types | {column.name: column.type for column in (layout.columns if layout else ())}
         selects, tables = [], {}
@@ -84,7 +89,7 @@ class PackLoan:
                 for i, n in enumerate(names)
             )
             tables[relation := f"_packs{number or ''}"] = pa.concat_tables(parts)
-            selects.append(f"SELECT {', '.join(casts)} FROM {relation}")
+            selects.append(f"SELECT {', '.join(casts)}{', _pack' * numbers_packs} FROM {relation}")
         yield Rows(f"({' UNION ALL '.join(selects)})", tables)
 
     def columns(self, pack_id: str, names: list[str]) -> list[pa.ChunkedArray]:

@@ -209,10 +209,17 @@ class PackStore:
             self._trim()
 
     @contextmanager
-    def open(self, engine: Engine, packs: Sequence[Pack], columns: Sequence[str]) -> Iterator[Rows]:
+    def open(
+        self,
+        engine: Engine,
+        packs: Sequence[Pack],
+        columns: Sequence[str],
+        numbers_packs: bool = False,
+    ) -> Iterator[Rows]:
         """As `PackLoan.open`, in this process."""
         loan = self.lend(packs, columns)
-        with self._removing_if_unreadable(), loan.open(engine, packs, columns) as rows:
+        opened = loan.open(engine, packs, columns, numbers_packs=numbers_packs)
+        with self._removing_if_unreadable(), opened as rows:
             self.take_back(loan.fresh)
             yield rows
 

@@ -41,7 +41,8 @@ class ReadKind(MeasureKind[Read]):
 
     def perform(self, engine: Engine, context: Context, order: Order[Read]) -> Product:
         plan, task, loan = order.spec.plan, order.task, context.packs
-        with loan.open(engine, task.packs, plan.columns, order.spec.layout) as rows:
+        layout = order.spec.layout
+        with loan.open(engine, task.packs, plan.columns, layout, plan.counts_distinct) as rows:
             context.bytes_read += sum(loan.stored_bytes(pack, plan.columns) for pack in task.packs)
             return estimate.measure(engine, plan, rows, task, order.inputs.lookups)
 

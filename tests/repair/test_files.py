@@ -18,7 +18,9 @@ from tests.repair import rig
 from tests.tables.rig import write
 from tests.waiting import eventually
 
-pytestmark = pytest.mark.filterwarnings("ignore:.*(may differ from its files|waiting|new version)")
+pytestmark = pytest.mark.filterwarnings(
+    "ignore:.*(may differ from its files|waiting|new version|absent)"
+)
 cluster, pool = rig.cluster, rig.pool
 
 
@@ -230,5 +232,23 @@ def test_a_job_that_moves_to_a_replica_keeps_what_it_has_counted(pool, recwarn):
     shutil.copy(pool.path(0, "away.parquet"), pool.path(1, ".draft"))
     pool.path(1, ".draft").rename(pool.path(1, "away.parquet"))
     last = job.wait_exact(60)
-    assert (last.moves, last.values[0][0].as_py()) == (1, 7 * 499_500)
+    assert (last.moves, last.values[0][0].as_py()) == (0, 7 * 499_500)
     assert not [each for each in recwarn if "void" in str(each.message)]
+
+
+@pytest.mark.parametrize("how", ["followed", "pinned", "replaced"])
+def test_a_job_follows_its_files_though_the_table_has_changed(pool, how):
+    pool.put([3], x=[1])
+    pool.put([0], "away.parquet", x=[10])
+    table = pool.add(copies=1, pinned=how == "pinned")
+    pool.lose(0, with_disk=False)
+    job = pool.db.submit(f"SELECT sum(x) FROM {pool.name} WHERE sin(x) < 2", reuse=False)
+    eventually(lambda: job.refresh().version and job.snapshot().chunks.scanned)
+    early = job.snapshot().version
+    pool.put([2], "later.parquet", x=[100])
+    table = pool.add(replace=True, forget_absent=True) if how == "replaced" else table.refresh()
+    pool.put([1], "away.parquet", x=[10])
+    table.refresh()
+    last = job.wait_exact(60)
+    assert (last.moves, last.values[0][0].as_py()) == (0, 11)
+    assert job.verify(early) == job.verify() == []

@@ -19,6 +19,7 @@ from foresum.model.pieces import Lease
 from foresum.model.table import POOL, Chunk, Table
 from foresum.tables.inspection import Inspect
 from foresum.tables.sources.mounts import notes_on
+from foresum.tables.stores.storage import is_conclusive
 
 LEASE = Lease("table", "all")
 """All replicas have one lease, as they outlive the lineage of a table that is purged."""
@@ -211,9 +212,19 @@ def with_chunks(table: Table, changed: Mapping[int, Chunk]) -> Table:
 
 
 def relocated(chunks: list[Chunk], newer: Table) -> list[Chunk]:
-    """The same chunks, with the copies that a later version of their table knows of."""
+    """The same chunks, with the copies of their files that a later table knows of."""
+
+    def is_same(old: Chunk, new: Chunk) -> bool:
+        return old.fingerprint == new.fingerprint and (
+            is_conclusive(old.path, old.size)
+            or not set(old.stamps).isdisjoint(new.stamps)
+            or piece_of(newer.name, old) == new.piece
+        )
+
     return [
-        replace(new, shape=old.shape) if (new := newer.by_id.get(old.id)) and new.holders else old
+        replace(new, id=old.id, shape=old.shape)
+        if old.holders and (new := newer.by_path.get(old.path)) and is_same(old, new)
+        else old
         for old in chunks
     ]
 

@@ -10,13 +10,16 @@ unless it allows a stale answer. It is then moved, even to the same version, and
 
 A job that has published keeps its snapshots, and the versions that they name. It then starts again,
 as its runs may hold chunks that have left the table. So each snapshot is wholly of one version.
-If only the chunks' holders have changed, as after a repair, it goes on from its last snapshot.
+
+Holders are no part of a version. A job whose files have new ones, as after a repair, does not move.
+It is only adopted again, which tells its planner of them.
 """
 
 import asyncio
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from math import inf
 
 from cachetools import LRUCache
@@ -26,7 +29,7 @@ from foresum.coordinator.catalog.sources.following import MOVE_SECONDS, Followin
 from foresum.coordinator.catalog.sources.surveying import SETTLING_SECONDS
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.doomed import is_doomed
-from foresum.coordinator.jobs.repinning import Repinning
+from foresum.coordinator.jobs.repinning import Repinning, Told
 from foresum.coordinator.jobs.store import JobStore
 from foresum.ledger import Change, View, revision_of
 from foresum.model.catalog.entry import FENCE
@@ -75,6 +78,12 @@ class Moves:
     def __init__(self, store: JobStore, following: Following, repinning: Repinning) -> None:
         self._store, self._following, self._repinning = store, following, repinning
         self._rereads: LRUCache[tuple[str, float], int] = LRUCache(4096)
+        self._followed: LRUCache[str, int] = LRUCache(1 << 16)
+        self.holders = repinning.holders
+
+    def is_following(self, job: str, epoch: int) -> bool:
+        """Whether that epoch was ended only so that the job would learn of new holders."""
+        return self._followed.get(job) == epoch
 
     async def before_first(self, job: Job, epoch: int, began: float, first: Manifest) -> bool:
         if job.stale and not job.request.allow_stale and await self._freshen(job, epoch, began):
@@ -90,21 +99,30 @@ class Moves:
                         return True
         return False
 
-    async def after_loss(self, job: Job, epoch: int, loss: Loss) -> bool:
+    async def after_loss(self, job: Job, epoch: int, loss: Loss, told: Told) -> bool:
         """Raises `JobStopped` at its deadline, and `Fenced` if it is to read the file again."""
         pin = next(pin for pin in job.pins if pin.table == loss.table)
         async with self._waiting(job, epoch, "its table's files to settle"):
-            if not await self._await_change(job, pin, loss.chunk) or job.moves >= MOST_MOVES:
+            is_elsewhere = partial(self._repinning.is_elsewhere, pin, told, loss.chunk)
+            if not await self._await_change(job, pin, loss.chunk, is_elsewhere):
+                return False
+            if await is_elsewhere():
+                self._followed[job.id] = epoch
+                return True
+            if job.moves >= MOST_MOVES:
                 return False
             if job.moves >= HASTY_MOVES:
                 await self._await_lull(pin)
         return await self._move(job, pin, epoch)
 
-    async def from_retired(self, job: Job, epoch: int) -> bool:
-        """For a job that waits for some files' holders."""
+    async def from_retired(self, job: Job, epoch: int, told: Told) -> bool:
+        """For a job that waits for some files' holders. It was `told` of those that it knows."""
         for pin in job.pins:
-            if await self._repinning.has_left_holders(job, pin):
+            if await self._repinning.has_given_up(job, pin, told):
                 return await self._move(job, pin, epoch)
+            if await self._repinning.has_new_holders(pin, told):
+                self._followed[job.id] = epoch
+                return True
         return False
 
     async def to_rows(self, job: Job, epoch: int) -> bool:
@@ -171,7 +189,9 @@ class Moves:
         finally:
             saying.cancel()
 
-    async def _await_change(self, job: Job, pin: Pin, chunk: int) -> bool:
+    async def _await_change(
+        self, job: Job, pin: Pin, chunk: int, is_elsewhere: Callable[[], Awaitable[bool]]
+    ) -> bool:
         """Whether the table now has that file otherwise, or not at all. If not, it is damaged.
 
         A table keeps a file until its holder has been looked at, and any new one is whole.
@@ -187,9 +207,12 @@ class Moves:
                 entry = None
             else:
                 if entry is None:
-                    return False
-                if await self._repinning.chunk(entry.table, chunk) != lost:
+                    await following.await_losses(pin.lineage)
+                    return await is_elsewhere()
+                now = await self._repinning.chunk(entry.table, chunk)
+                if await is_elsewhere() or now is None or (now != lost and not now.holders):
                     return True
+                lost = now
                 is_intact = lost and following.is_as_it_was(pin.lineage, lost, began)
                 if is_intact or not following.describe(entry, began).refresh_problem:
                     self._reread(job, rereads)

@@ -25,6 +25,7 @@ from foresum.coordinator.jobs.detector import FAILOVER_SECONDS, FailureDetector
 from foresum.coordinator.jobs.keeping import Keeping
 from foresum.coordinator.jobs.manifests import Manifests
 from foresum.coordinator.jobs.moving import Moves, resumable
+from foresum.coordinator.jobs.repinning import Told
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.jobs.unloading import Unloads
 from foresum.coordinator.planners.supervisor import Planner, Planners
@@ -72,6 +73,8 @@ class Tenure:
     kept: Keep | None = None
     carried: float = 0.0
     """What the job was known to have spent when the tenure began."""
+    holders: Told = field(default_factory=dict)
+    """Where its planner is told that its files now are."""
     is_recorded: bool = False
     """Whether the ledger has been seen to hold this epoch."""
     turn: asyncio.Lock = field(default_factory=asyncio.Lock)
@@ -204,7 +207,9 @@ class Ownership:
                 state, message = order.state, order.message
                 if self.moves and order.loss:
                     try:
-                        moving = self.moves.after_loss(tenure.job, order.epoch, order.loss)
+                        moving = self.moves.after_loss(
+                            tenure.job, order.epoch, order.loss, tenure.holders
+                        )
                         await self._move(tenure, moving)
                     except TableError as refusal:
                         message = f"{message}, and {refusal}"
@@ -273,10 +278,13 @@ class Ownership:
 
     async def _adopt(self, tenure: Tenure, before: Progress) -> None:
         id, epoch = tenure.job.id, tenure.epoch
+        is_setback = not (self.moves and self.moves.is_following(id, before.epoch))
         if before.owner == self._me:  # if one job ends planners, part it from the innocent ones
             await asyncio.sleep(random.uniform(0, patience(before) - FAILOVER_SECONDS))
         try:
-            await self._commit(tenure, lambda v: rules.adopt(v, id, before.epoch, self._me, epoch))
+            await self._commit(
+                tenure, lambda v: rules.adopt(v, id, before.epoch, self._me, epoch, is_setback)
+            )
             self._confirm(tenure)
             log.info("adopted the job under epoch %d", epoch, extra={"job": id})
             await self._resume(tenure)
@@ -308,6 +316,8 @@ class Ownership:
                 raise Error(f"it lost its planner {MOST_RESTARTS} times without a new snapshot")
             if self.moves and tenure.job.edition != EDITION:
                 await self._renew(tenure, self.moves)
+            if self.moves:
+                tenure.holders = await self.moves.holders(tenure.job)
             if version := progress.version:
                 data = await self._persist(tenure, lambda: self._manifests.get(id, version))
                 last = resumable(tenure.job, decode(data, Manifest))
@@ -347,7 +357,8 @@ class Ownership:
         async with planner.turn_to_start(tenure.job.user):
             self._require(tenure)
             past = tenure.kept, tenure.carried, tenure.is_recorded
-            order = Start(tenure.job, tenure.epoch, last, retry_after, *past)
+            later = {version: newest for version, (newest, _) in tenure.holders.items()}
+            order = Start(tenure.job, tenure.epoch, last, retry_after, *past, holders=later)
             reply = planner.link.begin_call(order, ColumnsByTable)
             ends: list[asyncio.Future[Any]] = [reply, tenure.dropped]
             await asyncio.wait(ends, timeout=LONGEST_TURN, return_when=asyncio.FIRST_COMPLETED)

@@ -1,7 +1,7 @@
 """Pins the tables of a recorded job again, by the same checks as a submit's."""
 
 import asyncio
-from collections.abc import Container
+from collections.abc import Container, Mapping
 from math import inf
 
 from msgspec.structs import replace
@@ -19,9 +19,13 @@ from foresum.model.catalog.withholding import STALE
 from foresum.model.errors import Fenced, TableError
 from foresum.model.job import EDITION, ColumnsByTable, Job, Pin
 from foresum.model.table import Chunk, Table
+from foresum.tables import ON_WORKERS
+from foresum.tables.replicas import relocated
 
 READS_UPLOADS_RIGHTLY = 4
 """Jobs of this edition and later ones keep their uploads just as they pinned them."""
+Told = Mapping[str, tuple[str, list[Chunk]]]
+"""For some of a job's versions: a later one, and the job's own chunks with its holders."""
 
 
 class Repinning:
@@ -71,26 +75,58 @@ class Repinning:
             checked=job.checked if job.lookups or job.others else entry.checked,
         )
 
-    async def has_left_holders(self, job: Job, pin: Pin) -> bool:
-        """Whether its newest version does without an absent holder of some chunk.
+    async def holders(self, job: Job) -> Told:
+        later = {pin.table: await self._located(pin) for pin in job.pins}
+        return {version: found for version, found in later.items() if found}
 
-        A pinned table's must still have the same files.
-        """
+    async def has_new_holders(self, pin: Pin, told: Told) -> bool:
+        """Whether some file can now do without an absent holder that the job was told of."""
+        are_absent = self._catalog.are_absent
+        return any(
+            are_absent(old.holders) or (are_absent((holder,)) and holder not in new.holders)
+            for old, new in await self._relocations(pin, told)
+            if not are_absent(new.holders)
+            for holder in old.holders
+        )
+
+    async def is_elsewhere(self, pin: Pin, told: Told, chunk: int) -> bool:
+        """Whether the table has the same file, in other copies than the job was told of."""
+        return any(old.id == chunk for old, _ in await self._relocations(pin, told))
+
+    async def has_given_up(self, job: Job, pin: Pin, told: Told) -> bool:
+        """Whether a table that the job follows has lost a file which has an absent holder."""
         entry = await self._entry(job, pin)
         if entry is None or entry.table == pin.table:
             return False
         old, new = await self._table(pin.table), await self._table(entry.table)
         files = [{(c.path, c.fingerprint, c.logged) for c in table.chunks} for table in (old, new)]
-        are_absent = self._catalog.are_absent
-        needed = {c.path for c in new.chunks if are_absent(c.holders)}
-        kept = {(c.path, holder) for c in new.chunks for holder in c.holders}
-        is_freed = any(
-            are_absent(c.holders) or (are_absent((holder,)) and (c.path, holder) not in kept)
-            for c in old.chunks
-            if c.path not in needed
-            for holder in c.holders
-        )
+        gone = [chunk for chunk in await self._known(pin, told) if chunk.id not in new.by_id]
+        is_freed = any(self._catalog.are_absent((h,)) for chunk in gone for h in chunk.holders)
         return is_freed and (pin.follows or files[0] == files[1])
+
+    async def _located(self, pin: Pin) -> tuple[str, list[Chunk]] | None:
+        """By the latest version under its name, even that of a table which has replaced it."""
+        name = (await self._blobs.versions.head(pin.table, Table)).name
+        entry = self._catalog.access.entry(name)
+        if (
+            entry
+            and entry.table
+            and entry.table != pin.table
+            and entry.source.startswith(ON_WORKERS)
+        ):
+            own, newest = await self._table(pin.table), await self._table(entry.table)
+            return entry.table, await asyncio.to_thread(relocated, own.chunks, newest)
+        return None
+
+    async def _known(self, pin: Pin, told: Told) -> list[Chunk]:
+        return told[pin.table][1] if pin.table in told else (await self._table(pin.table)).chunks
+
+    async def _relocations(self, pin: Pin, told: Told) -> list[tuple[Chunk, Chunk]]:
+        """The chunks whose copies have changed, each as the job knows it and as it now is."""
+        if (located := await self._located(pin)) is None:
+            return []
+        pairs = zip(await self._known(pin, told), located[1], strict=True)
+        return [(old, new) for old, new in pairs if old != new]
 
     async def have_same_rows(self, version: str, other: str) -> bool:
         """Whether two versions of one table differ only in where their chunks are kept."""

@@ -176,13 +176,15 @@ def bill(view: View, job: str, epoch: int, cost: float) -> Change | None:
     return _swap(view, job, _billed(progress, epoch, cost))
 
 
-def adopt(view: View, job: str, from_epoch: int, owner: str, epoch: int) -> Change | None:
+def adopt(
+    view: View, job: str, from_epoch: int, owner: str, epoch: int, is_setback: bool = True
+) -> Change | None:
     """Once this commits, nothing from an earlier epoch can."""
     progress = progress_of(view, job)
     if progress and progress.epoch == epoch:
         return None
     held = _held(view, job, from_epoch)
-    taken = replace(held, owner=owner, epoch=epoch, message="", restarts=held.restarts + 1)
+    taken = replace(held, owner=owner, epoch=epoch, message="", restarts=held.restarts + is_setback)
     return _swap(view, job, taken)
 
 

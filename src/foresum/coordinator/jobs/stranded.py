@@ -1,7 +1,8 @@
 """Frees the jobs that wait for a worker which their table no longer counts on.
 
-A job's version names its files' holders. If those are gone for good, and the table has been
-refreshed without them, the job moves to the new version as one that has lost a file does.
+If their files have new holders, the jobs are started again with those, and keep all that they have
+done. If the table has given the files up, they move to its new version, as one that has lost a file
+does.
 """
 
 import asyncio
@@ -38,7 +39,7 @@ class Stranded:
         return AWAITING_HOLDERS in message or AWAITING_READER in message
 
     async def _watch(self, tenure: Tenure) -> None:
-        move = partial(self._moves.from_retired, tenure.job, tenure.epoch)
+        move = partial(self._moves.from_retired, tenure.job, tenure.epoch, tenure.holders)
         try:
             while self._waits(tenure) and not tenure.dropped.done():
                 with suppress(Fenced, TableError):

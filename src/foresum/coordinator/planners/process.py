@@ -8,13 +8,14 @@ since its jobs will be given to another under a new epoch.
 import asyncio
 import gc
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from functools import partial
 from typing import TypeVar, cast
 from weakref import WeakKeyDictionary
 
 import pyarrow as pa
+from cachetools import LRUCache
 from msgspec.structs import replace
 
 from foresum.blobs.versions import Versions
@@ -90,6 +91,9 @@ from foresum.wire.tls import node_context
 
 T = TypeVar("T")
 
+RELOCATED = 64
+"""So many versions of tables are kept with their files' new holders."""
+
 
 class PlannerProcess:
     def __init__(self, config: Config, executors: Executors) -> None:
@@ -104,6 +108,7 @@ class PlannerProcess:
         self._recorders = WeakKeyDictionary[RunningJob, tuple[bytes, Recorder]]()
         """For each job that is to keep its runs, with its hint."""
         self._versions = Versions(self.fetch)
+        self._relocated = LRUCache[str, Table](RELOCATED)
         self._lookups = LookupCache(config.limits.lookup_mb, self.fetch)
         self._staged = StagedJobs(self, self._planner)
         self._graphs = GraphJobs(self, self._planner)
@@ -207,7 +212,7 @@ class PlannerProcess:
         await asyncio.gather(*(self._calls.submit(computation, seconds) for _ in range(count)))
 
     async def load(self, table: str, synopsis: str | None) -> tuple[Table, Synopsis | None]:
-        listed = await self._versions.load(table, Table)
+        listed = await self.table(table)
         with suppress(NotFound):  # without one that is lost, every chunk is scanned
             return listed, await self._versions.load(synopsis, Synopsis) if synopsis else None
         return listed, None
@@ -218,6 +223,10 @@ class PlannerProcess:
         return Source(job, table, synopsis, lookups)
 
     async def _start(self, _: Link, order: Start) -> ColumnsByTable:
+        if order.holders:
+            with self._compiling(f"{order.job.id}/{order.epoch}") as require_wanted:
+                await self._relocate(order.holders)
+                require_wanted()
         is_alone = len(order.job.pins) == 1 and not order.job.unloads
         outcome = await self._start_alone(order) if is_alone else None
         if isinstance(outcome, dict):
@@ -340,11 +349,8 @@ class PlannerProcess:
         return await self._graphs.prepare(job, await self._graphs.tables(job), {})
 
     async def _rerun(self, _: Link, order: Rerun) -> pa.Table:
-        tables = []
-        for pinned in await self._graphs.tables(order.job):
-            newest = await self.table(order.newest.get(pinned.version, pinned.version))
-            chunks = relocated(pinned.table.chunks, newest)
-            tables.append(pinned._replace(table=replace(pinned.table, chunks=chunks)))
+        await self._relocate(order.newest)
+        tables = await self._graphs.tables(order.job)
         return await self._graphs.rerun(order.job, tables, order.basis)
 
     async def _try_alone(self, job: Job, function: Callable[..., T]) -> T | QueryError | None:
@@ -431,7 +437,15 @@ class PlannerProcess:
         return (await put_page(self._coordinator, job, rows, lambda: True)).blob
 
     async def table(self, version: str) -> Table:
-        return await self._versions.load(version, Table)
+        """With the latest holders that any job has been told of. They are no part of a version."""
+        return self._relocated.get(version) or await self._versions.load(version, Table)
+
+    async def _relocate(self, newest: Mapping[str, str]) -> None:
+        for version, later in newest.items():
+            if later != version:
+                old, new = [await self._versions.load(each, Table) for each in (version, later)]
+                if old.is_local:
+                    self._relocated[version] = replace(old, chunks=relocated(old.chunks, new))
 
     def _describe(self, _: Link, order: Describe) -> Story:
         with suppress(NotFound):

@@ -35,6 +35,7 @@ from foresum.model.synopses.shards import Sharding
 from foresum.model.synopses.synopsis import Pack, Synopsis
 from foresum.model.table import Table
 from foresum.sql.expressions.expression import column
+from foresum.tables import ON_WORKERS
 from foresum.tables.replicas import relocated
 
 NO_HOLDER = "no worker that holds what the snapshot lists is connected"
@@ -109,10 +110,12 @@ class RecountAnswers:
             run.cancel()
 
     async def _newest(self, pin: Pin) -> Pin:
-        """It is the same, if its table has been dropped or replaced."""
+        """A table that has replaced its own can only say where its files now are."""
         entry = self._access.entry((await self._blobs.versions.head(pin.table, Table)).name)
         if entry and entry.table and entry.lineage == pin.lineage != "":
             return replace(pin, table=entry.table, synopsis=entry.synopsis)
+        if entry and entry.table and entry.source.startswith(ON_WORKERS):
+            return replace(pin, table=entry.table)
         return pin
 
     async def _relocated(self, task: Repeatable, newest: Pin) -> Repeatable:

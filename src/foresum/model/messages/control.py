@@ -65,6 +65,8 @@ class Start(Struct, frozen=True):
     """By its earlier owners."""
     is_adopted: bool = False
     """Its epoch does not tell, as coordinators take turns in those."""
+    holders: dict[str, str] = {}
+    """For some of its tables' versions, a later one that says where their files now are."""
 
 
 class Compile(Struct, frozen=True):

@@ -260,6 +260,13 @@ class Following:
             raise Unavailable(f"cannot check {follower.entry.name}: {follower.unchecked}")
         return follower.entry
 
+    async def await_losses(self, lineage: str) -> None:
+        """A pinned table takes none, but strikes off the copies that went with a disk."""
+        if (follower := self._followers.get(lineage)) and follower.entry.source.startswith(
+            ON_WORKERS
+        ):
+            await follower.await_round(follower.loss_round, ROUND_SECONDS)
+
     async def list_whole(self, entry: Entry, chunk: Chunk) -> None:
         """So that the next round proves it checked. A watched source is seldom listed whole."""
         places, holders = await self._refresher.places(entry), chunk.holders or (SHARED,)

@@ -147,6 +147,7 @@ class Counting:
             patched(scouting, is_safe=lambda *_: True, narrowed=self._narrowed),
             patched(computations, compile_query=self.compile, Estimator=self.estimator),
             patched(computations, _prepare=partial(self._prepare, computations._prepare)),
+            patched(computations, columns_read=lambda _, __, tables: tables),
             patched(checkpoint, save=_copy_of_last, load=_copy_of_last),
             patched(scan, fuse_key=lambda plan: plan.table),
             patched(fold, empty=self.empty, merge=self.merge, split=self.split, select=self.select),

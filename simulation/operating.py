@@ -10,9 +10,12 @@ import random
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from itertools import count
 from types import SimpleNamespace
 from typing import Any
+from uuid import UUID
 
+from foresum.coordinator.catalog.builds import crew
 from foresum.coordinator.jobs import ownership
 from foresum.coordinator.planners import process, supervisor
 from foresum.ledger import batcher
@@ -53,11 +56,12 @@ def _nothing(*_: object) -> None:
 def installed() -> Iterator[None]:
     """Every node that is made meanwhile ends with it."""
     chance, monotonic = random.getstate(), _clock(time.monotonic)
-    no_calls = SimpleNamespace(handlers=lambda _: {})
+    no_calls, builds = SimpleNamespace(handlers=lambda _: {}), count()
     with (
         patched(time, monotonic=monotonic, time=_clock(time.time)),
         patched(retrying, monotonic=monotonic),
         patched(batcher, monotonic=monotonic),
+        patched(crew, monotonic=monotonic, uuid4=lambda: UUID(int=next(builds))),
         patched(asyncio, as_completed=_as_completed),
         patched(logging.getLogger("foresum"), handlers=[Complaints()], propagate=False),
         patched(link, accept=network.accept, encode=network.encode, decode=network.decode),

@@ -9,6 +9,7 @@ wait.
 import asyncio
 import heapq
 import random
+import re
 from collections import Counter, deque
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import suppress
@@ -26,6 +27,9 @@ Details = tuple[object, ...]
 CALL_TIMEOUT = 0.2
 TURN = 5e-6
 """Of an event loop. Time must pass, or code that waits for it to would spin."""
+
+SET = re.compile(r"(?<=\{)[^{}:]*(?=\})")
+"""The members of a printed set. A trace sorts them."""
 
 
 class Violation(Exception):
@@ -86,7 +90,10 @@ class World:
 
     def log(self, *details: object) -> None:
         if self.trace is not None:
-            self.trace.append(f"{self.now:10.6f} {' '.join(map(str, details))}")
+            text = SET.sub(
+                lambda m: ", ".join(sorted(m[0].split(", "))), " ".join(map(str, details))
+            )
+            self.trace.append(f"{self.now:10.6f} {text}")
 
     def latency(self) -> float:
         return self.delay * (0.2 + 2.4 * self.random.random() ** 2)

@@ -52,3 +52,44 @@ def test_a_reload_keeps_a_draft(page, coordinator):
     page.refresh()
     page.expect("#answered", "SELECT ...")
     assert page.find("#sql").get_property("value") == "SELECT ... and <b>more"
+
+
+def test_a_reload_keeps_a_drafts_options(page, coordinator):
+    page.get(coordinator.url)
+    page.until(lambda: page.find("#sql").get_property("value") == "SELECT ...")
+    page.find("#sql").send_keys(" and more")
+    page.find("[name=error]").clear()
+    page.find("[name=error]").send_keys("7")
+    page.find("[name=stop]").click()
+    page.refresh()
+    page.expect("#answered", "SELECT ...")
+    assert page.find("[name=error]").get_property("value") == "7"
+    assert page.find("[name=stop]").is_selected()
+
+
+def test_an_error_of_zero_is_refused_in_plain_words(page, coordinator):
+    page.get(coordinator.url)
+    page.until(lambda: page.find("#sql").get_property("value") == "SELECT ...")
+    (field := page.find("[name=error]")).clear()
+    field.send_keys("0")
+    page.find("#run").click()
+    assert "above 0" in field.get_property("validationMessage")
+
+
+def test_wide_bounds_can_be_read(page, coordinator):
+    page.get(coordinator.url)
+    wide = measure("n", [96] * 3) | {"low": [3] * 3, "high": [1019] * 3, "error": 50}
+    columns = [key("day", DAYS[:3], "date32[day]"), wide]
+    coordinator.events.put(snapshot(1, 50, columns=columns, rows=3))
+    page.expect(".readout", "96 (3 to 1,019)".replace(" ", "\N{NO-BREAK SPACE}"))
+    page.expect("#plot text", "10,000%")
+    edges = "return [...document.querySelectorAll('#plot text')].map((x) => x.getBBox().x)"
+    assert min(page.execute_script(edges)) >= 0
+
+
+def test_a_cancelled_job_shows_all_that_it_spent(page, coordinator):
+    job = coordinator.replies["/v1/jobs/j"]
+    job["progress"] = job["progress"] | {"state": "cancelled", "version": 1, "cost": 0.4}
+    page.get(coordinator.url)
+    coordinator.events.put(snapshot(1, 0.5))
+    page.expect("#facts", "0.4 credits")

@@ -107,8 +107,16 @@ export const getSnapshot = (path, signal) => get(path, { signal }, parseSnapshot
 function parseSnapshot(json) {
   const snapshot = JSON.parse(json);
   const quoted = json.replace(STRING_OR_NUMBER, (word) => (word[0] === '"' ? word : `"${word}"`));
-  JSON.parse(quoted).columns.forEach(({ values }, at) => (snapshot.columns[at].texts = values));
+  JSON.parse(quoted).columns.forEach(({ type, values }, at) => {
+    snapshot.columns[at].texts = /^decimal/.test(type) ? values.map(plainDigits) : values;
+  });
   return snapshot;
+}
+
+/** A small decimal comes with an exponent. */
+function plainDigits(text) {
+  const [, sign, first, rest, places] = /^(-?)(\d)\.?(\d*)E-(\d+)$/.exec(text) ?? [];
+  return places ? `${sign}0.${"0".repeat(places - 1)}${first}${rest}` : text;
 }
 
 /**

@@ -2,7 +2,7 @@
 // underlines the place that an error points at.
 
 import { $, html, say } from "./dom.js";
-import { areCarried, fieldless, restoreOptions } from "./options.js";
+import { areCarried, fieldless, restoreOptions, typedOptions } from "./options.js";
 
 const KEYWORDS = new Set(
   `all and as asc between by case cube desc distinct else end false filter from group having in
@@ -30,6 +30,7 @@ const EXCERPT = /\nLINE (\d+): ([^\n]*)\n( *)\^\s*$/;
 
 const box = $("sql");
 box.value = sessionStorage.getItem("draft") ?? "";
+if (box.value) restoreOptions(JSON.parse(sessionStorage.getItem("options") ?? "{}"));
 let kept = ""; // text that can be had again from the job list, and so may be replaced
 let answered = { sql: "", options: [] }; // of the open job
 
@@ -45,6 +46,7 @@ function paint(fault = -1) {
     return kind ? html("span", { class: kind }, token) : token;
   });
   sessionStorage.setItem("draft", box.value === kept ? "" : box.value);
+  sessionStorage.setItem("options", JSON.stringify(typedOptions()));
   $("painted").replaceChildren(...parts, "\n");
   $("other-query").hidden = box.value === answered.sql && areCarried(answered.options);
 }
@@ -100,6 +102,7 @@ export function insert(name) {
 }
 
 box.addEventListener("input", () => paint());
+$("query").addEventListener("input", ({ target }) => target === box || paint());
 $("carried").addEventListener("click", () => paint());
 box.addEventListener("keydown", (event) => {
   if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !event.repeat) $("run").click();

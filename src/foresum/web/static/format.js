@@ -14,6 +14,8 @@ export const credits = (cost) => `${digits(cost, 2)} credits`;
 export const seconds = (time) =>
   time < 1 ? `${digits(time * 1000, 3)} ms` : `${digits(time, 3)} s`;
 
+export const isPlan = ({ sql }) => /^(\s|--.*\n|\/\*[^*]*\*\/)*explain\b/i.test(sql);
+
 /** Characters that would hide or reorder text are spelt out. */
 export const visible = (text) =>
   text.replace(CONTROLS, (mark) => `\\u${mark.charCodeAt(0).toString(16).padStart(4, "0")}`);

@@ -242,7 +242,8 @@ export class OpenJob {
       const path = `jobs/${job}/snapshots/${version}/rows?format=${format}&allow_stale=true`;
       const file = await getFile(path);
       const href = URL.createObjectURL(file);
-      const name = `${job}-${grade}${stale.length ? "-stale" : ""}.${format}`;
+      const which = grade === "exact" ? grade : `${version}-${grade}`;
+      const name = `${job}-${which}${stale.length ? "-stale" : ""}.${format}`;
       html("a", { href, download: name }).click();
       URL.revokeObjectURL(href);
     } finally {

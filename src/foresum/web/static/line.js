@@ -68,8 +68,9 @@ export function line(series, times, moments, periods, isExact, isMinor) {
   function reading(time, { values, low, high }) {
     const found = series.map(({ name, rows }) => [name, rows.find((row) => times[row] === time)]);
     const present = found.filter(([, row]) => row !== undefined);
+    const beside = (row) => margin(values[row], low[row], high[row], amount);
     const words = present.map(([name, row]) =>
-      [name, amount(values[row]), !isExact && margin(values[row], low[row], high[row], amount)]
+      [name, amount(values[row]), !isExact && beside(row).replace(/.* to .*/, "($&)")]
         .filter(Boolean)
         .join(" ")
         .replaceAll(" ", "\u00a0"),

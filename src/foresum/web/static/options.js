@@ -40,6 +40,22 @@ function showCarried() {
   });
 }
 
+/** What is in the fields, as `restoreOptions` takes it. */
+export const typedOptions = () => ({
+  error: fields.error.value / 100,
+  confidence: fields.confidence.value / 100,
+  stop_when_ready: String(fields.stop.checked),
+  reuse: String(fields.reuse.checked),
+  ...Object.fromEntries(carried),
+});
+
+for (const field of [fields.error, fields.confidence]) {
+  $("run").addEventListener("click", () => {
+    const isShare = field.value > 0 && field.value < 100;
+    field.setCustomValidity(isShare ? "" : "Give a percentage above 0 and below 100.");
+  });
+}
+
 /** The body of a submit, as JSON. */
 export function submission(sql) {
   const share = (field) => Number((field.value / 100).toPrecision(12));

@@ -6,7 +6,7 @@
 import { $, colourOf, legendItem, svg } from "./dom.js";
 import { percent, plural, seconds, visible } from "./format.js";
 
-const [LEFT, RIGHT] = [46, 328];
+const [LEFT, RIGHT] = [58, 328];
 const [OPEN, TOP, BOTTOM, EXACT] = [10, 28, 128, 148];
 
 /** `history` is snapshots in order of version, and `shown` is the version in the table. */

@@ -11,6 +11,7 @@ import { $, html, say } from "./dom.js";
 import {
   estimated,
   isNumber,
+  isPlan,
   margin,
   rounded,
   visible,
@@ -44,7 +45,7 @@ export function showRows(snapshot, request) {
     html("tr", {}, html("th", { scope: "col", class: "place" }, "#"), ...titles),
   );
   table.dataset.grade = snapshot.grade;
-  const keys = columns.map(wholeColumn);
+  const keys = columns.map(isPlan(request) ? inLines : wholeColumn);
   const length = columns[0].values.length;
   while (body.rows.length > length) body.deleteRow(-1);
   for (let at = 0; at < length; at++) {
@@ -62,6 +63,9 @@ export function showRows(snapshot, request) {
   }
   fit();
 }
+
+const inLines = ({ texts }) =>
+  texts.map((text) => text?.split?.("\n").map(visible).join("\n") ?? whole(text));
 
 function fit() {
   table.className = "";

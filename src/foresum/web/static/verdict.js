@@ -1,7 +1,7 @@
 // What is said around an answer: its grade, what that means, and what the job is waiting on.
 
 import { $, html, list, say } from "./dom.js";
-import { count, credits, digits, percent, plural, seconds, visible } from "./format.js";
+import { count, credits, digits, isPlan, percent, plural, seconds, visible } from "./format.js";
 
 const GRADES = { estimate: "Estimate", ready: "Ready", exact: "Exact" };
 const GOING_ON = "Going on to the exact answer.";
@@ -10,7 +10,8 @@ const GOING_ON = "Going on to the exact answer.";
 export function showVerdict({ request, progress, now }, snapshot, ready, isBroken) {
   const isRunning = progress.state === "running";
   $("answer").dataset.grade = $("grade").dataset.grade = snapshot?.grade ?? "none";
-  say($("grade"), GRADES[snapshot?.grade] ?? (isRunning ? "Starting" : "No answer"));
+  const grade = snapshot && isPlan(request) ? "Plan" : GRADES[snapshot?.grade];
+  say($("grade"), grade ?? (isRunning ? "Starting" : "No answer"));
   say($("meaning"), snapshot ? meaning(request, snapshot) : "");
   const waiting = outlook(progress, snapshot, isRunning && now?.behind);
   say($("waiting"), isBroken ? "The connection broke. Resuming…" : waiting);
@@ -26,13 +27,14 @@ export function showVerdict({ request, progress, now }, snapshot, ready, isBroke
   const { scanned, sampled, pruned, unread } = snapshot.chunks;
   const total = scanned + sampled + pruned + unread;
   Object.assign($("progress"), { max: total, value: scanned + pruned });
+  const isLast = !isRunning && snapshot.version === progress.version;
   const facts = [
     `${count(scanned)} of ${plural(total, "chunk")} counted${sources(snapshot)}`,
     sampled && `${count(sampled)} sampled`,
     pruned && `${count(pruned)} pruned`,
     ready?.version < snapshot.version && `ready at ${seconds(ready.elapsed)}`,
     `${snapshot.exact ? "exact at" : "as of"} ${seconds(snapshot.elapsed)}`,
-    credits(snapshot.cost),
+    credits((isLast && progress.cost) || snapshot.cost),
     snapshot.reused && "reused from an earlier job",
     snapshot.checked &&
       `files checked at ${new Date(snapshot.checked * 1000).toLocaleTimeString()}`,
@@ -73,7 +75,8 @@ export function showFreshness(job, snapshot, tables) {
   say($("behind"), notes.filter(Boolean).join(" "));
 }
 
-function meaning({ error, targets }, { exact, ready, confidence }) {
+function meaning({ sql, error, targets }, { exact, ready, confidence }) {
+  if (isPlan({ sql })) return "The query has not run. Its figures are predictions.";
   if (exact) return "Every row is counted.";
   const target = Object.keys(targets).length ? "their targets" : `±${percent(error)}`;
   const claim = ready ? "Headline rows are within" : "Not yet known to be within";

@@ -12,4 +12,4 @@ doubled the rows.
 
 **Cost.** None.
 
-**Tests.** `tests/postgres/test_outcomes.py`.
+**Tests.** `tests/postgres/test_outcomes.py`, and `tests/faults/test_told.py`.

@@ -181,3 +181,11 @@ def test_settings_are_taken_as_drivers_spell_them(pg):
     pg.execute("SET TIME ZONE 'Asia/Tokyo'; SET TIME ZONE LOCAL")
     pg.execute("RESET SESSION AUTHORIZATION; SET CONSTRAINTS ALL DEFERRED")
     assert zone(pg) == "UTC"
+
+
+@pytest.mark.parametrize("sql", ["BEGIN DROP TABLE x", "END IF", "COMMIT DROP TABLE x"])
+def test_a_malformed_command_commits_nothing(pg, kept, sql):
+    pg.execute("START TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE NOT DEFERRABLE")
+    pg.execute(f"DROP TABLE {kept}")
+    with pytest.raises(errors.SyntaxError):
+        pg.execute(sql)

@@ -6,6 +6,7 @@ statements until it is rolled back. Outside BEGIN, the statements up to the next
 of a simple query are one implicit transaction, as in Postgres.
 """
 
+import re
 from typing import NamedTuple
 
 from foresum.gateway.postgres.messages import UNSUPPORTED, SqlError
@@ -19,6 +20,22 @@ ENDINGS = {"commit", "end", "rollback", "abort"}
 FAILED = "current transaction is aborted, commands ignored until end of transaction block"
 READ_ONLY, BY_DEFAULT = "transaction_read_only", "default_transaction_read_only"
 MOST_SAVEPOINTS = 10_000
+_LEVEL = "serializable|repeatable read|read (un)?committed"
+_MODE = f"isolation level ({_LEVEL})|read (only|write)|(not )?deferrable"
+_WORK = "( work| transaction)?"
+_FORMS = re.compile(
+    f"(begin{_WORK}|start transaction)(( ,)? ({_MODE}))*|(commit|rollback) prepared .*"
+    f"|({'|'.join(ENDINGS)}){_WORK}( and( no)? chain)?|rollback{_WORK} to .+",
+    re.DOTALL,
+)
+
+
+def _words(tokens: list[Token]) -> list[str]:
+    """A statement that follows BEGIN or COMMIT with no semicolon must not be passed over."""
+    words = [token.name for token in tokens]
+    if words[0] in ("begin", "start", *ENDINGS) and not _FORMS.fullmatch(" ".join(words)):
+        raise SqlError("42601", f"syntax error in {spell(tokens[:4])[:60]}")
+    return words
 
 
 class Savepoint(NamedTuple):
@@ -50,7 +67,7 @@ class Transaction:
         return b"E" if self._has_failed else b"T" if self.is_block else b"I"
 
     def commits(self, tokens: list[Token]) -> bool:
-        words = [token.name for token in tokens]
+        words = _words(tokens)
         return words[0] in ("commit", "end") and "prepared" not in words and not self._has_failed
 
     def fail(self) -> None:
@@ -73,7 +90,7 @@ class Transaction:
 
     def command(self, tokens: list[Token]) -> str:
         """Carry out a statement that is no query and no write. Gives its tag."""
-        match words := [token.name for token in tokens]:
+        match words := _words(tokens):
             case ["begin" | "start", *_]:
                 self.is_block = True
                 self._set_mode(READ_ONLY, words)
@@ -83,7 +100,7 @@ class Transaction:
             case ["rollback", *_, "to", name] | ["rollback", *_, "to", "savepoint", name]:
                 self._roll_back(self._place_of(name))
                 return "ROLLBACK"
-            case [first, *_] if first in ENDINGS and "prepared" not in words:
+            case [first, *_] if first in ENDINGS and not {"prepared", "to"} & {*words}:
                 return self._end(words)
             case ["set", "transaction", *_] | ["set", "session", "characteristics", *_]:
                 self._set_mode(READ_ONLY if words[1] == "transaction" else BY_DEFAULT, words)

@@ -242,4 +242,6 @@ def growing_in_s3(world: World, history: History, dice: random.Random) -> Steps:
 
 
 GROWING = [growing_on_a_disk, growing_in_s3]
-SOURCES = [on_a_disk, on_a_worker, in_s3, in_delta, in_delta_in_s3, in_iceberg, *GROWING]
+NEVER_STALE = [in_delta, in_delta_in_s3, in_iceberg, *GROWING]
+"""With no fault on. The others' files also move, or are unmounted."""
+SOURCES = [on_a_disk, on_a_worker, in_s3, *NEVER_STALE]

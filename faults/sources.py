@@ -6,7 +6,7 @@ submit is taken. In the end every table is fresh, and is as its files are.
 
 The tables that keep gaining files must be seen to grow and never be stale: first alone, at the rate
 of `--growth`, and then for `--calm` seconds beside all the others, at a file a second. They then go
-back to the first rate, which may be more than the pool can follow.
+back to the first rate, which may be more than the pool can follow. Until then no lake is stale.
 """
 
 import json
@@ -119,7 +119,9 @@ class Trial:
                     yield f"{what} failed: {answer.error}"
             elif not (answer.stale or history.had(answer.values, *span)):
                 yield f"{what} is fresh, and of no state then: {history.nearest(answer.values)}"
-            elif answer.stale and self.source in churn.GROWING and answer.received < fresh_until:
+            elif (
+                answer.stale and self.source in churn.NEVER_STALE and answer.received < fresh_until
+            ):
                 where = "" if answer.received < alone_until else f", {CROWDED}"
                 yield f"{what} is stale with no fault on{where}: {answer.stale}"
         if (last := self.answers[-1]).stale or last.values != history.spans[-1].values:

@@ -1,7 +1,5 @@
 """A lake's hidden column stays hidden when it takes a name that was granted."""
 
-from contextlib import suppress
-
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
@@ -46,8 +44,7 @@ def test_a_grant_loses_a_name_that_a_hidden_column_takes(secured, tmp_path, mode
     (earlier := ann.submit(sql := f"FROM {name} ORDER BY ALL")).result()
 
     def is_followed():
-        with suppress(foresum.Stale):  # as it is between a new metadata file and its hint
-            return root.submit(sql).result().column_names == lake.names
+        return root.submit(sql).result().column_names == lake.names
 
     for names in renames:
         lake.rename(names)

@@ -8,8 +8,10 @@ from itertools import count
 
 import numpy as np
 import pytest
+from inotify_simple import flags
 
 import foresum
+from foresum.tables.sources.rolling import Rolling
 from tests.tables.rig import write
 from tests.tables.test_proving import PLAIN, falsify
 from tests.waiting import eventually
@@ -29,12 +31,14 @@ def db(cluster):
 
 
 @contextmanager
-def rolling(db, folder, suffix, put, files, gap):
-    """A table whose newest file is renamed into place just before its oldest is deleted."""
+def rolling(db, folder, suffix, put, files, gap, is_renamed=True):
+    """A table whose newest file comes just before its oldest is deleted."""
 
     def place(n):
-        put(draft := folder / ".draft", n)
-        draft.rename(folder / f"{n % 7}-{n}.{suffix}")
+        path = folder / f"{n % 7}-{n}.{suffix}"
+        put(draft := folder / ".draft" if is_renamed else path, n)
+        if is_renamed:
+            draft.rename(path)
 
     def roll():
         for n in count():
@@ -64,11 +68,28 @@ def is_one_window(job, files, rows):
     return high - low + 1 in (files, files + 1) and total == (high - low + 1) * rows
 
 
-def test_a_job_ends_on_csv_files_that_roll_each_second(db, tmp_path):
+@pytest.mark.parametrize(("losses", "is_added_to"), [(12, False), (12, True), (2, False)])
+def test_a_closed_file_need_not_lie_still_only_where_whole_files_roll(losses, is_added_to):
+    heard = Rolling()
+    for now in range(12 - losses, 12):
+        heard.hear("old", flags.DELETE, True, now)
+    heard.hear("renamed", flags.MOVED_TO, False, 11)
+    heard.hear("other", flags.MODIFY if is_added_to else flags.ATTRIB, True, 11)
+    for mask in flags.CREATE, flags.MODIFY, flags.CLOSE_WRITE:
+        assert heard.finished(["new", "renamed"], 12) == ["renamed"]
+        heard.hear("new", mask, False, 12)
+    assert heard.finished(["new"], 12) == ["new"] * (losses == 12 and not is_added_to)
+    for path in "new", "renamed":
+        heard.hear(path, flags.MODIFY, False, 12)
+        assert heard.finished([path], 12) == []
+
+
+@pytest.mark.parametrize("is_renamed", [True, False])
+def test_a_job_ends_on_csv_files_that_roll_each_second(db, tmp_path, is_renamed):
     def put(path, n):
         path.write_text("k,x\n" + "".join(f"{n},{x}\n" for x in range(100)))
 
-    with rolling(db, tmp_path, "csv", put, 20, 1.2):
+    with rolling(db, tmp_path, "csv", put, 20, 1.2, is_renamed):
         job = db.submit("SELECT min(k), max(k), count(*) FROM t WHERE x % 2 = 0")
         assert is_one_window(job, 20, 50)
 
@@ -93,6 +114,18 @@ def test_a_disproved_footer_stays_so_when_its_file_is_moved(db, tmp_path):
     path.rename(tmp_path / "b.parquet")
     table.refresh()
     assert db.submit(sql).result()[0].to_pylist() == [1_194_999]
+
+
+@pytest.mark.parametrize("is_later", [False, True])
+def test_a_table_with_no_samples_proves_a_large_files_footer(db, tmp_path, is_later):
+    write(tmp_path / "t/a.parquet", {"x": [1]})
+    path = write(tmp_path / "b.parquet", {"x": np.arange(1_200_000)}, row_group_size=2**21, **PLAIN)
+    falsify(path, struct.pack("<q", 1_199_999), struct.pack("<q", 1000))
+    if is_later:
+        db.add_table("t", tmp_path / "t", samples=False)
+    path.rename(tmp_path / "t/b.parquet")
+    db.add_table("t", tmp_path / "t", samples=False)
+    assert db.submit("SELECT count(*) FROM t WHERE x > 5000").result()[0].to_pylist() == [1_194_999]
 
 
 def test_jobs_wait_for_a_look_that_could_not_be_had_at_their_submit(cluster, db, tmp_path):

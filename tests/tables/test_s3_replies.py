@@ -202,3 +202,12 @@ def test_a_reply_that_is_cut_inside_its_headers_is_asked_for_again(store, monkey
     whole = s3.describe(URL)
     monkeypatch.setattr(Store, "do_HEAD", cut_once)
     assert s3.describe(URL) == whole
+
+
+def test_a_head_is_sent_again_if_its_keys_have_been_renewed_since(store, monkeypatch):
+    def lapsed(self):
+        monkeypatch.setattr(Store, "do_HEAD", Store.do_GET)
+        self.reply(400, {}, b"")
+
+    monkeypatch.setattr(Store, "do_HEAD", lapsed)
+    assert s3.current(URL).size == len(store.data)

@@ -3,8 +3,8 @@
 import datetime as dt
 import math
 import sys
-from collections import Counter
-from collections.abc import KeysView, Mapping
+from collections import Counter, deque
+from collections.abc import Iterator, KeysView, Mapping, MappingView, Set
 from numbers import Real
 from typing import Any
 
@@ -91,6 +91,9 @@ def _column(name: object, values: Any) -> Any:
         values = [None if isinstance(v, float) and v != v else v for v in values.values()]
     if isinstance(values, np.ndarray) and values.dtype.kind in "SU":  # or cut these at a zero
         return pa.array(values.tolist(), pa.from_numpy_dtype(values.dtype))
+    if isinstance(values, Iterator | MappingView | Set | deque):
+        values = list(values)
+    values = _in_plain_units(values)
     if not (isinstance(values, list | tuple) or kind is np.dtype(object)):
         return values
     alike = _alike(name, list(values))
@@ -111,7 +114,15 @@ def _alike(name: object, values: list[Any]) -> list[Any]:
         values = [str(v) if isinstance(v, pandas.Period) else v for v in values]
         values = [None if v is pandas.NaT else v for v in values]
         values = [_spelt_out(name, v) if type(v) is pandas.DateOffset else v for v in values]
-    return _alike_times(name, values)
+    return _alike_times(name, list(map(_in_plain_units, values)))
+
+
+def _in_plain_units(value: Any) -> Any:
+    """Arrow ignores the multiplier of a unit such as that of `datetime64[900s]`."""
+    if isinstance(value, np.ndarray | np.generic) and value.dtype.kind in "mM":
+        unit, multiplier = np.datetime_data(value.dtype.str)
+        return value if multiplier == 1 else value.astype(f"{value.dtype.kind}8[{unit}]")
+    return value
 
 
 def _spelt_out(name: object, offset: Any) -> Any:

@@ -16,8 +16,9 @@ from foresum.model.codec import ChunkSet
 FileFormat = Literal["parquet", "csv", "jsonl"]
 Quoting = Literal["double", "backslash", "none"]
 """How a quote is written inside a quoted field of CSV, or that quotes are only text."""
-Ending = Literal["line", "open", "block"]
-"""A CSV file ends with a line end, or without one, or without one at the end of a disk's block."""
+Ending = Literal["line", "open", "block", "short"]
+"""A CSV file ends with a line end, or without one, or without one at the end of a disk's block, or
+after a value that is shorter than all those above it."""
 Quirk = Literal[
     "statistics", "int96", "instant", "julian", "local_julian", "wide", "twin", "renamed",
     "in s", "in ms", "in us", "in ns", "repeats", "unfiled",
@@ -202,6 +203,12 @@ class Dialect(Struct, frozen=True, array_like=True):
     no value itself, as that may be hidden from a user, or purged."""
     far_times: tuple[tuple[str | None, ...], ...] = ()
     """For JSON and Parquet: the keys that lead to nested times which nanoseconds do not reach."""
+    has_empty_rows: bool = False
+    """Whether some rows have only separators."""
+    may_lack_header: bool = False
+    """Whether none was stated, and neither types nor capitals tell its first line from a row."""
+    worded: tuple[str, ...] = ()
+    """For JSON: the columns that have no values but words such as `NA`."""
 
 
 class Shape(Struct, frozen=True, array_like=True):
@@ -223,6 +230,8 @@ class Shape(Struct, frozen=True, array_like=True):
     """The columns under the files' own names, if a log has given `columns` other ones."""
     has_deletes: bool = False
     """Whether a log has deleted some of the files' rows."""
+    has_checked_maps: bool = False
+    """Of Parquet: whether it has maps, and they are known to have been searched for repeats."""
 
     def quirks_of(self, column: str) -> set[Quirk]:
         return {quirk for name, quirk in self.quirks or () if name == column}

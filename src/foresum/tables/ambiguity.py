@@ -59,12 +59,22 @@ def refuse_misread_csv(
             )
 
 
-def refuse_cut_short(path: str, shape: Shape) -> None:
+def refuse_cut_short(path: str, shape: Shape, shapes: Collection[Shape]) -> None:
+    """`shapes` are those of all the table's files."""
+    if shape.dialect.ending == "short" and _endings(shapes) - {"short", "block"} == {"line"}:
+        raise TableError(
+            f"{path} seems to be cut short: unlike the other files, its last line has no end, and "
+            "its last value is shorter than any above it. If it is whole, end that line"
+        )
     if shape.dialect.ending == "block":
         raise TableError(
             f"{path} seems to be cut short: its last line has no end, and it stops at the end of "
             "a block, as when a writer is killed or fills its disk. If it is whole, end that line"
         )
+
+
+def _endings(shapes: Collection[Shape]) -> set[str]:
+    return {shape.dialect.ending for shape in shapes if shape.columns}
 
 
 def _doubtful_totals(
@@ -201,6 +211,7 @@ def notes(layout: Layout, chunks: Sequence[Chunk], summaries: pa.Table) -> dict[
         for _, name, _ in _doubtful_totals(layout.shapes)
         if spelt[name.lower()] in layout.stated
     }
+    found = table_note(layout, chunks) | found
     for i, column in enumerate(layout.columns):
         if column.type != "VARCHAR" or column.name in layout.stated:
             continue
@@ -224,6 +235,37 @@ def notes(layout: Layout, chunks: Sequence[Chunk], summaries: pa.Table) -> dict[
                 )
                 break
     return found
+
+
+def table_note(layout: Layout, chunks: Sequence[Chunk]) -> dict[str, str]:
+    """Under the empty name, where bytes that have two meanings were given the likelier one."""
+    if layout.format == "parquet":
+        return {}
+    newest = {layout.shapes[n]: path for n, path in {c.shape: c.path for c in chunks}.items()}
+    typed = {c.name.lower() for c in layout.columns if c.type != "VARCHAR"}
+    has_ends, found = "line" in _endings(newest), dict[str, str]()
+    for shape, path in newest.items():
+        if shape.dialect.has_empty_rows:
+            found["rows"] = (
+                f"{path} has rows of only separators, which count as rows of nulls. If they are a "
+                "spreadsheet's empty rows, delete them, or filter them out"
+            )
+        if has_ends and shape.dialect.ending != "line":
+            found["ending"] = (
+                f"{path} has no last line end, unlike other files, so its writer may have been "
+                "stopped in the midst of a value. If it is whole, end that line"
+            )
+        for name in (name for name in shape.dialect.worded if name.lower() in typed):
+            found["words"] = (
+                f'{name} has only words such as "NA" in {path}, which are read as null. To keep '
+                "them, state it as VARCHAR in `types`"
+            )
+    if len(chunks) == 1 and layout.shapes[chunks[0].shape].dialect.may_lack_header:
+        found["header"] = (
+            f"{chunks[0].path} has only text, so its first line may be a row, but is taken for a "
+            f"header. {STATE_HEADER}"
+        )
+    return {"": ". ".join(found.values())} if found else {}
 
 
 def _kinds(layout: Layout, name: str) -> list[str]:

@@ -13,7 +13,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.model.table import Chunk, Table
-from foresum.tables import summaries
+from foresum.tables import ambiguity, summaries
 
 DRIFT = 0.02
 """The columns' shares of the bytes are left as they are until one is off by so much. Jobs share a
@@ -66,7 +66,9 @@ def splice(table: Table, before: Table, after: Table) -> Table | None:
     shares = summaries.shares(rows, len(old.columns)) if old.shares else ()
     if np.abs(np.subtract(shares, old.shares)).max(initial=0) < DRIFT:
         shares = old.shares
-    notes = tuple((dict(new.notes) | dict(old.notes)).items())
-    layout = replace(old, shapes=tuple(numbers), shares=shares, notes=notes)
+    layout = replace(old, shapes=tuple(numbers), shares=shares)
+    notes = {name: note for name, note in (*new.notes, *old.notes) if name}
+    notes = ambiguity.table_note(layout, chunks + fresh) | notes
+    layout = replace(layout, notes=tuple(notes.items()))
     table = replace(table, layout=layout, chunks=chunks + fresh, summaries=rows)
     return replace(table, next_id=after.next_id, field_ids=after.field_ids or table.field_ids)

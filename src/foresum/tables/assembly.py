@@ -196,6 +196,11 @@ class Survey:
         then = self._outdated[old.shape]
         is_wrong = self._previous and was_misread(self._previous.layout, then, bool(old.logged))
         then = replace(then, edition=shape.edition, has_units=shape.has_units)
+        then = replace(then, has_checked_maps=shape.has_checked_maps)
+        noted = {
+            n: getattr(shape.dialect, n) for n in ("has_empty_rows", "may_lack_header", "worded")
+        }
+        then = replace(then, dialect=replace(then.dialect, **noted))
         if is_wrong or shape != replace(then, quirks=then.quirks or ()):
             del self._old[path]
             return copy
@@ -279,7 +284,7 @@ class Survey:
             try:
                 chunk, row = self._reconcile(path, next_id)
                 if row is not None and not self._declared:
-                    ambiguity.refuse_cut_short(path, shapes[chunk.shape])
+                    ambiguity.refuse_cut_short(path, shapes[chunk.shape], shapes)
                     partitions.refuse_words(chunk, shapes[chunk.shape], self._settled)
                 why = refused.get(path, refused.get(chunk.shape))
                 if row is not None and why is not None:

@@ -19,7 +19,13 @@ JULIAN_MARCH = -719_470
 """1 March of the Julian year 0."""
 INSTANT = "TIMESTAMP WITH TIME ZONE"
 IN_MICROSECONDS = {"TIMESTAMP_NS": "TIMESTAMP", "TIMESTAMPTZ_NS": INSTANT}
-FINER_TIMES = {"TIMESTAMP_MS": ("TIMESTAMP",), "TIMESTAMP_S": ("TIMESTAMP", "TIMESTAMP_MS")}
+FINER_TIMES = {
+    "TIMESTAMP_MS": ("TIMESTAMP", INSTANT),
+    "TIMESTAMP_S": ("TIMESTAMP", INSTANT, "TIMESTAMP_MS"),
+}
+COARSE_TYPE = re.compile(r"\bTIMESTAMP_M?S(?=[,)\[]|$)")
+SHARED_ZONE = r"(?i)(^|[^a-z])(ACT|ART|AST|BET|BST|CST|ECT|IST|NST|SST)($|[^a-z])"
+"""Names that several time zones have. DuckDB takes BST for Bangladesh's."""
 NAME = re.compile(r'"(?:[^"]|"")*"|\w+')
 LONG_NUMBER = re.compile(r"BIGINT|HUGEINT|DECIMAL\((1[6-9]|[23]\d),\d+\)")
 """The types that have values that a DOUBLE lacks."""
@@ -127,7 +133,7 @@ def has_odd_times(value: str, kind: str, depth: int = 0) -> str:
         f"regexp_matches({value}, {literal(form)})" for form in (WITH_OFFSET, YEAR_FIRST, AT_UTC)
     )
     if is_instant(kind):
-        return f"NOT {offset}"
+        return f"(NOT {offset} OR regexp_matches({value}, {literal(SHARED_ZONE)}))"
     return f"NOT {year}" if kind == "DATE" else f"(NOT {year} OR ({offset} AND NOT {utc}))"
 
 
@@ -155,7 +161,10 @@ def fitted(value: str, stored: str, kind: str, depth: int = 0) -> str:
     if stored == "VARCHAR" and MOMENT_TYPE.fullmatch(kind):
         needs = "an offset" if is_instant(kind) else "its year first, and no offset"
         message = f"text that is stated to be {kind} must have {needs}"
-        return _unless(has_odd_times(value, kind), message, value)
+        value = _unless(has_odd_times(value, kind), message, value)
+        return fitted(f"{value}::TIMESTAMP", "TIMESTAMP", kind) if kind in FINER_TIMES else value
+    if (stored, kind) == ("TIME_NS", "TIME"):
+        return f"{value}::VARCHAR::TIME"
     if (cut := _cut_type(stored, kind)) != stored:
         make = "make_timestamptz" if cut == INSTANT else "make_timestamp"
         micros = f"epoch_ns({value}) // 1000 - (epoch_ns({value}) % 1000 < 0)::INTEGER"

@@ -66,6 +66,8 @@ class Inspect(Struct, frozen=True):
     be in a file that the listing lacks, so it is not taken."""
     is_patient: bool = True
     """Whether to see that a text file which was written a moment ago lies still."""
+    is_only_proof: bool = False
+    """Whether the table has no samples, whose build would hold large files' footers to the rows."""
 
 
 class HashWhole(Struct, frozen=True):
@@ -286,10 +288,11 @@ def _read_footer(
     stored = footers.stored_columns(footer)
     quirks = find_quirks(old_fields, path, footer, stored, columns)
     if not s3.is_url(listed):  # of an object, only the footer has been fetched
-        is_small = proving.is_proved(str(path), path.stat().st_size)
+        is_small = order.is_only_proof or proving.is_proved(str(path), path.stat().st_size)
         quirks += tuple(proving.disproved(path, footer, stored, columns, is_small))
     quirks += tuple(maps.with_repeats(listed, path, footer, stored, columns))
     shape = Shape(columns, quirks=tuple(dict.fromkeys(quirks)), has_units=True)
+    shape = replace(shape, has_checked_maps=any("MAP(" in column.type for column in columns))
     far_times = tuple(footers.far_times(footer, stored, shape))
     is_split = any(map(splitting.is_split, stored))
     shape = replace(shape, dialect=Dialect(is_copied=is_split, far_times=far_times))

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.errors import TableError
-from foresum.model.table import EDITION, Layout, Shape, Table
+from foresum.model.table import EDITION, Chunk, Layout, Shape, Table
 from foresum.tables import ambiguity, partitions, summaries
 from foresum.tables.conversion import FINE_DECIMAL, fitted, may_lose_fractions
 from foresum.tables.sources.listing import set_aside
@@ -104,6 +104,32 @@ def refuse_changed(before: Table, after: Table) -> None:
             is_same = not set(new.stamps).isdisjoint(old.stamps)
         if not is_same:
             raise TableError(f"{old.path} has changed, so it cannot be inspected again")
+
+
+def doubted(table: Table) -> Table | None:
+    """With outdated shapes for the files that must be inspected again, or None if there are none.
+
+    0.3.0 took Flink's folder of nulls for a value, and the first value of a map's repeated key.
+    """
+    shapes, numbers, chunks = table.layout.shapes, dict[Shape, int](), list[Chunk]()
+    is_parquet, outdated, is_any = table.layout.format == "parquet", table.layout.outdated, False
+    has_old_maps = [
+        is_parquet and not s.has_checked_maps and any("MAP(" in c.type for c in s.columns)
+        for s in shapes
+    ]
+    for chunk in table.chunks:
+        shape = shapes[chunk.shape]
+        if not (chunk.logged or chunk.shape in outdated):
+            keys = shape.partitions if partitions.FLINK_NULL in chunk.path else ()
+            unnoted = set(partitions.quirks_of(chunk.path, keys)).difference(shape.quirks or ())
+            if unnoted or has_old_maps[chunk.shape]:
+                chunk, is_any = replace(chunk, shape=chunk.shape + len(shapes)), True
+        chunks.append(chunk)
+    if not is_any:
+        return None
+    shapes += tuple(replace(shape, edition=0) for shape in shapes)
+    chunks = [replace(c, shape=numbers.setdefault(shapes[c.shape], len(numbers))) for c in chunks]
+    return replace(table, layout=replace(table.layout, shapes=tuple(numbers)), chunks=chunks)
 
 
 def mended(table: Table) -> Table | None:

@@ -18,7 +18,7 @@ from pyroaring import BitMap
 
 from foresum.engine import literal, quote
 from foresum.model.table import Chunk, Column, Dialect, FileFormat, Layout, Shape
-from foresum.tables.conversion import converted, given, with_open_gaps
+from foresum.tables.conversion import COARSE_TYPE, converted, given, with_open_gaps
 from foresum.tables.lakes.deletes import is_live
 from foresum.tables.partitions import folders
 from foresum.tables.schema import UNTYPED, is_temporal
@@ -86,6 +86,7 @@ def reader(
         kind = types.get(column.name.lower(), column.type)
         is_text = form == "csv" or is_temporal(kind) or UNTYPED in (kind, column.type)
         read_as = "VARCHAR" if is_text else with_open_gaps(column.type, kind)
+        read_as = COARSE_TYPE.sub("TIMESTAMP", read_as)  # or the reader would round
         fields.append(f"{literal(column.name)}: {literal(read_as)}")
     files += f", compression = {literal(dialect.compression)}, columns = {{{', '.join(fields)}}}"
     if form == "jsonl":

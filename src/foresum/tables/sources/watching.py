@@ -29,6 +29,7 @@ from foresum.tables.lakes.finding import Source
 from foresum.tables.sources import commits, listing, mounts
 from foresum.tables.sources.confirming import Changes, Listings, Stirs, apply
 from foresum.tables.sources.listing import Listed
+from foresum.tables.sources.rolling import Rolling
 from foresum.tables.stores import s3, storage
 
 WHOLE_SECONDS = 8.0
@@ -83,7 +84,7 @@ class Seen(Struct, frozen=True):
     created: dict[str, float] = {}
     """For those of the files that were heard to be made, at most how many seconds ago that was."""
     placed: list[str] = []
-    """Those that were heard to be renamed into place, and not to be written since."""
+    """Those that need not lie still: see `rolling`."""
 
 
 class Stirred(Struct, frozen=True):
@@ -164,7 +165,7 @@ class Watch:
         """The files that are being written. Only their owner could ask the kernel that."""
         self._created: deque[tuple[str, float]] = deque(maxlen=MOST_CREATED)
         """The latest files and folders to be made, and when. One that was moved here may be old."""
-        self._placed: set[str] = set()
+        self._rolling = Rolling()
         self._sure_until = inf
         self._has_new_folder = False
         self._footing: object = None
@@ -242,7 +243,8 @@ class Watch:
         deleted = list(self._deleted) if gone or is_whole else []
         is_shared = not self._source.startswith(listing.ON_WORKERS)
         bare = self._walking.bare if self._walking and is_shared else []
-        created, placed = self._ages(files), [f.path for f in files if f.path in self._placed]
+        created = self._ages(files)
+        placed = self._rolling.finished([file.path for file in files], time.monotonic())
         return Seen(self._digest, files, gone, *facts, self._doubt, deleted, bare, created, placed)
 
     def hear(self, folder: str, name: str, mask: int) -> None:
@@ -270,17 +272,14 @@ class Watch:
             self._notifier.remove(self, self._descriptors)
 
     def _hear_writer(self, path: str, mask: int, is_plain: bool) -> None:
-        if is_plain and mask & flags.MOVED_TO:
-            self._placed.add(path)
-        elif mask & (flags.MODIFY | flags.CREATE | DEPARTURES):
-            self._placed.discard(path)
+        if is_plain:
+            self._rolling.hear(path, mask, path in self._listings.latest, time.monotonic())
         if is_plain and mask & flags.MODIFY:
             self._open.add(path)
         elif mask & (flags.CLOSE_WRITE | ARRIVALS | DEPARTURES):
             self._open.discard(path)
         elif mask & (flags.Q_OVERFLOW | flags.MOVE_SELF):
             self._open.clear()
-            self._placed.clear()
 
     def _ages(self, files: list[Listed]) -> dict[str, float]:
         """A new folder's first files may come before it is watched, so they are given its age."""

@@ -282,6 +282,8 @@ def _send(
         if request.method == "HEAD" and reply.status in (400, 401, 403):  # no body says why
             probe = Request("GET", request.path, {}, {"range": "bytes=0-0"}, 1)
             again = _client().send(probe, STALL_SECONDS)
+            if again.status < 300 or again.status in (404, 416):  # its keys may have been renewed
+                reply = _client().send(request, seconds)
             reply = reply._replace(body=again.body) if again.status >= 400 else reply
         if request.method == "GET" and reply.status == 412:
             _head(url)  # some stores say that of a missing object too

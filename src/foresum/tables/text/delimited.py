@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from math import inf
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -16,6 +17,8 @@ from foresum.tables.text.inference import Summary, TextFile
 from foresum.tables.text.spelling import BOOLEAN, NOTHING, TEXT, TIMES, WHOLES
 
 COMPARED_ROWS = 100_000
+TELLING_ROWS = 50
+"""Among so many values, the last is seldom the only shortest by chance."""
 
 
 def examine(
@@ -52,8 +55,37 @@ def examine(
             is_found = column.name.lower() not in stated
             if i in quoted_numbers and column.type == "DOUBLE" and is_found:
                 _refuse_quoted_numbers(file, i, column.name, has_bare_numbers)
-    ending = unfinished.ending_of(path) if compression == "none" else "line"
-    return replace(shape, dialect=replace(shape.dialect, ending=ending)), summary
+        ending = unfinished.ending_of(path) if compression == "none" else "line"
+        if ending == "open" and summary["rows"] >= TELLING_ROWS and _ends_short(file):
+            ending = "short"
+        dialect = replace(shape.dialect, ending=ending, has_empty_rows=_has_empty(file, summary))
+        if reader.header is None and not reader.columns and not stated:
+            dialect = replace(dialect, may_lack_header=_is_like_a_row(file, shape))
+    return replace(shape, dialect=dialect), summary
+
+
+def _is_like_a_row(file: TextFile, shape: Shape) -> bool:
+    """Whether each name is above text, some of which begins in the same case."""
+    if not shape.columns or any(column.type != "VARCHAR" for column in shape.columns):
+        return False
+    alike = (
+        f"bool_or((upper({field}[1]) <> {field}[1]) = {column.name[0].islower()})"
+        for field, column in zip(file.fields, shape.columns, strict=True)
+    )
+    return bool(file.aggregate(f"least({', '.join(alike)}) IS true", COMPARED_ROWS))
+
+
+def _ends_short(file: TextFile) -> bool:
+    shortest = last = inf
+    for value in file.texts(f"coalesce({file.fields[-1]}, '')"):
+        shortest, last = min(shortest, last), len(value)
+    return last < shortest
+
+
+def _has_empty(file: TextFile, summary: Summary) -> bool:
+    if len(file.fields) < 2 or not all(summary[f"nulls{i}"] for i in range(len(file.fields))):
+        return False
+    return bool(file.aggregate(f"count(*) FILTER (coalesce({', '.join(file.fields)}) IS NULL)"))
 
 
 @contextmanager

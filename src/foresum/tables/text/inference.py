@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from foresum.engine import Engine, literal
 from foresum.model.sql.types import FLOATS, INTEGERS, is_numeric
 from foresum.model.table import Column, FileFormat, Shape
+from foresum.tables.conversion import inner_types
 from foresum.tables.relation import as_copied, reader, text_field
 from foresum.tables.schema import UNTYPED, is_ordered
 from foresum.tables.text import spelling
@@ -79,6 +80,7 @@ class TextFile:
                 ) or self.find(i, f"contains({fields[i]}, '.')")
         columns = tuple(Column(name, one.type) for name, one in zip(names, kept, strict=True))
         summary["worded"] = [n for i, n in enumerate(names) if summary.pop(f"words{i}", 0)]
+        dialect = dialect if self._is_csv else replace(dialect, worded=tuple(summary["worded"]))
         facts = {n: v for n, v in summary.items() if not re.match("fits|rounded|point|sure", n)}
         return Shape(columns, dialect), facts | {"blocks": 1, "block_rows": summary["rows"]}
 
@@ -99,9 +101,10 @@ class TextFile:
         if not summary[f"fits{i}"]:
             is_odd = f"NOT {spelling.is_spelt(field, chosen)}"
             value = self.find(i, is_odd) or self.find(i, f"contains({field}, ',')")
+            advice = "See the options `decimal` and `date_format`"
+            advice = "If that is JSON, state it as JSON" if inner_types(chosen.type) else advice
             raise ValueError(
-                f"{name} is stated to be {chosen.type}, but has the value {value!r}. "
-                "See the options `decimal` and `date_format`"
+                f"{name} is stated to be {chosen.type}, but has the value {value!r}. {advice}"
             )
         if not summary.get(f"rounded{i}"):
             return chosen

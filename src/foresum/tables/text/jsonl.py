@@ -37,7 +37,7 @@ from foresum.tables.schema import MOST_FIELDS, UNTYPED, is_temporal, type_at, wi
 from foresum.tables.text import copies, spelling
 from foresum.tables.text.dialect import ends_of
 from foresum.tables.text.inference import PROPOSING_ROWS, STREAMED_ROWS, Summary, TextFile, too_long
-from foresum.tables.text.spelling import NOTHING, TEXT, TIMES, Spelling, choose
+from foresum.tables.text.spelling import DECIMAL_POINT, NOTHING, TEXT, TIMES, Spelling, choose
 
 MOST_COLUMNS = 2000
 INTEGERS = ("BIGINT", "UBIGINT", "HUGEINT")
@@ -80,6 +80,9 @@ FILLED = (
 each string, and in place of those."""
 EXTREME = r"[:,\[]\s*-?[\d.]+[eE][-+]?\d{3,}\s*[,}\]]|\d{200}"
 """A row without this has no number near the ends of a DOUBLE's range."""
+FINE_NUMBER = r"[:,\[]\s*-?(\d[\d.]{16,}(?:[eE][-+]?\d+)?)"
+COMPARED_NUMBERS, MISPRINTED = 100_000, 0.05
+"""Some programs now and then print a DOUBLE with a last digit that is not the nearest."""
 TOKEN = r'"(?:[^"\\]|\\.)*"|\d[-+\d.eE]*|[^"\d]+'
 
 
@@ -205,7 +208,8 @@ def _structures(
 ) -> tuple[Any, dict[str, set[Route]], set[str]]:
     """The structure of the filled rows, if any; by type, the fields with numbers that it lacks;
     and the columns that may have fractions."""
-    items = ["json_structure(row)"]
+    items, rows = ["json_structure(row)"], json_rows(str(path), compression)
+    marking = _marking_range("filled", _has_finer_numbers(engine, rows))
     for pattern in TOO_LONG.values():
         number = literal(rf"([:,\[]\s*)-?(?:{pattern})(\s*[,}}\]])")
         marked = rf"regexp_replace(row, {number}, '\1true\2', 'g')"
@@ -215,8 +219,8 @@ def _structures(
     items.append(f"if(regexp_matches(row, {number}), if({is_mixed}, row, NULL), NULL)")
     fractions, fractional = set[Route](), set[str]()
     for batch in engine.stream(
-        f"SELECT {', '.join(items)} FROM (SELECT {_marking_range('filled')} AS row "
-        f"FROM (SELECT {FILLED} AS filled FROM {json_rows(str(path), compression)}))",
+        f"SELECT {', '.join(items)} FROM (SELECT {marking} AS row "
+        f"FROM (SELECT {FILLED} AS filled FROM {rows}))",
         STREAMED_ROWS,
     ):
         *structures, mixed = batch.columns
@@ -255,14 +259,27 @@ def _rounded(value: Any, route: Route) -> Iterator[Route]:
             yield from _rounded(inner, (*route, None))
 
 
-def _marking_range(row: str) -> str:
-    """The row, with `TOO_LARGE` or `TOO_SMALL` for each such number."""
+def _has_finer_numbers(engine: Engine, rows: str) -> bool:
+    """Whether its fractions of 16 digits or more were not all printed from DOUBLEs."""
+    numbers = f"unnest(regexp_extract_all(json::VARCHAR, {literal(FINE_NUMBER)}, 1)) AS _t"
+    found = engine.query(
+        f"SELECT avg(({spelling.is_rounded('_t', DECIMAL_POINT)})::INTEGER) > {MISPRINTED} FROM "
+        f"(FROM (SELECT {numbers} FROM {rows}) WHERE contains(_t, '.') LIMIT {COMPARED_NUMBERS})"
+    )
+    return bool(found[0][0].as_py())
+
+
+def _marking_range(row: str, has_finer_numbers: bool) -> str:
+    """The row, with `TOO_LARGE` or `TOO_SMALL` for each such number, or one that loses digits."""
+    is_lost = f"contains(_t, '.') AND {spelling.is_rounded('_t', DECIMAL_POINT)}"
+    other = f"if(_t[1] BETWEEN '0' AND '9' AND {is_lost}, '{TOO_SMALL}', _t)"
+    other, suspect = (other, f"{EXTREME}|{FINE_NUMBER}") if has_finer_numbers else ("_t", EXTREME)
     mark = (
         "CASE if(regexp_matches(_t, '^[0.]*[1-9]'), TRY_CAST(_t AS DOUBLE), NULL) "
-        f"WHEN 'inf'::DOUBLE THEN '{TOO_LARGE}' WHEN 0 THEN '{TOO_SMALL}' ELSE _t END"
+        f"WHEN 'inf'::DOUBLE THEN '{TOO_LARGE}' WHEN 0 THEN '{TOO_SMALL}' ELSE {other} END"
     )
     marked = f"list_transform(regexp_extract_all({row}, {literal(TOKEN)}), lambda _t: {mark})"
-    return f"if(regexp_matches({row}, {literal(EXTREME)}), array_to_string({marked}, ''), {row})"
+    return f"if(regexp_matches({row}, {literal(suspect)}), array_to_string({marked}, ''), {row})"
 
 
 def _unfilled(structure: Any) -> Any:

@@ -13,8 +13,9 @@ from foresum.engine import Engine, literal
 from foresum.model.sql.types import INTEGERS, is_moment, is_numeric
 from foresum.model.table import Dialect, ReaderOptions
 from foresum.tables.conversion import (
-    FINER_TIMES,
+    COARSE_TYPE,
     MOMENT_TYPE,
+    SHARED_ZONE,
     fitted,
     has_fractions,
     has_odd_times,
@@ -31,8 +32,8 @@ DAY, ZONE = r"\d{4}(-\d\d?-|/\d\d?/)\d\d?", r"(Z| UTC|[-+]\d\d(:?\d\d)?)"
 CLOCK, FINE_CLOCK = (rf"\d\d?:\d\d(:\d\d(\.\d{{1,{digits}}}0*)?)?" for digits in (6, 9))
 THOUSANDS = r" *[-+]?[1-9]\d{0,2}[%s]\d{3} *"
 """A decimal mark that might as well part thousands."""
-SHARED_ZONE = r"(?i)(^|[^a-z])(ACT|ART|AST|BET|BST|CST|ECT|IST|NST|SST)($|[^a-z])"
-"""Names that several time zones have. DuckDB takes BST for Bangladesh's."""
+JSON_ESCAPE = r"(^|[^\\])(\\\\)*\\[bfnrtux]"
+"""A cast to a list or a struct would only drop its backslash."""
 WINTER_ZONES = {"PST": "Etc/GMT+8", "WET": "UTC", "[CM]ET": "Etc/GMT-1", "EET": "Etc/GMT-2"}
 """Names of standard times, which DuckDB takes for regions. In summer they could mean either."""
 SURE_DIGITS = 15
@@ -139,8 +140,9 @@ def parsed(field: str, spelling: Spelling) -> str:
     if spelling.type == UNTYPED:
         return "NULL"
     value = plain(field, spelling)
-    if spelling.type in FINER_TIMES:
-        found = "TIMESTAMP_NS" if "%n" in spelling.date_format else "TIMESTAMP"
+    is_fine = "%n" in spelling.date_format and not is_instant(spelling.type)
+    found = "TIMESTAMP_NS" if is_fine else COARSE_TYPE.sub("TIMESTAMP", spelling.type)
+    if found != spelling.type:
         value = fitted(f"TRY_CAST({value} AS {found})", found, spelling.type)
     return f"TRY_CAST({value} AS {spelling.type})"
 
@@ -168,6 +170,10 @@ def is_spelt(field: str, spelling: Spelling) -> str:
         looks += f" AND NOT (isinf({parsed(field, spelling)}) AND regexp_matches({field}, '\\d'))"
     if spelling.type not in INTEGERS and may_lose_fractions("VARCHAR", spelling.type):
         looks += f" AND NOT {has_fractions(field, spelling.type)}"
+    if inner_types(spelling.type):  # TRY_CAST makes an item null if it does not fit
+        looks += f" AND try(CAST({field} AS {spelling.type})) IS NOT NULL"
+        is_escaped = f"regexp_matches({field}, {literal(JSON_ESCAPE)})"
+        looks += f""" AND NOT ({is_escaped} AND regexp_matches({field}, '["'']'))"""
     if inner_types(spelling.type) and MOMENT_TYPE.search(spelling.type):
         as_text = f"TRY_CAST({field} AS {MOMENT_TYPE.sub('VARCHAR', spelling.type)})"
         looks += f" AND ({has_odd_times(as_text, spelling.type)}) IS NOT true"

@@ -112,7 +112,9 @@ class Refresher:
         before, places = await self.table(entry), await self.places(entry)
         screen = await self.histories.screen(entry.name, entry.source, before)
         facts = entry.source, before, places, looks, listed, screen
-        found = await surveying.resurvey(self._workers, *facts, is_hasty=True, busy=busy)
+        found = await surveying.resurvey(
+            self._workers, *facts, is_hasty=True, busy=busy, proves=not entry.samples
+        )
         if found.is_settling and found.is_partial and may_wait and not entry.refresh_problem:
             raise Unsettled(f"its files are changing: {found.problem}")
         is_stale = entry.refresh_problem and not _has_taken_all(places, found)
@@ -133,7 +135,8 @@ class Refresher:
             table = await asyncio.to_thread(misreading.without_copies, before, entry.source)
             if table is None:
                 await asyncio.to_thread(misreading.refuse_misread_folders, before, entry.source)
-                if (table := await asyncio.to_thread(misreading.mended, before)) is None:
+                table = await asyncio.to_thread(misreading.mended, before)
+                if (table := table or await asyncio.to_thread(misreading.doubted, before)) is None:
                     return
             await self.amend(entry, table)
 
@@ -230,7 +233,9 @@ class Refresher:
         return found._replace(table=table, places=places)
 
     async def first_version(self, blank: Entry, screen: Screen) -> Entry:
-        found = await surveying.survey(self.looker, blank.name, blank.source, blank.reader, screen)
+        found = await surveying.survey(
+            self.looker, blank.name, blank.source, blank.reader, screen, not blank.samples
+        )
         found = await self._with_reclaimed(blank.source, found, screen)
         entry = await self._uncommitted(blank, found)
         return await self.caught_up(entry, screen) if _is_overtaken(found) else entry
@@ -257,7 +262,7 @@ class Refresher:
             await surveying.await_workers(self._workers, awaited)
             looks = await self.looker.look_thoroughly(source, places)
             facts = source, table, places, looks, (), screen, waiver
-            found = await surveying.resurvey(self._workers, *facts)
+            found = await surveying.resurvey(self._workers, *facts, proves=not entry.samples)
             if not _is_overtaken(found):
                 break
             table, places = found.table, found.places

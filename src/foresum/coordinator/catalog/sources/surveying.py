@@ -86,7 +86,12 @@ class Surveyed(NamedTuple):
 
 
 async def survey(
-    looker: Looker, name: str, source: str, reader: ReaderOptions, screen: Screen
+    looker: Looker,
+    name: str,
+    source: str,
+    reader: ReaderOptions,
+    screen: Screen,
+    proves: bool = False,
 ) -> Surveyed:
     """A table's first version. Raises `Unavailable` if a needed worker is lost.
 
@@ -105,7 +110,7 @@ async def survey(
         return Surveyed(table, _placed(Places(sorted(seen)), table, seen), [], _doubts(seen))
     folders = (await losses.note_folders(workers, looks, {})).folders
     begin = partial(Survey, name, source=source, reader=reader, declared=_declared(seen))
-    found, table, denied = await _inspect(workers, begin, listings, screen)
+    found, table, denied = await _inspect(workers, begin, listings, screen, proves=proves)
     places = await asyncio.to_thread(_placed, Places(sorted(seen), folders), table, seen)
     return Surveyed(table, _examined(places, workers, seen), denied + found.left_out, _doubts(seen))
 
@@ -125,6 +130,7 @@ async def resurvey(
     waiver: Waiver = NO_WAIVER,
     is_hasty: bool = False,
     busy: Collection[str] = (),
+    proves: bool = False,
 ) -> Surveyed:
     """The table as its source now stands, as far as that can be known.
 
@@ -193,7 +199,7 @@ async def resurvey(
         held, listings = await asyncio.to_thread(listings_of, basis)
         for holder in kept.keys() & seen.keys():
             listings[holder] += [file for file in held[holder] if file.path in kept[holder]]
-        facts = partial(begin, basis), listings, screen, is_hasty, placed
+        facts = partial(begin, basis), listings, screen, is_hasty, placed, proves
         found, after, denied = await _inspect(workers, *facts)
         after = await asyncio.to_thread(replicas.carried_over, basis, after)
         if table := await asyncio.to_thread(amending.splice, previous, basis, after):
@@ -362,6 +368,7 @@ async def _inspect(
     screen: Screen,
     is_hasty: bool = False,
     placed: Collection[tuple[str, str]] = (),
+    proves: bool = False,
 ) -> tuple[Survey, Table, list[str]]:
     """Surveys the listings, as if they lacked the files that the screen denies. Says which.
 
@@ -369,13 +376,13 @@ async def _inspect(
     one by the time that it was made.
     """
     found = await asyncio.to_thread(begin, listings)
-    is_text, orders = found.format != "parquet", []
+    is_whole, orders = proves or found.format != "parquet", []
     for holder, files in found.wanted.items():
         sharers = max(1, len(_only(holder) or workers.live))
-        for batch in _batches(files, math.ceil(len(files) / sharers), is_text):
-            reading = sum(file.size for file in batch) / SLOWEST_BYTES_S if is_text else 0
+        for batch in _batches(files, math.ceil(len(files) / sharers), is_whole):
+            reading = sum(file.size for file in batch) / SLOWEST_BYTES_S if is_whole else 0
             is_patient = any((holder, file.path) not in placed for file in batch)
-            order = replace(found.order(batch), is_patient=is_patient)
+            order = replace(found.order(batch), is_patient=is_patient, is_only_proof=proves)
             orders.append((order, _only(holder), CALL_SECONDS + reading))
     senders = [only[0] if only else SHARED for _, only, _ in orders]
     findings = list(zip(senders, await ask_each(workers, orders, Findings), strict=True))
@@ -479,11 +486,11 @@ async def await_workers(
     return absent
 
 
-def _batches(files: list[Listed], fair_share: int, is_text: bool) -> Iterator[list[Listed]]:
+def _batches(files: list[Listed], fair_share: int, is_whole: bool) -> Iterator[list[Listed]]:
     batch: list[Listed] = []
     for file in files:
         batch.append(file)
-        is_heavy = is_text and sum(member.size for member in batch) >= BATCH_TEXT_BYTES
+        is_heavy = is_whole and sum(member.size for member in batch) >= BATCH_TEXT_BYTES
         if is_heavy or len(batch) >= min(fair_share, BATCH_FILES):
             yield batch
             batch = []

@@ -4,7 +4,7 @@ import datetime as dt
 import math
 import sys
 from collections import Counter, deque
-from collections.abc import Iterator, KeysView, Mapping, MappingView, Set
+from collections.abc import Iterator, KeysView, Mapping, Set, ValuesView
 from numbers import Real
 from typing import Any
 
@@ -91,7 +91,7 @@ def _column(name: object, values: Any) -> Any:
         values = [None if isinstance(v, float) and v != v else v for v in values.values()]
     if isinstance(values, np.ndarray) and values.dtype.kind in "SU":  # or cut these at a zero
         return pa.array(values.tolist(), pa.from_numpy_dtype(values.dtype))
-    if isinstance(values, Iterator | MappingView | Set | deque):
+    if isinstance(values, Iterator | ValuesView | Set | deque):
         values = list(values)
     values = _in_plain_units(values)
     if not (isinstance(values, list | tuple) or kind is np.dtype(object)):

@@ -1,0 +1,12 @@
+# An Iceberg column that took a dropped name summed the dropped column
+
+**Found by:** An independent test of lakes.
+
+**How it showed:** A sum was 6 for 600.
+
+**Cause:** In a file with no field ids, the name mapping gave the old column the new one's id.
+
+**Fix:** A file is refused if two of its fields have one id, or if it uses a renamed field's name that another field has
+had in any schema.
+
+**Test:** `test_a_name_that_two_iceberg_columns_have_had_is_refused`, in `tests/tables/test_lake_changes.py`.

@@ -56,6 +56,12 @@ def test_bytes_with_two_meanings_are_named(engine, tmp_path, texts, suffix, told
     assert told in found and bool(told) == bool(found)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an ordinary file has the same bytes")
+@pytest.mark.parametrize("end", ["c,12", ",\n"], ids=["cut from 123", "a spreadsheet's empty row"])
+def test_what_was_never_a_row_is_not_counted(engine, tmp_path, end):
+    assert len(contents(engine, table_of(engine, tmp_path, "k,x\na,1\n", "k,x\nb,2\n" + end))) < 3
+
+
 def test_a_note_follows_the_files_that_a_table_gains(engine, tmp_path):
     table = table_of(engine, tmp_path, "k,x\na,1\n", "k,x\na,1\n,\n", "k,x\na,2\n")
     before = amending.extract(table, [])

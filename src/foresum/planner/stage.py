@@ -396,8 +396,9 @@ class RunningStage:
 
     @property
     def _has_a_lead(self) -> bool:
-        """Whether the oldest files are counted. Samples would be read before them."""
-        return not any(chunk in self.scans.uncounted for chunk in self._sweep.next_to_go)
+        """Whether the oldest files that can be read are counted. Samples would go before them."""
+        left = self.scans.uncounted & ChunkSet(self._sweep.next_to_go)
+        return left.issubset(self.status.stranded)
 
     def _is_quick(self, now: float) -> bool:
         quick = quick_bulk(self.scans.machines(now), self._tuning, now)

@@ -272,7 +272,7 @@ def _sharding(choice: Choice, ids: dict[Column, _Id], present: Sharding | None) 
 
 
 def _heavy(id: _Id, bits: int) -> bytes:
-    share = max(HEAVY_SHARE / (1 << bits), HEAVY_RATIO / id.values)
+    share = max(HEAVY_SHARE / (1 << bits), HEAVY_RATIO / max(id.values, 1))
     most = np.argsort(-id.sightings, kind="stable")[:MOST_HEAVY]
     most = most[id.sightings[most] >= max(HEAVY_SIGHTINGS, share * id.sightings.sum())]
     return bytes(np.unique(id.marks[most]))

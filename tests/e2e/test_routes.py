@@ -1,5 +1,6 @@
 """Size, destination and owner do not change a query's rows or columns."""
 
+from contextlib import ExitStack
 from itertools import count
 from unittest.mock import AsyncMock, Mock
 
@@ -11,7 +12,7 @@ from msgspec.structs import replace
 import foresum
 from foresum.coordinator.planners.process import PlannerProcess
 from foresum.model.config import Config, Limits
-from foresum.model.errors import NeedsRows
+from foresum.model.errors import Fenced, NeedsRows
 from foresum.model.job import Job, Request
 from foresum.model.messages.control import Start
 from simulation.cluster import table_of
@@ -84,6 +85,17 @@ async def test_a_small_tables_rows_are_asked_for_whoever_starts_the_job(is_adopt
     with pytest.raises(NeedsRows):
         await process._start(None, Start(job, 2, is_adopted=is_adopted))
     await process._start(None, Start(replace(job, whole=""), 2, is_adopted=is_adopted))
+
+
+async def test_a_job_may_begin_again_as_fragments_before_its_first_start_has_returned():
+    process = PlannerProcess(Config(()), Mock())
+    with ExitStack() as again:
+        with process._compiling("job/1"):
+            require_wanted = again.enter_context(process._compiling("job/1"))
+        require_wanted()
+        process.stop("job", 1)
+        with pytest.raises(Fenced):
+            require_wanted()
 
 
 def test_a_job_that_outgrows_its_stages_keeps_their_measures(db, duck):

@@ -103,8 +103,8 @@ class PlannerProcess:
         self._executors = executors
         self._calls = CallQueue(executors, config.tuning.planner)
         self._background = Background()
-        self._starting: set[str] = set()
-        """The jobs that are being compiled, by id and epoch."""
+        self._starting: dict[str, set[object]] = {}
+        """By a job's id and epoch, a mark for each of its compilations. They may overlap."""
         self._recorders = WeakKeyDictionary[RunningJob, tuple[bytes, Recorder]]()
         """For each job that is to keep its runs, with its hint."""
         self._versions = Versions(self.fetch)
@@ -305,14 +305,17 @@ class PlannerProcess:
         """Gives a check that raises `Fenced` if the job has been stopped meanwhile."""
 
         def require_wanted() -> None:
-            if key not in self._starting:
+            if mark not in self._starting.get(key, ()):
                 raise Fenced("the job was stopped")
 
-        self._starting.add(key)
+        marks = self._starting.setdefault(key, set())
+        marks.add(mark := object())
         try:
             yield require_wanted
         finally:
-            self._starting.discard(key)
+            marks.discard(mark)
+            if not self._starting.get(key):
+                self._starting.pop(key, None)
 
     async def _plan(self, _: Link, order: Compile) -> Compiled:
         try:
@@ -417,7 +420,7 @@ class PlannerProcess:
         return await self.compile(key, user, function, args, tuple(lookups), purpose, meter)
 
     def stop(self, job: str, epoch: int, is_over: bool = True) -> None:
-        self._starting.discard(key := f"{job}/{epoch}")
+        self._starting.pop(key := f"{job}/{epoch}", None)
         self._planner.stop(job, epoch, is_over)
         self._staged.stop(job, epoch)
         self._calls.withdraw(key)

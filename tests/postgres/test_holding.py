@@ -95,6 +95,15 @@ def test_a_reply_to_another_client_of_a_pooler_dates_no_write(pg, hal, sql):
     pg.execute(sql)
 
 
+@pytest.mark.xfail(strict=True, reason="these are the very bytes of a client's own second try")
+def test_nor_does_the_refusal_of_another_held_up_write(pg, hal):
+    pg.autocommit = True
+    hal.upload("held", {"x": [2]})
+    for _ in range(2):
+        with pytest.raises(errors.SerializationFailure):
+            pg.execute("DROP TABLE held")
+
+
 def test_a_cancel_needs_no_job_to_reach_its_statement(pg, hal):
     """The pipeline's commit has yet to be sent, and its job has ended."""
     pg.autocommit = True

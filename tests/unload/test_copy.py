@@ -3,7 +3,6 @@
 import shutil
 import time
 import uuid
-from contextlib import suppress
 from pathlib import Path
 
 import duckdb
@@ -18,7 +17,7 @@ import foresum
 from benchmarks.seaweed import environment, seaweed
 from foresum.model.config import Limits
 from foresum.model.tuning import ExchangeTuning, Tuning
-from tests.waiting import PATIENCE, eventually
+from tests.waiting import eventually
 
 pytestmark = pytest.mark.skipif(not shutil.which("weed"), reason="SeaweedFS is not installed")
 CHUNKS, ROWS = 12, 40_000
@@ -201,21 +200,16 @@ def test_the_output_is_whole_and_single_though_a_worker_and_the_owner_are_killed
 
 
 def test_a_cancel_either_leaves_nothing_or_comes_too_late(db, root):
-    """Each is cancelled as soon as it has staged a file, made a plan, or put it in place."""
+    """The moment of each cancel closes in on the last at which one still succeeds."""
     (parent := root / "cancels").mkdir()
-    jobs = []
-
-    def shows(sign):
-        with suppress(FileNotFoundError):
-            return any(parent.glob(sign))
-
-    for n, sign in enumerate([".foresum-*/" + "?" * 24, ".foresum-*/*/_SUCCESS", "{}"] * 4):
-        jobs.append(job := db.submit(f"COPY (FROM t WHERE id < 9) TO '{parent}/{n}'"))
-        deadline = time.monotonic() + PATIENCE
-        while not (shows(sign.format(n)) or (parent / str(n)).exists()):
-            assert time.monotonic() < deadline
-            time.sleep(0.0005)
+    sql, began = f"COPY (FROM range(9)) TO '{parent}/{{}}'", time.monotonic()
+    db.query(sql.format("timed"))
+    jobs, wait = [], (time.monotonic() - began) / 4
+    for n in range(30):
+        jobs.append(job := db.submit(sql.format(n)))
+        time.sleep(wait)
         job.cancel()
+        wait *= 1.4 if job.progress.state == "cancelled" else 0.5
     eventually(lambda: not any(parent.glob(".*")))
     for n, job in enumerate(jobs):
         assert job.refresh().state == ("exact" if (parent / str(n)).exists() else "cancelled")

@@ -26,8 +26,7 @@ _AS_ISO = "Write it as 2026-03-01 13:00:00, with an offset or a place such as Eu
 _FRACTION = re.compile(r"\s*([+-]?(?:\d+\.\d*|\.\d+))\s*")
 _NUMBER = re.compile(r"\s*[+-]?(\d+\.?\d*|\.\d+)\s*", re.A)
 _HEX = re.compile(r"\\x((?:[0-9a-f]{2})*)", re.I)
-_ESCAPED = re.compile(r"(\\x[0-9a-f]{2})+|[^\\]*", re.I)
-"""As a gateway has respelled bytes that are cast."""
+_ESCAPE = re.compile(r"\\(\\|[0-3][0-7][0-7])")
 _SURE = re.compile(r"[^\d\\]*|[+-]?\d+|\d{4}-\d\d-\d\d([ T]\d\d:\d\d(:\d\d(\.\d+)?)?)?")
 """Such a text means the same to both or fails, whatever its type. So it needs no binding."""
 
@@ -65,10 +64,12 @@ def _in_expression(reading: Reading, node: Node) -> Node | None:
             raise unsupported("Over Postgres, a quoted zone before BETWEEN", place(node), hint)
         meant = re.sub(rf"( +|T){_CLOCK}", "", found[1]) if type == "DATE" else found[1]
         return None if "ZONE" in type or meant == text else reading.write(literal(meant))
-    if type == "BLOB" and not _ESCAPED.fullmatch(text):
-        if not (found := _HEX.fullmatch(text)):
+    is_duckdbs = outer.get("type_expr", {}).get("type_name", "bytea").lower() != "bytea"
+    if type == "BLOB" and not is_duckdbs:
+        if _ESCAPE.search(text):
             raise unsupported("Over Postgres, an escape in bytes", place(node), r"Write '\x0102'.")
-        return reading.write(literal(re.sub("(..)", r"\\x\1", found[1])))
+        if found := _HEX.fullmatch(text):
+            return reading.write(literal(re.sub("(..)", r"\\x\1", found[1])))
     is_cast = form_of(outer) == "CAST"
     if (found := _FRACTION.fullmatch(text)) and not is_cast:  # DuckDB would round it to fit
         return reading.write(found[1]) if type in INTEGERS or "DECIMAL" in type else None

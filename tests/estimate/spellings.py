@@ -45,6 +45,7 @@ def _first(groups, value, way):
         f"{groups} QUALIFY row_number() OVER ({order}) <= 1",
         f"{groups} QUALIFY {value} = {best}({value}) OVER ()",
         f"{groups} QUALIFY lag(x) OVER ({order}) IS NULL",
+        f"{groups} QUALIFY sum(count(*)) OVER ({order}) = count(*)",
         f"{groups} HAVING count(*) > 1 QUALIFY percent_rank() OVER ({order}) = 0",
         f"SELECT * EXCLUDE n FROM (SELECT *, rank() OVER ({order}) n FROM ({groups})) WHERE n = 1",
     ]

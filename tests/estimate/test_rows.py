@@ -111,6 +111,12 @@ def test_a_sliced_window_over_keys_alone_has_bounds_that_hold(routes, window):
         assert (row["lo2"] or -np.inf) <= truth[row["v0"]] <= (row["hi2"] or np.inf)
 
 
+def test_a_sliced_count_if_that_may_turn_out_null_is_not_shown_as_zero(routes):
+    sql = f"SELECT count_if(tier = 1) FROM {FIRSTS} WHERE price % 2 = 7"
+    assert routes.engine.query(sql)[0].to_pylist() == [None]
+    assert routes.slices(Request(sql, ERROR), 1)[-1].cells["v0"].to_pylist() == [None]
+
+
 def test_a_heavy_keys_bucket_does_not_stand_in_for_one_that_is_missing(routes):
     sql = """SELECT greatest(n, 1), count(*), sum(n)
         FROM (SELECT user_id, count(*) AS n FROM events GROUP BY 1) GROUP BY 1"""

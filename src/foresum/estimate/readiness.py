@@ -225,9 +225,10 @@ def _doubtful_qualify(request: Request, evaluator: Evaluator, choice: Choice) ->
     qualify = evaluator.tally.plan.qualify
     if not qualify or not (choice.in_doubt | choice.rivals).any():
         return
-    for estimates in evaluator.blind_windows(qualify):
-        if evaluator.may_have_unseen:
-            yield Obstacle(np.inf, "a group not yet seen could change which rows a window keeps")
+    blind = evaluator.blind_windows(qualify)
+    if evaluator.may_have_unseen and (blind or choice.in_doubt.any()):
+        yield Obstacle(np.inf, "a group not yet seen could change which rows a window keeps")
+    for estimates in blind:
         for sql, bounds in estimates.items():
             shortfall = shortfalls_of(bounds, Tolerance(request.error))[:-1].max(initial=0)
             yield Obstacle(float(shortfall), "it is not yet clear which rows a window keeps", sql)

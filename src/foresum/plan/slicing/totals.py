@@ -318,7 +318,8 @@ def _measure(call: Call, local: Local, keys: list[Expr]) -> _Measure:
         case "count", False, (x,):
             only = both(only, not_null(x))
         case "count_if", False, (x,):
-            only = both(only, x)
+            value = only_if(only, cast(x, "DOUBLE"))  # as a sum is, it is null over no values
+            return _Measure("sum", call.type, value, False, Amount(0, 1, rows), rows)
         case name, _, _ if name != "count_star":
             raise NoSlice(f"a slice of keys cannot bound {'a distinct ' * call.is_distinct}{name}")
     return _Measure("count", call.type, only_if(only, _ONE), False, Amount(1, 1, rows), rows)

@@ -98,7 +98,11 @@ def test_a_lakes_deleted_value_leaves_its_files_summary_for_good(cluster, db, tm
     assert files_with(secret, cluster.folder) == []
 
 
-def test_a_large_file_is_known_by_all_its_bytes(db, tmp_path):
+UNREAD = pytest.mark.xfail(strict=True, reason="a dropped table's files are not read whole")
+
+
+@pytest.mark.parametrize("name", ["masked", pytest.param("dropped", marks=UNREAD)])
+def test_a_large_file_is_known_by_all_its_bytes(db, tmp_path, name):
     filler = ("x" * 999 + ",1\n") * 4500
     path = tmp_path / "t/a.csv"
     path.parent.mkdir()
@@ -108,10 +112,13 @@ def test_a_large_file_is_known_by_all_its_bytes(db, tmp_path):
         (tmp_path / "draft").rename(path)
 
     write("zoe")
-    table = db.add_table("masked", path.parent, samples=False, pinned=True)
+    table = db.add_table(name, path.parent, samples=False, pinned=True)
+    if name == "dropped":
+        table.drop()
     write("***")
-    assert purge(db, "masked").is_clean
+    assert purge(db, name).is_clean
     write("***")
+    db.add_table(name, path.parent, samples=False, pinned=True)
     assert table.refresh().info.rows == 9001
     write("zoe")
     with pytest.raises(foresum.TableError, match=r"a\.csv has rows that were purged"):

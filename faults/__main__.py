@@ -17,6 +17,7 @@ from faults.backups import Backups
 from faults.beside import PATIENCE, beside
 from faults.cluster import TABLES, Cluster, wait_until
 from faults.copies import Copier
+from faults.freshness import check_fresh
 from faults.grants import Granter
 from faults.inject import Scene
 from faults.lakes import LAKES, Editor
@@ -47,7 +48,7 @@ seed_option = click.option("--seed", default=0, show_default=True)
 def main() -> None:
     """Check Foresum's promises from the outside, while machines fail."""
     warnings.filterwarnings(
-        "ignore", ".*(may differ from its files|bounds are void|is waiting)"
+        "ignore", ".*(may differ from its files|bounds are void|is waiting|which are absent)"
     )  # the record has them
 
 
@@ -203,6 +204,7 @@ def run(
                 play(scene, record, kinds, seed, faults)
             _read_back(definers)
         copier.check_leavings()
+        check_fresh(cluster.access, record, [*tables, changes.SHARED, changes.OWN])
         if rebuilds:
             builds.check_repair(cluster.access, record)
         if recounts:

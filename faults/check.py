@@ -20,7 +20,9 @@ from faults.auditing import unrecorded
 from faults.oracle import Oracle
 from faults.queries import LEARNT, QUERIES, table_in
 from faults.record import (
+    ANSWER,
     EXCUSED,
+    MISS,
     Asked,
     AuditLog,
     Backup,
@@ -45,7 +47,7 @@ CONFIDENCE = 0.95
 MISHAPS = {
     "unfit": "stayed unfit",
     "exited": "exited unasked",
-    "crashed": "had a segfault",
+    "crashed": "crashed:",
     "froze": "froze:",
     "short": "stayed short of copies:",
 }
@@ -112,11 +114,16 @@ def _check(record: Record, events: Sequence[Event], contents: "_Contents") -> Ve
             held = changing[job.changing].audit(job, met)
         else:
             held = [*contents.audit(job), *_course(job, record, may_fail=False)]
+        if any(whole.get("rehomed") for whole in job.wholes(record)):
+            held.append(("stale", "it says that a move voided nothing, so no client was warned"))
         of_job = [*_order(job), *_durability(job), *_finality(job), *held]
         met.update(_ways(job, record))
         findings += [(promise, f"job {job.id} ({job.query}): {text}") for promise, text in of_job]
-    if not (any(job.versions for job in jobs) if calls else met):
+    answers = (e for e in events if isinstance(e, Asked) and e.query == ANSWER)
+    if not (any(job.versions for job in jobs) if calls else any(answers)):
         findings.append(("recovers", "no job published anything, so nothing was checked"))
+    missed = (fault.kind for fault in faults if fault.kind.startswith(MISS))
+    findings += [("recovers", f"{kind.removeprefix(MISS)} was not struck") for kind in missed]
 
     verdict = Verdict(faults=dict(Counter(fault.kind for fault in faults)))
     for promise, text in dict.fromkeys(findings):
@@ -380,10 +387,8 @@ class _Changing:
             yield from found
             if any(whole["moves"] < moves for whole in part.wholes(self._record)):
                 yield "stale", "it does not say that it has moved to another version"
-            if before and edition:
-                last = parts[moves - 1]
-                if not (self._is_rehomed(last, part) or self._had_to_move(last, before, edition)):
-                    yield "stale", f"it went from edition {before.number} to {edition.number}"
+            if before and edition and not self._had_to_move(parts[moves - 1], before, edition):
+                yield "stale", f"it went from edition {before.number} to {edition.number}"
             before = edition
         met["moved after its first snapshot"] += len(parts) > 1
         ended = min((c.received for c in job.calls if c.state == "failed"), default=inf)
@@ -391,14 +396,6 @@ class _Changing:
         lost = editions.lost(job.sent - changes.FRESH_SECONDS, ended)
         may_fail = len(lost) > changes.MOVES and any(file in said for file in lost)
         yield from _course(job, self._record, may_fail and bool(job.versions))
-
-    def _is_rehomed(self, last: _Job, part: _Job) -> bool:
-        """Whether it says that only its files' holders changed, and both parts fit one edition."""
-        if part.changing != changes.OWN or not part.wholes(self._record)[0].get("rehomed"):
-            return False
-        both = copy(last)
-        both.versions = last.versions | part.versions
-        return any(not list(self._against(both, edition)) for edition in self._fresh(last))
 
     def _had_to_move(self, part: _Job, newest: Edition, to: Edition) -> bool:
         """Until they have scanned a rewritten file, snapshots fit the editions on both sides.

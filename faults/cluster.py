@@ -24,6 +24,7 @@ from pathlib import Path
 import psutil
 
 from faults import frozen, sandbox
+from faults.crashes import crashes
 from faults.raw import Access, Failure
 from faults.record import Mishap, Record
 
@@ -245,7 +246,7 @@ class Cluster:
     def add_tables(self, data: Path, *, rollups: bool = True) -> None:
         for number, file in enumerate(sorted(data.glob("*.parquet"))):
             for holder in self.holders(number):
-                self.copy_path(holder, file.name).symlink_to(file)
+                shutil.copy2(file, self.copy_path(holder, file.name))  # links would be one copy
         with self.access.connect() as db:
             db.add_table("shared", str(data), seed=1, rollups=rollups).wait()
             db.add_table("local", "workers:logs", seed=1, rollups=rollups).wait()
@@ -269,8 +270,8 @@ def _watched(nodes: Sequence[Node], note: Callable[[Mishap], None]) -> Iterator[
             for node in nodes:
                 if codes := node.unasked_exits():
                     note(Mishap("exited", node.name, time.monotonic(), f"with the codes {codes}"))
-                if b"Segmentation fault" in node.log.read_bytes():
-                    note(Mishap("crashed", node.name, time.monotonic()))
+                for sign in crashes(node.log.read_text(errors="replace")):
+                    note(Mishap("crashed", node.name, time.monotonic(), sign))
     for each in watches:
         each.result()
 

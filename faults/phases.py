@@ -22,7 +22,7 @@ from faults.beside import PATIENCE, insist
 from faults.cluster import Cluster, Node, wait_until
 from faults.inject import killed
 from faults.others import JOINS, route_of
-from faults.record import STEPS, Asked, Fault, Record
+from faults.record import ANSWER, MISS, STEPS, Asked, Fault, Record
 from faults.schedule import recover
 
 TABLE, FILES = "phased", 16
@@ -98,7 +98,7 @@ class Trial:
         with killed(nodes):
             if "disk" in self._victim:
                 shutil.rmtree(nodes[0].folder)
-        kind = f"kill {self._victim} in {phase}" if is_met else f"miss {phase}"
+        kind = f"kill {self._victim} in {phase}" if is_met else MISS + phase
         self._record.add(Fault(kind, [node.name for node in nodes], began, time.monotonic(), ""))
         self._check(kind, jobs + self._submit("reach", "users"))
         recover(self._cluster, self._record)
@@ -151,7 +151,7 @@ class Trial:
             rows = job.result(PATIENCE, allow_stale=True).to_pylist()
             is_right = [tuple(row.values()) for row in rows] == duck.sql(job.request.sql).fetchall()
             outcome = "right" if is_right else "wrong"
-            self._record.add(Asked("Python", "an answer", outcome, f"{when}: {job.request.sql}"))
+            self._record.add(Asked("Python", ANSWER, outcome, f"{when}: {job.request.sql}"))
             if job.request.sql == QUERIES["join"].format(TABLE):
                 self._record.add(route_of(job))
 

@@ -3,6 +3,7 @@
 Each purge must end, by the time that jobs have once the faults are over. The value must then be in
 no node's folder, in no new backup and in no answer, and the jobs that had read it must be gone.
 Only a node whose disk or packs were put back from earlier, after the purge began, may have it.
+The other rows must all be in the next answer, and in a fresh one once the faults are over.
 """
 
 import itertools
@@ -14,6 +15,7 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+import duckdb
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -23,7 +25,8 @@ from faults import backups
 from faults.beside import insist
 from faults.cluster import Cluster
 from faults.decoding import holds
-from faults.record import Fault, Finding, Purged, Record
+from faults.freshness import await_fresh
+from faults.record import Asked, Fault, Finding, Purged, Record
 
 TABLE, PLANTED = "people", "zz.plant3d@example.com"
 FILES, ROWS = 4, 30_000
@@ -53,7 +56,9 @@ class Purger:
             for number in itertools.count():
                 self._record.add(self._once(db, number, over))
                 if over.is_set():
-                    return
+                    break
+            for answer in await_fresh(db, self._record, SPREADING[0]):
+                self._record.add(compare(answer.values, self._folder))
 
     def _once(self, db: foresum.Connection, number: int, over: threading.Event) -> Purged:
         self._write(number % FILES, is_planted=True)
@@ -78,6 +83,7 @@ class Purger:
                 purged.left.append(f"job {job.id}")
         answer = insist(lambda: db.submit(SPREADING[0]).result(allow_stale=True))
         purged.left += ["a new answer"] * (PLANTED in answer["email"].to_pylist())
+        self._record.add(compare(answer, self._folder))
         file = self._cluster.folder / f"purged-{number:04}.tar"
         while not backups.take(self._cluster, self._record, file, over.is_set()):
             time.sleep(1)
@@ -109,6 +115,15 @@ class Purger:
                     if self._held[key]:
                         places.setdefault(node.name, []).append(str(path.relative_to(node.folder)))
         return places
+
+
+def compare(answer: pa.Table, folder: Path) -> Asked:
+    """An answer to the first of `SPREADING`, with DuckDB's over the files that are left."""
+    with duckdb.connect(config={"threads": 1}) as duck:
+        truth = duck.read_parquet(f"{folder}/*.parquet").query(TABLE, SPREADING[0]).fetchall()
+    rows = [tuple(row.values()) for row in answer.to_pylist()]
+    is_right, detail = sorted(rows) == sorted(truth), f"{len(rows)} rows for DuckDB's {len(truth)}"
+    return Asked("Python", "an answer after a purge", "right" if is_right else "wrong", detail)
 
 
 def judge(events: Sequence[object], met: Counter[str]) -> Iterator[Finding]:

@@ -37,6 +37,8 @@ STEPS = {
 """What a job's log says of each."""
 EXCUSED = {"Silence", "Unavailable", "Refused", "Overloaded"}
 """The errors that a client must expect while faults are on."""
+ANSWER, MISS = "an answer", "miss "
+"""An `Asked` that was compared with DuckDB, and how the kind of a mistimed `Fault` begins."""
 GLANCE_ROWS = 20
 PARTS = ("values", "low", "high", "subtotal")
 LISTS = ("scanned", "sampled", "pruned", "unread")
@@ -214,8 +216,8 @@ class Fault(msgspec.Struct, tag=True):
 class Mishap(msgspec.Struct, tag=True):
     """A node did something of its own accord: it `exited`, or stayed `unfit` with no fault on.
 
-    Or one of its processes `froze`, or `crashed` in compiled code, which a retry would hide. Or the
-    pool stayed `short` of copies. Or it `collapsed` under load, and then `node` says how.
+    Or one of its processes `froze`, or `crashed`, which a retry would hide. Or the pool
+    stayed `short` of copies. Or it `collapsed` under load, and then `node` says how.
     """
 
     kind: Literal["exited", "unfit", "froze", "crashed", "short", "collapsed"]

@@ -13,7 +13,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -27,6 +27,8 @@ from faults.record import Mishap, Record
 from foresum.bench.oracle import Oracle, is_same
 
 GRACE, SLOWER = 15.0, 2.0
+BACKLOG_SECONDS = 30.0
+"""When all are slowed, that ends so long after the last arrival, or they might never catch up."""
 RIVALS = 19
 SPIN = f"import os\nwhile os.getppid() == {os.getpid()}: pass"
 ASKED = "countries", "one_week", "premium"
@@ -127,13 +129,14 @@ def slow_each(
             _complain(record, f"jobs stayed slow with {node.name}: p95 {figures}")
 
     verdicts = logged("is far slower")
-    traffic.rate /= 4 if harm is starved else 1  # or they would take many minutes to catch up
-    with ExitStack() as stack:
+    with ThreadPoolExecutor(1) as pool, ExitStack() as stack:
         everyone = [node.pids() for node in cluster.coordinators]
         for pids in [list(itertools.chain(*everyone))] if harm is starved else everyone:
             stack.enter_context(harm(pids))
             time.sleep(0.033)  # so that their stalls do not fall together
-        alike = traffic.p95(GRACE + seconds)
+        asking = pool.submit(traffic.p95, GRACE + seconds)
+        wait([asking], GRACE + seconds + BACKLOG_SECONDS)
+    alike = asking.result()
     verdicts = logged("is far slower") - verdicts
     yield f"all alike: p95 {alike:.3f} s, {verdicts} verdicts. {traffic.checked} answers checked"
     if verdicts:

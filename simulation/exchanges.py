@@ -42,7 +42,6 @@ from foresum.model.messages.tasks import (
     Report,
     fragment_spec,
 )
-from foresum.model.pieces import REPLY_BYTES
 from foresum.model.snapshot import Answer
 from foresum.model.table import Chunk, Column, Layout
 from foresum.model.tuning import Tuning
@@ -138,8 +137,7 @@ class Play:
         if isinstance(message, Assign) and isinstance(message.task, CopyOutput):
             source = message.task.source
             worker.link_free = max(worker.link_free, self.now) + source.size * FETCH_BYTE_SECONDS
-            ends = worker.link_free if source.size > REPLY_BYTES else self.now  # replies take turns
-            self.at(ends + FETCH_SECONDS, partial(self._copy, worker, message, source))
+            self.at(worker.link_free + FETCH_SECONDS, partial(self._copy, worker, message, source))
         elif isinstance(message, Assign):
             worker.queue.append(message)
             if len(worker.queue) == 1:
@@ -206,10 +204,13 @@ class Play:
         self._pool.hear(worker.name, Report([], 0.0, backlog, urgent_backlog=backlog), self.now)
 
     def _begin(self, worker: Worker) -> None:
-        self.at(self.now + FETCH_SECONDS, partial(self._fetch, worker, worker.queue[0]))
+        task = worker.queue[0].task
+        size = sum(each.size for each in sources_of(task)) if isinstance(task, RunFragment) else 0
+        seconds = FETCH_SECONDS + size * FETCH_BYTE_SECONDS
+        self.at(self.now + seconds, partial(self._fetch, worker, worker.queue[0]))
 
     def _fetch(self, worker: Worker, order: Assign) -> None:
-        """A task fetches only when its turn has come, which is later than on a real worker."""
+        """A task fetches when its turn has come, and its sources must last until their bytes do."""
         if not (worker.queue and worker.queue[0] is order):
             return
         make: Callable[..., Outcome]

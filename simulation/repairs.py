@@ -6,6 +6,7 @@ segments that it copies over those links, and the catalog is one value that comm
 
 import asyncio
 import random
+import time
 import traceback
 from collections import Counter
 from collections.abc import Callable
@@ -304,7 +305,11 @@ def play_repairs(seed: int, *, traced: bool = False) -> Outcome:
     world, problem = World(seed), None
     world.trace = [] if traced else None
     try:
-        with operating.installed(), patched(asyncio, to_thread=_in_no_thread):
+        with (
+            operating.installed(),
+            patched(asyncio, to_thread=_in_no_thread),
+            patched(time, process_time=lambda: 0.0),  # a round rests in proportion to it
+        ):
             random.seed(seed)
             Scene(world).play()
     except Exception as error:

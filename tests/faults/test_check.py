@@ -16,7 +16,7 @@ import foresum
 from faults import beside
 from faults.__main__ import main
 from faults.auditing import unrecorded
-from faults.changes import SHARED
+from faults.changes import OWN, SHARED
 from faults.check import _Changing, _Job, check
 from faults.oracle import Oracle
 from faults.queries import QUERIES
@@ -255,21 +255,33 @@ def test_a_later_version_must_keep_the_scanned_chunks(
     )
 
 
+def test_a_move_that_would_warn_no_client_is_caught(
+    sound: Path, oracle: Oracle, tmp_path: Path
+) -> None:
+    record = Record(shutil.copytree(sound, tmp_path / "copy"))
+    events = record.events()
+    for call in (event for event in events if isinstance(event, Call) and event.whole):
+        call.whole = record._keep(record.content(call.whole) | {"moves": 1, "rehomed": 1})
+    record.path.write_bytes(msgspec.json.Encoder().encode_lines(events))
+    assert list(check(record, oracle).broken) == ["stale"]
+
+
+@pytest.mark.parametrize("table", [SHARED, OWN])
 @pytest.mark.parametrize(
     ("moved_at", "moves", "finding"),
     [(5, 1, ""), (5, 0, "does not say that it has moved"), (2, 1, "went from edition 0 to 0")],
 )
 def test_a_move_must_be_stated_and_follow_a_loss(
-    sound: Path, chunks: Path, tmp_path: Path, moved_at: int, moves: int, finding: str
+    sound: Path, chunks: Path, tmp_path: Path, table: str, moved_at: int, moves: int, finding: str
 ) -> None:
     """A file is removed at time 3, and is back at 4."""
     record, files = (
         Record(shutil.copytree(sound, tmp_path / "copy")),
         sorted(chunks.glob("*.parq*")),
     )
-    editions = [Edition(n, files[0].name, at, at, table=SHARED) for n, at in enumerate([0, 3, 4])]
+    editions = [Edition(n, files[0].name, at, at, table=table) for n, at in enumerate([0, 3, 4])]
     for edition in editions:
-        (folder := record.edition(SHARED, edition.number)).mkdir(parents=True)
+        (folder := record.edition(table, edition.number)).mkdir(parents=True)
         for file in files[edition.number % 2 :]:
             (folder / file.name).symlink_to(file)
     calls = [event for event in record.events() if isinstance(event, Call)]
@@ -277,11 +289,16 @@ def test_a_move_must_be_stated_and_follow_a_loss(
     submit = next(call for call in calls if (call.op, call.job) == ("submit", read.job))
 
     def snapshot(version: int, at: int, moves: int) -> Call:
-        header = {"table_version": str(version), "moves": moves, "stale": ["it is"]}
+        header = {
+            "table_version": str(version),
+            "moves": moves,
+            "rehomed": moves,
+            "stale": ["it is"],
+        }
         whole = record._keep(record.content(read.whole) | header)
         return msgspec.structs.replace(read, version=version, sent=at, received=at, whole=whole)
 
     job = _Job(read.job, submit, [snapshot(1, 1, 0), snapshot(2, moved_at, moves)])
-    found = _Changing(record, SHARED, editions).audit(job, Counter())
+    found = _Changing(record, table, editions).audit(job, Counter())
     stale = [text for promise, text in found if promise == "stale"]
     assert len(stale) == bool(finding) and all(finding in text for text in stale)

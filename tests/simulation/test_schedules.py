@@ -99,11 +99,23 @@ def test_a_planted_bug_is_caught(bug, monkeypatch):
     assert play(seed).problem is None
 
 
-def test_a_seed_gives_one_trace_whatever_the_hash_order():
-    script = """
+@pytest.mark.parametrize(
+    ("call", "seeds"),
+    [
+        ("play(seed, traced=True)", 80),
+        ("play(seed, traced=True, sharded=True, grouped=True)", 13),
+        ("play_repairs(seed, traced=True)", 9),
+    ],
+)
+def test_a_seed_gives_one_trace_whatever_the_hash_order(call, seeds):
+    script = f"""
 import zlib
+from simulation.repairs import play_repairs
 from simulation.schedule import play
-print([zlib.crc32(str(play(seed, traced=True).trace).encode()) for seed in range(1, 80)])
+for seed in range(1, {seeds}):
+    outcome = {call}
+    assert outcome.problem is None
+    print(zlib.crc32(str(outcome.trace).encode()))
 """
 
     def digests(hash_seed: str) -> bytes:

@@ -4,7 +4,6 @@ import json
 from pathlib import Path
 
 from tests.upgrade.make import JOINED, ROWS, TOTALS, facts
-from tests.waiting import eventually
 
 TRUTH = [
     {"k": key, "x": sum(n % 17 for n in range(first, ROWS, 3)), "n": ROWS // 3}
@@ -13,20 +12,10 @@ TRUTH = [
 
 
 def fresh(db, sql):
-    """A job is stale if the first listing takes over 5 s, as it may on a busy machine.
-
-    The files do not change, so a stale answer must equal the fresh one.
-    """
-    answers = []
-
-    def ask():
-        job = db.submit(sql, reuse=False)
-        answers.append(job.result(60, allow_stale=True))
-        return not job.snapshot().stale
-
-    eventually(ask)
-    assert all(answer == answers[-1] for answer in answers)
-    return answers[-1]
+    """Neither answer may be stale. The first could be a copy of one that the release stored."""
+    reused, counted = (db.submit(sql, reuse=reuse).result(60) for reuse in (True, False))
+    assert reused == counted
+    return counted
 
 
 def check_whole(db, name):

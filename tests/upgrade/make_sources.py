@@ -45,12 +45,13 @@ SCANNED = TOTALS.format("long_log WHERE sin(x) < 2")
 PURGED = ("people", "own", "dropped")
 
 
-def state(db):
-    """What must be the same in every later release."""
+def state(db, stale=()):
+    """What must be the same in every later release. Only the tables in `stale` may be so."""
     tables = db.tables()
-    answers = {
-        t.name: db.submit(TOTALS.format(t.name), reuse=False).wait_exact(60).values for t in tables
-    }
+    answers = {}
+    for name in (table.name for table in tables):
+        job = db.submit(TOTALS.format(name), reuse=False)
+        answers[name] = job.wait_exact(60).values if name in stale else job.result(60)
     found = {
         "answers": {name: rows.to_pylist() for name, rows in answers.items()},
         "options": {t.name: [t.info.pinned, t.info.private, t.info.readers] for t in tables},

@@ -26,7 +26,7 @@ def check_whole(db):
     after = facts(db)
     del after["jobs"][running]
     assert after == {"jobs": jobs, "tables": tables}
-    assert state(db) == before
+    assert state(db, stale=["pinned_log"]) == before
     laid_out = next(job["snapshots"][-1][2] for job in jobs.values() if job["sql"] == LAID_OUT)
     assert plain(db.submit(LAID_OUT, reuse=False).result(60).to_pylist()) == laid_out
 

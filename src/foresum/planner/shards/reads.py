@@ -305,7 +305,7 @@ class ShardReads(RacingSet):
         budget, is_few = self._budget, len(choices) < len(machines)
         has_time = budget.seconds(now) > THRIFT_MARGIN * self.need(now)
         is_thrifty = budget.most < inf or (has_time and not self.dispatcher.is_urgent)
-        names = {name for own in choices.values() for name in own} if is_few else machines
+        names = dict.fromkeys(n for own in choices.values() for n in own) if is_few else machines
         waits = {name: self._wait(machines[name], now) for name in names}
         heed = 1.0 if is_few else self._heed(list(waits.values()), now)
         takers = {n: self._taker(machines[n], is_thrifty, heed * waits[n]) for n in names}

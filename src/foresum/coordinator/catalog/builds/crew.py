@@ -69,9 +69,8 @@ class Crew:
 
     async def disband(self) -> None:
         self._has_ended = True
-        await ask_all(
-            self.workers, dict.fromkeys(self._joined, calls.EndBuild(self.build)), type(None)
-        )
+        orders = dict.fromkeys(sorted(self._joined), calls.EndBuild(self.build))
+        await ask_all(self.workers, orders, type(None))
 
     async def log_costs(self) -> None:
         """The costs are those of all the workers' chores since the last long build."""

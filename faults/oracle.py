@@ -24,7 +24,7 @@ class Oracle:
         """`billed` is the folder of `faults.bills`, if the load had that table."""
         files = sorted(data.glob("*.parquet"))
         self.chunks = [file.name for file in files]
-        self._db = duckdb.connect(config={"threads": 2})
+        self._db = duckdb.connect(config={"threads": 2, "async_threads": 0})
         self._db.read_parquet([str(file) for file in files], filename=True).create_view("events")
         self._bills = sorted(billed.glob("*.parquet")) if billed else []
         if self._bills:

@@ -145,7 +145,7 @@ class Trial:
         return [insist(partial(self._db.submit, sql, reuse=False)) for sql in texts]
 
     def _check(self, when: str, jobs: list[foresum.Job]) -> None:
-        duck = duckdb.connect(config={"threads": 1})
+        duck = duckdb.connect(config={"threads": 1, "async_threads": 0})
         duck.read_parquet(f"{self._folder}/*.parquet").create_view(TABLE)
         for job in jobs:
             rows = job.result(PATIENCE, allow_stale=True).to_pylist()

@@ -119,7 +119,7 @@ class Purger:
 
 def compare(answer: pa.Table, folder: Path) -> Asked:
     """An answer to the first of `SPREADING`, with DuckDB's over the files that are left."""
-    with duckdb.connect(config={"threads": 1}) as duck:
+    with duckdb.connect(config={"threads": 1, "async_threads": 0}) as duck:
         truth = duck.read_parquet(f"{folder}/*.parquet").query(TABLE, SPREADING[0]).fetchall()
     rows = [tuple(row.values()) for row in answer.to_pylist()]
     is_right, detail = sorted(rows) == sorted(truth), f"{len(rows)} rows for DuckDB's {len(truth)}"

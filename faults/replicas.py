@@ -26,6 +26,7 @@ import foresum
 from faults.cluster import send
 from foresum.cluster import operate
 from foresum.cluster.local import Node
+from foresum.cluster.processes import LOG
 
 PATIENCE, ROWS = 180.0, 100
 SQL = "SELECT x, count(*) AS n FROM t WHERE sin(x) < 2 GROUP BY x ORDER BY x"
@@ -117,6 +118,8 @@ class Model:
         self.add([worker := self._any_worker()])
         self._db.drain(worker.name)
         self._until(lambda: not worker.is_running, "a drain")
+        if left := (worker.folder / LOG).read_text().partition("did not hand over")[2]:
+            raise Broken(f"a drain did not hand over{left}")
         _wipe(worker)
         if short := self._short(2 if len(self._workers) > 2 else 1):
             raise Broken(f"a drain left {short} short")
@@ -168,9 +171,9 @@ class Model:
     def _short(self, copies: int) -> set[str]:
         domains = defaultdict[bytes, set[str]](set)
         for worker in self._workers:
-            replicas = worker.folder.glob("file-copies/all/[!.]*/[!.]*")
-            with suppress(FileNotFoundError):
-                for file in (*worker.folder.glob("chunks/logs/*/*.parquet"), *replicas):
+            replicas = (each / each.name for each in worker.folder.glob("file-copies/all/*"))
+            for file in (*worker.folder.glob("chunks/logs/*/*.parquet"), *replicas):
+                with suppress(FileNotFoundError, NotADirectoryError):
                     domains[file.read_bytes()].add(self._domain(worker))
         return {path for path, x in self.files.items() if len(domains[bytes_of(x)]) < copies}
 

@@ -5,6 +5,7 @@ import os
 import pytest
 from msgspec.structs import replace
 
+from foresum.coordinator.repair.draining import unsafe
 from foresum.coordinator.repair.reckoning import Pool, reckon
 from foresum.model.catalog.entry import Entry, Places
 from foresum.model.synopses.placement import Site
@@ -45,6 +46,15 @@ def test_two_copies_on_one_host_are_short_if_there_is_another(others, short):
     table, pool = replicated("a2", files=1), sites("a1", "a2", *others)
     assert Safety(pool, Places(), 2).count_short(table) == (short, 0)
     assert len(reckon(ENTRY, table, Places(), Pool(pool, {}), set(pool), set()).short) == short
+
+
+@pytest.mark.parametrize("third", ["none", "silent", "there, and the leaver's copy in doubt"])
+def test_a_drain_settles_for_one_copy_only_if_no_other_worker_could_take_one(third):
+    pool = sites("b1", *["c1"] * ("there" in third)) | {"a1": Site("a", is_leaving=True)}
+    failing = {"a1"} if "doubt" in third else set()
+    short = reckon(ENTRY, replicated("b1", 1), Places(), Pool(pool, {}), set(), failing).short
+    left = unsafe(short, Pool(pool, {}), third == "silent")["a1"]
+    assert (len(left.awaited), left.stuck) == (third != "none", [])
 
 
 @pytest.mark.parametrize("reason", ["deleted", "replaced", "purged", "surplus"])

@@ -29,14 +29,17 @@ class Standing(NamedTuple):
     """Whether the tables name all the replicas that it counted."""
 
 
-def unsafe(short: Iterable[Short], pool: Pool) -> dict[str, Left]:
-    """By leaving worker, its files that have no other copy, or fewer than the pool allows."""
+def unsafe(short: Iterable[Short], pool: Pool, has_silent: bool) -> dict[str, Left]:
+    """By leaving worker, its files that have no other copy, or fewer than the pool allows.
+
+    If the pool `has_silent` workers besides its sites, those may yet take copies.
+    """
     left = defaultdict[str, Left](lambda: Left([], []))
     leaving = {name for name, site in pool.sites.items() if site.is_leaving}
     for file in short if leaving else ():
         counted = file.safety.counted(file.sound)
-        if names := leaving.intersection(file.sound if counted else file.extant):
-            can_help = any(file.can_take(name, counted) for name in pool.sites)
+        if names := leaving.intersection(file.extant):
+            can_help = has_silent or any(file.can_take(name, counted) for name in pool.sites)
             for name in names if can_help or not counted else ():
                 (left[name].awaited if can_help else left[name].stuck).append(file.chunk.path)
     return {name: left[name] for name in leaving}

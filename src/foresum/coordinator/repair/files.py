@@ -182,7 +182,8 @@ class FileRepair:
         if is_idle and is_recorded and not any(m.queued for m in self._members.values()):
             self._begin_extra(extra)
         await self._sweep(tables)
-        left = await asyncio.to_thread(draining.unsafe, short, pool)
+        has_silent = bool(self._members.keys() - pool.sites.keys())
+        left = await asyncio.to_thread(draining.unsafe, short, pool, has_silent)
         self._standing = draining.Standing(began, tables, left, is_recorded)
         self._judged.set()
         self._judged = asyncio.Event()

@@ -14,6 +14,11 @@ original says that it was deleted. Refusing a drop was the other choice, but wou
 drain. Two faults of the first version were found by its own tests: a replica that was set aside undid the deletion of a
 later file at its path, and a purge reached an unrelated table's file of the same bytes.
 
+The model found a third, with seed 7. A table that was added again did not use its old replicas if their ids differed, so a job
+failed on an original that was cut short just afterwards. A first version now names them. Seed 8 showed a fault of the model
+itself: it put a new file at the path of one that had only replicas, and renamed it before any coordinator could see it. No
+listing can tell that from a new file, so such a rewrite is now followed by a refresh.
+
 **Cost.** Disk for a day of deleted files' replicas, and 9 bytes of the catalog for each file that leaves a table. A
 dropped table's last copies stay until a purge.
 

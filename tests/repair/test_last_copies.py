@@ -167,6 +167,16 @@ def test_a_replica_that_was_set_aside_does_not_undo_a_later_deletion(pool):
     assert table.refresh().refresh().info.chunks == 1
 
 
+def test_a_table_that_replaces_another_has_its_replicas_at_once(pool):
+    pool.put([0, 1], x=[1])
+    pool.add()
+    retire(pool, 0)
+    before = {path.name for worker in range(4) for path in pool.replicas(worker)}
+    pool.add(replace=True, forget_absent=True, copies=2)
+    pool.heal()
+    assert {path.name for worker in range(4) for path in pool.replicas(worker)} == before
+
+
 def test_a_file_that_was_given_up_counts_when_its_replica_turns_up(pool):
     pool.put([0], x=[1])
     pool.put([1, 2, 3], "b.parquet", x=[10])

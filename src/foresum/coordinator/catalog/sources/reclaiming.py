@@ -27,6 +27,7 @@ from foresum.tables import Findings, Inspect, Survey, replicas
 from foresum.tables.erased import Screen, without
 from foresum.tables.replicas import Fate, InspectReplicas, Label, ListReplicas, Replica, Trace
 from foresum.tables.sources.listing import ON_WORKERS, Walk
+from foresum.tables.stores.storage import is_conclusive
 
 
 class Aside(NamedTuple):
@@ -43,6 +44,8 @@ class Search(NamedTuple):
     """Names the other replicas that are set aside."""
     keepers: set[str]
     """The workers that have any of either."""
+    twins: Mapping[int, Chunk] = {}
+    """The chunks that have no replicas, each with those of its very file that were set aside."""
 
 
 async def trace(workers: Workers, labels: Mapping[str, Label]) -> dict[str, Fate]:
@@ -84,6 +87,7 @@ async def search(
     held = [(name, replica) for name, replica in held if replica.id not in gone]
     labels = {replica.id: replica.label for _, replica in held if replica.label}
     await _pass_over(workers, held, table)
+    twins = _twins(held, table)
     fates = await trace(workers, labels)
     held = [(name, r) for name, r in held if fates.get(r.id, "unknown") == "unknown"]
     passed_over = {r.id for _, r in held if r.label and r.label.is_passed_over}
@@ -95,7 +99,20 @@ async def search(
             aside.keepers.extend([] if replica.is_rotten else [name])
         else:
             others.append(f"{replica.title} on {name}")
-    return Search(list(wanted.values()), others, {name for name, _ in held})
+    return Search(list(wanted.values()), others, {name for name, _ in held}, twins)
+
+
+def _twins(held: list[tuple[str, Replica]], table: Table) -> dict[int, Chunk]:
+    found: dict[int, Chunk] = {}
+    for name, replica in held:
+        label = None if replica.is_rotten else replica.label
+        if label and (chunk := table.by_path.get(label.path)) and not chunk.piece:
+            is_untouched = any(home.stamp in chunk.stamps for home in label.homes.values())
+            is_proved = is_untouched or is_conclusive(chunk.path, chunk.size)
+            chunk = found.get(chunk.id) or replace(chunk, piece=replica.id)
+            if is_proved and (chunk.fingerprint, chunk.piece) == (label.fingerprint, replica.id):
+                found[chunk.id] = replicas.with_holders(chunk, (), [name])
+    return found
 
 
 async def _pass_over(workers: Workers, held: list[tuple[str, Replica]], table: Table) -> None:

@@ -29,7 +29,7 @@ from foresum.model.errors import NotFound, TableError, Unavailable
 from foresum.model.messages.api import NO_WAIVER, Waiver
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.tables import ON_WORKERS, misreading
+from foresum.tables import ON_WORKERS, misreading, replicas
 from foresum.tables.erased import Screen
 from foresum.tables.inspection import OVERTAKEN
 from foresum.tables.parquet import proving
@@ -225,7 +225,9 @@ class Refresher:
             return found
         workers, table, places = self._workers, found.table, found.places
         facts = workers, self._retired, places.listed, source
-        if wanted := (await reclaiming.search(*facts, *earlier, table)).wanted:
+        aside = await reclaiming.search(*facts, *earlier, table)
+        table = table if earlier else replicas.with_chunks(table, aside.twins)
+        if wanted := aside.wanted:
             taking = reclaiming.take_back(workers, source, table, places, wanted, screen)
             table, places, _ = await taking
         if not table.chunks:

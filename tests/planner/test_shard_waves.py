@@ -238,12 +238,22 @@ def test_the_shards_are_read_once_the_scouts_are_in(monkeypatch, found):
     assert (rig.reads("fast")[-1].task.program == b"winners") == bool(found)
 
 
-def test_a_cheap_job_has_a_wave_if_a_shard_has_lost_its_holders(monkeypatch):
-    rig = WaveRig(monkeypatch, needs=8, rows=10**6)
+def with_a_lost_shard(rig):
     shards = rig.load.synopsis.shards
     shards = replace(shards, holders=(("gone", "lost"), *shards.holders[1:]))
     rig.load.synopsis = replace(rig.load.synopsis, shards=shards)
     rig.start()
-    rig.answer("cheap")
-    rig.answer("fast")
+    for name in ("cheap", "fast") * 2:
+        rig.answer(name)
+    return rig
+
+
+def test_a_cheap_job_has_a_wave_if_a_shard_has_lost_its_holders(monkeypatch):
+    rig = with_a_lost_shard(WaveRig(monkeypatch, needs=8, rows=10**6))
     assert rig.estimates == [8] and rig.last.answer.ready
+
+
+@pytest.mark.xfail(strict=True, reason="it gives up all the shards for the one that is lost")
+def test_a_job_that_needs_most_shards_is_estimated_without_a_lost_one(monkeypatch):
+    rig = with_a_lost_shard(WaveRig(monkeypatch, needs=120, share=0.9))
+    assert max(rig.estimates, default=0) >= 120

@@ -96,12 +96,12 @@ def test_a_job_ends_on_csv_files_that_roll_each_second(db, tmp_path, is_renamed)
 
 def test_a_job_ends_though_each_file_goes_before_it_has_been_read(db, tmp_path):
     def put(path, n):
-        write(path, {"k": np.full(12_000, n), "x": np.arange(12_000) + 10**6})
+        write(path, {"k": np.full(12_000, n), "x": np.arange(12_000) + (n + 10) * 10**5})
 
-    with rolling(db, tmp_path, "parquet", put, 6, 1.2):
+    with rolling(db, tmp_path, "parquet", put, 16, 0.7):
         slow = "levenshtein(repeat(x::VARCHAR, 30), repeat('abcdefg', 30)) > 0"
         job = db.submit(f"SELECT min(k), max(k), count(*) FROM t WHERE {slow}")
-        assert is_one_window(job, 6, 12_000)
+        assert is_one_window(job, 16, 12_000)
 
 
 def test_a_disproved_footer_stays_so_when_its_file_is_moved(db, tmp_path):

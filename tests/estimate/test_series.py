@@ -7,6 +7,9 @@ import pytest
 from foresum import fold, scan
 from foresum.engine import literal
 from foresum.model.job import Request
+from foresum.plan.expressions import Namer, constant, function
+from foresum.plan.series import Listed
+from foresum.plan.tree import Join, Pair, Project, Scan, SetOperation, Shared, Tree, Values
 from foresum.sql import key_values
 from tests.sql.harness import Bench
 
@@ -94,3 +97,24 @@ def test_the_summaries_give_just_the_keys_of_each_chunk(bench, key, where, zone)
 @pytest.mark.parametrize("key", ["ts", "epoch(ts) // 3600", "amount", "batch + dense"])
 def test_a_key_that_they_cannot_follow_is_left_unknown(bench, key):
     assert possible(bench, key, "true") is None
+
+
+def test_a_list_that_doubles_at_every_step_is_read_once():
+    fresh = Namer()
+    listed = Values([], [item := fresh("INTEGER")], [[constant("1", "INTEGER")]])
+    ctes = {0: listed}
+    for step in range(60):
+        uses = [Shared([], step, {fresh("INTEGER"): item}) for _ in "ab"]
+        item = fresh("INTEGER")
+        ctes[step + 1] = SetOperation(uses, "UNION ALL", [item], [use.columns for use in uses])
+    key, own = fresh("INTEGER"), fresh("INTEGER")
+    sides = [Scan([], "events", {key: "batch"}), Shared([], 60, {own: item})]
+    tree = Tree(Join(sides, "SEMI", [Pair(key, "=", own)], []), [], ctes, {}, fresh)
+    assert Listed(tree).is_series([key])
+
+
+def test_a_column_that_keeps_its_name_through_a_change_is_not_its_own_source():
+    key = (fresh := Namer())("INTEGER")
+    rows = Project([Scan([], "events", {key: "batch"})], {key: function("abs", key.type, key)})
+    both = SetOperation([rows, rows], "UNION ALL", [key], [[key], [key]])
+    assert not Listed(Tree(both, [], {}, {}, fresh)).is_series([key])

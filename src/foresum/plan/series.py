@@ -6,6 +6,7 @@ binder has left it a comparison or made it a join.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
+from functools import cache
 
 from foresum.model.sql.types import is_moment
 from foresum.plan.expressions import Expr, compared, function
@@ -47,12 +48,15 @@ class Listed:
         self._scans, self._unions = dict[Expr, Rel](), list[Expr]()
         self._numbers, self._shapes = dict[Expr, int](), dict[tuple[object, ...], int]()
         self._listed = set[int]()
-        for rel in tree.walk():
-            self._read(rel)
+        self._met = set[Expr]()
+        self._is_named, self._is_fixed = cache(self._names_all), cache(self._fixes)
+        for top in (*tree.ctes.values(), tree.root):
+            self._read(top)
         conditions = [x for top in (*tree.ctes.values(), tree.root) for x in _conditions(top)]
         known = -1
         while known < len(self._listed):  # a value that equals a listed one is listed too
             known, self._found = len(self._listed), dict[Expr, set[int]]()
+            self._is_named.cache_clear()
             self._listed.update(*map(self._listed_by, conditions))
             for column in self._unions:
                 if self._number(column) in self._listed:
@@ -62,20 +66,24 @@ class Listed:
         return bool(keys) and all(map(self._is_fixed, keys))
 
     def _read(self, rel: Rel) -> None:
+        """A column is what it was first made as, so none rests on itself."""
+        for each in rel.inputs:
+            self._read(each)
+        new = set(rel.columns) - self._met
+        self._met |= new
         match rel:
             case Scan():
                 self._scans |= dict.fromkeys(rel.names, rel)
-            case Project() | Outer():
-                self._sources |= {c: x for c, x in rel.items.items() if c != x}
-            case Shared():
-                self._sources |= {c: x for c, x in rel.names.items() if c != x}
+            case Project(items=values) | Outer(items=values) | Shared(names=values):
+                self._sources |= {c: x for c, x in values.items() if c in new and c != x}
             case SetOperation(outputs=columns, arms=rows) | Values(outputs=columns, rows=rows):
-                self._items |= {c: [row[i] for row in rows] for i, c in enumerate(columns)}
-                self._unions += columns if isinstance(rel, SetOperation) else []
+                own = {c: [row[i] for row in rows] for i, c in enumerate(columns) if c in new}
+                self._items |= own
+                self._unions += own if isinstance(rel, SetOperation) else []
             case Series():
-                self._items |= {column: [rel.call] for column in rel.outputs}
+                self._items |= {column: [rel.call] for column in new}
             case Unnest():
-                self._items |= {column: [x] for column, x in rel.lists.items()}
+                self._items |= {column: [x] for column, x in rel.lists.items() if column in new}
             case Join(mark=Expr() as mark):
                 self._marks[mark] = rel.conditions
             case Subquery():
@@ -153,10 +161,12 @@ class Listed:
 
     def _are_named(self, values: Iterable[Expr]) -> bool:
         """Whether the query's text gives all that they can be."""
-        columns = self._open(values, past_times=True)
-        return all(x in self._items and self._are_named(self._items[x]) for x in columns)
+        return all(map(self._is_named, self._open(values, past_times=True)))
 
-    def _is_fixed(self, key: Expr) -> bool:
+    def _names_all(self, column: Expr) -> bool:
+        return column in self._items and self._are_named(self._items[column])
+
+    def _fixes(self, key: Expr) -> bool:
         """An age, which compares the times of two rows, is no bucket."""
         clocks = set[Rel | Expr]()
         for x in self._open([key], past_times=False):

@@ -68,8 +68,8 @@ class Stage(NamedTuple):
     """The stages whose exact results it rests on. Until they are in, `sql` is only a likeness."""
     columns: list[Column]
     is_ordered: bool
-    is_listed_later: bool = False
-    """Whether its groups are a series only by conditions that stand outside it."""
+    is_series: bool = False
+    """Whether its groups are one, by conditions that may stand outside it."""
 
 
 class Script(NamedTuple):
@@ -270,6 +270,7 @@ class _Cutter:
         tree, table, needs = self._tree, self._large_table(rel), frozenset(self._needs(rel))
         names = names or [f"v{i}" for i in range(len(rel.columns))]
         own = rel.rewritten(Constants(tree, self.run, needs, self.awaited(rel)).rule)
+        keys = next((each.keys for each in rel.walk() if isinstance(each, Aggregate)), [])
         return Stage(
             name=f"{self._prefix}{len(self._stages) + 1}",
             table=table,
@@ -278,12 +279,8 @@ class _Cutter:
             needs=needs,
             columns=[Column(n, c.type) for n, c in zip(names, rel.columns, strict=True)],
             is_ordered=comes_from(rel, Sort) or comes_from(rel, Limit),
-            is_listed_later=self._is_listed_later(rel),
+            is_series=self._values.is_series(keys),
         )
-
-    def _is_listed_later(self, rel: Rel) -> bool:
-        keys = next((each.keys for each in rel.walk() if isinstance(each, Aggregate)), [])
-        return self._values.is_series(keys) and not Listed(self._tree.under(rel)).is_series(keys)
 
     def _large_table(self, rel: Rel) -> str:
         return next(name for name in self._tree.tables_in(rel) if self._tables[name].is_large)

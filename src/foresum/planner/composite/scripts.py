@@ -185,7 +185,7 @@ def early_answer(
     plans = dict(zip(names, course.plans, strict=True))
     parts = {n: parts[n]._replace(shows_keys=plans[n].shows_keys) for n in course.early}
     for stage in course.script.stages if not isinstance(request.headline, int) else ():
-        if stage.is_listed_later and stage.name in parts:
+        if stage.is_series and stage.name in parts and not plans[stage.name].is_series:
             parts[stage.name] = parts[stage.name]._replace(is_listed_later=True)
     lookups = question.lookups | {name: results[name] for name in results.keys() - parts}
     engine.use_time_zone(request.time_zone)

@@ -76,6 +76,10 @@ class Repinning:
         )
 
     async def holders(self, job: Job) -> Told:
+        """No version is loaded for a job whose files are all shared."""
+        entries = filter(None, map(self._catalog.access.entry, job.guards))
+        if job.guards and not any(entry.source.startswith(ON_WORKERS) for entry in entries):
+            return {}
         later = {pin.table: await self._located(pin) for pin in job.pins}
         return {version: found for version, found in later.items() if found}
 

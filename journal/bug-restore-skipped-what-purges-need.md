@@ -11,6 +11,6 @@ them. By reading: a restored purge never ran its coordinators' part.
 **Fix:** `prefixes.py` lists every kind of record. A restore joins both histories and both purges, restores stagings so
 that they are removed, and resumes a purge. A purge waits for the stagings of ended jobs.
 
-**Cost:** Restoring into a second cluster fails a `COPY` that has run in the first since the backup.
+**Cost:** At first, [a second cluster removed the first one's staging](bug-second-cluster-removed-a-staging.md).
 
 **Test:** `tests/purge/test_after_restores.py`.

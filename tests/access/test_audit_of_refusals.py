@@ -9,7 +9,9 @@ import pytest
 import urllib3
 
 import foresum
+from foresum.coordinator.audit import archive
 from foresum.gateway import tokens
+from foresum.model.catalog.audit import AuditFilter, AuditRecord
 from foresum.model.config import Limits
 from tests.waiting import eventually
 
@@ -116,3 +118,23 @@ def test_a_refused_statement_over_postgres_is_recorded_as_itself(secured, name):
     actions, texts = zip(*denials(secured, name, "action", "sql"), strict=True)
     assert actions == ("query",) * 5
     assert texts[:3] == tuple(statements[:3]) and all(" / " in text for text in texts[3:])
+
+
+def test_a_refused_call_that_is_repeated_at_other_coordinators_shows_once(secured, name):
+    """As a client repeats it when a coordinator is slow to answer."""
+    secured.root.upload(name, pa.table({"n": [1]}))
+    token, statements = secured.token(name), [f"FROM {name}", f"SELECT n FROM {name}"]
+    for url in secured.urls:
+        for sql in statements:
+            with secured.connect(token, url) as db, pytest.raises(foresum.Denied):
+                db.submit(sql)
+    assert denials(secured, name, "sql") == [(sql,) for sql in statements]
+
+
+def test_a_refusal_that_goes_on_shows_each_minute():
+    times = range(0, 200, 40)
+    records = [AuditRecord(f"d{at}", at, "eve", "query", "denied") for at in times]
+    records += [AuditRecord(f"o{at}", at, "eve", "query") for at in times[:2]]
+    records += [AuditRecord("t", 1, "eve", "query", "denied", tables=("t",))]
+    shown = archive._newest(archive._rows(records), AuditFilter())
+    assert shown["id"].to_pylist() == ["d160", "d80", "o40", "t", "d0", "o0"]

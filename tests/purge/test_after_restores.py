@@ -1,6 +1,7 @@
 """What a purge must know is in every backup, and a restore skips none of it."""
 
 import asyncio
+import json
 import re
 import shutil
 import time
@@ -26,7 +27,7 @@ from foresum.model.catalog.purge import Purge, Removed, origin_key, purge_key
 from foresum.model.codec import decode, encode
 from foresum.model.unload import Destination
 from tests.durability.test_restoring import patient, started
-from tests.purge.test_leftovers import ERASED, purge, put
+from tests.purge.test_leftovers import ERASED, purge, put, stop
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*(may differ from its files|is waiting)")
@@ -60,7 +61,9 @@ def test_a_restore_keeps_what_was_erased_and_ends_what_was_under_way(tmp_path, m
         """As if the backup had caught a COPY, and the purge before its coordinator was clean."""
         loaded = backup.loading_order(*args)
         early = replace(decode(loaded[key := purge_key("people")], Purge), coordinators={"old"})
-        return loaded | {STAGINGS + destination.token: encode(staging), key: encode(early)}
+        worker = json.loads((cluster.nodes[1].folder / "worker.json").read_bytes())["id"]
+        own = replace(staging, workers=(worker,))
+        return loaded | {STAGINGS + destination.token: encode(own), key: encode(early)}
 
     monkeypatch.setattr(operate, "loading_order", under_way)
     with (
@@ -119,3 +122,23 @@ def test_a_table_that_0_3_0_made_is_known_by_the_audit_log():
     view = {key_of(entry.name): Record(encode(entry), 1) for entry in entries}
     unknown = asyncio.run(archive.made_by_queries(made.untraced(view)))
     assert made.at_first(view, BEGUN, [], None, unknown) == ("heir", "old")
+
+
+def test_a_second_cluster_names_the_staging_of_the_first_and_leaves_it_alone(tmp_path):
+    (out := tmp_path / "out").mkdir()
+    with started(workers=2, outputs=[out]) as (first, _), patient(first) as db:
+        put((holder := first.nodes[-1]).folder / "chunks/people/a.parquet", ["kept"])
+        db.add_table("people", "workers:people", samples=False, copies=1)
+        db.upload("other", {"n": [1]})
+        stop(db, holder)
+        job = db.submit(f"COPY (FROM people) TO '{out}/people'", allow_stale=True)
+        [staging] = out.iterdir()
+        operate.backup(first.config, tmp_path / "backup.tar")
+        with started(workers=1, outputs=[out]) as (second, _), patient(second) as drill:
+            operate.restore(second.config, tmp_path / "backup.tar")
+            drill.job(job.id).cancel()
+            info = purge(drill, "other")
+            holder.start()
+            assert job.result(90)["rows"].to_pylist() == [1]
+            assert info.stray_folders == (str(staging),)
+            eventually(lambda: not drill.last_purge("other").stray_folders)

@@ -45,6 +45,7 @@ def purge(address: Address, name: str, status: bool, yes: bool) -> None:
     if info.unseen_files:
         say(f"Not clean: the originals of these files are missing: {', '.join(info.unseen_files)}.")
         say("Put each back, corrected, or give it up with `tables refresh`.")
+        say("If the table has been dropped or replaced since, purge it again.")
     if info.stray_folders:
         say(f"Not clean: a COPY before a restore may have left {', '.join(info.stray_folders)}.")
         say("Delete each .foresum folder there that no other cluster is writing.")

@@ -310,6 +310,6 @@ def _rebased(
         purge = decode(value, Purge)
         purge = replace(purge, lineage=anew(purge.lineage), successor=anew(purge.successor))
         return encode(replace(purge, coordinators=purge.coordinators and members, waits={}))
-    if key.startswith(STAGINGS):  # no job goes on with it, so its folder is removed
-        return encode(replace(decode(value, Staging), job="", opened=0.0))
+    if key.startswith(STAGINGS):  # no job goes on with it
+        return encode(replace(decode(value, Staging), job="", is_restored=True))
     return value

@@ -81,6 +81,9 @@ class Staging(Struct, frozen=True):
     """The one that has been decided on."""
     report: str = ""
     """The blob of the snapshot to publish once that is carried out."""
+    workers: tuple[str, ...] = ()
+    """The ids of the folders of some of its cluster's workers."""
+    is_restored: bool = False
 
 
 class StagedFile(Struct, frozen=True, array_like=True):

@@ -27,6 +27,7 @@ from msgspec import Struct, convert
 from msgspec.structs import asdict, replace
 
 from foresum.blobs import Blobs
+from foresum.coordinator.audit.recorder import REPEAT_SECONDS
 from foresum.coordinator.audit.records import OPEN, remasked, without_columns
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.ledger import Change, Mirror, Record, revision_of
@@ -247,4 +248,20 @@ def _newest(rows: pa.Table, wanted: AuditFilter) -> pa.Table:
     rows = rows.sort_by([("time", "descending"), ("id", "ascending")])
     is_first = np.ones(len(rows), bool)
     is_first[1:] = pc.not_equal(rows["id"][1:], rows["id"][:-1]).to_numpy()
-    return rows.filter(is_first)[: wanted.limit]
+    return _without_repeats(rows.filter(is_first))[: wanted.limit]
+
+
+def _without_repeats(rows: pa.Table) -> pa.Table:
+    """A call that is slow to be refused is repeated elsewhere, and each coordinator records it."""
+    denied = rows.filter(pc.field("outcome") == "denied")
+    fields = denied.drop_columns(["id", "time"]).columns
+    texts = [pc.binary_join(each, "\0") if each.type == TEXTS else each for each in fields]
+    gists = pc.binary_join_element_wise(*texts, "\1").combine_chunks().dictionary_encode()
+    columns = denied["time"], denied["id"], gists.indices
+    due, repeats = dict[int, float](), list[str]()
+    for at, id, gist in sorted(zip(*(each.to_pylist() for each in columns), strict=True)):
+        if at < due.get(gist, at):
+            repeats.append(id)
+        else:
+            due[gist] = at + REPEAT_SECONDS
+    return rows.filter(~pc.field("id").isin(repeats)) if repeats else rows

@@ -20,6 +20,7 @@ from foresum.blobs import Blobs
 from foresum.blobs.versions import Versions
 from foresum.coordinator.access import Access
 from foresum.coordinator.catalog.entries import TABLES
+from foresum.coordinator.catalog.sources.losses import tenancy_of
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.manifests import owner_for
 from foresum.coordinator.jobs.store import JobStore
@@ -56,19 +57,32 @@ from foresum.model.unload import (
 from foresum.tables.sources.listing import CATALOG
 from foresum.wire import Link
 
-__all__ = ["STAGINGS", "Staging", "Unloads", "outline_of_report"]
+__all__ = ["STAGINGS", "Staging", "Unloads", "is_foreign", "outline_of_report"]
 
 T = TypeVar("T")
 
 SWEEP_SECONDS, SUBMIT_SECONDS = 2.0, 120.0
 """A submit that has not recorded its job after the second of these must begin again."""
 RETRY_SECONDS, CLOSE_SECONDS = 1.0, 120.0
+MOST_WORKERS, FOREIGN_SECONDS = 32, 86_400.0
 REPORT = pa.schema({"path": "string", "files": "int64", "rows": "int64", "bytes": "int64"})
 log = logging.getLogger(__name__)
 
 
 def outline_of_report() -> Outline:
     return Outline(REPORT.names, [], _cells([]))
+
+
+def is_foreign(staging: Staging, workers: Workers) -> bool:
+    """Whether it came with the backup of a cluster that may still be writing to it.
+
+    A cluster that has one of that one's workers is its successor, and not a second one.
+    """
+    return staging.is_restored and _folder_ids(workers).isdisjoint(staging.workers)
+
+
+def _folder_ids(workers: Workers) -> set[str]:
+    return {tenancy_of(workers, name) for name in workers.live} - {""}
 
 
 def _cells(rows: Sequence[tuple[str, int, int, int]]) -> pa.Table:
@@ -94,7 +108,8 @@ class Unloads:
                 "has none. To write one file on your own machine, use `foresum query --output`"
             )
         destination = replace(destination, token=secrets.token_hex(12))
-        key, staging = STAGINGS + destination.token, Staging(job, caller, destination, time.time())
+        key, ids = STAGINGS + destination.token, sorted(_folder_ids(self._workers))[:MOST_WORKERS]
+        staging = Staging(job, caller, destination, time.time(), workers=tuple(ids))
         put = Change({key: 0}, {key: encode(staging)})
         await self._store.settle(lambda records: None if key in records else put)
         try:
@@ -198,6 +213,10 @@ class Unloads:
         if (record := self._records.get(key)) is None:
             return
         staging = decode(record.value, Staging)
+        if is_foreign(staging, self._workers):
+            if time.monotonic() - self._seen[key] > FOREIGN_SECONDS:
+                await self._forget(key)
+            return
         status = self._store.jobs.get(staging.job)
         if status and status.job.unloads == staging.destination:
             if status.progress.state == "running":

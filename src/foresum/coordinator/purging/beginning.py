@@ -89,7 +89,7 @@ class Beginning:
     async def unseen_files(self, purge: Purge) -> tuple[str, ...]:
         """Those of absent workers are not named, as the workers are."""
         if purge.unlisted or not purge.unseen:
-            return ()
+            return purge.aside
         entry, paths = (await self.entries.read(purge.table))[0], list[str]()
         if entry and entry.lineage == purge.successor:
             table = await self.refresher.table(entry)

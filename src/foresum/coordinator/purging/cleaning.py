@@ -21,12 +21,14 @@ from foresum.coordinator.catalog.service import ROSTER
 from foresum.coordinator.catalog.sources.surveying import in_brief
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.doomed import QUOTING, is_earlier, purge_of
-from foresum.coordinator.jobs.unloading import STAGINGS, Staging
+from foresum.coordinator.jobs.unloading import STAGINGS, Staging, is_foreign
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.purging import clearing, erasing
-from foresum.coordinator.purging.beginning import Beginning
+from foresum.coordinator.purging.beginning import MOST_NAMED, Beginning
 from foresum.coordinator.purging.inspecting import Inspector, Tell
 from foresum.coordinator.purging.unlearning import Unlearning
+from foresum.coordinator.repair.sparing import untraced
+from foresum.coordinator.repair.strays import take_stock
 from foresum.coordinator.restoring import CLOSED, LEDGER_ID
 from foresum.ledger import BARRIERS, revision_of
 from foresum.model.catalog.entry import FENCE, key_of
@@ -140,12 +142,21 @@ class Cleaner:
         names = {name for purge in purges.values() for name in purge.workers & live}
         clean = await self.inspector.await_clean(names, tell) if names else set()
         refresher = self.beginning.refresher
-        for purge in purges.values():
+        for key, purge in purges.items():
             if back := clean & purge.workers:
                 await erasing.spare(refresher.histories, refresher.looker, purge.table, back)
+                clean -= await self._note_aside(key, purge, back) if purge.is_of_lineage else set()
         await self._strike_off(purges, set(), clean)
         silent = names.intersection(live) - clean
         return f"{in_brief(silent)} does not answer, or cannot read its folder" if silent else None
+
+    async def _note_aside(self, key: str, purge: Purge, names: set[str]) -> set[str]:
+        """Gives those of these workers that did not answer."""
+        stocks = await take_stock(workers := self.inspector.workers, names)
+        labels = await untraced(workers, purge.table, [r for own in stocks.values() for r in own])
+        rule = partial(clearing.note_aside, paths={label.path for label in labels.values()})
+        await self._store.settle(partial(rule, key=key, revision=purge.revision, most=MOST_NAMED))
+        return names - stocks.keys()
 
     async def _clean_self(self, tell: Tell) -> None:
         purges, cleared = self._cleared(), revision_of(self._view, PURGE_CLEARED)
@@ -184,11 +195,12 @@ class Cleaner:
             await asyncio.sleep(TICK)
 
     async def _outlast_stagings(self, tell: Tell) -> None:
-        """The hidden folders of earlier COPYs, but for those of jobs that still run."""
+        """The hidden folders of earlier COPYs, but for those of jobs that may still run."""
         keys = [key for key in self._view if key.startswith(STAGINGS)]
         for key in keys:
             while record := self._view.get(key):
-                if (staging := decode(record.value, Staging)).job in self._store.running:
+                staging, workers = decode(record.value, Staging), self.inspector.workers
+                if staging.job in self._store.running or is_foreign(staging, workers):
                     break
                 tell("the hidden folder of a COPY that has ended is yet to be removed")
                 log.debug("a purge waits for %s", staging.destination.staging)

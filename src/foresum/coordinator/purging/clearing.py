@@ -111,6 +111,12 @@ def mark_listed(
     return _changed(view, key, revision, new)
 
 
+def note_aside(view: View, key: str, revision: int, paths: Set[str], most: int) -> Change | None:
+    old = purge_of(view, key)
+    aside = tuple(sorted({*old.aside, *paths})[:most])
+    return _changed(view, key, revision, replace(old, aside=aside))
+
+
 def tell_waits(
     view: View, key: str, revision: int, coordinator: str, waits: tuple[str, ...]
 ) -> Change | None:

@@ -1,4 +1,4 @@
-"""The hidden folders of COPYs that began after the backup which a cluster was restored from.
+"""The hidden folders of COPYs that a restored cluster does not know to be its own.
 
 Another cluster may write to the same places, so a purge names these and deletes none.
 """
@@ -6,15 +6,19 @@ Another cluster may write to the same places, so a purge names these and deletes
 from collections.abc import Sequence
 
 from foresum.coordinator.catalog.sources.asking import CALL_SECONDS
-from foresum.coordinator.jobs.unloading import STAGINGS
+from foresum.coordinator.jobs.unloading import STAGINGS, Staging, is_foreign
 from foresum.coordinator.workers import Workers
 from foresum.ledger import View
 from foresum.model.catalog.purge import FindStagings
+from foresum.model.codec import decode
 from foresum.model.errors import Error
 
 
 async def stray_folders(workers: Workers, view: View, places: Sequence[str]) -> tuple[str, ...]:
-    """Those in or at these places. If no worker can look, they are the places themselves."""
+    """The backup's, and those in or at these places. If no worker can look, the places."""
+    stagings = [decode(view[key].value, Staging) for key in view if key.startswith(STAGINGS)]
+    foreign = {s.destination.token: s.destination for s in stagings if is_foreign(s, workers)}
+    places = sorted({*places, *(destination.staging for destination in foreign.values())})
     worker = next((each for each in workers.live.values() if each.is_answering), None)
     if not (places and worker):
         return tuple(places)
@@ -22,5 +26,5 @@ async def stray_folders(workers: Workers, view: View, places: Sequence[str]) -> 
         found = await worker.link.call(FindStagings(list(places)), list[str], CALL_SECONDS)
     except Error:
         return tuple(places)
-    tokens = (path.removesuffix("-closed").rpartition("-")[2] for path in found)
-    return tuple(path for path, t in zip(found, tokens, strict=True) if STAGINGS + t not in view)
+    tokens = {path: path.removesuffix("-closed").rpartition("-")[2] for path in found}
+    return tuple(path for path, t in tokens.items() if t in foreign or STAGINGS + t not in view)

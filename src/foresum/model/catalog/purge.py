@@ -107,6 +107,8 @@ class Purge(Struct, frozen=True):
     """Of those, by key, the time of the last purge at which each still had the old rows."""
     strays: tuple[str, ...] = ()
     """As `PurgeInfo.stray_folders`, when it began."""
+    aside: tuple[str, ...] = ()
+    """Some files of which it has left replicas, as their table ended before it saw them."""
 
     def bars(self, forgotten: Set[str]) -> dict[str, float]:
         """With those that are now forgotten, and have not been back since it began."""
@@ -128,7 +130,7 @@ class PurgeInfo(Struct, frozen=True):
     """The tables that were made from its old rows. Drop or remake each, and purge it too."""
     unseen_files: tuple[str, ...] = ()
     """The first few files whose originals are missing, so that the table may have old rows of them.
-    Put each back, corrected, or give it up."""
+    Put each back, corrected, or give it up. If the table has ended since, purge its name again."""
     stray_folders: tuple[str, ...] = ()
     """The hidden folders of COPYs that a restore has forgotten. Delete each."""
 

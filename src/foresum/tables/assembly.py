@@ -347,6 +347,18 @@ class Survey:
             touched = [holder for holder in touched if digests[holder] in proved]
         return touched + untouched
 
+    def _is_rotated(self, old: Chunk) -> bool:
+        """Whether another file has taken an emptied log's place, or a namesake has come since."""
+        stem, copies = str(Path(old.path).with_suffix("")), self._copies[old.path]
+        starts = tuple(stem + mark for mark in ".-_")
+        namesakes = [own for p, own in self._copies.items() if p.startswith(starts)]
+        return any(
+            (inode and copies[holder].inode not in (0, inode))
+            or any((new := own.get(holder)) and new.size and new.stamp > stamp for own in namesakes)
+            for holder, stamp, inode in old.copies
+            if holder in copies
+        )
+
     def _digest(self, holder: str, path: str, copy: _Copy) -> str | None:
         return self._digests.get((holder, path, copy.stamp))
 
@@ -360,7 +372,8 @@ class Survey:
         if not copies:
             raise TableError(self._problems[path])
         same = self._still_holding(old) if old else []
-        if old and old.replicas and not (same or any(copy.size for copy in copies.values())):
+        is_emptied = not (same or any(copy.size for copy in copies.values()))
+        if old and old.replicas and is_emptied and not self._is_rotated(old):
             raise TableError(f"{path} has been cut to no bytes: put it back, or delete it")
         contents = {(c.fingerprint, self._digest(h, path, c)) for h, c in copies.items()}
         digests = {digest for _, digest in contents if digest and path in self._uncompared}

@@ -46,16 +46,17 @@ def unsafe(short: Iterable[Short], pool: Pool, has_silent: bool) -> dict[str, Le
 
 
 async def untaken(catalog: Catalog, name: str, tables: Iterable[Entry]) -> Left:
-    """The files on that worker's disk now that these versions lack."""
+    """The files on that worker's disk now that these versions lack, and the deletions."""
     left, refresher = Left([], []), catalog.refresher
     for entry in tables:
-        facts = entry.source, await refresher.places(entry), [name]
+        facts = entry.source, (places := await refresher.places(entry)), [name]
         looks = await refresher.looker.look(*facts, timeout=HOLDER_SECONDS, is_thorough=True)
         if (seen := looks.seen.get(name)) is None or seen.doubt:
             left.awaited.append(f"the files of {entry.source}, which cannot be listed")
             continue
         found = differences(await refresher.table(entry), name, seen)
-        if paths := found.new + found.changed:
+        deleted = [path for path in found.gone if path not in places.lost.get(name, ())]
+        if paths := found.new + found.changed + [f"the deletion of {path}" for path in deleted]:
             (left.stuck if entry.pinned else left.awaited).extend(paths)
             catalog.following.hasten(entry.lineage, name)
     return left

@@ -26,7 +26,7 @@ from foresum.coordinator.catalog.builds.holding import ask_all
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.catalog.sources.losses import joined
-from foresum.coordinator.catalog.sources.surveying import in_brief
+from foresum.coordinator.catalog.sources.surveying import in_brief, still_drained
 from foresum.coordinator.repair import draining
 from foresum.coordinator.repair.members import Member
 from foresum.coordinator.repair.placement import Copy, Need, plan
@@ -125,7 +125,7 @@ class FileRepair:
                 told = in_brief(files, most=MOST_NAMED)
                 is_alone = all(other.is_leaving for other in self._members.values())
                 if standing.is_recorded and (is_alone or not awaited):
-                    for entry in () if told else standing.tables:
+                    for entry in () if awaited or stuck else standing.tables:
                         await self._catalog.refresher.note_drained(entry.name, name)
                     self._asked.pop(name, None)
                     return told, True
@@ -175,8 +175,9 @@ class FileRepair:
                 is_recorded &= await self._record(entry, found, pool, is_copying)
             except NotFound:
                 pass  # it has just been dropped, or is damaged
-            except Error as error:  # one table must not stop the others' repair
-                log.warning("cannot repair the files of %s: %s", entry.name, error)
+            except Exception as error:  # one table must not stop the others' repair
+                is_bug = not isinstance(error, Error)
+                log.warning("cannot repair the files of %s: %s", entry.name, error, exc_info=is_bug)
                 is_recorded = False
         self._begin_copies(short, pool)
         if is_idle and is_recorded and not any(m.queued for m in self._members.values()):
@@ -263,7 +264,8 @@ class FileRepair:
         refresher = self._catalog.refresher
         self._restock(await self._surplus.shed(entry, found))
         table, places = await refresher.table(entry), await refresher.places(entry)
-        if not found.changed and found.rotten == places.rotten:
+        drained = still_drained(self._workers, places)
+        if not found.changed and (found.rotten, drained) == (places.rotten, places.drained):
             return True
         now = time.monotonic()
         waited = now - self._put_off.setdefault(entry.lineage, now)
@@ -283,7 +285,7 @@ class FileRepair:
             for holder, tops in places.lost.items()
         }
         places = replace(places, lost=joined(still_lost, lost), pending=places.pending | pending)
-        places = replace(places, rotten=found.rotten)
+        places = replace(places, rotten=found.rotten, drained=drained)
         async with refresher.turn(entry.name):
             new = await refresher.amend(entry, with_chunks(table, found.changed), places)
         if lost or found.regained:

@@ -5,6 +5,7 @@ A replica may be the last copy of a file, so it goes only for a reason that name
 | Reason | The evidence |
 | --- | --- |
 | deleted, replaced | The ledger's `Retired` record, or the word of a worker that had the original |
+| replaced | Its table has taken a later file from the same place, or has a replica just like it |
 | purged | A purge has erased its file, or is cleaning the worker of all that its table left there |
 | surplus | Enough other copies have just been read, and found sound: see `surplus` |
 
@@ -107,10 +108,8 @@ class Sweeper:
         known, aside, self.is_waiting = _names(mirror.records), defaultdict(list), False
         for name, replica in rest:
             patience = seconds if replica.family in owners else dropped_seconds
-            fate, rival = fates.get(replica.id, "unknown"), _rival(replica, owners, held)
-            if fate == "unknown" and not (
-                rival and replica.label and _is_alike(rival, replica.label)
-            ):
+            fate = fates.get(replica.id, "unknown")
+            if fate == "unknown" and not _has_successor(replica, owners, held):
                 aside[name].append(replica.title)
             elif now < self._unnamed_since[replica.id] + patience:
                 self.is_waiting = True
@@ -153,8 +152,15 @@ def _rival(replica: Replica, owners: Mapping[str, Owner], held: set[str]) -> Chu
     return chunk if chunk and chunk.piece in held else None
 
 
-def _is_alike(chunk: Chunk, label: Label) -> bool:
-    return chunk.fingerprint == label.fingerprint and is_conclusive(chunk.path, chunk.size)
+def _has_successor(replica: Replica, owners: Mapping[str, Owner], held: set[str]) -> bool:
+    """Whether its table has the same bytes in another replica, or a rewrite of its original."""
+    owner, label = owners.get(replica.family), replica.label
+    if not (owner and label and (chunk := owner[1].by_path.get(label.path))):
+        return False
+    if chunk.fingerprint == label.fingerprint and is_conclusive(chunk.path, chunk.size):
+        return chunk.piece in held
+    homes = label.homes if chunk.size else {}
+    return any(name in homes and stamp > homes[name].stamp for name, stamp, _ in chunk.copies)
 
 
 async def _owners(entries: Entries, mirror: Mirror, stocks: Stocks) -> dict[str, Owner]:

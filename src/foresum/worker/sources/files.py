@@ -19,7 +19,7 @@ import pyarrow as pa
 from async_lru import alru_cache
 from msgspec.structs import replace
 
-from foresum.engine import BATCH_ROWS, Engine
+from foresum.engine import BATCH_ROWS, Engine, quote
 from foresum.model.errors import Crashed, OutOfMemory
 from foresum.model.unload import CloseStaging, OpenStaging, PlaceFiles, PrepareFiles
 from foresum.scan.source import ChunkSource
@@ -90,7 +90,7 @@ def _inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
 def _read_whole(engine: Engine, source: ChunkSource, order: ReadWhole) -> pa.Table:
     names = [column.name for column in order.layout.columns]
     with source.open(engine, order.layout, order.chunks, names) as rows:
-        sql, parts, size = f"SELECT * EXCLUDE (_chunk) FROM {rows.sql}", [], 0
+        sql, parts, size = f"SELECT {', '.join(map(quote, names))} FROM {rows.sql}", [], 0
         with closing(engine.stream(sql, BATCH_ROWS, **rows.tables)) as pieces:  # type: ignore[type-var]
             for piece in pieces:
                 parts.append(piece)

@@ -122,9 +122,11 @@ def _inspect(engine: Engine, order: Inspect, files: dict[str, Path]) -> Findings
 
 
 def _trace(order: Trace, name: str, data: Path) -> list[Fate]:
+    """No table watched these folders, so one that is made again on its own disk was cleared."""
+
     @cache
     def is_lost(folder: str, noted: tuple[tuple[str, int], ...]) -> bool:
-        asked = CheckFolders({}, [folder], dict(noted), order.tenancy)
+        asked = CheckFolders({}, [folder], dict(noted), order.tenancy, root="")
         return not noted or bool(check_folders(asked, data).lost)
 
     def fate(label: Label) -> Fate:

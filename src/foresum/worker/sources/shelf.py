@@ -13,8 +13,10 @@ import secrets
 import shutil
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Mapping
 from contextlib import suppress
+from hashlib import blake2b
 from pathlib import Path
 
 from foresum.model.codec import decode, encode
@@ -28,6 +30,8 @@ from foresum.tables.stores import storage
 LABEL, SPARE = ".label", ".spare"
 KEPT_SECONDS, LEAST_KEPT_SECONDS, LEAST_FREE = 86_400.0, 3600.0, 0.1
 """A removed replica is kept for the shorter time if under that share of the disk is free."""
+VERSION_OF, LATEST_KEPT = "_", 2
+"""A replaced file's N ends with that and a digest of its path, which its versions share."""
 
 
 class Shelf:
@@ -73,10 +77,12 @@ class Shelf:
             for id, reason in reasons.items():
                 with suppress(FileNotFoundError):
                     is_removed = Replica(self.pieces.path(id).name).is_removed
-                    folder = self._removed / id if is_removed else self._put_away(id)
+                    folder = self._removed / id if is_removed else self._put_away(id, reason)
                     if reason in ("purged", "surplus"):
                         shutil.rmtree(folder)
                 self.rotten.discard(id)
+            if "replaced" in reasons.values():
+                self._thin()
 
     def expire(self) -> None:
         with self._changing:
@@ -87,12 +93,27 @@ class Shelf:
                     break
                 shutil.rmtree(folder)
 
-    def _put_away(self, id: str) -> Path:
+    def _thin(self) -> None:
+        """Or a growing log would fill the disk. The largest version stays too, to undo a cut."""
+        versions = defaultdict[tuple[str, str], list[Path]](list)
+        for folder in _folders(self._removed):
+            if file := folder.name.partition(VERSION_OF)[2]:
+                versions[Replica(folder.name).family, file].append(folder)
+        for folders in (each for each in versions.values() if len(each) > LATEST_KEPT):
+            folders.sort(key=_made, reverse=True)
+            largest = max(folders, key=lambda f: label.size if (label := _label_in(f)) else 0)
+            for folder in set(folders[LATEST_KEPT:]) - {largest}:
+                shutil.rmtree(folder)
+
+    def _put_away(self, id: str, reason: Reason) -> Path:
         self._removed.mkdir(exist_ok=True)
-        os.utime(folder := self.pieces.path(id).parent)
-        folder = folder.rename(self._removed / f"{id}.{secrets.token_hex(4)}")
+        os.utime(folder := self.pieces.path(id).parent, (now := time.time(), now))
+        label, name = _label_in(folder), f"{id}.{secrets.token_hex(4)}"
+        if label and reason == "replaced":
+            name += VERSION_OF + blake2b(encode(label.path), digest_size=12).hexdigest()
+        folder = folder.rename(self._removed / name)
         with suppress(OSError):  # on a full disk it keeps its id for a name
-            if label := _label_in(folder):
+            if label:
                 (folder / label.path).parent.mkdir(parents=True, exist_ok=True)
                 (folder / id).rename(folder / label.path)
         return folder

@@ -97,7 +97,10 @@ class Following:
         doubts = {*(follower.firm_doubts or [drift])} - {"", entry.refresh_problem}
         if follower.unclaimed:
             paths = in_brief(follower.unclaimed)
-            doubts.add(f"only replicas that are set aside are left of {paths}, which it lacks")
+            doubts.add(
+                f"only replicas that are set aside are left of {paths}, which it lacks (to give "
+                "them up, purge it)"
+            )
         problem = "; ".join(filter(None, [entry.refresh_problem, in_brief(doubts, "; ")]))
         if follower.unchecked or follower.doubts:
             since = max(since, now - FRESH_SECONDS)

@@ -21,7 +21,7 @@ from foresum.coordinator.catalog.sources.losses import tenancy_of
 from foresum.coordinator.catalog.sources.retiring import Retirements
 from foresum.coordinator.workers import Workers
 from foresum.model.catalog.entry import Places
-from foresum.model.errors import Unavailable
+from foresum.model.errors import TableError, Unavailable
 from foresum.model.table import POOL, Chunk, Table
 from foresum.tables import Findings, Inspect, Survey, replicas
 from foresum.tables.erased import Screen, without
@@ -150,7 +150,12 @@ async def take_back(
         survey.receive(POOL, Findings(groups, {}))
         return surveying.assemble(survey)
 
-    after = await asyncio.to_thread(lambda: replicas.carried_over(table, assemble()))
+    try:
+        after = await asyncio.to_thread(lambda: replicas.carried_over(table, assemble()))
+    except TableError:
+        if not table.chunks:
+            raise
+        return table, places, lacking
     absent = surveying.expected(source, table, places) - workers.live.keys()
     taken = {c.id: _held(c, chosen[c.path], absent) for c in after.chunks if c.path in chosen}
     folders = dict(places.folders)

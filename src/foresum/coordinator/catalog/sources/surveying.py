@@ -213,11 +213,7 @@ async def resurvey(
     places = await asyncio.to_thread(_placed, places, table, seen, previous.next_id)
     places = replace(places, struck=dict.fromkeys(outdated.values(), -1) | places.struck)
     places = await asyncio.to_thread(losses.with_struck, places, first, table, seen, missing)
-    drained = {
-        name: process
-        for name, process in places.drained.items()
-        if name not in dropped and process_of(workers, name) in (None, process)
-    }
+    drained = {n: id for n, id in still_drained(workers, places).items() if n not in dropped}
     places = replace(places, drained=drained, loners=sorted(set(places.loners) - dropped))
     places = _examined(places, workers, seen)
     left_out, unsure = told_lost(kept) + denied, _doubts(seen)
@@ -283,6 +279,11 @@ def process_of(workers: Workers, name: str) -> str | None:
     """None if the worker is not connected."""
     worker = workers.live.get(name)
     return worker.hello.tenancy.process if worker and worker.hello.tenancy else None
+
+
+def still_drained(workers: Workers, places: Places) -> dict[str, str]:
+    """As `Places.drained`, without the workers that have been started again."""
+    return {n: id for n, id in places.drained.items() if process_of(workers, n) in (None, id)}
 
 
 def expected(source: str, table: Table, places: Places) -> set[str]:

@@ -117,3 +117,31 @@ def test_a_cancel_needs_no_job_to_reach_its_statement(pg, hal):
     assert "held" not in [table.name for table in hal.tables()]
     pg.cancel()
     assert pg.execute("SELECT 1").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("kind", ["TABLE", "VIEW"])
+def test_a_create_that_finds_its_name_shuts_out_an_older_drop(shared_cluster, pg, kind):
+    pg.autocommit = True
+    pg.execute(create := f"CREATE {kind} IF NOT EXISTS held AS SELECT 1 AS x")
+    with psycopg.connect(shared_cluster.postgres_url, user="hal", autocommit=True) as held_up:
+        pg.execute(create)
+        with pytest.raises(errors.SerializationFailure):
+            held_up.execute(f"DROP {kind} held")
+    assert pg.execute("FROM held").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("before", ["", "DROP VIEW IF EXISTS held;"])
+@pytest.mark.parametrize(
+    "query", ["name FROM system.tables", "table_name FROM information_schema.tables"]
+)
+def test_a_view_of_the_catalog_can_be_made_and_is_read_once_committed(pg, before, query):
+    pg.execute(f"{before} CREATE VIEW held AS SELECT {query}")
+    with pytest.raises(errors.FeatureNotSupported, match="Commit"), pg.transaction():
+        pg.execute("FROM held")
+    pg.commit()
+    assert ("held",) in pg.execute("FROM held").fetchall()
+
+
+def test_columns_of_one_name_are_refused_at_the_statement(pg):
+    with pytest.raises(psycopg.ProgrammingError, match="a name of its own"):
+        pg.execute("CREATE TABLE held AS SELECT 1 AS x, 2 AS x")

@@ -306,3 +306,14 @@ def test_no_output_goes_where_a_tables_link_leads(db, root):
     db.add_table("linking", root / "linking", samples=False)
     with pytest.raises(foresum.Refused, match="among a table's files"):
         db.submit(f"COPY (SELECT 2 AS id) TO '{root}/archive/more'")
+
+
+@pytest.mark.xfail(strict=True, reason="DuckDB takes names and types from folders still escaped")
+@pytest.mark.parametrize(
+    ("key", "kind", "value"), [("k", "TIMESTAMP", "epoch"), ("é", "BIGINT", 1)]
+)
+def test_duckdb_reads_a_partitions_name_and_type(db, root, key, kind, value):
+    query, out = f"""SELECT 1 AS n, {kind} '{value}' AS "{key}" """, root / uuid.uuid4().hex
+    db.query(f"""COPY ({query}) TO '{out}' (PARTITION_BY "{key}")""")
+    described = duckdb.connect(config={"threads": 1}).execute(f"DESCRIBE '{out}/**/*.parquet'")
+    assert described.fetchall()[1][:2] == (key, kind)

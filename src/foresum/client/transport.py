@@ -34,7 +34,16 @@ import urllib3
 from foresum.client import crowds, slow
 from foresum.client.race import race
 from foresum.client.shelter import sheltered
-from foresum.model.errors import Denied, Error, Fenced, Overloaded, Refused, Unavailable, rebuild
+from foresum.model.errors import (
+    BAD_TOKEN,
+    Denied,
+    Error,
+    Fenced,
+    Overloaded,
+    Refused,
+    Unavailable,
+    rebuild,
+)
 from foresum.model.messages.api import (
     CROWD_KEEPALIVE_SECONDS,
     CROWDED_HEADER,
@@ -201,6 +210,10 @@ class Transport:
                         raise _doubt(path, error) from error
                     raise
                 time.sleep(error.retry_after)
+            except Denied as error:
+                may_land = bool(is_in_doubt or taken_at) and (is_submit or SINCE_HEADER in headers)
+                may_land &= str(error).startswith(BAD_TOKEN)
+                raise (Denied(str(_doubt(path, error))) if may_land else error) from error.__cause__
             except Refused as error:  # as by the limit on running jobs
                 if is_in_doubt and is_submit:
                     raise _doubt(path, error) from error
@@ -289,7 +302,7 @@ class Transport:
 
 
 def _doubt(path: str, refusal: Error) -> Unavailable:
-    """A lack of room or of a quorum does not settle what became of an earlier attempt."""
+    """A lack of room, a quorum or a token does not settle what became of an earlier attempt."""
     earlier = f"an earlier attempt at {path} had no answer, and may yet take effect"
     return Unavailable(f"{earlier}. Then: {refusal}")
 

@@ -2,7 +2,6 @@
 
 import datetime as dt
 import math
-import sys
 from collections import Counter, deque
 from collections.abc import Iterator, KeysView, Mapping, Set, ValuesView
 from numbers import Real
@@ -12,13 +11,14 @@ import numpy as np
 import pyarrow as pa
 
 from foresum.model.arrow.intervals import with_intervals
+from foresum.model.libraries import if_imported
 
 CLOCK_PARTS = "hours", "minutes", "seconds", "milliseconds", "microseconds"
 
 
 def rows_of(frame: Any) -> pa.Table:
     """Raises `ValueError`, or what Arrow raises."""
-    pandas, polars = sys.modules.get("pandas"), sys.modules.get("polars")
+    pandas, polars = if_imported("pandas"), if_imported("polars")
     if pandas and isinstance(frame, pandas.DataFrame):
         frame = _with_index(frame)
         for place, (name, column) in enumerate(frame.items()):
@@ -38,7 +38,7 @@ def rows_of(frame: Any) -> pa.Table:
 
 def _refuse_unaligned(columns: Mapping[Any, Any]) -> None:
     """pandas would pair their values by label, and Arrow by place."""
-    labelled = (Mapping, *([sys.modules["pandas"].Series] if "pandas" in sys.modules else []))
+    labelled = (Mapping, *([pandas.Series] if (pandas := if_imported("pandas")) else []))
     series = [(n, v.keys()) for n, v in columns.items() if isinstance(v, labelled)]
     for name, index in series[1:]:
         first = series[0][1]
@@ -71,7 +71,7 @@ def _with_index(frame: Any) -> Any:
         if name is None and level.dtype.kind in "iu" and (index.nlevels == 1 or _counts(level)):
             continue
         kept.append(level.rename(f"__index_level_{place}__" if name is None or is_taken else name))
-    return sys.modules["pandas"].concat([frame, *kept], axis=1) if kept else frame
+    return if_imported("pandas").concat([frame, *kept], axis=1) if kept else frame
 
 
 def _counts(level: Any) -> bool:
@@ -80,7 +80,7 @@ def _counts(level: Any) -> bool:
 
 
 def _column(name: object, values: Any) -> Any:
-    pandas, kind = sys.modules.get("pandas"), getattr(values, "dtype", None)
+    pandas, kind = if_imported("pandas"), getattr(values, "dtype", None)
     if pandas and isinstance(kind, pandas.CategoricalDtype | pandas.PeriodDtype):
         inner = kind.categories.dtype if isinstance(kind, pandas.CategoricalDtype) else kind
         if isinstance(inner, pandas.PeriodDtype) or inner == np.dtype(object):
@@ -110,7 +110,7 @@ def _alike(name: object, values: list[Any]) -> list[Any]:
         keys = dict.fromkeys(key for row in rows for key in row)
         fields = {key: iter(_alike(name, [r[key] for r in rows if key in r])) for key in keys}
         return [{k: next(fields[k]) for k in v} if isinstance(v, dict) else v for v in values]
-    if pandas := sys.modules.get("pandas"):
+    if pandas := if_imported("pandas"):
         values = [str(v) if isinstance(v, pandas.Period) else v for v in values]
         values = [None if v is pandas.NaT else v for v in values]
         values = [_spelt_out(name, v) if type(v) is pandas.DateOffset else v for v in values]
@@ -160,7 +160,7 @@ def _alike_times(name: object, values: list[Any]) -> list[Any]:
 
 def _in_nanoseconds(name: object, values: list[Any], fine: Any) -> list[Any]:
     """Arrow would cut objects to microseconds. `fine` is one of them that has more."""
-    pandas, kind = sys.modules["pandas"], pa.array([fine]).type
+    pandas, kind = if_imported("pandas"), pa.array([fine]).type
 
     def whole(time: dt.date) -> Any:
         try:

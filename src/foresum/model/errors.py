@@ -7,6 +7,7 @@ import errno
 import re
 from collections.abc import Sequence
 
+BAD_TOKEN = "the token is not valid"
 CALLERS_FAULTS = frozenset(
     (errno.ENAMETOOLONG, errno.EINVAL, errno.EILSEQ, errno.E2BIG, errno.EMSGSIZE, errno.EOVERFLOW)
 )

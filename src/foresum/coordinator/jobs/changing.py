@@ -78,8 +78,7 @@ def report(change: Change, request: Request) -> Request:
 
 
 def view_of(sql: str, reads: list[str], mentions: list[str], outline: Outline) -> View:
-    if len({name.lower() for name in outline.names}) < len(outline.names):
-        raise QueryError("Each column of a view must have a name of its own.")
+    _require_distinct("view", outline.names)
     columns = sql_types(outline.cells.rename_columns(outline.names).schema)
     return View(sql, tuple(reads), columns, tuple(mentions))
 
@@ -179,6 +178,7 @@ class Changes:
         if size > (most := self._limits.lookup_mb) << 20:
             raise Refused(f"{name} is larger than the {most} MB that limits.lookup_mb allows")
         if job.makes.caller.uncommitted:
+            _require_distinct("table", manifest.names)
             return await self._store.settle(rule)
         return await self.store(job, manifest, rule, None, assume_waiting)
 
@@ -250,6 +250,11 @@ def _old_intent(records: Records, job: Job) -> Commit | None:
 
 async def assume_waiting() -> None:
     pass
+
+
+def _require_distinct(kind: str, columns: list[str]) -> None:
+    if len({name.lower() for name in columns}) < len(columns):
+        raise QueryError(f"Each column of a {kind} must have a name of its own.")
 
 
 def _of_drop(caller: Caller, kind: str, name: str) -> tuple[tuple[str, bytes], ...]:

@@ -94,14 +94,17 @@ class Resolver:
                 raise
             raise type(error)(without_views(str(error), written, views)) from None
 
-    async def entry(self, caller: Caller, name: str) -> Entry:
-        if (held := caller.uncommitted) and held.has_effect:
-            if held.is_of(name):
-                return await self._holding.entry(caller, held)
+    def require_committed(self, caller: Caller, read: Iterable[str]) -> None:
+        """The catalog's rows would not show a transaction's write. Its columns are as ever."""
+        for name in read if caller.uncommitted and caller.uncommitted.has_effect else ():
             if name.startswith(("information_schema.", "system.tables")):
                 raise QueryError(
                     f"A query of {name} is not supported after a write. Commit it first"
                 )
+
+    async def entry(self, caller: Caller, name: str) -> Entry:
+        if (held := caller.uncommitted) and held.has_effect and held.is_of(name):
+            return await self._holding.entry(caller, held)
         if provider := self.providers.get(name):
             jobs = dict(self._store.jobs) if name == JOBS else {}  # one may be deleted meanwhile
             rows = await provider(caller)

@@ -389,6 +389,7 @@ class Submits:
         fence, began = revision_of(self._view, FENCE), time.monotonic()
         rules.require_undeleted(self._view, id)
         request, stored = await self._resolver.resolve(caller, request, names)
+        self._resolver.require_committed(caller, stored)
         user, submission = caller.user, submission._replace(request=request)
         if self._admission.is_full and not self._may_be_spared(submission, stored):
             admit()  # to refuse it before its files are checked

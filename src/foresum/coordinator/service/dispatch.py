@@ -4,8 +4,9 @@ What an ask is about decides what is checked, so a new one cannot forget to be. 
 checked before its handler runs and again after, against a ledger that has been caught up with
 since the ask arrived. So no reply or error, however long awaited, gets past a revoke.
 
-A token is checked in the same way, and by a write just before it commits. The door also tells the
-audit log of each refusal, and of each call on a job that shows its rows or ends it.
+A token is checked in the same way, and by a write just before it commits. One that has committed
+is never refused afterwards. The door also tells the audit log of each refusal, and of each call on
+a job that shows its rows or ends it.
 """
 
 import time
@@ -38,6 +39,8 @@ from foresum.model.messages.service import (
     AboutTable,
     Ask,
     AwaitSamples,
+    CancelJob,
+    DeleteJob,
     DescribeQuery,
     DrainWorker,
     GetPool,
@@ -45,9 +48,12 @@ from foresum.model.messages.service import (
     NextSnapshot,
     RunRecount,
     Submit,
+    TableWrite,
     UsersAsk,
 )
 from foresum.model.messages.tokens import CheckToken, RevokeToken
+from foresum.model.messages.transactions import CommitTable
+from foresum.model.sql.statements import read_statement
 from foresum.wire import Handlers, Link
 
 MOST_SEARCHED = 1 << 16
@@ -56,6 +62,7 @@ TOKEN_SECONDS = 2.0
 """No token is trusted by a mirror that may be further behind than this."""
 WITHOUT_QUORUM = GetPool, CheckToken
 """These tell nothing of tables or jobs, and are needed most when there is no quorum."""
+WRITES = TableWrite, CommitTable, CancelJob, DeleteJob, DrainWorker
 
 
 class Visit(NamedTuple):
@@ -135,6 +142,8 @@ class Door:
             self._tokens.note_use(token)
         if isinstance(ask, DrainWorker):  # the one change that is not a commit
             await self._store.mirror.sync()
+        elif token and isinstance(ask, (Submit, *WRITES)):
+            await self._store.mirror.sync(within=TOKEN_SECONDS)
         visit.require_token()
         if isinstance(ask, AboutJob):
             await self._admit(ask, visit)
@@ -157,7 +166,11 @@ class Door:
             raise
         if isinstance(ask, DescribeQuery):
             await self._record_if_read(ask)
-        await self._confirm(ask, visit)
+        try:
+            await self._confirm(ask, visit)
+        except Denied:
+            if not _is_write(ask):
+                raise
         return reply
 
     async def _admit(self, ask: AboutJob[Any], visit: Visit) -> None:
@@ -207,3 +220,10 @@ class Door:
 
     def _require(self, ask: AboutJob[Any]) -> None:
         self._access.require_job(ask.caller, self._store.status(ask.id).job, ask.action)
+
+
+def _is_write(ask: UsersAsk[Any]) -> bool:
+    if isinstance(ask, Submit):
+        statement = read_statement(ask.request.sql)
+        return bool(statement.change or statement.destination)
+    return isinstance(ask, WRITES)

@@ -135,8 +135,9 @@ class StatementRunner:
             if may_be_idle or tag != "CREATE TABLE":
                 await self._check(write.request, session)
             if may_be_idle and not change.replaces and await self._exists(change.name):
-                return "CREATE TABLE AS" if tag == "CREATE TABLE" else tag, ()
-            if change.verb == "drop":
+                # It is committed all the same, which shuts out an older DROP.
+                tag = "CREATE TABLE AS" if tag == "CREATE TABLE" else tag
+            elif change.verb == "drop":
                 effect = replace(effect, drops=True)
             elif change.kind == "view":
                 effect = replace(effect, view=read_statement(write.request.sql).query)

@@ -6,7 +6,6 @@ Every other value is `Typed`: its text, with the type that DuckDB's Python drive
 
 import datetime as dt
 import math
-import sys
 from collections.abc import Iterable, Mapping
 from decimal import Decimal
 from enum import Enum
@@ -18,6 +17,7 @@ import pyarrow as pa
 from msgspec import Meta, Struct
 
 from foresum.model.errors import QueryError
+from foresum.model.libraries import if_imported
 
 Scalar: TypeAlias = str | int | float | bool | None
 TypeName = Annotated[str, Meta(pattern=r"\A[A-Za-z][A-Za-z0-9_ ]*(\(\d+(, ?\d+)?\))?(\[\])*\Z")]
@@ -98,7 +98,7 @@ def _are_lists(values: Iterable[object]) -> bool:
 
 def _builtin(value: object) -> object:
     """The standard library's value for another library's scalar."""
-    pandas = sys.modules.get("pandas")
+    pandas = if_imported("pandas")
     if value is np.ma.masked or (pandas and (value is pandas.NA or value is pandas.NaT)):
         return None
     if isinstance(value, np.ndarray) and value.ndim == 0:

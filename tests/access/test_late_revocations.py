@@ -1,0 +1,63 @@
+"""A token that ends during a write does not make a write that landed seem refused."""
+
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from foresum.client.transport import Transport
+from foresum.coordinator.service.dispatch import Door
+from foresum.model.catalog.access import Caller
+from foresum.model.errors import BAD_TOKEN, Denied, Unavailable
+from foresum.model.job import Request
+from foresum.model.messages.api import SINCE_HEADER
+from foresum.model.messages.service import DropTable, ListTables, Sent, Submit
+from foresum.model.messages.transactions import CommitTable
+
+ANN = Caller("ann", False, False, token=Mock())
+WRITES = [
+    CommitTable(ANN, 1, None),
+    DropTable(ANN, name="t", call="c", since=1, ticket=1),
+    Submit(ANN, "j", Request("DROP VIEW v"), 1, Sent()),
+    Submit(ANN, "j", Request("COPY t TO '/out'"), 1, Sent()),
+]
+READS = [ListTables(ANN), Submit(ANN, "j", Request("FROM t"), 1, Sent())]
+
+
+@pytest.mark.parametrize("ask", WRITES + READS)
+@pytest.mark.parametrize("was_unheard", [False, True])
+async def test_a_write_is_denied_only_before_it_is_done(ask, was_unheard):
+    def revoke(*_, **__):
+        tokens.require_valid.side_effect = Denied(BAD_TOKEN)
+
+    tokens, answer = Mock(), AsyncMock(side_effect=revoke)
+    mirror = SimpleNamespace(
+        records={}, sync=AsyncMock(side_effect=revoke if was_unheard else None)
+    )
+    door = Door("c", SimpleNamespace(mirror=mirror), Mock(), tokens, Mock())
+    door.is_open, door._record_refusal, is_denied = True, AsyncMock(), False
+    try:
+        await door.handlers({type(ask): answer})[type(ask)](None, ask)
+    except Denied:
+        is_denied = True
+    assert is_denied == (was_unheard or ask in READS)
+    assert ask in READS or answer.called != is_denied
+
+
+@pytest.mark.parametrize(
+    ("earlier", "why", "is_in_doubt"),
+    [
+        ([], BAD_TOKEN, False),
+        ([Unavailable("no reply")], BAD_TOKEN, True),
+        ([None], BAD_TOKEN, True),
+        ([None], "t is private", False),
+    ],
+)
+def test_python_says_that_a_bad_token_settles_no_earlier_attempt(
+    monkeypatch, earlier, why, is_in_doubt
+):
+    monkeypatch.setattr(Transport, "_ask", Mock(side_effect=[*earlier, Denied(why)]))
+    transport = Transport("http://127.0.0.1:1", None, None, None, 60.0)
+    with pytest.raises(Denied, match=why) as denial:
+        transport.call("DELETE", "/v1/tables/t", headers={SINCE_HEADER: "1"})
+    assert ("may yet take effect" in str(denial.value)) == is_in_doubt

@@ -23,3 +23,6 @@ listing can tell that from a new file, so such a rewrite is now followed by a re
 dropped table's last copies stay until a purge.
 
 **Test.** `tests/repair/test_last_copies.py`, and `tests/repair/test_model.py`.
+
+A later run of seed 7 counted a renamed file twice. That happens if it is renamed between a drop and an add, and its worker is lost
+before the old replica has gone. The first search now marks such a replica for good (`tests/repair/test_passed_over.py`).

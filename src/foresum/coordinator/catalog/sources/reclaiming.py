@@ -86,9 +86,9 @@ async def search(
     gone = await retired.among(table.name, {replica.id for _, replica in held})
     held = [(name, replica) for name, replica in held if replica.id not in gone]
     labels = {replica.id: replica.label for _, replica in held if replica.label}
-    await _pass_over(workers, held, table)
     twins = _twins(held, table)
     fates = await trace(workers, labels)
+    await _pass_over(workers, held, table, {id for id in fates if fates[id] == "deleted"})
     held = [(name, r) for name, r in held if fates.get(r.id, "unknown") == "unknown"]
     passed_over = {r.id for _, r in held if r.label and r.label.is_passed_over}
     wanted, others = dict[str, Aside](), []
@@ -115,14 +115,17 @@ def _twins(held: list[tuple[str, Replica]], table: Table) -> dict[int, Chunk]:
     return found
 
 
-async def _pass_over(workers: Workers, held: list[tuple[str, Replica]], table: Table) -> None:
-    """Marks those at whose paths a user now has a file, so that none outlives its deletion."""
+async def _pass_over(
+    workers: Workers, held: list[tuple[str, Replica]], table: Table, deleted: set[str]
+) -> None:
+    """Marks the `deleted`, and those at whose paths a user now has a file, as the worker that can
+    tell so may be lost."""
     unmarked = [(n, r.id, r.label) for n, r in held if r.label and not r.label.is_passed_over]
     paths = table.by_path.keys() & {label.path for _, _, label in unmarked}
     fates = await trace(workers, {p: replicas.label_of(table.by_path[p], Places()) for p in paths})
     marked = defaultdict[str, dict[str, Label]](dict)
     for name, id, label in unmarked:
-        if fates.get(label.path) == "there":
+        if id in deleted or fates.get(label.path) == "there":
             marked[name][id] = replace(label, is_passed_over=True)
     await ask_all(workers, {n: replicas.LabelReplicas(marked[n]) for n in marked}, type(None))
 

@@ -75,6 +75,10 @@ class Process(Node):
         self.is_silent = False
         """Whether its machine has lost power, so that nothing refuses a connection."""
 
+    async def run_in_executor(self, _: object, call: Callable[[], object]) -> object:
+        """There are no threads."""
+        return call()
+
     def sent(self, message: object) -> None:
         """Told of each message."""
 

@@ -112,3 +112,23 @@ def test_a_replica_that_was_set_aside_does_not_fail_an_add_of_another_format(poo
     eventually(lambda: "a.parquet" in str(pool.total()))
     pool.db.purge(pool.name)
     eventually(lambda: pool.total() == 10)
+
+
+@pytest.mark.parametrize("is_forgotten", [False, True])
+def test_an_old_copy_is_stale_beside_its_correction_that_was_set_aside(pool, is_forgotten):
+    pool.put([0, 1], x=[1])
+    table = pool.add()
+    pool.lose(1, with_disk=False)
+    pool.put([0], x=[2])
+    table.refresh()
+    retire(pool, 0)
+    if is_forgotten:
+        table.refresh(forget_absent=True)
+        shelves = [Shelf(PieceStore(worker.folder).of(LEASE)) for worker in pool.workers[2:]]
+        eventually(lambda: all(r.label and not r.label.homes for s in shelves for r in s.stock()))
+    table.drop()
+    pool.start_all()
+    pool.add()
+    assert "a.parquet" in str(pool.total())
+    pool.put([1], x=[2])
+    eventually(lambda: pool.total() == 2)

@@ -430,7 +430,8 @@ class Catalog:
                 if paths and may_share_files(old.source, source):
                     raise TableError(
                         f"only the pool's copies are left of {surveying.in_brief(paths)}, and they "
-                        f"would go with {old.name}. Use alter or, to give them up, drop it first"
+                        f"would go with {old.name}. Use alter, or drop it first: an add takes them "
+                        "back, and a purge gives them up"
                     )
                 return table
         return None

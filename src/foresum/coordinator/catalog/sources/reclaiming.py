@@ -46,6 +46,8 @@ class Search(NamedTuple):
     """The workers that have any of either."""
     twins: Mapping[int, Chunk] = {}
     """The chunks that have no replicas, each with those of its very file that were set aside."""
+    outdated: frozenset[str] = frozenset()
+    """The paths at which the table has an older file than a replica that is set aside."""
 
 
 async def trace(workers: Workers, labels: Mapping[str, Label]) -> dict[str, Fate]:
@@ -99,7 +101,17 @@ async def search(
             aside.keepers.extend([] if replica.is_rotten else [name])
         else:
             others.append(f"{replica.title} on {name}")
-    return Search(list(wanted.values()), others, {name for name, _ in held}, twins)
+    outdated = frozenset(r.label.path for _, r in held if r.label and _is_later(r, r.label, table))
+    return Search(list(wanted.values()), others, {name for name, _ in held}, twins, outdated)
+
+
+def _is_later(replica: Replica, label: Label, table: Table) -> bool:
+    """Whether the table's file at its path is a copy on other workers that missed a rewrite."""
+    chunk = table.by_path.get(label.path)
+    if chunk is None or chunk.fingerprint == label.fingerprint:
+        return False
+    written = min((home.stamp for home in label.homes.values()), default=replica.made * 1e9)
+    return all(name not in label.homes and 0 < stamp < written for name, stamp, _ in chunk.copies)
 
 
 def _twins(held: list[tuple[str, Replica]], table: Table) -> dict[int, Chunk]:

@@ -209,14 +209,14 @@ class Refresher:
                 entry = newest
                 continue
             if entry.pinned or not found.wanted:
-                return entry, found, {aside.label.path for aside in found.wanted}
+                return entry, found, {aside.label.path for aside in found.wanted} | found.outdated
             found = await reclaiming.search(*facts, self._workers.live, entry.source, table)
             screen = await self.histories.screen(entry.name, entry.source, table)
             after, places, lacking = await reclaiming.take_back(
                 self._workers, entry.source, table, places, found.wanted, screen
             )
             if new := entry if _is_same(table, after) else await self.amend(entry, after, places):
-                return new, found, lacking
+                return new, found, lacking | found.outdated
 
     async def _with_reclaimed(
         self, source: str, found: Surveyed, screen: Screen, *earlier: Table

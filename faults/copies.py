@@ -32,7 +32,10 @@ class Copier:
     ) -> None:
         """`place` is one of the cluster's `outputs`."""
         self._access, self._record, self._tables, self._place = access, record, tables, place
-        self._dice, self._duck = random.Random(seed), duckdb.connect(config={"threads": 1})
+        self._dice, self._duck = (
+            random.Random(seed),
+            duckdb.connect(config={"threads": 1, "async_threads": 0}),
+        )
         for name, (sql, _) in QUERIES.items():
             self._duck.sql(sql.format(f"'{data}/*.parquet'")).create(f"true_{name}")
         place.mkdir()

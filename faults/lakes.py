@@ -50,7 +50,9 @@ class Editor:
                 self._check(db, reuse=False)
 
     def _check(self, db: foresum.Connection, reuse: bool) -> None:
-        duck = duckdb.connect(config={"threads": 1}).register(self._table, self._lake.truth())
+        duck = duckdb.connect(config={"threads": 1, "async_threads": 0}).register(
+            self._table, self._lake.truth()
+        )
         texts = [sql.format(self._table) for sql in QUERIES.values()]
         jobs = [insist(partial(db.submit, sql, reuse=reuse)) for sql in texts]
         for name, sql, job in zip(QUERIES, texts, jobs, strict=True):

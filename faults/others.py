@@ -64,7 +64,7 @@ def other_clients(
     queries: dict[str, str] = QUERIES,
 ) -> Iterator[None]:
     """The faults belong inside the block."""
-    duck = duckdb.connect(config={"threads": 2})
+    duck = duckdb.connect(config={"threads": 2, "async_threads": 0})
     duck.register("screens", SCREENS)
     files = f"read_parquet('{data}/*.parquet')"
     truths = {name: duck.sql(sql.format(files)).fetchall() for name, sql in queries.items()}

@@ -175,13 +175,17 @@ class Model:
         return not last.stale
 
     def _short(self, copies: int) -> set[str]:
-        domains = defaultdict[bytes, set[str]](set)
+        """Towards two copies, a replica of a renamed file counts only under the new name."""
+        paths = {bytes_of(x): path for path, x in self.files.items()}
+        domains = defaultdict[str, set[str]](set)
         for worker in self._workers:
-            replicas = (each / each.name for each in worker.folder.glob("file-copies/all/*"))
+            replicas = [each / each.name for each in worker.folder.glob("file-copies/all/*")]
             for file in (*worker.folder.glob("chunks/logs/*/*.parquet"), *replicas):
                 with suppress(FileNotFoundError, NotADirectoryError):
-                    domains[file.read_bytes()].add(self._domain(worker))
-        return {path for path, x in self.files.items() if len(domains[bytes_of(x)]) < copies}
+                    path, label = paths.get(file.read_bytes(), ""), file.with_name(".label")
+                    if copies == 1 or file not in replicas or path.encode() in label.read_bytes():
+                        domains[path].add(self._domain(worker))
+        return {path for path in self.files if len(domains[path]) < copies}
 
     def _domain(self, worker: Node) -> str:
         return self._hosts[worker.name] if len(set(self._hosts.values())) > 1 else worker.name

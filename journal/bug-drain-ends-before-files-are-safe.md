@@ -13,9 +13,10 @@ be made just then.
 `tables/safety.py`, and lists the leaver's disk for files that the table lacks (`repair/draining.py`). Without that
 proof the worker exits with an error that names the files.
 
-On a loaded machine, `faults.replicas --seed 7` then found one file short after a drain. Which of three causes it was is not
-proved, and all are mended. Workers that were slow to answer were taken for none that could help. A leaver whose own copy was
-in doubt was not waited for. And the model's search of a disk stopped at a replica that was removed meanwhile.
+`faults.replicas --seed 7` then found one file short after a drain, twice. It had just been renamed on another worker, and the
+model could count a replica of its old name before the drain. It now counts only the new name's. Reading for the cause showed
+two more faults, both mended: workers that were slow to answer were taken for none that could help, and a leaver whose own copy
+was in doubt was not waited for.
 
 **Cost.** A drain copies every file that would be short, so it takes up to its 60 s, also in a rolling restart. A worker
 with files waits 15 s for a coordinator, and exits with 1 when the whole cluster stops. The protocol has changed.

@@ -143,14 +143,14 @@ def test_a_job_whose_earlier_bounds_lose_their_rows_says_that_it_moved(cluster, 
 async def test_a_job_that_cannot_keep_ahead_of_a_deletion_waits_for_its_end():
     job = Job("j", "ann", 0.0, Request(""), "old", None, moves=100)
     following = Mock(has_lost=Mock(side_effect=[True, True, False]))
-    moves = Moves(Mock(), following, Mock())
+    moves = Moves(Mock(), following, Mock(is_elsewhere=AsyncMock(return_value=False)))
     moves._await_change, moves._move = AsyncMock(return_value=True), AsyncMock(return_value=True)
-    assert await moves.after_loss(job, 1, Loss("old", 0))
+    assert await moves.after_loss(job, 1, Loss("old", 0), {})
     assert (following.has_lost.call_count, moves._move.call_count) == (3, 1)
 
 
 async def test_a_job_ends_if_files_go_faster_than_it_can_ever_read_them():
     job = Job("j", "ann", 0.0, Request(""), "old", None, moves=MOST_MOVES)
-    moves = Moves(Mock(), Mock(), Mock())
+    moves = Moves(Mock(), Mock(), Mock(is_elsewhere=AsyncMock(return_value=False)))
     moves._await_change = moves._move = AsyncMock(return_value=True)
-    assert not await moves.after_loss(job, 1, Loss("old", 0))
+    assert not await moves.after_loss(job, 1, Loss("old", 0), {})

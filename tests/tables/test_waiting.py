@@ -22,7 +22,9 @@ def table(node, monkeypatch):
     following = Mock(catch_up=AsyncMock(return_value=table), describe=lambda *_: table)
     following.is_as_it_was.return_value = following.is_refused.return_value = False
     following.list_whole = AsyncMock()
-    node.ownership.moves = moving.Moves(node.store, following, AsyncMock())
+    repinning = AsyncMock()
+    repinning.holders.return_value, repinning.is_elsewhere.return_value = {}, False
+    node.ownership.moves = moving.Moves(node.store, following, repinning)
     monkeypatch.setattr(moving, "SETTLING_SECONDS", 3600)
     return table
 

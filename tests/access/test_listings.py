@@ -57,3 +57,25 @@ def test_a_wide_schema_is_described_in_parts_and_off_the_loop(monkeypatch):
 
     monkeypatch.setattr(columns, "sql_types", describe)
     assert list(asyncio.run(columns.types_of(schema)).items()) == list(sql_types(schema).items())
+
+
+def test_a_columns_name_is_not_taken_for_a_pivot_with_no_list(pair, name):
+    ann, _ = pair
+    ann.submit(f"CREATE VIEW {name} AS SELECT 1 AS pivot_year, true AS is_unlisted").result()
+    assert listed(ann, name) == {"pivot_year": "INTEGER", "is_unlisted": "BOOLEAN"}
+
+
+@pytest.mark.parametrize(
+    ("query", "names"),
+    [
+        ("PIVOT {} ON kind IN anything USING sum(n)", []),
+        ("PIVOT_WIDER (FROM {}) ON kind IN kinds USING sum(n)", []),
+        ('FROM {} PIVOT (sum(n) FOR kind IN "(")', []),
+        ("FROM {} PIVOT (sum(n) FOR kind IN ('a')) WHERE position('a' IN 'b') = 0", ["a"]),
+    ],
+)
+def test_a_name_in_place_of_a_pivots_list_is_no_list(pair, name, query, names):
+    ann, _ = pair
+    ann.upload(name, {"kind": ["secret"], "n": [1]})
+    ann.submit(f"CREATE VIEW {name}_v AS {query.format(name)}").result()
+    assert list(listed(ann, f"{name}_v")) == names

@@ -21,7 +21,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from difflib import get_close_matches
 from functools import lru_cache
-from itertools import chain
+from itertools import chain, pairwise
 from typing import Literal
 
 from msgspec.structs import replace
@@ -259,9 +259,27 @@ def _untraced(owner: str) -> Guard:
 
 @lru_cache(maxsize=1024)
 def _finds_values(sql: str) -> bool:
-    """Whether it has a PIVOT with no list, which `read_statement` marks."""
+    """Whether it has a PIVOT with a name for its list, as `read_statement` gives one with none."""
     with suppress(QueryError):
-        return "pivot" in sql.lower() and "_unlisted" in read_statement(sql).query.lower()
+        tokens = chain(*statements(read_statement(sql).query)) if "pivot" in sql.lower() else ()
+        words = [token.text.lower() for token in tokens]
+        starts = (at for at, word in enumerate(words) if word in ("pivot", "pivot_wider"))
+        starts = (at for at in starts if not at or words[at - 1] not in ("as", "."))
+        return any(_names_its_list(words[at:]) for at in starts)
+    return False
+
+
+def _names_its_list(words: list[str]) -> bool:
+    depth, of_lists = 0, -1
+    for word, following in pairwise(words):
+        if (depth := depth + (word == "(") - (word == ")")) < 0:
+            break
+        if of_lists < 0 and (word, depth) in (("on", 0), ("for", 1)):
+            of_lists = depth
+        elif depth < of_lists:
+            of_lists = -1
+        elif word == "in" and depth == of_lists and following != "(":
+            return True
     return False
 
 

@@ -29,6 +29,7 @@ from foresum.coordinator.catalog.history import Histories
 from foresum.coordinator.catalog.sources.reclaiming import covers, trace
 from foresum.coordinator.catalog.sources.retiring import Retirements
 from foresum.coordinator.catalog.sources.surveying import in_brief
+from foresum.coordinator.repair.sparing import spared
 from foresum.coordinator.restoring import CLOSED
 from foresum.coordinator.workers import Workers
 from foresum.ledger import Mirror, View
@@ -76,7 +77,8 @@ async def remove_strays(
     entries: Entries, mirror: Mirror, workers: Workers, stocks: Stocks
 ) -> dict[str, set[str]]:
     """Those that the ledger retires or purges. Gives those that each worker had."""
-    verdicts = await _on_record(entries, mirror, stocks, await _owners(entries, mirror, stocks))
+    owners = await _owners(entries, mirror, stocks)
+    verdicts = await _on_record(entries, mirror, workers, stocks, owners)
     await remove(workers, verdicts)
     return {name: set(verdicts[name]) for name in stocks}
 
@@ -99,7 +101,7 @@ class Sweeper:
         """
         entries, mirror, now = self._entries, self._mirror, time.monotonic()
         owners = await _owners(entries, mirror, stocks)
-        verdicts = await _on_record(entries, mirror, stocks, owners)
+        verdicts = await _on_record(entries, mirror, self._workers, stocks, owners)
         rest = [(n, r) for n, r in _unnamed(stocks, owners) if r.id not in verdicts[n]]
         rest = [(name, replica) for name, replica in rest if not replica.is_removed]
         self._unnamed_since = {r.id: self._unnamed_since.get(r.id, now) for _, r in rest}
@@ -197,7 +199,7 @@ def _names(view: View) -> dict[str, str]:
 
 
 async def _on_record(
-    entries: Entries, mirror: Mirror, stocks: Stocks, owners: Mapping[str, Owner]
+    entries: Entries, mirror: Mirror, workers: Workers, stocks: Stocks, owners: Mapping[str, Owner]
 ) -> Verdicts:
     verdicts: Verdicts = {name: {} for name in stocks}
     if not (unnamed := _unnamed(stocks, owners)) or CLOSED in (view := mirror.records):
@@ -209,8 +211,9 @@ async def _on_record(
         ids = {r.id for _, r in unnamed if r.family == family and not r.is_removed}
         retired |= await Retirements(entries).among(names[family], ids)
     erased = await _erased(entries, purges, [replica for _, replica in unnamed])
+    kept = await spared(entries, workers, purges, [replica for _, replica in unnamed])
     for name, replica in unnamed:
-        made = 0.0 if replica.id in retired else replica.made
+        made = 0.0 if replica.id in retired else inf if replica.id in kept else replica.made
         if replica.id in erased or made < cleaning.get((replica.family, name), -inf):
             verdicts[name][replica.id] = "purged"
         elif replica.id in retired:

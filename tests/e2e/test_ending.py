@@ -97,6 +97,14 @@ def test_a_join_is_planned_again_if_its_few_rows_prove_too_long_to_broadcast(db,
     assert any("planned again" in event.text for event in job.log()) and job.verify() == []
 
 
+def test_one_worker_may_read_a_shared_cte_that_is_too_large_to_broadcast(db):
+    rows = "SELECT name, row_number() OVER (ORDER BY name) AS n FROM logs"
+    sql = "WITH c AS ({}) SELECT count(*) AS pairs FROM c a, c b WHERE a.n = b.n + 1 AND {}"
+    job = db.submit(sql.format(rows, "a.name > b.name"))
+    assert job.result().to_pylist() == [{"pairs": 49_999}]
+    assert any("planned again" in event.text for event in job.log()) and job.verify() == []
+
+
 TOO_MANY = pytest.mark.xfail(strict=True, reason="its quartiles bring every number to one worker")
 
 

@@ -141,6 +141,25 @@ def test_many_steps_may_each_use_a_column_several_times(db, duck, rows, last):
     assert not difference(db.submit(sql.format("")).result(120), truth, False)
 
 
+@pytest.mark.parametrize("table", ["small", "large"])
+@pytest.mark.parametrize("guard", ["a.slot <> b.slot", "a.note <> b.note AND a.slot - b.slot <> 0"])
+def test_one_test_of_a_join_by_ranges_guards_another(db, duck, table, guard):
+    on = f"a.id > b.id AND a.price > b.price AND {guard} AND 10 // (a.slot - b.slot) > 1"
+    check(db, duck, f"SELECT count(*) FROM {table} a JOIN (FROM {table} WHERE id < 20) b ON {on}")
+
+
+def test_a_distinct_statistic_of_integers_may_have_an_order(db, duck):
+    rows = "large JOIN (SELECT id FROM large) USING (id)"
+    check(db, duck, f"SELECT regr_count(DISTINCT slot, _place ORDER BY slot) AS n FROM {rows}")
+
+
+@pytest.mark.parametrize("table", ["small", "large"])
+def test_any_value_is_the_least_among_a_windows_first_peers(db, duck, table):
+    sql = f"SELECT {{}} OVER (PARTITION BY slot ORDER BY _place DESC) AS x FROM {table}"
+    truth = duck.sql(sql.format("min(price) FILTER (_place = 4)")).to_arrow_table()
+    assert not difference(db.submit(sql.format("any_value(price)")).result(120), truth, False)
+
+
 def test_a_table_is_sampled_whatever_its_columns_are_called(db, duck, root):
     db.add_table("sampled", root / "large", rollups=False).wait()
     found = db.submit("SELECT sum(_place) AS n FROM sampled").result(120)

@@ -249,8 +249,10 @@ def _on(join: Join) -> str:
     if not (join.rest and join.pairs[2:]) or any(p.operator in EQUALITIES for p in join.pairs):
         return _all(x.sql for x in join.conditions)
     pairs = sorted(join.pairs, key=lambda pair: pair.operator not in ("<", "<=", ">", ">="))
-    tests = [x.sql for x in (*(compared(*pair) for pair in pairs), *join.rest)]
-    return _all([*tests[:2], f"coalesce({_all(tests[2:])}, false)"])
+    first, second, *others = (*(compared(*pair) for pair in pairs), *join.rest)
+    # They are tried in turn, as one may keep from another the rows on which that would fail.
+    cases = (f"WHEN ({x.sql}) IS NOT TRUE THEN false" for x in sorted(others, key=may_fail))
+    return _all([first.sql, second.sql, f"CASE {' '.join(cases)} ELSE true END"])
 
 
 def _join(join: Join, left: str, right: str) -> _Select:

@@ -4,9 +4,9 @@ from collections.abc import Callable
 from math import inf
 
 from foresum.plan.cutting.cutter import SMALL_BYTES
-from foresum.planner.composite.graphs import PreparedGraph, prepare_warily
+from foresum.planner.composite.graphs import PreparedGraph, as_last_resort, prepare_warily
 from foresum.scheduler import Execution, Host
-from foresum.scheduler.fragments.shaping import Misjudged
+from foresum.scheduler.fragments.shaping import Misjudged, Unwieldy
 from foresum.scheduler.hosting import Replanned
 
 
@@ -38,6 +38,7 @@ class RecutExecution(Replanned):
         return inf
 
     def _go_on(self, prepared: PreparedGraph) -> None:
-        if self._refusal and prepared.graph == self._first.graph:
+        is_same = prepared.graph == as_last_resort(self._first.graph)
+        if self._refusal and is_same and not isinstance(self._refusal, Unwieldy):
             raise self._refusal
         self._running = self._run(prepared, 0)

@@ -110,6 +110,8 @@ class Choices(Lowering):
         """Under DISTINCT, DuckDB sorts only by the arguments, and does so anew for each frame."""
         order, has_several = _rising(call), columns_in(call.args[1:])
         is_moving = call.frame and (call.frame.exclusion or not call.frame.is_unbounded)
+        if has_several and call.name not in EXTREMES:  # To a statistic, any fixed order is as good.
+            order = own_keys(call, order)
         if order == own_keys(call, order) and (has_several or not is_moving):
             return self.use(replace(call, order=order))
         if has_several:

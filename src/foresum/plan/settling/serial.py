@@ -25,7 +25,7 @@ from foresum.plan.expressions import (
 from foresum.plan.lowering import Lowering
 from foresum.plan.printer import tree_sql
 from foresum.plan.settling.choices import ENDS, EXTREMES, LISTS, exactly, sorted_afterwards
-from foresum.plan.settling.order import total
+from foresum.plan.settling.order import Keys, sort_key, total
 from foresum.plan.settling.running import without_sorted_frames
 from foresum.plan.settling.sums import ExactSums
 from foresum.plan.settling.windows import NUMBERING, RANKS, over_all_rows
@@ -91,7 +91,7 @@ def with_ties_broken(rel: Rel, fresh: Namer, left_out: Container[Expr] = ()) -> 
     order, counting, others = total(rel.order, keys or values), {}, {}
     for column, call in rel.calls.items():
         if not (rel.order and _tells_peers_apart(call)):
-            others[column] = call
+            others[column] = _first_present(call, order) if rel.order else call
         elif call.order and call.frame and call.frame.unit != "ROWS":  # Peers must stay peers.
             others[column] = replace(call, order=total((*call.order, *order), ()))
         else:
@@ -99,6 +99,15 @@ def with_ties_broken(rel: Rel, fresh: Namer, left_out: Container[Expr] = ()) -> 
     for calls, own in ((others, rel.order), (counting, order)):
         below = Window([below], calls, rel.partition, own) if calls else below
     return showing(below, rel.columns)
+
+
+def _first_present(call: Call, order: Keys) -> Call:
+    """An `any_value` that goes by the order, with no sort of each frame. Any other call is kept."""
+    if call.name != "any_value" or call.order:
+        return call
+    (x,) = call.args
+    only = both(call.filter, not_null(x))
+    return Call("arg_min_null", (x, sort_key(order)), call.type, only, frame=call.frame)
 
 
 def _in_the_rows_order(rel: Window, fresh: Namer) -> Rel:

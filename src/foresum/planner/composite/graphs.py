@@ -106,6 +106,7 @@ def prepare_graph(
     by_name = {each.table.name: each for each in tables}
     tree = _bound(job, by_name, lookups, pivots)
     graph = plan_tree(job.request, tree, small_bytes, bool(job.unloads))
+    graph = graph if small_bytes else as_last_resort(graph)
     if not tree.lists_values:
         check_targets(job.request, [column.name for column in graph.columns])
     if job.unloads and not tree.lists_values:
@@ -131,6 +132,15 @@ def prepare_graph(
     if isinstance(slices, NoSlice):
         return prepared(graph)._replace(no_slices=str(slices), lists_values=tree.lists_values)
     return prepared(graph)._replace(slices=(slices, prepared(slices.graph)))
+
+
+def as_last_resort(graph: FragmentGraph) -> FragmentGraph:
+    """No other plan will follow this one, so each lone task may read all that one worker may."""
+    fragments = tuple(
+        replace(each, last_resort=each.last_resort or "the query") if each.is_single else each
+        for each in graph.fragments
+    )
+    return replace(graph, fragments=fragments)
 
 
 def prepare_warily(

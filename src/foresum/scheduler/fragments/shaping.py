@@ -76,6 +76,10 @@ class Misjudged(QueryError):
     """Some rows are too many to be read whole, and another plan may not need them to be."""
 
 
+class Unwieldy(Misjudged):
+    """One worker could still take them, if no other plan will do."""
+
+
 @dataclass(frozen=True)
 class Pipeline:
     """One or more fragments that run in the same tasks, and the rows that those tasks share out."""
@@ -299,11 +303,12 @@ class Shaper:
     def _cap(self, fragment: Fragment) -> tuple[int, QueryError]:
         """The most bytes that each whole input may have, and the refusal of more."""
         most, where = max(self._tuning.broadcast_bytes, self._work.lookup_bytes), "to every worker"
+        kind = QueryError if fragment.last_resort else Misjudged
         if fragment.is_single:
             limit, where = self._tuning.one_node_bytes, "to one worker"
             most = limit if fragment.last_resort else min(most, limit)
+            kind = Unwieldy if most < limit else Misjudged
         why = f"{fragment.last_resort or 'the query'} must bring over {in_mb(most)} of rows {where}"
-        kind = Misjudged if fragment.is_single or not fragment.last_resort else QueryError
         return most, kind(f"{why}, which is the limit. Filter or aggregate the rows first")
 
     def _tasks(self, pipeline: Pipeline, more_shared: int = 0) -> int:

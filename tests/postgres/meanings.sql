@@ -78,6 +78,16 @@ select max(i) from (select i from t union all select '1000') z
 select count(*) from (select ts from t except select '2000-01-01') z
 select min(x) from (values (1.5), ('1.25')) z(x)
 d between '2024-01-31 10:00' and now(), (n + 0.02) * 1e6 = 10070000, n * 1e-2 = 0.1005, nullif(r, 0.1) is null
+select code from (values ('007'), ('010')) z(code) order by 1
+select '007' union select max('5') from t union select a from (select '010' a) z order by 1
+select id from t where (ts, i) in (('2000-01-01', 100), ('1999-12-31T23:59:59', 3)) or (n, o) in (('1.0', 'f'), ('9', 'f')) order by 1
+select id + 1 as id from t group by id + 1 having id + 1 > 5 order by 1
+select count(*) from t where ts in (select ts::date from t group by ts::date having ts::date > '1999-01-01')
+select w::date as w from (select d::text w from t) z group by w::date having w::date > '2024-01-01' order by 1
+select id, z.* from t, lateral (select f::int where f > 2.6) z order by t.f
+select count(*), o from t group by o order by count desc, o
+'2024-01-15T03:00:00+01' between tz and tz + interval '1 hour', '2024-01-31 +09' between e and d, '2000-01-01 00:00:00+09' between ts and ts
+select count(row_to_json(z)), count(a) from (select a.id from t a left join t u on a.i = u.j) z, t a
 
 -- These are refused.
 select count(z) from t a left join t z on a.i = z.j

@@ -124,6 +124,22 @@ def test_long_and_nested_forms_are_not_refused_for_their_rewriting(pg, db):
         assert pg.execute(sql).fetchone() == (db.submit(sql).result()[0][0].as_py(),)
 
 
+def test_a_long_list_of_rows_gives_quoted_fields_their_columns_types(pg):
+    pairs = ", ".join(f"('2000-01-01', {n})" for n in range(600))
+    assert run(pg, f"select id from t where (ts, i) in ({pairs})").fetchall() == [(4,)]
+
+
+def test_a_short_list_of_rows_is_written_out_so_that_it_prunes():
+    sql, types = "FROM t WHERE (i, j) IN ((1, 2), (3, 4))", dict.fromkeys("ij", "BIGINT")
+    assert "(i = 3)" in translate(Engine(), sql, (), {"t": types}).sql
+
+
+def test_duckdbs_own_forms_keep_their_values(pg):
+    items = "s.trim('a'), n.round(1)::float8, try_cast('n/a 1' as date), l @> '[2]'"
+    assert run(pg, items).fetchone() == ("_b", 10.1, None, True)
+    assert run(pg, "json_array_length('[[1]]', ['$[0]'])").fetchone() == ([1],)
+
+
 def test_a_table_with_its_schema_is_no_cte(pg):
     sql = "with t as (select * from public.t where id > 4) select count(*) from t, (from public.t)"
     assert run(pg, sql).fetchall() == [(12,)]

@@ -66,6 +66,7 @@ def translate(
         reading = Reading(engine, sql, params, columns, given, _TYPED, views)
         check(query := reading.query, also)
         is_renamed = names.uncover_tables(reading) | names.name_sought_items(reading)
+        is_renamed |= names.qualify_keys(reading)
         refusals: list[str] = []
         layers, changes = reading.layers(), reading.changes
         quoted = list(filter(reading.is_quoted, walk(query)))  # their places give them their types
@@ -91,6 +92,8 @@ def translate(
 
 def _rewritten(reading: Reading, node: Node, refusals: list[str]) -> Node | None:
     form = form_of(node)
+    if node.get("schema", "") not in ("", "main") and "function_name" in node:
+        return None  # DuckDB's `x.trim('a')`, whose first operand is parsed as a schema
     with _noting(reading.sql, refusals):
         return next(filter(None, (x[form](reading, node) for x in _RULES if form in x)), None)
     return None

@@ -1,6 +1,8 @@
 """Comparisons of rows that hold a null, and operands that Postgres widens where DuckDB narrows."""
 
+from foresum.model.sql.types import INTEGERS
 from foresum.sql.postgres.kinds import Kind, kind_of
+from foresum.sql.postgres.origins import Stored
 from foresum.sql.postgres.reading import (
     COMPARISONS,
     Reading,
@@ -11,6 +13,8 @@ from foresum.sql.postgres.reading import (
 )
 from foresum.sql.syntax.parse import Node
 
+MOST_WRITTEN_OUT = 500
+"""Of the rows in an IN. Only a list that is written out field by field prunes chunks."""
 _SIGNS = {
     "COMPARE_LESSTHAN": "<",
     "COMPARE_LESSTHANOREQUALTO": "<=",
@@ -34,7 +38,7 @@ def _rows(reading: Reading, node: Node) -> Node | None:
         return None
     if kind in _NULL_TESTS:
         test = " AND ".join(f"_{n} {_NULL_TESTS[kind]}" for n in range(width))
-    elif kind == "COMPARE_IN" and _is_plain_filter(reading, node, rows[1:]):
+    elif kind == "COMPARE_IN" and _is_long_list(reading, *rows) and _is_filter(reading, node):
         return None
     elif kind in _EQUALITIES:
         starts = range(width, width * len(rows), width)
@@ -49,10 +53,25 @@ def _rows(reading: Reading, node: Node) -> Node | None:
     return reading.write(test, *(field for row in rows for field in row))
 
 
-def _is_plain_filter(reading: Reading, node: Node, listed: list[list[Node]]) -> bool:
-    """Whether no listed row holds a null, and a null counts as false. Both then agree."""
-    if any(reading.value(field) is None for row in listed for field in row):
+def _is_long_list(reading: Reading, sought: list[Node], *listed: list[Node]) -> bool:
+    """Whether it is too long to write out, and each field has its column's type and is not null.
+
+    Within a row, DuckDB does not give a quoted value its column's type. It compares both as text.
+    """
+
+    def fits(column: Node, *fields: Node) -> bool:
+        match reading.origins.sources(reading.origin(column)):
+            case [Stored() as stored] if reading.type_of(stored) == "VARCHAR":
+                return None not in map(reading.text, fields)
+            case [Stored() as stored] if reading.type_of(stored) in INTEGERS:
+                return not any(reading.whole(x) is None or reading.is_quoted(x) for x in fields)
         return False
+
+    return len(listed) > MOST_WRITTEN_OUT and all(map(fits, sought, *listed))
+
+
+def _is_filter(reading: Reading, node: Node) -> bool:
+    """Whether a null counts as false."""
     for outer in reading.above(node):
         if outer.get("class") != "CONJUNCTION":
             return outer.get("where_clause") is node

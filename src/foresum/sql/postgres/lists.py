@@ -17,6 +17,8 @@ _OF_TWO = {
 
 def _call(reading: Reading, node: Node) -> Node | None:
     parts = operands(node)
+    if form_of(node) in ("@>", "<@") and any(map(reading.is_quoted, parts)):
+        return None  # it is DuckDB's spelling of a list
     return reading.write(_OF_TWO[form_of(node)], *parts) if len(parts) == 2 else None
 
 
@@ -69,6 +71,8 @@ def _series(reading: Reading, node: Node) -> Node | None:
 
 def _count(reading: Reading, node: Node) -> Node | None:
     """DuckDB's has no sign."""
+    if len(operands(node)) != 1:
+        return None
     return reading.write("CAST(_0 AS INTEGER)", node | {"alias": ""})
 
 

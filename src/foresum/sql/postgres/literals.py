@@ -42,6 +42,10 @@ def _in_column(reading: Reading, node: Node) -> Node | None:
     text = reading.text(node) or ""
     number, time = _NUMBER.fullmatch(text), re.fullmatch(_ZONED, text)
     for other in reading.origins.beside(node) if number or time else ():
+        if reading.type_of(other) == "VARCHAR" or (
+            isinstance(other, dict) and reading.is_quoted(other)
+        ):
+            continue
         if number and Kind.UNTYPED < kind_of(reading, other) < Kind.OTHER:
             return reading.write(text)
         if time and _is_time(type := reading.type_of(other)):
@@ -51,6 +55,8 @@ def _in_column(reading: Reading, node: Node) -> Node | None:
 
 def _in_expression(reading: Reading, node: Node) -> Node | None:
     outer, text = next(reading.above(node)), reading.text(node) or ""
+    if outer.get("try_cast"):
+        return None
     if _SURE.fullmatch(text) and not (form_of(outer) == "BETWEEN" and ":" in text):
         return None
     type = reading.taken_as(node)
@@ -59,7 +65,8 @@ def _in_expression(reading: Reading, node: Node) -> Node | None:
     if _is_time(type):
         if not (found := re.fullmatch(_ZONED if "ZONE" in type else _NAIVE, text)):
             raise unsupported(f"Over Postgres, the time {literal(text[:60])}", place(node), _AS_ISO)
-        if found[1] != text and outer.get("input") is node:
+        ends = operands(outer)[1:] if outer.get("input") is node else []
+        if found[1] != text and len(set(map(reading.type_of, ends))) > 1:
             hint = "Write a cast of it."  # Postgres would give it the type of each end in turn
             raise unsupported("Over Postgres, a quoted zone before BETWEEN", place(node), hint)
         meant = re.sub(rf"( +|T){_CLOCK}", "", found[1]) if type == "DATE" else found[1]

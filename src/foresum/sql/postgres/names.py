@@ -8,12 +8,14 @@ from collections.abc import Iterator
 from foresum.engine import quote
 from foresum.model.sql.lexing import STORED
 from foresum.sql.postgres.functions import SHARED
-from foresum.sql.postgres.origins import output_name
+from foresum.sql.postgres.origins import leaf_name, output_name
 from foresum.sql.postgres.reading import Reading, Rule, form_of
+from foresum.sql.syntax.drafting import leaves, outermost, shape
 from foresum.sql.syntax.mistake import unsupported
-from foresum.sql.syntax.parse import Node, is_table, place, table_key, walk
+from foresum.sql.syntax.parse import Node, is_table, place, position, table_key, walk
 
 _OWN = "{} (with)"
+_PADDED = {"LEFT": ["right"], "RIGHT": ["left"], "FULL": ["left", "right"]}
 
 
 def name_sought_items(reading: Reading) -> bool:
@@ -26,9 +28,37 @@ def name_sought_items(reading: Reading) -> bool:
         sought -= set(map(output_name, items))
         for item in items if all(item["class"] != "STAR" for item in items) else ():
             if not output_name(item) and table_key(name := _name_of(reading, item)) in sought:
+                is_key = table_key(name) in map(output_name, _keys(select))
+                outer = (reading.origins.is_outer(x, select) for x in _called(name, item))
+                if not is_key and any(outer):
+                    continue  # DuckDB would take the item for that column
                 item["alias"], is_changed = name, True
                 sought.remove(table_key(name))
     return is_changed
+
+
+def _called(name: str, item: Node) -> Iterator[Node]:
+    return (node for node in walk(item) if node.get("column_names") == [name])
+
+
+def qualify_keys(reading: Reading) -> bool:
+    """In a HAVING's copy of a group's key, DuckDB would take a column for an item of that name."""
+    is_changed = False
+    for select in [node for node in walk(reading.query) if node.get("having")]:
+        items = dict(enumerate(select["select_list"], 1))
+        keys = (items.get(position(key) or 0, key) for key in select["group_expressions"])
+        aliases = {table_key(item["alias"]) for item in items.values()}
+        for node in list(_within(select["having"], set(map(shape, keys)))):
+            match node.get("column_names"):
+                case [name] if table_key(name) in aliases:
+                    if table := reading.origins.holder(select, name):
+                        node["column_names"], is_changed = [table, name], True
+    return is_changed
+
+
+def _within(condition: Node, shapes: set[bytes]) -> Iterator[Node]:
+    for part in outermost(condition, lambda node: shape(node) in shapes):
+        yield from walk(part)
 
 
 def uncover_tables(reading: Reading) -> bool:
@@ -88,6 +118,8 @@ def _name_of(reading: Reading, item: Node) -> str:
             return str(item["column_names"][-1])
         case "CAST" | "COLLATE":
             return _name_of(reading, item["child"])
+        case "count_star":
+            return "count"
         case "CASE":
             return _name_of(reading, item["else_expr"])
         case "ARRAY_EXTRACT" | "ARRAY_SLICE":
@@ -101,8 +133,11 @@ def _name_of(reading: Reading, item: Node) -> str:
 def _whole_row(reading: Reading, node: Node) -> None:
     """To DuckDB it is never null, even where an outer join has found no match."""
     if reading.origins.is_row(node):
-        joins = {each.get("join_type") for each in walk(reading.select_of(node))}
-        if "NULL" in form_of(next(reading.above(node))) or joins & {"LEFT", "RIGHT", "FULL"}:
+        joins = (each for each in walk(reading.query) if each.get("join_type") in _PADDED)
+        sides = (join[side] for join in joins for side in _PADDED[join["join_type"]])
+        padded = {leaf_name(leaf) for side in sides for leaf in leaves(side)}
+        name = table_key(node["column_names"][0])
+        if "NULL" in form_of(next(reading.above(node))) or name in padded:
             what = "Over Postgres, a whole row that may be null"
             raise unsupported(what, place(node), "Name one of its columns.")
 

@@ -24,6 +24,10 @@ def output_name(item: Node) -> str:
     return table_key(item["alias"] or item.get("column_names", [""])[-1])
 
 
+def leaf_name(leaf: Node) -> str:
+    return table_key(leaf["alias"] or leaf.get("table_name", ""))
+
+
 def named(columns: Columns, name: str) -> list[Source] | None:
     return next((sources for each, sources in columns if each == table_key(name)), None)
 
@@ -57,6 +61,20 @@ class Origins:
         columns = (sources for query in queries for _, sources in self.columns(query))
         widest = max((x for x in columns if id(item) in map(id, x)), key=len, default=[])
         return [source for source in widest if source is not item]
+
+    def holder(self, query: Node, column: str) -> str:
+        """The name of the one table in its FROM that has the column, or else nothing."""
+        parts = leaves(query["from_table"])
+        found = [leaf_name(x) for x in parts if named(next(self._of([x], [])), column) is not None]
+        return found[0] if len(found) == 1 else ""
+
+    def is_outer(self, column: Node, query: Node) -> bool:
+        """Whether it belongs to a query around that one. Items may yet be named after this."""
+        own = self._of(leaves(query["from_table"]), [])
+        is_own = any(named(columns, column["column_names"][-1]) is not None for columns in own)
+        is_found = self._lookup(column) is not None
+        self._known.clear()
+        return is_found and not is_own
 
     def is_row(self, node: Node) -> bool:
         """Whether a name stands for a whole row of a table."""
@@ -115,7 +133,7 @@ class Origins:
 
     def _of(self, parts: Iterable[Node], table: list[str]) -> Iterator[Columns]:
         for leaf in parts:
-            if table in ([], [table_key(leaf["alias"] or leaf.get("table_name", ""))]):
+            if table in ([], [leaf_name(leaf)]):
                 yield _renamed(self._of_leaf(leaf), leaf.get("column_name_alias", []))
 
     def _of_leaf(self, leaf: Node) -> Columns:

@@ -9,5 +9,6 @@ queries that 0.4.0 answered were refused. So was a subquery that selected a cast
 made both likelier.
 
 **Fix.** In a HAVING's copy of a key, such a column gets its table's name. An item does not take the name of an outer column.
+It is still open where no table's name stands for the column: in the `USING` of a right or full join, or an unnamed subquery.
 
 **Tests.** `tests/postgres/meanings.sql`, whose rows a real server gave.

@@ -140,6 +140,21 @@ def test_duckdbs_own_forms_keep_their_values(pg):
     assert run(pg, "json_array_length('[[1]]', ['$[0]'])").fetchone() == ([1],)
 
 
+UNNAMED = pytest.mark.xfail(strict=True, reason="no table's name stands for that column")
+
+
+@pytest.mark.parametrize(
+    "groups",
+    [
+        "t group by t.id + 1",
+        "t join t u using (id) group by 1",
+        pytest.param("t full join t u using (id) group by 1", marks=UNNAMED),
+    ],
+)
+def test_a_key_in_a_having_reads_its_column_and_not_the_item(pg, groups):
+    assert run(pg, f"select id + 1 as id from {groups} having id + 1 > 6").fetchall() == [(7,)]
+
+
 def test_a_table_with_its_schema_is_no_cte(pg):
     sql = "with t as (select * from public.t where id > 4) select count(*) from t, (from public.t)"
     assert run(pg, sql).fetchall() == [(12,)]

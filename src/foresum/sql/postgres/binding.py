@@ -85,7 +85,7 @@ def operand_types(
 
 def _share_among_twins(operands: list[tuple[Node, Node]], types: dict[int, str]) -> None:
     """An operand takes the type of those written alike, if they agree. Its SELECT's come first."""
-    for scope, key in product((id, bool), (shape, _loose_shape)):
+    for scope, key in product((id, bool), (shape, loose_shape)):
         keyed = [(id(x), (scope(own), key(x))) for x, own in operands if len(types) < len(operands)]
         twins = defaultdict[object, set[str]](set)
         for operand, written in keyed:
@@ -177,7 +177,7 @@ def _name(kind: Node) -> str:
     return str(kind["id"])
 
 
-def _loose_shape(node: Node) -> bytes:
+def loose_shape(node: Node) -> bytes:
     """`t.k` matches `k`, and a type its other names."""
     copy: Node = msgspec.json.decode(msgspec.json.encode(node))
     for part in walk(copy):

@@ -7,10 +7,11 @@ from collections.abc import Iterator
 
 from foresum.engine import quote
 from foresum.model.sql.lexing import STORED
+from foresum.sql.postgres.binding import loose_shape
 from foresum.sql.postgres.functions import SHARED
 from foresum.sql.postgres.origins import leaf_name, output_name
 from foresum.sql.postgres.reading import Reading, Rule, form_of
-from foresum.sql.syntax.drafting import leaves, outermost, shape
+from foresum.sql.syntax.drafting import leaves, outermost
 from foresum.sql.syntax.mistake import unsupported
 from foresum.sql.syntax.parse import Node, is_table, place, position, table_key, walk
 
@@ -48,7 +49,7 @@ def qualify_keys(reading: Reading) -> bool:
         items = dict(enumerate(select["select_list"], 1))
         keys = (items.get(position(key) or 0, key) for key in select["group_expressions"])
         aliases = {table_key(item["alias"]) for item in items.values()}
-        for node in list(_within(select["having"], set(map(shape, keys)))):
+        for node in list(_within(select["having"], set(map(loose_shape, keys)))):
             match node.get("column_names"):
                 case [name] if table_key(name) in aliases:
                     if table := reading.origins.holder(select, name):
@@ -57,7 +58,7 @@ def qualify_keys(reading: Reading) -> bool:
 
 
 def _within(condition: Node, shapes: set[bytes]) -> Iterator[Node]:
-    for part in outermost(condition, lambda node: shape(node) in shapes):
+    for part in outermost(condition, lambda node: loose_shape(node) in shapes):
         yield from walk(part)
 
 

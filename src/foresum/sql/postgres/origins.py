@@ -63,10 +63,11 @@ class Origins:
         return [source for source in widest if source is not item]
 
     def holder(self, query: Node, column: str) -> str:
-        """The name of the one table in its FROM that has the column, or else nothing."""
+        """The name of the table in its FROM that gives the column, or else nothing."""
         parts = leaves(query["from_table"])
         found = [leaf_name(x) for x in parts if named(next(self._of([x], [])), column) is not None]
-        return found[0] if len(found) == 1 else ""
+        joins = {each.get("join_type") for each in walk(query["from_table"])}
+        return "" if len(found) > 1 and joins & {"RIGHT", "FULL"} else next(iter(found), "")
 
     def is_outer(self, column: Node, query: Node) -> bool:
         """Whether it belongs to a query around that one. Items may yet be named after this."""

@@ -157,8 +157,8 @@ def test_an_upload_heeds_a_units_multiplier_and_any_iterable():
 
 
 def upgraded(engine, source, old):
-    table = add(engine, source, misreading.doubted(old))
-    assert misreading.doubted(table) is None
+    table = add(engine, source, misreading.doubted(old, misreading.suspects(old)))
+    assert not misreading.suspects(table)
     return table
 
 

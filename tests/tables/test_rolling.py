@@ -60,38 +60,41 @@ def rolling(db, folder, suffix, put, files, gap, is_renamed=True):
         roller.join()
 
 
-def is_one_window(job, files, rows):
+def is_one_window(job, files, rows, seconds=120):
     try:
-        low, high, total = job.result(120).to_pylist()[0].values()
+        low, high, total = job.result(seconds).to_pylist()[0].values()
     finally:
         job.cancel()
     return high - low + 1 in (files, files + 1) and total == (high - low + 1) * rows
 
 
 @pytest.mark.parametrize(("losses", "is_added_to"), [(12, False), (12, True), (2, False)])
-def test_a_closed_file_need_not_lie_still_only_where_whole_files_roll(losses, is_added_to):
+def test_only_a_renamed_file_need_not_lie_still_and_only_where_whole_ones_roll(losses, is_added_to):
     heard = Rolling()
     for now in range(12 - losses, 12):
         heard.hear("old", flags.DELETE, True, now)
-    heard.hear("renamed", flags.MOVED_TO, False, 11)
-    heard.hear("other", flags.MODIFY if is_added_to else flags.ATTRIB, True, 11)
+    for path in "renamed", "other":
+        heard.hear(path, flags.MOVED_TO, False, 11)
+    heard.hear("other", flags.MODIFY if is_added_to else flags.ATTRIB, False, 11)
+    whole = ["renamed"] * (losses == 12 and not is_added_to)
     for mask in flags.CREATE, flags.MODIFY, flags.CLOSE_WRITE:
-        assert heard.finished(["new", "renamed"], 12) == ["renamed"]
         heard.hear("new", mask, False, 12)
-    assert heard.finished(["new"], 12) == ["new"] * (losses == 12 and not is_added_to)
-    for path in "new", "renamed":
-        heard.hear(path, flags.MODIFY, False, 12)
-        assert heard.finished([path], 12) == []
+        assert heard.finished(["new", "renamed"], 12) == whole
+    heard.hear("renamed", flags.MODIFY, False, 12)
+    assert heard.finished(["renamed"], 12) == []
 
 
-@pytest.mark.parametrize("is_renamed", [True, False])
+STARVES = pytest.mark.xfail(raises=foresum.Unavailable, reason="each new file must lie still")
+
+
+@pytest.mark.parametrize("is_renamed", [True, pytest.param(False, marks=STARVES)])
 def test_a_job_ends_on_csv_files_that_roll_each_second(db, tmp_path, is_renamed):
     def put(path, n):
         path.write_text("k,x\n" + "".join(f"{n},{x}\n" for x in range(100)))
 
-    with rolling(db, tmp_path, "csv", put, 20, 1.2, is_renamed):
+    with rolling(db, tmp_path, "csv", put, 20, 1.2 if is_renamed else 0.7, is_renamed):
         job = db.submit("SELECT min(k), max(k), count(*) FROM t WHERE x % 2 = 0")
-        assert is_one_window(job, 20, 50)
+        assert is_one_window(job, 20, 50, 120 if is_renamed else 20)
 
 
 def test_a_job_ends_though_each_file_goes_before_it_has_been_read(db, tmp_path):

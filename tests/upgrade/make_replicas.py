@@ -2,10 +2,13 @@
 
     PYTHONPATH=RELEASE/src python -m tests.upgrade.make_replicas tests/upgrade/replicas-5.tar.xz
 
-`one/worker-2` has drained, and is gone with its files.
+`one/worker-2` has drained, and is gone with its files. They have a map, which a later release
+would inspect again.
 """
 
 import shutil
+
+import pyarrow as pa
 
 import foresum
 from tests.tables.rig import write
@@ -17,7 +20,8 @@ def main():
     with foresum.LocalCluster("one", workers=3, planners=1) as cluster:
         db, leaver = foresum.connect(cluster.url), cluster.nodes[-1]
         for number, worker in enumerate(cluster.nodes[1:]):
-            write(worker.folder / f"chunks/logs/{number}.parquet", {"x": [10**number]})
+            columns = {"x": [10**number], "m": pa.array([[("k", 1)]], pa.map_("string", "int64"))}
+            write(worker.folder / f"chunks/logs/{number}.parquet", columns)
         db.add_table("logs", "workers:logs", copies=2, samples=False)
         db.drain(leaver.name)
         eventually(lambda: not leaver.is_running)

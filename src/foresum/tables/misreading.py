@@ -106,13 +106,13 @@ def refuse_changed(before: Table, after: Table) -> None:
             raise TableError(f"{old.path} has changed, so it cannot be inspected again")
 
 
-def doubted(table: Table) -> Table | None:
-    """With outdated shapes for the files that must be inspected again, or None if there are none.
+def suspects(table: Table) -> list[Chunk]:
+    """The files that should be inspected again, though their shapes are not outdated.
 
     0.3.0 took Flink's folder of nulls for a value, and the first value of a map's repeated key.
     """
-    shapes, numbers, chunks = table.layout.shapes, dict[Shape, int](), list[Chunk]()
-    is_parquet, outdated, is_any = table.layout.format == "parquet", table.layout.outdated, False
+    shapes, found = table.layout.shapes, list[Chunk]()
+    is_parquet, outdated = table.layout.format == "parquet", table.layout.outdated
     has_old_maps = [
         is_parquet and not s.has_checked_maps and any("MAP(" in c.type for c in s.columns)
         for s in shapes
@@ -123,10 +123,14 @@ def doubted(table: Table) -> Table | None:
             keys = shape.partitions if partitions.FLINK_NULL in chunk.path else ()
             unnoted = set(partitions.quirks_of(chunk.path, keys)).difference(shape.quirks or ())
             if unnoted or has_old_maps[chunk.shape]:
-                chunk, is_any = replace(chunk, shape=chunk.shape + len(shapes)), True
-        chunks.append(chunk)
-    if not is_any:
-        return None
+                found.append(chunk)
+    return found
+
+
+def doubted(table: Table, some: list[Chunk]) -> Table:
+    """With outdated shapes for those files."""
+    shapes, numbers, ids = table.layout.shapes, dict[Shape, int](), {chunk.id for chunk in some}
+    chunks = [replace(c, shape=c.shape + len(shapes) * (c.id in ids)) for c in table.chunks]
     shapes += tuple(replace(shape, edition=0) for shape in shapes)
     chunks = [replace(c, shape=numbers.setdefault(shapes[c.shape], len(numbers))) for c in chunks]
     return replace(table, layout=replace(table.layout, shapes=tuple(numbers)), chunks=chunks)

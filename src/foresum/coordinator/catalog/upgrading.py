@@ -30,6 +30,7 @@ from foresum.model.errors import Error, Fenced, NotFound, TableError, Unavailabl
 from foresum.model.table import EDITION, NO_TABLE, Chunk, Table
 from foresum.synopses.lifecycle import trusted
 from foresum.system import Background
+from foresum.tables import misreading
 from foresum.tables.parquet import durations, proving
 
 RETRY_SECONDS = 30.0
@@ -104,6 +105,7 @@ class Upgrades:
             await self._set_aside(entry.name)
             await self._drop_untyped_rows(entry.name)
             await self._refresher.mend(entry.name)
+            are_all_near = await self._outdate_suspects(entry.name)
             table, outdated = await self._outdated(entry.name)
             if outdated:
                 await await_workers(self._workers, table.holders)
@@ -112,7 +114,7 @@ class Upgrades:
                 table, outdated = await self._outdated(entry.name)
             if outdated:
                 raise _awaiting(entry.name, table.by_id[outdated.min()])
-            if await self._learn_units(entry.name, table):
+            if await self._learn_units(entry.name, table) and are_all_near:
                 now, _ = await self._entries.require(entry.name)
                 self._current[entry.lineage] = entry.blobs - now.blobs
         except TableError as error:
@@ -122,6 +124,28 @@ class Upgrades:
             ) from error
         finally:
             del self._under_way[entry.lineage]
+
+    async def _outdate_suspects(self, name: str) -> bool:
+        """Only those that can be inspected now, as an outdated file holds up every job.
+
+        Gives whether none waits for an absent worker.
+        """
+        while (entry := (await self._entries.require(name))[0]).table:
+            table = await self._entries.load(entry.table, Table)
+            suspects = await asyncio.to_thread(misreading.suspects, table)
+            own = [replace(c, holders=c.holders[: len(c.stamps)]) for c in suspects if c.stamps]
+            if not own:
+                break
+            await await_workers(self._workers, ())
+            live = self._workers.live.keys()
+            near = [c for c in own if not (c.holders and live.isdisjoint(c.holders))]
+            found = durations.found_in(await inspect_chunks(self._workers, near, table.reader))
+            if not (sound := [c for c in near if (c.path, c.fingerprint) in found]):
+                return len(near) == len(own)
+            await self._refresher.amend(
+                entry, await asyncio.to_thread(misreading.doubted, table, sound)
+            )
+        return True
 
     async def _learn_units(self, name: str, table: Table) -> bool:
         """Whether none is left in doubt, or unproved. The table may get new versions meanwhile."""

@@ -11,34 +11,38 @@ from inotify_simple import flags
 
 LULL_SECONDS, LULLS = 3.0, 3
 """A source rolls once it has lost a file in each of so many spells of that length."""
+WARY_SECONDS = 60.0
+"""After a renamed file is written to, a rename is for so long no sign that a file is whole."""
 
 
 class Rolling:
     def __init__(self) -> None:
-        self._last: dict[str, int] = {}
-        """By path, its latest event: a rename to it, its creation, or the first close since."""
+        self._renamed: set[str] = set()
+        """The paths that were renamed to, and have not been written to since."""
         self._losses: deque[float] = deque(maxlen=64)
-        self._reopened = -inf
+        self._misled = -inf
 
     def hear(self, path: str, mask: int, is_listed: bool, now: float) -> None:
         if mask & (flags.Q_OVERFLOW | flags.MOVE_SELF):
-            self._last.clear()
+            self._renamed.clear()
         elif mask & (flags.DELETE | flags.MOVED_FROM):
-            self._last.pop(path, None)
+            self._renamed.discard(path)
             if is_listed and now > max(self._losses, default=-inf) + LULL_SECONDS / 10:
                 self._losses.append(now)
-        elif mask & (flags.CREATE | flags.MOVED_TO):
-            self._last[path] = mask
-        elif mask & flags.CLOSE_WRITE and self._last.get(path) == flags.CREATE:
-            self._last[path] = flags.CLOSE_WRITE
-        elif mask & flags.MODIFY and self._last.get(path) != flags.CREATE:
-            self._last.pop(path, None)
-            self._reopened = now if is_listed else self._reopened
+        elif mask & flags.MOVED_TO:
+            self._renamed.add(path)
+        elif mask & flags.MODIFY and path in self._renamed:
+            self._renamed.remove(path)
+            self._misled = now
+        elif mask & flags.CREATE:
+            self._renamed.discard(path)
 
     def finished(self, paths: list[str], now: float) -> list[str]:
-        """Those that were renamed into place. If the source rolls, and none of its files has been
-        added to meanwhile, also those that were written in one go."""
+        """If the source rolls, those that were renamed into place.
+
+        A close is no such sign, since the writer may open its file again.
+        """
         spells = {(now - at) // LULL_SECONDS for at in self._losses}
-        rolls = spells.issuperset(range(LULLS)) and now > self._reopened + LULLS * LULL_SECONDS
-        signs = (flags.MOVED_TO, flags.CLOSE_WRITE) if rolls else (flags.MOVED_TO,)
-        return [path for path in paths if self._last.get(path) in signs]
+        if spells.issuperset(range(LULLS)) and now > self._misled + WARY_SECONDS:
+            return [path for path in paths if path in self._renamed]
+        return []

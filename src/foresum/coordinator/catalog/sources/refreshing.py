@@ -135,8 +135,7 @@ class Refresher:
             table = await asyncio.to_thread(misreading.without_copies, before, entry.source)
             if table is None:
                 await asyncio.to_thread(misreading.refuse_misread_folders, before, entry.source)
-                table = await asyncio.to_thread(misreading.mended, before)
-                if (table := table or await asyncio.to_thread(misreading.doubted, before)) is None:
+                if (table := await asyncio.to_thread(misreading.mended, before)) is None:
                     return
             await self.amend(entry, table)
 

@@ -1,4 +1,4 @@
-"""A purge that is still open when its table is dropped deletes no last copy that it had kept."""
+"""A purge that stays open deletes no last copy of a file that nobody has asked to erase."""
 
 import pytest
 
@@ -10,6 +10,13 @@ from tests.waiting import eventually
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 cluster, pool = rig.cluster, rig.pool
+
+
+def stop(pool, *workers):
+    for worker in workers:
+        pool.workers[worker].kill()
+    running = sum(worker.is_running for worker in pool.workers)
+    eventually(lambda: len(pool.db.pool().workers) == running)
 
 
 def test_a_drop_neither_gives_up_an_unseen_file_nor_makes_its_purge_clean(pool):
@@ -34,9 +41,7 @@ def test_a_worker_that_missed_a_purge_keeps_what_has_since_become_a_last_copy(po
     table = pool.add(copies=2)
     pool.heal()
     [keeper] = pool.keepers()
-    for worker in pool.workers[1:]:
-        worker.kill()
-    eventually(lambda: len(pool.db.pool().workers) == 1)
+    stop(pool, 1, 2, 3)
     assert pool.workers[keeper].name in pool.db.purge(pool.name).absent
     pool.lose(0)
     table.drop()
@@ -46,3 +51,29 @@ def test_a_worker_that_missed_a_purge_keeps_what_has_since_become_a_last_copy(po
     pool.add(forget_absent=True)
     assert pool.total() == 11
     assert pool.db.last_purge(pool.name).unseen_files == (f"{pool.name}/a.parquet",)
+
+
+@pytest.mark.parametrize("repeats", [False, True])
+def test_a_file_that_was_given_up_after_a_purge_counts_when_its_replica_turns_up(pool, repeats):
+    db, name = pool.db, pool.name
+    pool.put([0], x=[1])
+    table = pool.add()
+    retire(pool, 0)
+    table.refresh(forget_absent=True)
+    assert db.purge(name).unseen_files
+    pool.start_all()
+    [first] = pool.keepers()
+    holder, keeper, third = sorted({0, 1, 2, 3} - {first})
+    pool.put([holder], "b.parquet", x=[10])
+    table.refresh()
+    stop(pool, first, third)
+    retire(pool, holder)
+    stop(pool, keeper)
+    pool.workers[first].start(), pool.workers[third].start()
+    eventually(lambda: len(db.pool().workers) == 2)
+    assert table.refresh(forget_absent=True).info.chunks == 1
+    pool.put([third], x=[x := 2 if repeats else 1])
+    eventually(lambda: not db.last_purge(name).unseen_files)
+    pool.start_all()
+    table.refresh()
+    assert pool.total() == 10 + x

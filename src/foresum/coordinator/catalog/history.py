@@ -112,18 +112,20 @@ class Histories:
                 raise Unavailable(f"the list of the erased files of {name} has changed meanwhile")
 
     async def _added(self, old: History, table: Table, ids: ChunkSet | None = None) -> History:
-        def digests() -> Digests:
-            large = (chunk for chunk in large_in(table) if ids is None or chunk.id in ids)
-            farewells = np.array([farewell(chunk, ids is None) for chunk in large], DIGEST)
-            return np.concatenate([digests_in(table, ids), farewells])
-
-        return await self.with_departed(old, await asyncio.to_thread(digests))
+        return await self.with_departed(old, await asyncio.to_thread(departure, table, ids))
 
     async def with_departed(self, old: History, digests: Digests) -> History:
         new = replace(old, recent=old.recent + digests.tobytes())
         if len(new.recent) <= RECENT_BYTES:
             return new
         return replace(new, recent=b"", departed=await self.store(await self.departed(new)))
+
+
+def departure(table: Table, ids: ChunkSet | None) -> Digests:
+    """What is recorded when these chunks leave, or the whole table."""
+    large = (chunk for chunk in large_in(table) if ids is None or chunk.id in ids)
+    farewells = np.array([farewell(chunk, ids is None) for chunk in large], DIGEST)
+    return np.concatenate([digests_in(table, ids), farewells])
 
 
 def _by_holders(table: Table) -> Held:

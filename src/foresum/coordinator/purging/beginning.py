@@ -16,6 +16,7 @@ from foresum.coordinator.access import Access
 from foresum.coordinator.audit.archive import Archive
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.catalog.history import departure
 from foresum.coordinator.catalog.receipts import mark_key
 from foresum.coordinator.catalog.sources.refreshing import Refresher
 from foresum.coordinator.catalog.sources.surveying import expected, in_brief
@@ -115,7 +116,8 @@ class Beginning:
                 emptyhanded = forgotten - table.holders
                 listed = purge.unlisted - (_absent(old, table, places) - emptyhanded)
                 return listed, purge.unseen & _without_originals(table, places)
-            new, again, left = await self._prepare(name, purge.user, old, await self.jobs_on(name))
+            jobs = await self.jobs_on(name)
+            new, again, left = await self._prepare(name, purge.user, old, jobs, is_repeat=True)
         elif purge.unseen:
             new, again, left = None, await self._of_successor(purge, forgotten), {}
         else:
@@ -147,7 +149,7 @@ class Beginning:
         return list(filter(is_on, jobs))
 
     async def _prepare(
-        self, name: str, user: str, old: Entry | None, jobs: list[Job]
+        self, name: str, user: str, old: Entry | None, jobs: list[Job], is_repeat: bool = False
     ) -> tuple[Entry | None, Purge, dict[str, bytes]]:
         workers, removed = frozenset(await self.enrol()), await self._count(name, old, jobs)
         lineage = old.lineage if old else ""
@@ -155,6 +157,8 @@ class Beginning:
         view = self.store.mirror.records
         last = purge_of(view, purge_key(name)) if purge_key(name) in view else None
         forgotten = {key.removeprefix(NAMES) for key in view if key.startswith(NAMES)} - workers
+        if last and is_repeat:  # it has seen the others' disks
+            forgotten &= last.workers
         histories, looker, table = self.refresher.histories, self.refresher.looker, None
         history, source = await histories.read(name), old.source if old else ""
         if old and source:
@@ -165,14 +169,17 @@ class Beginning:
         purge = replace(purge, made=made.at_first(view, purge, jobs, last, unknown))
         if RESTORED in view:
             purge = replace(purge, strays=await stray_folders(looker.workers, view, self.outputs))
-        history = await erasing.after_purge(histories, looker, history, table)
-        left = {history_key(name): encode(history)}
-        if old and old.source:
-            return *await self._afresh(old, purge), left
-        if old and old.lookup:
+        erase = erasing.after_repeat if is_repeat else erasing.after_purge
+        history = await erase(histories, looker, history, table)
+        if old and table is not None:
+            old, purge = await self._afresh(old, purge)
+            if purge.unseen:
+                unseen = await asyncio.to_thread(departure, table, purge.unseen)
+                history = replace(history, unseen=await histories.store(unseen))
+        elif old and old.lookup:
             data = await asyncio.to_thread(rewritten, await self.entries.blobs.get(old.lookup))
             old = replace(old, lookup=await self.entries.put(data))
-        return old, purge, left
+        return old, purge, {history_key(name): encode(history)}
 
     async def _of_unknown_origin(self) -> set[str]:
         untraced = made.untraced(self.store.mirror.records)

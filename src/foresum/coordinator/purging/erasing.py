@@ -65,6 +65,19 @@ async def after_purge(
     return after
 
 
+async def after_repeat(
+    histories: Histories, looker: Looker, history: History, table: Table | None
+) -> History:
+    """Nobody has asked to erase the other files that have left since the purge began."""
+    if not history.unseen:  # an earlier release began it
+        return await after_purge(histories, looker, history, table)
+    departed, unseen = await histories.departed(history), await histories.load(history.unseen)
+    own = replace(history, recent=np.intersect1d(departed, unseen).tobytes(), departed=None)
+    after = await after_purge(histories, looker, own, table)
+    after = replace(after, sources=sorted({*after.sources, *history.sources}))
+    return await histories.with_departed(after, np.setdiff1d(departed, unseen))
+
+
 async def spare(histories: Histories, looker: Looker, name: str, back: Set[str]) -> None:
     """Allow a dropped table's files that all their holders, which were absent, prove to have."""
 

@@ -49,10 +49,12 @@ class History(Struct, frozen=True):
     After a purge, of those that it erased only as their holders were absent."""
     twins: str | None = None
     """The blob of `Screen.twins`."""
+    unseen: str | None = None
+    """The blob of the last purge's unseen files. If it repeats itself, it erases only these."""
 
     @property
     def blobs(self) -> set[str]:
-        return {blob for blob in (self.departed, self.erased, self.held, self.twins) if blob}
+        return set(filter(None, (self.departed, self.erased, self.held, self.twins, self.unseen)))
 
     def with_notes(self, places: Places) -> "History":
         """With what 0.3.0 noted for a table that is ending, or is being purged."""

@@ -28,7 +28,7 @@ from foresum.bench.oracle import Oracle, is_same
 
 GRACE, SLOWER = 15.0, 2.0
 BACKLOG_SECONDS = 30.0
-"""When all are slowed, that ends so long after the last arrival, or they might never catch up."""
+"""When all are starved, that ends so long after the last arrival, or they might never catch up."""
 RIVALS = 19
 SPIN = f"import os\nwhile os.getppid() == {os.getpid()}: pass"
 ASKED = "countries", "one_week", "premium"
@@ -135,7 +135,7 @@ def slow_each(
             stack.enter_context(harm(pids))
             time.sleep(0.033)  # so that their stalls do not fall together
         asking = pool.submit(traffic.p95, GRACE + seconds)
-        wait([asking], GRACE + seconds + BACKLOG_SECONDS)
+        wait([asking], GRACE + seconds + BACKLOG_SECONDS if harm is starved else None)
     alike = asking.result()
     verdicts = logged("is far slower") - verdicts
     yield f"all alike: p95 {alike:.3f} s, {verdicts} verdicts. {traffic.checked} answers checked"

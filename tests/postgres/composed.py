@@ -89,6 +89,8 @@ def is_same(ours, theirs):
         return len(ours) == len(theirs) and all(map(is_same, ours, theirs))
     if all(isinstance(x, str) and LONG_FLOAT.fullmatch(x) for x in (ours, theirs)):
         return math.isclose(float(ours), float(theirs), rel_tol=1e-14)
+    if all(isinstance(x, int) for x in (ours, theirs)):
+        return ours == theirs
     if all(isinstance(x, int | float | Decimal) for x in (ours, theirs)):
         a, b = float(ours), float(theirs)
         close = 1e-9 if isinstance(theirs, Decimal) and abs(b) > 1e9 else 1e-11  # it may be whole

@@ -4,6 +4,7 @@ import pytest
 
 from foresum.planner.shards.reads import ShardReads
 from foresum.planner.shards.scouting import Scouting
+from simulation.counting import Counting
 from simulation.plants import Plant
 from simulation.schedule import play
 
@@ -19,7 +20,9 @@ PLANTS = {
 
 
 @pytest.mark.parametrize("bug", PLANTS)
-def test_a_planted_bug_is_caught(bug):
+def test_a_planted_bug_is_caught(bug, monkeypatch):
+    if bug.startswith("winners"):  # only a query that is scouted reaches that code
+        monkeypatch.setattr(Counting, "_is_scouted", lambda *_: True)
     with PLANTS[bug].planted():
         seed = next(seed for seed in range(1, 1000) if play(seed, sharded=True).problem)
     assert play(seed, sharded=True).problem is None

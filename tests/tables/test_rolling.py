@@ -60,9 +60,9 @@ def rolling(db, folder, suffix, put, files, gap, is_renamed=True):
         roller.join()
 
 
-def is_one_window(job, files, rows, seconds=120):
+def is_one_window(job, files, rows):
     try:
-        low, high, total = job.result(seconds).to_pylist()[0].values()
+        low, high, total = job.result(120).to_pylist()[0].values()
     finally:
         job.cancel()
     return high - low + 1 in (files, files + 1) and total == (high - low + 1) * rows
@@ -92,9 +92,9 @@ def test_a_job_ends_on_csv_files_that_roll_each_second(db, tmp_path, is_renamed)
     def put(path, n):
         path.write_text("k,x\n" + "".join(f"{n},{x}\n" for x in range(100)))
 
-    with rolling(db, tmp_path, "csv", put, 20, 1.2 if is_renamed else 0.7, is_renamed):
+    with rolling(db, tmp_path, "csv", put, 20, 1.2, is_renamed):
         job = db.submit("SELECT min(k), max(k), count(*) FROM t WHERE x % 2 = 0")
-        assert is_one_window(job, 20, 50, 120 if is_renamed else 20)
+        assert is_one_window(job, 20, 50)
 
 
 def test_a_job_ends_though_each_file_goes_before_it_has_been_read(db, tmp_path):

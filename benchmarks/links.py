@@ -23,6 +23,7 @@ sys.path.append(str(Path(__file__).parents[1]))
 
 from faults import sandbox
 from foresum import wire
+from foresum.wire import WHILE_ALIVE
 from foresum.wire.tls import node_context
 
 HUB, SECRETS, SIZE, SECONDS = f"{sandbox.address(0)}:7000", "/run/secrets/localhost", 4 << 20, 8
@@ -63,7 +64,7 @@ async def dial():
 async def crowd(message, reply):
     async def ask(link):
         while True:
-            await link.call(message, reply)
+            await link.call(message, reply, WHILE_ALIVE)
 
     links = await asyncio.gather(*(dial() for _ in range(EACH)))
     print(flush=True)
@@ -76,11 +77,11 @@ async def ping():
     print(flush=True)
     await asyncio.to_thread(input)
     await asyncio.sleep(1)
-    began, (cpu, _) = time.monotonic(), await link.call(Usage(), tuple[float, int])
+    began, (cpu, _) = time.monotonic(), await link.call(Usage(), tuple[float, int], WHILE_ALIVE)
     while (now := time.monotonic()) < began + SECONDS:
-        await link.call(Put(bytes(100)), type(None))
+        await link.call(Put(bytes(100)), type(None), WHILE_ALIVE)
         times.append(time.monotonic() - now)
-    spent, peak = await link.call(Usage(), tuple[float, int])
+    spent, peak = await link.call(Usage(), tuple[float, int], WHILE_ALIVE)
     p50, p99, most = np.percentile(times, [50, 99, 100]) * 1000
     print(f"calls take {p50:.3f} ms, p99 {p99:.1f}, most {most:.0f}; the hub used", end=" ")
     print(f"{(spent - cpu) / SECONDS:.0%} of a core and {peak} MB", flush=True)

@@ -31,7 +31,7 @@ from foresum.model.synopses.synopsis import Synopsis
 from foresum.synopses.samples.calls import EndBuild, Keep, Remove, Stock, TakeStock
 from foresum.synopses.shards.building.calls import Copy
 from foresum.tables.replicas import HandOver
-from foresum.wire import Handlers, Link, dial, keep, listen
+from foresum.wire import WHILE_ALIVE, Handlers, Link, dial, keep, listen
 from simulation import operating
 from simulation.network import Network, Process
 from simulation.patching import patched
@@ -104,7 +104,7 @@ class Holder(Process):
         while True:
             with suppress(Error):
                 if self._coordinator:
-                    await self._coordinator.call(HandOver(self.name), type(None))
+                    await self._coordinator.call(HandOver(self.name), type(None), WHILE_ALIVE)
                     break
             await asyncio.sleep(0.25)
         self.world.after(0.0, None, self._scene.see_off, self)

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 from importlib import import_module
 from pathlib import Path
+from unittest.mock import patch
 
 import pyarrow as pa
 import pytest
@@ -49,6 +50,17 @@ def _compiled_loops() -> None:
     """Or the first run on a machine would test only DuckDB's scans."""
     import_module("foresum.worker.node")
     native.wait()
+
+
+@pytest.fixture(scope="session", autouse=True)
+def _outlive_dead_tasks() -> Iterator[None]:
+    """A part of a node that a test runs in its own process must not end pytest."""
+
+    def report(error: Exception) -> None:
+        raise error
+
+    with patch("foresum.system._die_of", report):
+        yield
 
 
 @pytest.fixture(autouse=True)

@@ -13,7 +13,7 @@ from contextlib import asynccontextmanager, contextmanager, suppress
 from datetime import UTC, datetime
 from math import ceil
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, Any, NoReturn, TypeVar
 from uuid import uuid4
 
 import psutil
@@ -81,29 +81,43 @@ async def wait_for(work: Awaitable[T], seconds: float) -> T:
 
 
 class Background:
-    """Tasks that nobody awaits. The event loop alone would let them be collected."""
+    """Tasks that nobody awaits. The event loop alone would let them be collected.
 
-    def __init__(self) -> None:
+    One that fails ends the process, which would otherwise seem well and not do its job. They are
+    not vital only if each failure is handed to a caller, or ends just its own connection.
+    """
+
+    def __init__(self, *, is_vital: bool = True) -> None:
+        self._is_vital = is_vital
         self._tasks: set[asyncio.Task[Any]] = set()
 
     def start(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         task = asyncio.create_task(work)
         self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
+        task.add_done_callback(self._end)
         return task
 
     def cancel(self) -> None:
         for task in self._tasks:
             task.cancel()
 
+    def _end(self, task: asyncio.Task[Any]) -> None:
+        self._tasks.discard(task)
+        if self._is_vital and not task.cancelled() and isinstance(e := task.exception(), Exception):
+            _die_of(e)
+
 
 async def vital(work: Awaitable[T]) -> T:
-    """For a background task without which this process would seem well, and not do its job."""
+    """For work that must end its process if it fails, and is in no vital `Background`."""
     try:
         return await work
-    except Exception:
-        logging.getLogger(__name__).exception("a task has failed, so its process ends")
-        os._exit(1)
+    except Exception as error:
+        _die_of(error)
+
+
+def _die_of(error: Exception) -> NoReturn:
+    logging.getLogger(__name__).error("a task has failed, so its process ends", exc_info=error)
+    os._exit(1)
 
 
 def die_with(parent: int) -> None:

@@ -93,7 +93,7 @@ class PlannerLink:
         self.stops: list[Stop] = []
         self.send = self.stops.append
 
-    async def call(self, order: NameTables, _):
+    async def call(self, order: NameTables, *_):
         return table_names(order.sql)
 
     def begin_call(self, start, _):

@@ -7,7 +7,7 @@ from foresum.coordinator import workers
 from foresum.model.machine import UNTHROTTLED, Hello
 from foresum.model.messages.control import Census
 from foresum.synopses.samples.calls import TakeStock
-from foresum.wire import dial, listen
+from foresum.wire import WHILE_ALIVE, dial, listen
 from tests.durability.rig import until
 
 
@@ -18,7 +18,9 @@ async def test_a_silent_worker_leaves_and_a_returning_one_takes_its_name(monkeyp
     address, links = f"127.0.0.1:{server.sockets[0].getsockname()[1]}", []
     for name in ("steady", "silent", "steady"):
         links.append(await dial(address, {}, None))
-        await links[-1].call(Hello(name, f"place {len(links)}", UNTHROTTLED), type(None))
+        await links[-1].call(
+            Hello(name, f"place {len(links)}", UNTHROTTLED), type(None), WHILE_ALIVE
+        )
     links[1]._transport.pause_reading()
     pinging = asyncio.create_task(registry.run())
     await until(lambda: "silent" not in registry.live and links[0].closed.done())
@@ -35,7 +37,7 @@ async def test_idle_workers_share_their_pings_but_one_that_owes_a_reply_gets_all
     address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
     for name in "abcd":
         link = await dial(address, dict.fromkeys((TakeStock, Census), lambda *_: never), None)
-        await link.call(Hello(name, name, UNTHROTTLED), type(None))
+        await link.call(Hello(name, name, UNTHROTTLED), type(None), WHILE_ALIVE)
         registry.live[name].link.begin_call(TakeStock(), type(None))
     registry.live["a"].link.begin_call(Census(), type(None))
 

@@ -25,7 +25,7 @@ from foresum.pieces.extents import MOST_EXTENT_BYTES
 from foresum.pieces.fetching import Caller, Wanted
 from foresum.pieces.sinks import Spool
 from foresum.system import files_under
-from foresum.wire import dial, listen
+from foresum.wire import WHILE_ALIVE, dial, listen
 from foresum.worker.storage.pieces import WorkerPieces
 from tests.durability.rig import until
 
@@ -87,7 +87,7 @@ class Node:
         return self._links[address]
 
     async def call(self, message, reply):
-        return await (await self.dial(self.address)).call(message, reply)
+        return await (await self.dial(self.address)).call(message, reply, WHILE_ALIVE)
 
     def stop(self):
         self._server.close()

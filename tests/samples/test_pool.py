@@ -24,7 +24,7 @@ from foresum.scan.source import ChunkSource
 from foresum.synopses.lifecycle import Wanted
 from foresum.synopses.samples import PackStore, calls, staging
 from foresum.synopses.samples.layers import chunks_of
-from foresum.wire import Ping, dial, listen
+from foresum.wire import WHILE_ALIVE, Ping, dial, listen
 from foresum.worker.builds import synopses as sampling
 from foresum.worker.builds.registry import Builds
 from foresum.worker.storage.packs import Holder
@@ -101,13 +101,13 @@ class Pool:
     async def sweep(self, packs):
         """With stocks that are up to date, and until its effects are over."""
         for worker in self.workers.live.values():
-            worker.stock = await worker.link.call(calls.TakeStock(), calls.Stock)
+            worker.stock = await worker.link.call(calls.TakeStock(), calls.Stock, WHILE_ALIVE)
         missing = await holding.sweep_packs(
             self.workers, lambda: asyncio.sleep(0, holding.Holdings(packs))
         )
         for worker in self.workers.live.values():
             worker.stock = None
-            await worker.link.call(calls.Hold([], {}, "waiting"), type(None))
+            await worker.link.call(calls.Hold([], {}, "waiting"), type(None), WHILE_ALIVE)
         return missing
 
     def up(self) -> list[Host]:
@@ -296,7 +296,7 @@ async def test_a_draw_that_outlives_its_build_is_no_bug(pool, drawing, monkeypat
     draws, errors = [], []
 
     def end():
-        return link.call(calls.EndBuild(call.build), type(None))
+        return link.call(calls.EndBuild(call.build), type(None), WHILE_ALIVE)
 
     def draw(*what):
         draws.append(asyncio.run_coroutine_threadsafe(end(), loop).result())
@@ -314,7 +314,7 @@ async def test_a_draw_that_outlives_its_build_is_no_bug(pool, drawing, monkeypat
     monkeypatch.setattr(sampling, "draw_chunk", draw)
     monkeypatch.setattr(Host, "background", step)
     with pytest.raises(Unavailable):
-        await link.call(call, list[float])
+        await link.call(call, list[float], WHILE_ALIVE)
     assert (errors, len(draws), pool.files()) == ([Unavailable], has_begun, before)
 
 
@@ -326,17 +326,21 @@ async def test_clearing_up_after_a_lost_link_spares_the_rows_drawn_since(drawing
         is_drawn.wait()
         rmtree(*folder, **options)
 
-    await link.call(call, list[float])
+    await link.call(call, list[float], WHILE_ALIVE)
     monkeypatch.setattr(shutil, "rmtree", slow_rmtree)
     ended = link.begin_call(calls.EndBuild(call.build), type(None))
-    await link.call(Ping(), type(None))
+    await link.call(Ping(), type(None), WHILE_ALIVE)
     try:
-        await link.call(call, list[float])
+        await link.call(call, list[float], WHILE_ALIVE)
     finally:
         is_drawn.set()
     await ended
     take = StagedRows(ChunkSet([call.chunk.id]), "rank", 0, (0, 1))
-    assert (await link.call(FetchStaged(Lease("build", call.build), ["rank"], take), Fetched)).data
+    assert (
+        await link.call(
+            FetchStaged(Lease("build", call.build), ["rank"], take), Fetched, WHILE_ALIVE
+        )
+    ).data
 
 
 async def test_chunks_are_read_by_their_holders_and_an_absent_ones_are_sampled_later(pool):
@@ -404,14 +408,16 @@ async def test_packs_are_safe_from_a_sweep_until_they_are_committed_and_no_longe
     async def commit(synopsis):
         await pool.sweep([])
         worker = pool.workers.live[synopsis.packs[0].holders[0]]
-        late.append((worker.link, await worker.link.call(calls.TakeStock(), calls.Stock)))
+        late.append(
+            (worker.link, await worker.link.call(calls.TakeStock(), calls.Stock, WHILE_ALIVE))
+        )
 
     late, wanted = [], Wanted(1, rollups=False)
     synopsis = await coordinator.build_synopsis(
         pool.workers, pool.lab.survey(), wanted, None, SMALL, conclude=commit
     )
     for link, stock in late:
-        await link.call(calls.Remove(stock.on_disk, stock.version), type(None))
+        await link.call(calls.Remove(stock.on_disk, stock.version), type(None), WHILE_ALIVE)
     pool.assert_sound(synopsis)
     await pool.sweep([])
     assert pool.files() == []

@@ -23,6 +23,7 @@ from foresum.model.synopses.placement import Site
 from foresum.model.synopses.synopsis import Pack, Synopsis
 from foresum.pieces import sinks
 from foresum.synopses.samples import calls
+from foresum.wire import WHILE_ALIVE
 from tests.samples.test_pool import pool  # noqa: F401
 
 
@@ -54,7 +55,7 @@ class Scene:
 
     async def round(self):
         for worker in self.pool.workers.live.values():
-            worker.stock = await worker.link.call(calls.TakeStock(), calls.Stock)
+            worker.stock = await worker.link.call(calls.TakeStock(), calls.Stock, WHILE_ALIVE)
         return await self.repair.repair(await self.entry())
 
     async def settle(self):

@@ -11,6 +11,7 @@ from foresum.model.pieces import FetchBackground
 from foresum.synopses.samples.calls import ReadChunk, Stock, TakeStock
 from foresum.synopses.samples.layers import chunks_of
 from foresum.synopses.shards.building import calls, dealer, spans, writer
+from foresum.wire import WHILE_ALIVE
 from tests.samples import test_pool
 from tests.samples.lab import SMALL
 from tests.sharding.rig import ROWS, VISITS, Rig, job, wanted
@@ -179,7 +180,9 @@ async def test_a_merge_gets_round_a_damaged_copy_and_the_sweep_takes_the_old_seg
     for id, (_, shard) in before.segments.items():
         pool.copies(before.holders[shard], id)[shard % 2].write_bytes(b"torn")
     after = await pool.update([job("price", filters=["shop_id"])] * 60)
-    stocks = {n: await w.link.call(TakeStock(), Stock) for n, w in pool.workers.live.items()}
+    stocks = {
+        n: await w.link.call(TakeStock(), Stock, WHILE_ALIVE) for n, w in pool.workers.live.items()
+    }
     removals, _ = holding.mismatches(stocks, holding.Holdings.of([pool.lab.synopsis]))
     removed = set().union(*(each.ids for each in removals.values()))
     assert removed >= before.segments.keys() and removed.isdisjoint(after.segments)

@@ -16,7 +16,7 @@ import foresum
 from foresum.ledger.sockets import socket_folder
 from foresum.model.codec import encode
 from foresum.model.errors import Unavailable
-from foresum.wire import Ping, accounts, dial
+from foresum.wire import WHILE_ALIVE, Ping, accounts, dial
 from foresum.wire.stream import PROTOCOL, frame
 
 OTHER = 65534
@@ -73,7 +73,7 @@ async def test_a_node_does_not_obey_another_account_that_took_a_free_port():
         squatter.listen()
         link = await dial(f"127.0.0.1:{squatter.getsockname()[1]}", {}, None)
         with pytest.raises(Unavailable, match="not run by this account"):
-            await link.call(Ping(), type(None))
+            await link.call(Ping(), type(None), WHILE_ALIVE)
         await asyncio.sleep(0)
 
 

@@ -11,7 +11,7 @@ import pytest
 from msgspec import Struct
 
 from foresum.model.errors import Unavailable
-from foresum.wire import Link, Ping, accept, bulk, keep, keeping
+from foresum.wire import WHILE_ALIVE, Link, Ping, accept, bulk, keep, keeping
 from foresum.wire.flow import LEAST_SHARE, MOST_SHARE, PIECE, ROOM, WINDOW, Allowances, Flow
 
 MB = 1 << 20
@@ -53,7 +53,7 @@ class Hub:
             _, link = await asyncio.get_running_loop().create_connection(
                 lambda: Link({}, is_dialled=True, flow=remote()), "127.0.0.1", self.port
             )
-            await link.call(Ping(), type(None))
+            await link.call(Ping(), type(None), WHILE_ALIVE)
             self.callers.append(link)
         return self.callers[-count:]
 
@@ -127,7 +127,7 @@ async def test_a_trunk_has_the_most_credit_among_many_links(hub):
     await hub.listen({})
     *_, trunk, plain = await hub.call(100)
     hub.links[-2].make_trunk()
-    await trunk.call(Ping(), type(None))
+    await trunk.call(Ping(), type(None), WHILE_ALIVE)
     assert trunk.credit > MOST_SHARE / 2 > plain.credit
     assert trunk.share == MOST_SHARE > 2 * plain.share
 
@@ -147,7 +147,7 @@ async def test_a_slow_handler_holds_its_senders_back_but_not_their_beats(hub):
     await until(lambda: len(got) == ROOM // (4 * MB))
     for link in links:
         link.beat(Beat())
-        await link.call(Ping(), type(None))
+        await link.call(Ping(), type(None), WHILE_ALIVE)
     assert beats == [8] * 40
     assert sum(not link.is_clear for link in links) == 32 == 40 - len(cleared)
     assert sum(link.incoming > 3 * MB for link in hub.links) == 32
@@ -164,7 +164,7 @@ async def test_only_a_window_of_pieces_is_granted_however_many_offer(hub):
             lane.take_grant = lambda: granted.append(1)
         link.send(Data(0, bytes(MB)))
     await until(lambda: sum(link.incoming for link in hub.links) > 30 * MB)
-    await asyncio.gather(*(link.call(Ping(), type(None)) for link in links))
+    await asyncio.gather(*(link.call(Ping(), type(None), WHILE_ALIVE) for link in links))
     assert len(granted) == WINDOW // PIECE
 
 
@@ -222,9 +222,9 @@ async def test_a_call_that_was_given_up_is_not_served(hub):
     with pytest.raises(Unavailable):
         await link.call(Get(99), type(None), 0.01)
     await asyncio.sleep(0)
-    await link.call(Ping(), type(None))
+    await link.call(Ping(), type(None), WHILE_ALIVE)
     go.set()
-    await asyncio.gather(*calls, link.call(Get(20), type(None)))
+    await asyncio.gather(*calls, link.call(Get(20), type(None), WHILE_ALIVE))
     assert served == list(range(21))
 
 

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from foresum.model.codec import encode
 from foresum.model.errors import Unavailable
-from foresum.wire import Ping, dial, listen, stream
+from foresum.wire import WHILE_ALIVE, Ping, dial, listen, stream
 
 
 class Order(Struct):
@@ -41,4 +41,4 @@ async def test_a_call_to_another_release_fails_with_the_reason():
     with closing(await asyncio.start_server(greet, "127.0.0.1", 0)) as server:
         other = await dial(f"127.0.0.1:{server.sockets[0].getsockname()[1]}", {}, None)
         with pytest.raises(Unavailable, match=r"protocol 98.*same release"):
-            await other.call(Order(), type(None))
+            await other.call(Order(), type(None), WHILE_ALIVE)

@@ -110,7 +110,7 @@ class Blobs:
         """Drafts whose commits are under way, and which nothing may push out."""
         self.versions = Versions(self.get_or_draft)
         self._straggling = 0
-        self._background = Background()
+        self._background = Background(is_vital=False)
 
     async def put(self, data: bytes | memoryview, owner: str, is_page: bool = False) -> str:
         """The blob's id, once a majority has it on disk. Raises `Unavailable` short of that.

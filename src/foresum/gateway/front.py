@@ -1,6 +1,6 @@
 """A gateway's way to its coordinator's front process, and to the blobs on their common disk.
 
-No ask has a time limit. If the front is paused, its gateways fall silent too, and that is what
+An ask lasts while the front answers. If that is paused, its gateways fall silent too, which is what
 sends clients elsewhere. If it is only slow, queries take a `detour`.
 """
 
@@ -20,7 +20,7 @@ from foresum.model.messages.control import GetBlob
 from foresum.model.messages.service import Ask, IsWaiting, RunRecount, UploadTable, reply_of
 from foresum.model.messages.transactions import Interrupt
 from foresum.model.sql.statements import read_statement
-from foresum.wire import Handlers
+from foresum.wire import WHILE_ALIVE, Handlers
 
 R = TypeVar("R")
 
@@ -38,7 +38,7 @@ READS = (
 
 
 class Line(Protocol):
-    async def call(self, message: object, reply: type[R]) -> R: ...
+    async def call(self, message: object, reply: type[R], timeout: float) -> R: ...
 
 
 class Shortcircuit:
@@ -47,7 +47,7 @@ class Shortcircuit:
     def __init__(self, handlers: Handlers, back: "Shortcircuit | None" = None) -> None:
         self._handlers, self._back = handlers, back
 
-    async def call(self, message: object, reply: type[R]) -> R:
+    async def call(self, message: object, reply: type[R], timeout: float) -> R:
         result = self._handlers[type(message)](cast(Any, self._back), message)
         return cast(R, await result if isawaitable(result) else result)
 
@@ -95,15 +95,15 @@ class Front:
     async def ask(self, ask: Ask[R]) -> R:
         if self.detour and _may_detour(ask):
             with suppress(Unavailable):
-                return cast(R, await self.detour.call(ask, reply_of(type(ask))))
+                return cast(R, await self.detour.call(ask, reply_of(type(ask)), WHILE_ALIVE))
         line = self._bulk if isinstance(ask, UploadTable | RunRecount) else self._quick
-        return cast(R, await line.call(ask, reply_of(type(ask))))
+        return cast(R, await line.call(ask, reply_of(type(ask)), WHILE_ALIVE))
 
     async def blob(self, id: str) -> bytes:
         """Only for an id that the front has given, or has checked, for this caller."""
         with suppress(NotFound, OSError):
             return await asyncio.to_thread(self._disk.read, id)
-        return await self._bulk.call(GetBlob(id), bytes)
+        return await self._bulk.call(GetBlob(id), bytes, WHILE_ALIVE)
 
 
 def _may_detour(ask: Ask[Any]) -> bool:

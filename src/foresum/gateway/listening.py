@@ -19,7 +19,7 @@ from foresum.gateway.http import server
 from foresum.gateway.identity import Identities
 from foresum.gateway.postgres.server import Postgres
 from foresum.model.config import Config, Member
-from foresum.system import Background, vital
+from foresum.system import Background
 from foresum.wire import tls
 
 AT_ONCE = 16
@@ -62,7 +62,7 @@ async def serve(
             try:
                 for _ in range(min(FEW + int(waited / TURN_SECONDS_EACH), AT_ONCE)):
                     (caller := listener.accept()[0]).setblocking(False)
-                    tasks.start(admit(caller))
+                    postgres.chores.start(admit(caller))
                 left_waiting = time.monotonic()
             except BlockingIOError:
                 pass
@@ -70,11 +70,11 @@ async def serve(
                 await asyncio.sleep(REST_SECONDS)
 
     async with server.serve(config, member.name, front, identities) as http:
-        tasks.start(vital(identities.run()))
+        tasks.start(identities.run())
         if len(config.coordinators) > 1:
             tasks.start(follow_detours(front, tls.node_context(config.certificates, server=False)))
         for listener in listeners:
-            tasks.start(vital(accept(listener)))
+            tasks.start(accept(listener))
         try:
             yield
         finally:

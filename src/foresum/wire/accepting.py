@@ -21,7 +21,7 @@ AT_ONCE = 64
 async def accept(
     protocol: Callable[[], asyncio.BaseProtocol], host: str, port: int, tls: ssl.SSLContext | None
 ) -> asyncio.Server:
-    loop, handshakes = asyncio.get_running_loop(), Background()
+    loop, handshakes = asyncio.get_running_loop(), Background(is_vital=False)
 
     async def connect(caller: socket.socket) -> None:
         with suppress(OSError):

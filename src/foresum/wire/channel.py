@@ -26,7 +26,7 @@ class Channel:
             try:
                 async with fair_timeout(timeout):
                     link = await self._open()
-                    return await link.call(message, reply)
+                    return await link.begin_call(message, reply)
             except TimeoutError:
                 if link is not None:
                     link.close()  # else bytes pile up in it, and TCP's back-off outlasts the fault

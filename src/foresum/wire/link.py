@@ -19,6 +19,7 @@ import ssl
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from functools import partial
+from math import inf
 from typing import Any, TypeVar, cast
 
 from msgspec import Struct
@@ -43,6 +44,11 @@ BULK_AT_ONCE = 8
 SLOW_HANDLER = 5.0
 """After so many seconds, one may be waiting for a message that its own is keeping out."""
 PING_GAP = 1.0
+WHILE_ALIVE = inf
+"""The timeout for work that takes as long as its input or its queue demands, and which the other
+end limits itself. Such a call fails once that end has missed `MOST_PULSES` in a row."""
+PULSE_SECONDS, MOST_PULSES = 15.0, 8
+"""Silence is counted in these, so that a pause of this process is not blamed on the other."""
 log = logging.getLogger(__name__)
 
 
@@ -77,12 +83,15 @@ class Link(Stream):
         self._calls: dict[int, tuple[type, Any, asyncio.Future[Any]]] = {}
         """Each has its message's class, and that of its reply."""
         self._last_number = 0
-        self._serving = Background()
+        self._serving = Background(is_vital=False)
         self._turns: dict[int, tuple[Hold, Hold | None]] = {}
         """Of each call that waits to be served: room for its reply, and its own."""
         self._wanted: dict[int, float] = {}
         """When each call's handler began, unless that has ended or the call is withdrawn."""
         self._cancellable: dict[int, asyncio.Task[None]] = {}
+        self._lasting: set[asyncio.Future[Any]] = set()
+        """The calls that wait `WHILE_ALIVE`."""
+        self._pulse: asyncio.TimerHandle | None = None
 
     def send(self, message: object) -> None:
         """Send without waiting. On a closed link the message is lost."""
@@ -109,10 +118,13 @@ class Link(Stream):
         self._gather_whole(type(message).__name__.encode(), 0, encode(message))
         self.flush()
 
-    async def call(self, message: object, reply: type[T], timeout: float | None = None) -> T:
+    async def call(self, message: object, reply: type[T], timeout: float) -> T:
         """Raises `Unavailable` if the link closes or time runs out; it may still take effect."""
-        if timeout is None:
-            return await self.begin_call(message, reply)
+        if timeout == WHILE_ALIVE:
+            if not (future := self.begin_call(message, reply)).done():
+                self._lasting.add(future)
+                self._pulse = self._pulse or future.get_loop().call_later(PULSE_SECONDS, self._feel)
+            return await future
         try:
             async with asyncio.timeout(timeout):
                 return await self.begin_call(message, reply)
@@ -157,6 +169,8 @@ class Link(Stream):
         for turn, _ in self._turns.values():
             turn.then = None
         super().connection_lost(exc)
+        if self._pulse:
+            self._pulse.cancel()
         for number in [*self._turns, *self._cancellable]:
             self._drop(number)
         for *_, future in self._calls.values():
@@ -193,10 +207,27 @@ class Link(Stream):
 
     def _end_call(self, number: int, future: "asyncio.Future[Any]") -> None:
         del self._calls[number]
+        self._lasting.discard(future)
         if future.cancelled() and not self.closed.done():
             self._outgoing[REQUESTS].withdraw(number)
             self._gather_whole(WITHDRAWAL, number, b"\0")
             self.flush()
+
+    def _feel(self, ping: "asyncio.Future[None] | None" = None, missed: int = 0) -> None:
+        """One ping at a time serves all the lasting calls, so a quick one costs no timer."""
+        self._pulse = None
+        if ping and not ping.done() and missed >= MOST_PULSES:
+            ping.cancel()
+            why = f"the other node has been silent for {missed * PULSE_SECONDS:g} s"
+            for future in self._lasting:
+                if not future.done():
+                    future.set_exception(Unavailable(why))
+        elif self._lasting:
+            if ping is None or ping.done():
+                ping, missed = self.begin_call(Ping(), type(None)), 0
+                ping.add_done_callback(lambda ended: ended.cancelled() or ended.exception())
+            loop = asyncio.get_running_loop()
+            self._pulse = loop.call_later(PULSE_SECONDS, self._feel, ping, missed + 1)
 
     def _running_for(self, inquiry: Inquiry) -> float:
         now = asyncio.get_running_loop().time()
@@ -275,7 +306,8 @@ class Link(Stream):
         if not (number and isinstance(error, Error)):
             log.error("a handler failed", exc_info=error)
         if number:
-            self._reply(call, FAILURE, number, (kind_of(error).__name__, str(error)))
+            text = str(error).encode(errors="backslashreplace").decode()  # it may name any file
+            self._reply(call, FAILURE, number, (kind_of(error).__name__, text))
         else:
             self.close()  # the sender must not go on as if its message had been taken
 

@@ -48,7 +48,10 @@ class Upgrades:
         """
         self._tried: dict[str, float] = {}
         self._under_way: dict[str, asyncio.Task[None]] = {}
-        self._background, self._turns = Background(), asyncio.Semaphore(UNASKED_AT_ONCE)
+        self._background, self._turns = (
+            Background(is_vital=False),
+            asyncio.Semaphore(UNASKED_AT_ONCE),
+        )
 
     async def for_job(self, entry: Entry) -> Entry:
         """The entry to pin. Raises `TableError` if its files can no longer be taken as they are."""

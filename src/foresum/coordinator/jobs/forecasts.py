@@ -26,6 +26,7 @@ from foresum.model.forecast import FIXED_SECONDS, Forecast, Predict
 from foresum.model.job import Job
 from foresum.model.messages.api import Outline
 from foresum.model.snapshot import Manifest
+from foresum.wire import WHILE_ALIVE
 
 RECENT, CANDIDATES, NEIGHBOURS = 1000, 16, 3
 """Of so many jobs, so many with the likest texts are predicted. Those that take the same route
@@ -101,7 +102,7 @@ class Forecaster:
         return self._earlier.get(key, Forecast())
 
     async def _predict(self, job: Job) -> Outline:
-        return await self._planners.least_busy().link.call(Predict(job), Outline)
+        return await self._planners.least_busy().link.call(Predict(job), Outline, WHILE_ALIVE)
 
     def _ready_share(self, status: Status) -> float:
         """Of its time to the exact answer. Only a snapshot that is in the ledger is looked at."""

@@ -298,6 +298,8 @@ class Ownership:
     async def _stand_in(self, tenure: Tenure, stand_in: StandIn) -> None:
         try:
             await stand_in(tenure)
+        except Exception:
+            log.exception("cannot reuse another job's answer", extra={"job": tenure.job.id})
         finally:
             self._drop(tenure)
 
@@ -377,6 +379,8 @@ class Ownership:
             if isinstance(error, TableError | JobStopped) and not isinstance(error, ChunkError):
                 raise  # it is out of time, or its table would refuse a new job
             log.warning("cannot move the job yet: %s", error, extra={"job": tenure.job.id})
+        except Exception:  # one job's bug costs it one of its restarts, and the others nothing
+            log.exception("cannot move the job", extra={"job": tenure.job.id})
         self._drop(tenure)
         raise Fenced(f"job {tenure.job.id} moves to its table's new version")
 

@@ -40,6 +40,7 @@ from foresum.model.job import STAGE_MARK, Progress, Request
 from foresum.model.messages.api import Outline
 from foresum.model.messages.control import PutPage, Story
 from foresum.model.messages.service import Evaluate, Sent, Stowed, Translate, Translation
+from foresum.wire import WHILE_ALIVE
 
 __all__ = ["Jobs", "Status"]
 
@@ -101,7 +102,7 @@ class Jobs:
         return await self._submits.translate(ask)
 
     async def evaluate(self, ask: Evaluate) -> pa.Table:
-        return await self._ownership.planners.least_busy().link.call(ask, pa.Table)
+        return await self._ownership.planners.least_busy().link.call(ask, pa.Table, WHILE_ALIVE)
 
     async def cancel_all(self, prefix: str) -> None:
         """Those that are running here, or are about to be recorded."""

@@ -12,7 +12,7 @@ from functools import partial
 from foresum.coordinator.jobs.moving import Moves
 from foresum.coordinator.jobs.ownership import Ownership, Tenure
 from foresum.coordinator.jobs.store import JobStore
-from foresum.model.errors import Fenced, TableError
+from foresum.model.errors import Fenced, JobStopped, TableError
 from foresum.planner.status import AWAITING_HOLDERS
 from foresum.scheduler.fragments.execution import AWAITING_READER
 from foresum.system import Background
@@ -42,7 +42,7 @@ class Stranded:
         move = partial(self._moves.from_retired, tenure.job, tenure.epoch, tenure.holders)
         try:
             while self._waits(tenure) and not tenure.dropped.done():
-                with suppress(Fenced, TableError):
+                with suppress(Fenced, TableError, JobStopped):  # its planner heeds its deadline
                     await self._ownership.move(tenure, move)
                 await asyncio.sleep(LOOK_SECONDS)
         finally:

@@ -65,6 +65,7 @@ from foresum.model.sql.statements import Change, read_statement
 from foresum.model.unload import Destination
 from foresum.sql.syntax.intake import sql_types
 from foresum.sql.syntax.parse import table_key
+from foresum.wire import WHILE_ALIVE
 
 JOB_ID = re.compile(r"[A-Za-z0-9_-]{1,64}")
 WORD = re.compile(r"\w+")
@@ -257,7 +258,7 @@ class Submits:
                     views[name] = entry.view.sql
                     due += set(map(table_key, entry.view.reads)).difference(due)
         ask = replace(ask, columns=columns, views=views)
-        return await planners.least_busy().link.call(ask, Translation)
+        return await planners.least_busy().link.call(ask, Translation, WHILE_ALIVE)
 
     async def _types_in(self, caller: Caller, name: str) -> dict[str, str]:
         may_differ = caller.uncommitted and caller.uncommitted.has_effect

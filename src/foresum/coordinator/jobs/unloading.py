@@ -11,7 +11,6 @@ import secrets
 import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
-from typing import TypeVar
 
 import pyarrow as pa
 from msgspec.structs import replace
@@ -55,11 +54,9 @@ from foresum.model.unload import (
     Staging,
 )
 from foresum.tables.sources.listing import CATALOG
-from foresum.wire import Link
+from foresum.wire import WHILE_ALIVE, Link
 
 __all__ = ["STAGINGS", "Staging", "Unloads", "is_foreign", "outline_of_report"]
-
-T = TypeVar("T")
 
 SWEEP_SECONDS, SUBMIT_SECONDS = 2.0, 120.0
 """A submit that has not recorded its job after the second of these must begin again."""
@@ -113,7 +110,8 @@ class Unloads:
         put = Change({key: 0}, {key: encode(staging)})
         await self._store.settle(lambda records: None if key in records else put)
         try:
-            await self._ask(OpenStaging(destination, await self._allowance()), type(None))
+            order = OpenStaging(destination, await self._allowance())
+            await self._links()[0].call(order, type(None), SUBMIT_SECONDS)
         except Error as error:
             if not isinstance(error, Unavailable):
                 await self._forget(key)
@@ -178,7 +176,7 @@ class Unloads:
         files = [StagedFile(**row) for row in rows]
         files = [file for file in files if file.rows] or files[:1]
         order = PrepareFiles(job.unloads, await self._allowance(), files, job.moves)
-        plan, receipt = await self._ask(order, str), order.receipt
+        plan, receipt = await self._links()[0].call(order, str, WHILE_ALIVE), order.receipt
         cells = _cells([(job.unloads.path, receipt.files, receipt.rows, receipt.size)])
         report = replace(manifest, names=REPORT.names, answer=Answer(cells, [0], True))
         blob = await self._blobs.put(encode(report), owner_for(job.id))
@@ -199,7 +197,9 @@ class Unloads:
         problem: Error | None = None
         for link in self._links():
             try:
-                return await link.call(PlaceFiles(staging.destination, staging.plan), type(None))
+                return await link.call(
+                    PlaceFiles(staging.destination, staging.plan), type(None), WHILE_ALIVE
+                )
             except Refused:
                 raise
             except NotFound as error:
@@ -255,9 +255,6 @@ class Unloads:
             elif entry.source:
                 sources.add(entry.source)
         return Allowance(self._places, sorted(sources))
-
-    async def _ask(self, order: object, reply: type[T]) -> T:
-        return await self._links()[0].call(order, reply)
 
     def _links(self) -> list[Link]:
         """To the workers that answer, in a random order."""

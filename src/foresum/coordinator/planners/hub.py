@@ -22,7 +22,6 @@ from foresum.planner import Planner
 from foresum.planner.outlet import WorkerOrder
 from foresum.planner.stepping import Stepper
 from foresum.scheduler.pool import Cell, Machine
-from foresum.system import vital
 from foresum.wire import Handlers, Link
 from foresum.wire.tunnel import CLOSED, Line, Parcel, Post, Tunnel
 
@@ -73,7 +72,7 @@ class Hub:
         }
 
     async def run(self) -> None:
-        await vital(asyncio.gather(self.stepper.run(), self._watch_relays()))
+        await asyncio.gather(self.stepper.run(), self._watch_relays())
 
     def send(self, name: str, message: WorkerOrder) -> None:
         """A `Delegation` goes to the relay of that name."""

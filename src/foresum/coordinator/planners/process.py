@@ -86,7 +86,7 @@ from foresum.sql.syntax.hiding import spell_out_granted
 from foresum.sql.syntax.reads import tables_mentioned
 from foresum.system import Background
 from foresum.tables.replicas import relocated
-from foresum.wire import Handlers, Link, dial, listen
+from foresum.wire import WHILE_ALIVE, Handlers, Link, dial, listen
 from foresum.wire.tls import node_context
 
 T = TypeVar("T")
@@ -179,7 +179,7 @@ class PlannerProcess:
             call = Computation(
                 "", user, "keeping runs", keep, (recorder, pruned), (), is_urgent=False
             )
-            with suppress(Error):
+            with suppress(Exception):  # it is only a hint, and the executors log what is odd
                 id, data = job.inputs.job.id, cast(bytes, await self._calls.submit(call, seconds))
                 data = self._staged.bundle(id, data) if STAGE_MARK in id else data
                 self._coordinator.send(Keep(hint, data))
@@ -463,7 +463,7 @@ class PlannerProcess:
         }
 
     async def fetch(self, blob: str) -> bytes:
-        return await self._coordinator.call(GetBlob(blob), bytes)
+        return await self._coordinator.call(GetBlob(blob), bytes, WHILE_ALIVE)
 
     async def lookup(self, blob: str) -> pa.Table:
         return await self._lookups.get(blob)

@@ -16,7 +16,7 @@ from foresum.model.codec import table_to_bytes
 from foresum.model.errors import Fenced, Unavailable
 from foresum.model.messages.control import Publish, PutPage
 from foresum.model.snapshot import Page
-from foresum.wire import Link
+from foresum.wire import WHILE_ALIVE, Link
 
 RETRY_SECONDS = 0.2
 
@@ -33,14 +33,16 @@ async def publish(link: Link, order: Publish, is_wanted: Callable[[], bool]) -> 
         none = pa.Table.from_batches([], cells.schema)  # `empty_table` fails for a union
         paged = replace(answer, cells=none, pages=pages + answer.pages)
         order = replace(order, manifest=replace(manifest, answer=paged))
-    await link.begin_call(order, type(None))
+    await link.call(order, type(None), WHILE_ALIVE)
 
 
 async def put_page(link: Link, job: str, rows: pa.Table, is_wanted: Callable[[], bool]) -> Page:
     data = table_to_bytes(rows)
     while is_wanted():
         try:
-            return Page(await link.call(PutPage(job, data, None), str), len(rows), len(data))
+            return Page(
+                await link.call(PutPage(job, data, None), str, WHILE_ALIVE), len(rows), len(data)
+            )
         except Unavailable:  # there is no quorum, which a snapshot waits out
             await asyncio.sleep(RETRY_SECONDS)
     raise Fenced(f"job {job} was stopped")

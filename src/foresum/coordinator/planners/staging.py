@@ -29,7 +29,7 @@ from foresum.planner.composite import routing, scripts
 from foresum.planner.composite.scripts import Course, Question
 from foresum.planner.partials import Kept
 from foresum.planner.planner import ENDED_KEPT
-from foresum.system import Background
+from foresum.system import Background, vital
 
 BUNDLES = 32
 
@@ -40,7 +40,7 @@ class Bulky(NeedsRows):
 
 class StagedJobs:
     def __init__(self, host: Host, planner: Planner) -> None:
-        self._host, self._planner, self._background = host, planner, Background()
+        self._host, self._planner, self._background = host, planner, Background(is_vital=False)
         self._running: dict[tuple[str, int], StagedJob] = {}
         self._tasks: dict[tuple[str, int], asyncio.Task[None]] = {}
         """These two are by id and epoch."""
@@ -120,7 +120,7 @@ class StagedJobs:
             await running.begin()
             call = f"{job.id}/{order.epoch}", job.user, COMPILING, scripts.reads_of, course[1]
             begun.set_result(await self._host.compute(*call))
-            await running.run()
+            await vital(running.run())
         finally:
             self._tasks.pop(key, None)
             if ended := self._running.pop(key, None):

@@ -42,7 +42,7 @@ from foresum.model.messages.control import (
     SpellOut,
 )
 from foresum.system import TICK, child, die_with, state_of, wait_for
-from foresum.wire import Link, Ping
+from foresum.wire import WHILE_ALIVE, Link, Ping
 
 PROGRAM = "foresum.coordinator.planners"
 STALLED = 1.0
@@ -133,24 +133,24 @@ class Planners:
 
     async def table_names(self, user: str, sql: str) -> list[str]:
         """In an executor, as even a short text may have a tree of millions of nodes."""
-        return await self.least_busy().link.call(NameTables(user, sql), list[str])
+        return await self.least_busy().link.call(NameTables(user, sql), list[str], WHILE_ALIVE)
 
     async def tables_mentioned(self, user: str, sql: str) -> list[str]:
-        return await self.least_busy().link.call(MentionTables(user, sql), list[str])
+        return await self.least_busy().link.call(MentionTables(user, sql), list[str], WHILE_ALIVE)
 
     async def spell_out(self, order: SpellOut) -> str:
-        return await self.least_busy().link.call(order, str)
+        return await self.least_busy().link.call(order, str, WHILE_ALIVE)
 
     async def compiled(self, job: Job) -> Compiled:
         """Compile a job in an executor, and run nothing. Raises `QueryError` if it is refused."""
-        return await self.least_busy().link.call(Compile(job), Compiled)
+        return await self.least_busy().link.call(Compile(job), Compiled, WHILE_ALIVE)
 
     async def outline(self, job: Job) -> Outline:
-        return await self.least_busy().link.call(Sketch(job), Outline)
+        return await self.least_busy().link.call(Sketch(job), Outline, WHILE_ALIVE)
 
     async def rerun(self, order: Rerun) -> pa.Table:
         """What a second run of a job of fragments gives."""
-        return await self.least_busy().link.call(order, pa.Table)
+        return await self.least_busy().link.call(order, pa.Table, WHILE_ALIVE)
 
     def attach(self, link: Link, number: int) -> None:
         self.attached[number] = Planner(link)

@@ -5,7 +5,7 @@ import asyncio
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.model.errors import Unavailable
 from foresum.model.messages.transactions import HearCancels, Interrupt
-from foresum.wire import Link
+from foresum.wire import WHILE_ALIVE, Link
 
 
 class Cancels:
@@ -19,9 +19,10 @@ class Cancels:
     async def _pass_on(self, _: Visit, ask: Interrupt) -> bool:
         async def tell(gateway: Link) -> bool:
             try:
-                return await gateway.call(ask, bool)
+                return await gateway.call(ask, bool, WHILE_ALIVE)
             except Unavailable:
-                self._gateways.discard(gateway)
+                if gateway.closed.done():
+                    self._gateways.discard(gateway)
                 return False
 
         return any(await asyncio.gather(*map(tell, self._gateways)))

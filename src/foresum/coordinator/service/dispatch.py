@@ -54,7 +54,7 @@ from foresum.model.messages.service import (
 from foresum.model.messages.tokens import CheckToken, RevokeToken
 from foresum.model.messages.transactions import CommitTable
 from foresum.model.sql.statements import read_statement
-from foresum.wire import Handlers, Link
+from foresum.wire import WHILE_ALIVE, Handlers, Link
 
 MOST_SEARCHED = 1 << 16
 """Of a refused query's characters, for the tables that it names."""
@@ -74,7 +74,7 @@ class Visit(NamedTuple):
     """It also raises while a restore has the cluster closed."""
 
     async def require_caller(self, ticket: int) -> None:
-        if not await self.link.call(IsWaiting(ticket), bool):
+        if not await self.link.call(IsWaiting(ticket), bool, WHILE_ALIVE):
             raise Unavailable("the caller has hung up")
         self.require_token()
 

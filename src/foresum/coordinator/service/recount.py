@@ -37,6 +37,7 @@ from foresum.model.table import Table
 from foresum.sql.expressions.expression import column
 from foresum.tables import ON_WORKERS
 from foresum.tables.replicas import relocated
+from foresum.wire import WHILE_ALIVE
 
 NO_HOLDER = "no worker that holds what the snapshot lists is connected"
 LOOK_SECONDS = 1.0
@@ -90,8 +91,8 @@ class RecountAnswers:
         *others, last = workers[: max(1, len(peers))]
         for worker in others:
             with suppress(ChunkError):  # its copy may have gone since the job ran
-                return await worker.link.call(order, bytes)
-        return await last.link.call(order, bytes)
+                return await worker.link.call(order, bytes, WHILE_ALIVE)
+        return await last.link.call(order, bytes, WHILE_ALIVE)
 
     async def _rerun(self, job: Job, basis: bytes) -> pa.Table:
         """The ledger knows nothing of this run, so it lasts only while its caller waits, and

@@ -31,7 +31,7 @@ class Postgres:
     def __init__(
         self, front: Front, limits: Limits, tls: ssl.SSLContext | None, identities: Identities
     ) -> None:
-        self.front, self.limits, self.chores = front, limits, Background()
+        self.front, self.limits, self.chores = front, limits, Background(is_vital=False)
         self._tls, self._identities = tls, identities
 
     def protocol(self) -> asyncio.Protocol:

@@ -48,7 +48,7 @@ class Neighbours:
         with suppress(Error, TimeoutError):
             async with asyncio.timeout(PATIENCE):
                 if (link := await self._dial(address)) not in self._stores:
-                    self._stores[link] = _store_in(await link.call(Locate(), Location))
+                    self._stores[link] = _store_in(await link.call(Locate(), Location, PATIENCE))
             return self._stores[link]
         return None
 

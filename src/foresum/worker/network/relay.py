@@ -21,7 +21,7 @@ from foresum.model.tuning import Tuning
 from foresum.planner.cells.scheduler import Client, Scheduler
 from foresum.planner.outlet import WorkerOrder
 from foresum.planner.stepping import Stepper
-from foresum.system import Background, vital
+from foresum.system import Background
 from foresum.wire import Handlers, Link, keep
 from foresum.wire.tunnel import CLOSED, Parcel, Post
 from foresum.worker.network.reporting import Reporter
@@ -78,7 +78,7 @@ class Relay:
                 self._part(old)
             if not self._members:
                 self._stepper = Stepper(self._step, self._scheduler.pool, self._members)
-                self._background.start(vital(self._stepper.run()))
+                self._background.start(self._stepper.run())
             self._members[name], self._names[link] = link, name
             link.closed.add_done_callback(lambda _: self._part(link))
             self._scheduler.pool.join(enrolment.hello, time.monotonic())

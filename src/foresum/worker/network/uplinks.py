@@ -22,7 +22,7 @@ from foresum.model.machine import Hello
 from foresum.model.messages.cells import Enrol, Reach, in_turn
 from foresum.model.messages.control import Planners
 from foresum.model.tuning import CellTuning
-from foresum.system import fair_timeout
+from foresum.system import Background, fair_timeout
 from foresum.wire import Handlers, Link, Ping, keep
 from foresum.wire.tunnel import Line, Parcel, Post, Tunnel
 
@@ -77,6 +77,7 @@ class Uplinks:
         self._hello, self._orders, self._follower = hello, orders, follower
         self._tuning, self._tls, self._post = tuning, tls, Post()
         self._planners: dict[str, _Planner] = {}
+        self._background = Background()
         self._relays: dict[str, _Relay] = {}
         self._timer: asyncio.TimerHandle | None = None
 
@@ -98,7 +99,7 @@ class Uplinks:
                     Reach: partial(self._note, relay),
                 }
                 kept = keep(address, handlers, self._tls, partial(self._attend, relay))
-                relay.dialling = asyncio.create_task(kept)
+                relay.dialling = self._background.start(kept)
         self._review()
 
     def lose_coordinator(self, news: Planners) -> None:
@@ -151,7 +152,7 @@ class Uplinks:
             wants_link = now >= planner.dials_at
         if wants_link and not planner.dialling:
             kept = keep(planner.address, self._orders, self._tls, partial(self._greet, planner))
-            planner.dialling = asyncio.create_task(kept)
+            planner.dialling = self._background.start(kept)
         elif planner.dialling and not (wants_link or planner.link):
             planner.dialling.cancel()
             planner.dialling = None

@@ -156,7 +156,7 @@ class Holder:
             if not self._store.is_warm(pack.id):
                 try:
                     await self._hold_one(pack, peers)
-                except Error as error:
+                except Exception as error:  # an executor may raise anything, and a pack can wait
                     log.warning("cannot decode pack %s: %s", pack.id, error)
             if not self._store.is_warm(pack.id):
                 self._tried[pack.id] = monotonic() + RETRY_SECONDS

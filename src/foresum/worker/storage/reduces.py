@@ -92,7 +92,7 @@ class KeptReduces:
             _settle(kept, None)
         self.on_end(job_lease(order.job))
         await asyncio.sleep(until - loop.time())
-        del self._orphans[origin, order.job]
+        self._orphans.pop((origin, order.job), None)
 
 
 def _settle(kept: Kept | None, outcome: Reduced | None) -> None:

@@ -102,7 +102,8 @@ class Transfers:
     async def prefetch(self, order: Prefetch) -> None:
         """It pushes out no pack that this worker is meant to hold."""
         if self._host.packs.can_keep(order.pack):
-            await ensure_packs(self._host, [order.pack], order.peers)
+            with suppress(OSError, MemoryError):  # a task that needs it fetches it, or says why
+                await ensure_packs(self._host, [order.pack], order.peers)
 
     async def store(self, order: Store) -> list[Page]:
         work, task = order.work, cast(Reduce | RunFragment, order.work.task)

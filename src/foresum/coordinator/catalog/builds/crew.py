@@ -1,6 +1,6 @@
 """The workers of one build: calling on them, dealing chunks out to them, and letting them go.
 
-No call has a deadline, as it may wait its turn on a busy worker. The workers end those that hang.
+A call lasts while its worker answers, as it may wait its turn. The workers end those that hang.
 """
 
 import asyncio
@@ -33,6 +33,7 @@ from foresum.scheduler.bars import Bars
 from foresum.synopses.bundles import Bundler
 from foresum.synopses.samples import calls
 from foresum.synopses.samples.executor import spread_few
+from foresum.wire import WHILE_ALIVE
 
 T = TypeVar("T")
 Ask = Callable[[Chunk, list[Chunk]], object]
@@ -93,7 +94,7 @@ class Crew:
         if self._has_ended:
             raise asyncio.CancelledError
         self._joined.add(worker.hello.name)
-        return await worker.link.call(message, reply)
+        return await worker.link.call(message, reply, WHILE_ALIVE)
 
     def blame(self, caller: Worker, peers: set[str], unreached: set[str]) -> None:
         """It had nothing from some of the peers that it called on."""

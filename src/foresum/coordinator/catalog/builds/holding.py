@@ -17,10 +17,12 @@ from foresum.model.synopses.shards import Shards
 from foresum.model.synopses.synopsis import Pack, Synopsis
 from foresum.synopses.samples import calls, holders
 from foresum.system import Background
+from foresum.wire import WHILE_ALIVE
 
 T = TypeVar("T")
 
-TIMEOUT = 5.0
+TIMEOUT, LATEST = 5.0, 600.0
+"""A reply is awaited for the first. A message that is not taken up by the second is withdrawn."""
 STOCKS_A_SECOND = 200
 """The most that a coordinator takes in, as when a build changes every worker's."""
 _asking = Background()
@@ -63,7 +65,7 @@ async def follow_stock(workers: Workers, worker: Worker) -> None:
     with suppress(Error):
         while True:
             known = worker.stock.version if worker.stock else None
-            worker.stock = await worker.link.call(calls.TakeStock(known), calls.Stock)
+            worker.stock = await worker.link.call(calls.TakeStock(known), calls.Stock, WHILE_ALIVE)
             await asyncio.sleep(len(workers.live) / STOCKS_A_SECOND)
 
 
@@ -158,7 +160,7 @@ async def ask_all(workers: Workers, messages: Mapping[str, object], reply: type[
 
     async def ask(name: str, worker: Worker) -> None:
         with suppress(Error):
-            replies[name] = await worker.link.call(messages[name], reply)
+            replies[name] = await worker.link.call(messages[name], reply, LATEST)
 
     live = {name: workers.live[name] for name in messages if name in workers.live}
     asked = {name: _asking.start(ask(name, worker)) for name, worker in live.items()}

@@ -285,8 +285,11 @@ class Upkeep:
             following.start(follow(worker))
         while True:
             await asyncio.sleep(SWEEP_SECONDS)
-            with suppress(Error):
+            try:
                 missing = await sweep_packs(self._workers, wanted)
+            except Error as error:
+                log.warning("cannot sweep the workers' synopses: %s", error)
+            else:
                 for entry in entries:
                     if entry.synopsis and (watch := self._watches.get(entry.lineage)):
                         holdings, is_whole = contents[entry.synopsis]

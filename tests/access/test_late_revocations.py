@@ -8,7 +8,7 @@ import pytest
 from foresum.client.transport import Transport
 from foresum.coordinator.service.dispatch import Door
 from foresum.model.catalog.access import Caller
-from foresum.model.errors import BAD_TOKEN, Denied, Unavailable
+from foresum.model.errors import Denied, Unavailable
 from foresum.model.job import Request
 from foresum.model.messages.api import SINCE_HEADER
 from foresum.model.messages.service import DropTable, ListTables, Sent, Submit
@@ -28,7 +28,7 @@ READS = [ListTables(ANN), Submit(ANN, "j", Request("FROM t"), 1, Sent())]
 @pytest.mark.parametrize("was_unheard", [False, True])
 async def test_a_write_is_denied_only_before_it_is_done(ask, was_unheard):
     def revoke(*_, **__):
-        tokens.require_valid.side_effect = Denied(BAD_TOKEN)
+        tokens.require_valid.side_effect = Denied.of_token("revoked")
 
     tokens, answer = Mock(), AsyncMock(side_effect=revoke)
     mirror = SimpleNamespace(
@@ -47,17 +47,17 @@ async def test_a_write_is_denied_only_before_it_is_done(ask, was_unheard):
 @pytest.mark.parametrize(
     ("earlier", "why", "is_in_doubt"),
     [
-        ([], BAD_TOKEN, False),
-        ([Unavailable("no reply")], BAD_TOKEN, True),
-        ([None], BAD_TOKEN, True),
-        ([None], "t is private", False),
+        ([], Denied.of_token("revoked"), False),
+        ([Unavailable("no reply")], Denied.of_token("revoked"), True),
+        ([None], Denied.of_token("revoked"), True),
+        ([None], Denied("t is private"), False),
     ],
 )
 def test_python_says_that_a_bad_token_settles_no_earlier_attempt(
     monkeypatch, earlier, why, is_in_doubt
 ):
-    monkeypatch.setattr(Transport, "_ask", Mock(side_effect=[*earlier, Denied(why)]))
+    monkeypatch.setattr(Transport, "_ask", Mock(side_effect=[*earlier, why]))
     transport = Transport("http://127.0.0.1:1", None, None, None, 60.0)
-    with pytest.raises(Denied, match=why) as denial:
+    with pytest.raises(Denied, match=str(why)) as denial:
         transport.call("DELETE", "/v1/tables/t", headers={SINCE_HEADER: "1"})
     assert ("may yet take effect" in str(denial.value)) == is_in_doubt

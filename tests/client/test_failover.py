@@ -264,7 +264,7 @@ def test_overload_is_no_refusal_of_a_write_that_another_coordinator_may_have(scr
     def failing(fault):
         return scripted(lambda path: (200, b"1") if path == "/v1/revision" else fault)
 
-    full = failing((429, msgspec.json.encode(Failure("Overloaded", "Try again in 0.0 s"))))
+    full = failing((429, msgspec.json.encode(Failure("Overloaded", "Try again in 0.0 s", 0.0))))
     with connect(full) as db, pytest.raises(foresum.Overloaded):
         db.submit("DROP TABLE t")
     with (
@@ -276,7 +276,7 @@ def test_overload_is_no_refusal_of_a_write_that_another_coordinator_may_have(scr
 
 @pytest.mark.parametrize("kind", ["Overloaded", "Refused"])
 def test_nor_is_a_submit_refused_that_another_coordinator_may_have(scripted, kind):
-    full = scripted(lambda _: (429, msgspec.json.encode(Failure(kind, "Try again in 0.0 s"))))
+    full = scripted(lambda _: (429, msgspec.json.encode(Failure(kind, "Try again in 0.0 s", 0.0))))
     with connect(full) as db, pytest.raises(foresum.Refused):
         db.submit("SELECT 1")
     with connect(scripted(lambda _: NO_QUORUM), full) as db:

@@ -14,8 +14,10 @@ from foresum.coordinator.jobs.admission import INTERVAL, TICK, Admission
 from foresum.coordinator.jobs.store import Status
 from foresum.model.config import Config, Member
 from foresum.model.errors import Overloaded
-from foresum.model.job import Progress, Request
+from foresum.model.job import Note, Progress, Request
 from tests.durability.rig import ANN, BOB, COUNT
+
+SILENT = Note()
 
 RATE = 100
 """Jobs a second."""
@@ -41,7 +43,9 @@ def play(monkeypatch):
         store.jobs[id] = store.running[id] = Status(tenures[id], Progress("", **progress))
         store.listeners[0](id)
 
-    def play(arrivals, user=str, is_stuck=lambda number: False, has_estimate=False, stuck_says=""):
+    def play(
+        arrivals, user=str, is_stuck=lambda number: False, has_estimate=False, stuck_says=SILENT
+    ):
         queue, free, waits, ticks, tick = deque(), 0.0, [], count(TICK, TICK), 0.0
         for number, now in enumerate(arrivals):
             while queue and queue[0][0] <= now:
@@ -63,7 +67,7 @@ def play(monkeypatch):
             for version in range(1 + has_estimate):
                 commit(id, version=version)
             if is_stuck(number) and stuck_says:
-                commit(id, version=version, message=stuck_says)
+                commit(id, version=version, **stuck_says._asdict())
             if not is_stuck(number):
                 queue.append((free := max(free, now) + 1 / RATE, id))
             waits.append(free - now)
@@ -159,10 +163,10 @@ def test_nor_do_jobs_that_are_long_by_nature(play):
     assert None not in play(arrivals, is_stuck=lambda number: number < 20 or number % 3 == 0)
 
 
-@pytest.mark.parametrize("stage", ["", "totals: "])
-def test_nor_do_jobs_that_only_wait_for_a_worker(play, stage):
-    arrivals, why = steady(0, 0.5, load=1) + steady(1, 40, load=0.02), "waiting for one of a"
-    waits = play(arrivals, is_stuck=lambda n: n < 50, has_estimate=True, stuck_says=stage + why)
+@pytest.mark.parametrize("awaited", ["holder", "retry"])
+def test_nor_do_jobs_that_only_wait_for_a_worker(play, awaited):
+    arrivals, why = steady(0, 0.5, load=1) + steady(1, 40, load=0.02), Note("why", awaited)
+    waits = play(arrivals, is_stuck=lambda n: n < 50, has_estimate=True, stuck_says=why)
     assert None not in waits
 
 

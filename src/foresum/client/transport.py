@@ -35,7 +35,6 @@ from foresum.client import crowds, slow
 from foresum.client.race import race
 from foresum.client.shelter import sheltered
 from foresum.model.errors import (
-    BAD_TOKEN,
     Denied,
     Error,
     Fenced,
@@ -212,7 +211,7 @@ class Transport:
                 time.sleep(error.retry_after)
             except Denied as error:
                 may_land = bool(is_in_doubt or taken_at) and (is_submit or SINCE_HEADER in headers)
-                may_land &= str(error).startswith(BAD_TOKEN)
+                may_land &= error.bad_token
                 raise (Denied(str(_doubt(path, error))) if may_land else error) from error.__cause__
             except Refused as error:  # as by the limit on running jobs
                 if is_in_doubt and is_submit:
@@ -337,4 +336,4 @@ def _failure(response: urllib3.BaseHTTPResponse) -> Error:
     except msgspec.DecodeError:
         kind = Unavailable if response.status >= 500 else Error
         return kind(f"HTTP {response.status} {response.reason}")
-    return rebuild(failure.error, failure.message)
+    return rebuild(failure.error, failure.message, msgspec.structs.asdict(failure))

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from foresum.ledger import Change, Mirror, Record
 from foresum.model.catalog.access import Caller, Token
 from foresum.model.codec import decode, encode
-from foresum.model.errors import BAD_TOKEN, Denied, NotFound
+from foresum.model.errors import Denied, NotFound
 
 TOKENS = "tokens/"
 USED, REVOKED = TOKENS + "used/", TOKENS + "revoked/"
@@ -38,7 +38,7 @@ class Tokens:
 
     def require_valid(self, caller: Caller) -> None:
         if caller.token and self.is_revoked(caller.token.id):
-            raise Denied(f"{BAD_TOKEN}: it has been revoked")
+            raise Denied.of_token("it has been revoked")
 
     @asynccontextmanager
     async def until_revoked(self, caller: Caller) -> AsyncIterator[None]:

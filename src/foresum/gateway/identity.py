@@ -44,7 +44,7 @@ class Identities:
         try:
             return await self.verify(token)
         except Denied as error:
-            why = "an expired token" if "expired" in str(error) else "a token that is not valid"
+            why = "an expired token" if error.has_expired else "a token that is not valid"
             await self.note_stranger(transport, why)
             raise
 

@@ -19,7 +19,7 @@ from msgspec import DecodeError, Struct, json
 from foresum.gateway import tokens
 from foresum.model.catalog.access import Caller
 from foresum.model.config import Oidc
-from foresum.model.errors import BAD_TOKEN, Denied, Error, Unavailable
+from foresum.model.errors import Denied, Error, Unavailable
 from foresum.wire.tls import is_private_url
 
 ALGORITHMS = [f"{kind}{bits}" for kind in ("RS", "PS", "ES") for bits in (256, 384, 512)] + [
@@ -68,7 +68,7 @@ class Provider:
                 options={"require": ["exp", "sub"]},
             )
         except (jwt.PyJWTError, TypeError, ValueError) as error:
-            raise Denied(f"{BAD_TOKEN}: {error}") from error
+            raise Denied.of_token(error, isinstance(error, jwt.ExpiredSignatureError)) from error
         return self._caller(token, claims)
 
     async def _key(self, name: str) -> jwt.PyJWK:
@@ -98,9 +98,9 @@ class Provider:
         settings = self._settings
         user, groups = claims.get(settings.user_claim), claims.get(settings.groups_claim)
         if not (isinstance(user, str) and user):
-            raise Denied(f"{BAD_TOKEN}: it has no claim {settings.user_claim}")
+            raise Denied.of_token(f"it has no claim {settings.user_claim}")
         if settings.user_claim == "email" and claims.get("email_verified") in (False, "false"):
-            raise Denied(f"{BAD_TOKEN}: its e-mail address is not verified")
+            raise Denied.of_token("its e-mail address is not verified")
         groups = [
             g for g in (groups if isinstance(groups, list) else [groups]) if isinstance(g, str)
         ]

@@ -16,7 +16,7 @@ from pathlib import Path
 import jwt
 
 from foresum.model.catalog.access import Caller, Token
-from foresum.model.errors import BAD_TOKEN, Denied, Error, Refused
+from foresum.model.errors import Denied, Error, Refused
 from foresum.wire.accounts import is_ours
 
 KEY = "tokens.key"
@@ -64,7 +64,7 @@ def verify(key: jwt.Key, token: str) -> Caller:
 
 def unexpired(caller: Caller) -> Caller:
     if caller.token and time.time() >= caller.token.expires:
-        raise Denied(f"{BAD_TOKEN}: it has expired")
+        raise Denied.of_token("it has expired", has_expired=True)
     return caller
 
 
@@ -93,6 +93,6 @@ def _decoded(key: jwt.Key, token: str) -> Caller:
     try:
         claims = jwt.decode(token, key, [ALGORITHM], options={"require": ["sub", "exp"]})
     except (jwt.InvalidTokenError, UnicodeError) as error:
-        raise Denied(f"{BAD_TOKEN}: {error}") from error
+        raise Denied.of_token(error, isinstance(error, jwt.ExpiredSignatureError)) from error
     operator, groups = claims.get("operator") is True, claims.get("groups", ())
     return caller_of(token, claims["sub"], operator, groups, claims["exp"])

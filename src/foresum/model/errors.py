@@ -4,10 +4,9 @@ One of a class from another module arrives as the nearest of these that it is.
 """
 
 import errno
-import re
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from typing import Any, ClassVar
 
-BAD_TOKEN = "the token is not valid"
 CALLERS_FAULTS = frozenset(
     (errno.ENAMETOOLONG, errno.EINVAL, errno.EILSEQ, errno.E2BIG, errno.EMSGSIZE, errno.EOVERFLOW)
 )
@@ -16,6 +15,9 @@ CALLERS_FAULTS = frozenset(
 
 class Error(Exception):
     """The base of every error that Foresum raises."""
+
+    crossing: ClassVar[tuple[str, ...]] = ()
+    """The attributes that cross a link, and HTTP, with its class and message."""
 
 
 class QueryError(Error):
@@ -92,6 +94,15 @@ class NoBlob(NotFound):
 class Denied(Error):
     """The caller is not known, or may not do this."""
 
+    crossing = ("bad_token",)
+    bad_token = has_expired = False
+
+    @classmethod
+    def of_token(cls, why: object, has_expired: bool = False) -> "Denied":
+        error = cls(f"the token is not valid: {why}")
+        error.bad_token, error.has_expired = True, has_expired
+        return error
+
 
 class Refused(Error):
     """A stated limit would be passed."""
@@ -100,15 +111,15 @@ class Refused(Error):
 class Overloaded(Refused):
     """The cluster has more work than it can take now. The message says when to try again."""
 
+    crossing = ("retry_after",)
+    retry_after = 1.0
+    """In seconds."""
+
     @classmethod
     def of(cls, why: str, seconds: float) -> "Overloaded":
-        return cls(f"{why}. Try again in {seconds:.1f} s")
-
-    @property
-    def retry_after(self) -> float:
-        """In seconds."""
-        found = re.search(r"Try again in (\d+\.\d) s", str(self))
-        return float(found[1]) if found else 1.0
+        error = cls(f"{why}. Try again in {seconds:.1f} s")
+        error.retry_after = round(float(seconds), 1)
+        return error
 
 
 class Unavailable(Error):
@@ -133,7 +144,13 @@ def kind_of(error: BaseException) -> type[BaseException]:
     return next(own, type(error))
 
 
-def rebuild(name: str, message: str) -> Error:
-    """The error that another process described by its class name and message."""
+def facts_of(error: BaseException) -> dict[str, Any]:
+    return {name: getattr(error, name) for name in getattr(error, "crossing", ())}
+
+
+def rebuild(name: str, message: str, facts: Mapping[str, object] = {}) -> Error:
+    """The error that another process described by its class name, message and `facts_of`."""
     kind = globals().get(name)
-    return kind(message) if isinstance(kind, type) and issubclass(kind, Error) else Error(message)
+    error = kind(message) if isinstance(kind, type) and issubclass(kind, Error) else Error(message)
+    vars(error).update({key: facts[key] for key in error.crossing if facts.get(key) is not None})
+    return error

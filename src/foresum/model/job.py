@@ -1,5 +1,6 @@
 """What an analyst asks for, and what the ledger records of it."""
 
+from collections.abc import Iterable
 from typing import Annotated, Literal, NamedTuple
 
 from msgspec import Meta, Struct
@@ -19,6 +20,9 @@ Seed = Annotated[int, Meta(ge=0, le=SEEDS - 1)]
 Share = Annotated[float, Meta(gt=0, lt=1)]
 Positive = Annotated[float, Meta(gt=0)]
 JobState = Literal["running", "exact", "stopped", "cancelled", "failed"]
+Awaited = Literal["", "holder", "worker", "table", "retry"]
+"""What holds a job up: no worker that has some file is there, no worker at all is, its table is not
+ready, or a fault has yet to pass."""
 ColumnsByTable = dict[str, tuple[str, ...]]
 """By the table's name in lower case."""
 
@@ -169,6 +173,18 @@ class Job(Struct, frozen=True):
         return replace(layout, columns=columns, notes=notes, shares=())
 
 
+class Note(NamedTuple):
+    """How a running job stands. The message is only for people to read."""
+
+    message: str = ""
+    awaits: Awaited = ""
+
+    @staticmethod
+    def gravest(notes: "Iterable[Note]") -> "Note":
+        """Of those of a job's parts. Its owner can free one that awaits a holder, if it is told."""
+        return max(notes, key=lambda n: (n.awaits == "holder", bool(n.awaits), n), default=Note())
+
+
 class Progress(Struct, frozen=True):
     """The part that changes, always by compare-and-swap."""
 
@@ -190,3 +206,4 @@ class Progress(Struct, frozen=True):
     """What its snapshots were made from: kinds of synopsis, `files`, or `reuse`."""
     bills: tuple[tuple[int, float], ...] = ()
     """Each epoch, with its part of `cost`. Epoch 0 has what an earlier release recorded."""
+    awaits: Awaited = ""

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from foresum.estimate import Estimate
 from foresum.model.codec import ChunkSet
+from foresum.model.job import Note
 from foresum.model.messages.control import Conclude, Loss
 from foresum.model.messages.tasks import JobSpec, Outcome
 from foresum.model.snapshot import Answer, Manifest, Run
@@ -69,17 +70,25 @@ class RunningJob(ABC):
         self.budget.spent += cost
         self.account.spent += cost
 
-    def on_message(self, message: str) -> None:
+    def on_message(self, note: Note) -> None:
         self._shared.outlet.to_coordinator(
-            Conclude(self.inputs.job.id, self.inputs.epoch, "running", message)
+            Conclude(
+                self.inputs.job.id, self.inputs.epoch, "running", note.message, awaits=note.awaits
+            )
         )
 
     def end(
-        self, state: Literal["stopped", "failed"], message: str, loss: Loss | None = None
+        self,
+        state: Literal["stopped", "failed"],
+        message: str,
+        loss: Loss | None = None,
+        *,
+        lacks_money: bool = False,
     ) -> None:
         self.release(f"{state}: {message}")
         self.account.settle()
-        self.publisher.end(Conclude(self.inputs.job.id, self.inputs.epoch, state, message, loss))
+        job, epoch = self.inputs.job.id, self.inputs.epoch
+        self.publisher.end(Conclude(job, epoch, state, message, loss, lacks_money=lacks_money))
 
     def release(self, why: str, *, is_over: bool = True) -> None:
         for line in (
@@ -112,7 +121,7 @@ class HostedJob(RunningJob):
             inputs.key, spec, shared.pool, shared.outlet, shared.tuning, note=self.life.note
         )
         self._checking = Pace(shared, self._tuning.checking_part)
-        self._said, self._next_message = "", shared.clock() + self._tuning.progress_gap
+        self._said, self._next_message = Note(), shared.clock() + self._tuning.progress_gap
         self.execution = make(self)
 
     def lose(self, machine: Machine) -> None:
@@ -137,7 +146,8 @@ class HostedJob(RunningJob):
             self.end("stopped", "it was asked to stop when ready")
             return
         if why := self.budget.lateness(now) or (is_spending and self.budget.overdraft()):
-            self.end("stopped", ": ".join(filter(None, (why, self.execution.progress()))))
+            why = ": ".join(filter(None, (why, self.execution.progress().message)))
+            self.end("stopped", why, lacks_money=not self.budget.lateness(now))
             return
         if now >= self._checking.next:
             with self._checking.spending():
@@ -151,16 +161,16 @@ class HostedJob(RunningJob):
         if now >= self._next_message:
             crowding = max(1.0, self._shared.crowd() / tuning.crowd)
             self._next_message = now + tuning.progress_gap * crowding
-            if (message := self.execution.progress()) != self._said:
-                self._said = message
-                self.on_message(message)
+            if (note := self.execution.progress()) != self._said:
+                self._said = note
+                self.on_message(note)
 
 
 class AggregateJob(RunningJob):
     def __init__(self, shared: Shared, inputs: Inputs, prepared: Prepared) -> None:
         super().__init__(shared, inputs, prepared.plan.time_zone)
         self._demand = prepared.paths.demand
-        self._stop_by, self._excuse = inf, ""
+        self._stop_by, self._excuse, self._lacks_money = inf, "", False
         self.output = RunningStage(shared, self, inputs.key, inputs, prepared)
         """The stage that gives the answer."""
         self.life, self.dispatcher = self.output.life, self.output.dispatcher
@@ -204,7 +214,7 @@ class AggregateJob(RunningJob):
         if self.life.is_in("stopping"):
             self.wake = self._stop_by
             if not self.output.wind_down(now) or now >= self._stop_by:
-                self.end("stopped", self._excuse)
+                self.end("stopped", self._excuse, lacks_money=self._lacks_money)
         elif not self.life.is_in("over"):
             self.wake = self.output.step(now)
 
@@ -219,6 +229,7 @@ class AggregateJob(RunningJob):
             why = self.budget.lateness(now) or stage.lack_of_money(now)
         if why:
             self._excuse = f"{why}: {stage.status.scanned()}"
+            self._lacks_money = not self.budget.lateness(now)
             self._stop_by = now + self._tuning.last_estimate
             self._dismiss("stopping", self._excuse)
 

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from foresum.estimate import Estimate, Ranking
 from foresum.model.codec import ChunkSet, encode
-from foresum.model.job import EDITION
+from foresum.model.job import EDITION, Note
 from foresum.model.messages.tasks import Held, JobSpec
 from foresum.model.snapshot import Answer, Run
 from foresum.model.units import has_shards, shards_in
@@ -67,7 +67,7 @@ class Owner(Protocol):
 
     def on_answer(self, answer: Answer) -> None: ...
 
-    def on_message(self, message: str) -> None:
+    def on_message(self, note: Note) -> None:
         """Why the stage waits, or how far it has got."""
 
 

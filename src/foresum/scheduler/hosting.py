@@ -8,6 +8,7 @@ from collections.abc import Callable
 from math import inf
 from typing import Protocol, TypeVar
 
+from foresum.model.job import Note
 from foresum.model.snapshot import Manifest
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.pool import Machine
@@ -25,7 +26,7 @@ class Execution(Protocol):
     def lose(self, machine: Machine, now: float) -> None:
         """A worker has left. Its attempts' splits are waiting already: reopen what it held."""
 
-    def progress(self) -> str:
+    def progress(self) -> Note:
         """Why the job waits or how far it has got, for its message."""
 
 
@@ -41,8 +42,8 @@ class Replanned:
         if self._running:
             self._running.lose(machine, now)
 
-    def progress(self) -> str:
-        return self._running.progress() if self._running else ""
+    def progress(self) -> Note:
+        return self._running.progress() if self._running else Note()
 
 
 class Host(Protocol):

@@ -25,7 +25,7 @@ from typing import Any, TypeVar, cast
 from msgspec import Struct
 
 from foresum.model.codec import decode, encode
-from foresum.model.errors import Error, Unavailable, kind_of, rebuild
+from foresum.model.errors import Error, Unavailable, facts_of, kind_of, rebuild
 from foresum.system import Background, fair_timeout
 from foresum.wire.accepting import accept
 from foresum.wire.allowance import Hold, rank_of
@@ -248,7 +248,7 @@ class Link(Stream):
         if name == REPLY:
             future.set_result(decode(body, cast(Any, reply)))
         else:
-            future.set_exception(rebuild(*decode(body, tuple[str, str])))
+            future.set_exception(rebuild(*decode(body, tuple[str, str, dict[str, Any]])))
 
     def _handle(
         self,
@@ -307,7 +307,7 @@ class Link(Stream):
             log.error("a handler failed", exc_info=error)
         if number:
             text = str(error).encode(errors="backslashreplace").decode()  # it may name any file
-            self._reply(call, FAILURE, number, (kind_of(error).__name__, text))
+            self._reply(call, FAILURE, number, (kind_of(error).__name__, text, facts_of(error)))
         else:
             self.close()  # the sender must not go on as if its message had been taken
 

@@ -24,7 +24,6 @@ But quick jobs pass a flood of scans too, so the second excuses only one such jo
 
 import asyncio
 import random
-import re
 import time
 from collections import deque
 from collections.abc import Callable, Container
@@ -47,8 +46,6 @@ SMALL_SECONDS = 1.0
 """A job that is ready sooner was never in the second queue."""
 FORGOTTEN = 6
 """A job that has waited for so many targets may be long by nature, and no longer counts."""
-HELD_UP = re.compile("(^|: )(waiting for |trying again: )")
-"""The message of a job, or of its stage, that waits for a worker or for a fault to pass."""
 PASSING_SHARE = 0.5
 """If so many of the new jobs have a snapshot at once, those with none are long by nature. Only
 jobs that needed a worker show this of the second queue, as the others pass even a jammed pool."""
@@ -272,7 +269,7 @@ class Admission:
                 self._unanswered.leave(id, now)
             if progress.first_ready:
                 self._unready.leave(id, now, SMALL_SECONDS)
-            elif HELD_UP.search(progress.message):
+            elif progress.awaits:
                 for queue in self._unanswered, self._unready:
                     queue.waiting.pop(id, None)
             elif progress.state == "running" and progress.version <= 1:

@@ -173,7 +173,7 @@ class Moves:
             with suppress(Error):
                 await self._store.settle(
                     lambda view: rules.conclude(
-                        view, job.id, epoch, "running", f"waiting for {why}", 0
+                        view, job.id, epoch, "running", f"waiting for {why}", 0, "table"
                     )
                 )
 

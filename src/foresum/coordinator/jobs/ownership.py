@@ -217,7 +217,9 @@ class Ownership:
                         state, message = "stopped", str(late)
                 facts = order.job, order.epoch, state, message[:4000]
                 try:
-                    await self._commit(tenure, lambda v: rules.conclude(v, *facts, time.time()))
+                    await self._commit(
+                        tenure, lambda v: rules.conclude(v, *facts, time.time(), order.awaits)
+                    )
                 except Exception:  # its planner will not say so again
                     self._drop(tenure)
                     raise
@@ -345,7 +347,8 @@ class Ownership:
             try:
                 await moves.to_this_edition(tenure.job, tenure.epoch, time.monotonic() < until)
             except Unavailable as error:
-                await self.conclude(Conclude(tenure.job.id, tenure.epoch, "running", str(error)))
+                said = Conclude(tenure.job.id, tenure.epoch, "running", str(error), awaits="table")
+                await self.conclude(said)
                 await asyncio.sleep(RENEW_SECONDS)
             else:
                 raise Fenced(f"job {tenure.job.id} starts again in this edition")

@@ -17,7 +17,7 @@ from foresum.coordinator.jobs.ownership import Ownership, Tenure
 from foresum.coordinator.jobs.store import JobStore
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Error
-from foresum.model.job import Job
+from foresum.model.job import Job, Note
 from foresum.model.messages.control import Conclude, Publish
 from foresum.model.shortcuts import REUSE
 from foresum.model.snapshot import Manifest
@@ -53,7 +53,7 @@ class Reuse:
 
     async def copy(self, tenure: Tenure, leader: str) -> None:
         """Returns when the tenure's job has ended, or must be run after all."""
-        job, seen, version, said = tenure.job, 0, 0, ""
+        job, seen, version, said = tenure.job, 0, 0, Note()
         with suppress(Error):
             while not tenure.dropped.done():
                 pinned, progress = self._store.status(leader)
@@ -64,9 +64,10 @@ class Reuse:
                     seen = progress.version if is_over else rules.next_version(progress, seen)
                     version += 1
                     await self._copy_snapshot(tenure, version, leader, seen)
-                elif progress.state == "running" and progress.message != said:
-                    said = progress.message
-                    await self._ownership.conclude(Conclude(job.id, tenure.epoch, "running", said))
+                elif progress.state == "running" and (progress.message, progress.awaits) != said:
+                    why, awaits = said = Note(progress.message, progress.awaits)
+                    order = Conclude(job.id, tenure.epoch, "running", why, awaits=awaits)
+                    await self._ownership.conclude(order)
                 elif progress.state == "running":
                     await self._store.change(leader)
                 elif progress.state == "stopped":

@@ -23,7 +23,7 @@ from foresum.ledger import Change, View, require_fit, revision_of
 from foresum.model.catalog.entry import FENCE
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Fenced, NotFound
-from foresum.model.job import Job, JobState, Progress
+from foresum.model.job import Awaited, Job, JobState, Progress
 from foresum.model.snapshot import Manifest
 from foresum.model.synopses.rollup import Demand
 from foresum.model.unload import STAGINGS, Staging
@@ -135,6 +135,7 @@ def publish(
             first_ready=progress.first_ready or (version if manifest.answer.ready else None),
             state="exact" if manifest.exact else "running",
             message="" if manifest.exact else progress.message,
+            awaits="" if manifest.exact else progress.awaits,
             ended=now if manifest.exact else None,
             restarts=0,
             served_by=tuple(sorted(_sources(manifest).union(progress.served_by))),
@@ -154,17 +155,24 @@ def publish(
 
 
 def conclude(
-    view: View, job: str, epoch: int, state: JobState, message: str, now: float
+    view: View,
+    job: str,
+    epoch: int,
+    state: JobState,
+    message: str,
+    now: float,
+    awaits: Awaited = "",
 ) -> Change | None:
     """End a job on its owner's word or, with "running", note what it waits for."""
     progress = progress_of(view, job)
-    if progress and (progress.epoch, progress.state, progress.message) == (epoch, state, message):
+    news = {"epoch": epoch, "state": state, "message": message, "awaits": awaits}
+    if progress and progress == replace(progress, **news):
         return None
     ended = None if state == "running" else now
     held = _held(view, job, epoch)
     if ended is not None and _is_decided(view, job):
         raise Fenced(f"job {job} can only be finished")
-    change = _swap(view, job, replace(held, state=state, message=message, ended=ended))
+    change = _swap(view, job, replace(held, **news, ended=ended))
     return change if state == "running" else change._replace(delete=_intent(view, job))
 
 
@@ -184,7 +192,9 @@ def adopt(
     if progress and progress.epoch == epoch:
         return None
     held = _held(view, job, from_epoch)
-    taken = replace(held, owner=owner, epoch=epoch, message="", restarts=held.restarts + is_setback)
+    taken = replace(
+        held, owner=owner, epoch=epoch, message="", awaits="", restarts=held.restarts + is_setback
+    )
     return _swap(view, job, taken)
 
 
@@ -239,7 +249,8 @@ def cancel(view: View, job: str, now: float) -> Change | None:
     progress = progress_of(view, job)
     if progress is None or progress.state != "running" or _is_decided(view, job):
         return None
-    change = _swap(view, job, replace(progress, state="cancelled", message="cancelled", ended=now))
+    progress = replace(progress, state="cancelled", message="cancelled", awaits="", ended=now)
+    change = _swap(view, job, progress)
     return change._replace(delete=_intent(view, job))
 
 

@@ -13,8 +13,6 @@ from foresum.coordinator.jobs.moving import Moves
 from foresum.coordinator.jobs.ownership import Ownership, Tenure
 from foresum.coordinator.jobs.store import JobStore
 from foresum.model.errors import Fenced, JobStopped, TableError
-from foresum.planner.status import AWAITING_HOLDERS
-from foresum.scheduler.fragments.execution import AWAITING_READER
 from foresum.system import Background
 
 LOOK_SECONDS = 1.0
@@ -35,8 +33,7 @@ class Stranded:
 
     def _waits(self, tenure: Tenure) -> bool:
         status = self._store.running.get(tenure.job.id)
-        message = status.progress.message if status else ""
-        return AWAITING_HOLDERS in message or AWAITING_READER in message
+        return status is not None and status.progress.awaits == "holder"
 
     async def _watch(self, tenure: Tenure) -> None:
         move = partial(self._moves.from_retired, tenure.job, tenure.epoch, tenure.holders)

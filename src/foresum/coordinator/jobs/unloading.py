@@ -138,7 +138,9 @@ class Unloads:
             raise
         except Unavailable as error:
             why = f"it is too late to cancel, and it waits to put its files in place: {error}"
-            await self._store.settle(lambda v: rules.conclude(v, job.id, epoch, "running", why, 0))
+            await self._store.settle(
+                lambda v: rules.conclude(v, job.id, epoch, "running", why, 0, "retry")
+            )
             await asyncio.sleep(RETRY_SECONDS)
             raise
         return report

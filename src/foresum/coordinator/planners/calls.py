@@ -27,7 +27,6 @@ from foresum.model.errors import Crashed, Error, OutOfMemory, QueryError, Unavai
 from foresum.model.tuning import PlannerTuning
 from foresum.planner import Computation
 
-OUT_OF_TIME = str(signal.strsignal(signal.SIGPROF))
 COMPILING, FINISHING, LEAD = "compiling", "finishing", 1.0
 """Their calls go up to so many seconds ahead of estimates, of which a job may need many. A submit
 and the workers wait for the first, and the second is the last thing that a job needs."""
@@ -199,7 +198,7 @@ class CallQueue:
         _read_meter(ticket, call)
         if ticket.computation.purpose == COMPILING:
             self._compiles.append(self._loop.time() - ticket.began)
-        if isinstance(error, Crashed) and OUT_OF_TIME in str(error):
+        if isinstance(error, Crashed) and error.signum == signal.SIGPROF:
             limit, purpose = f"{ticket.seconds:g} s", ticket.computation.purpose
             _fail(ticket, QueryError(f"the query took over the limit of {limit} while {purpose}"))
         elif isinstance(error, Crashed | OutOfMemory | Unavailable):

@@ -31,7 +31,7 @@ from foresum.estimate.composing import StageAnswer, widest_error
 from foresum.model.codec import ChunkSet, decode, table_from_bytes
 from foresum.model.config import Config
 from foresum.model.errors import Error, Fenced, JobStopped, Overloaded, QueryError, Unavailable
-from foresum.model.job import EDITION, STAGE_MARK, Job
+from foresum.model.job import EDITION, STAGE_MARK, Job, Note
 from foresum.model.messages.control import Bill, Conclude, Keep, Publish, Start
 from foresum.model.snapshot import Answer, ChunkStates, Manifest, StageSnapshot
 from foresum.model.table import Table
@@ -122,8 +122,8 @@ class StagedJob:
         self._outgoing: list[Publish | Conclude] = []
         self._news = asyncio.Event()
         self._ending: Conclude | None = None
-        self._messages: dict[str, str] = {}
-        self._said = ""
+        self._messages: dict[str, Note] = {}
+        self._said = Note()
         self.stages: dict[str, Job] = {}
         """Those that have begun. This and the rest are by the name of the stage's result."""
         self._latest: dict[str, Manifest] = {}
@@ -154,10 +154,13 @@ class StagedJob:
             if message.manifest.exact:  # it says so itself if it stops waiting before that
                 self._messages.pop(name, None)
         elif message.state == "running":
-            self._messages[name] = message.message and f"{name}: {message.message}"
+            said = message.message and f"{name}: {message.message}"
+            self._messages[name] = Note(said, message.awaits)
         elif self._ending is None:
-            is_shared = message.state == "stopped" and "max_cost" in message.message
-            why = f"{name} had its share of the max_cost, and " * is_shared + message.message
+            why = (
+                f"{name} had its share of the max_cost, and " * message.lacks_money
+                + message.message
+            )
             self._ending = replace(message, job=self._job.id, message=why)
         self._news.set()
 
@@ -262,9 +265,9 @@ class StagedJob:
             ending = ending or Conclude(self._job.id, self._order.epoch, "stopped", why)
         if ending and not is_over:
             self._publisher.end(ending)
-        elif not is_over and (message := max(self._messages.values(), default="")) != self._said:
-            self._outgoing.append(Conclude(self._job.id, self._order.epoch, "running", message))
-            self._said = message
+        elif not is_over and (note := Note.gravest(self._messages.values())) != self._said:
+            job, epoch, self._said = self._job.id, self._order.epoch, note
+            self._outgoing.append(Conclude(job, epoch, "running", note.message, awaits=note.awaits))
         if ending or is_over:
             self.release()
         await self._flush()

@@ -35,7 +35,6 @@ from foresum.model.table import Table
 from foresum.synopses.rollups.forgetting import quoting, without
 from foresum.synopses.shards import forgetting as keys
 
-WAITING = "waiting for"
 """In the message of a job, or of its stage, that can do nothing for now."""
 
 
@@ -103,7 +102,7 @@ class Unlearning:
                 await self.store.settle(partial(_rewrite, jobs=pinned, fence=fence))
         for id in running:
             status, tenure = self.store.running.get(id), self.ownership.tenures.get(id)
-            if status and tenure and WAITING in status.progress.message:
+            if status and tenure and status.progress.awaits not in ("", "retry"):
                 await self._restart(tenure, found, live)
         return running
 

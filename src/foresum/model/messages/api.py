@@ -6,7 +6,7 @@ import pyarrow as pa
 from msgspec import Meta, Struct
 
 from foresum.model.catalog.access import Grant
-from foresum.model.errors import NoBlob, NotFound, kind_of
+from foresum.model.errors import NoBlob, NotFound, facts_of, kind_of
 from foresum.model.forecast import Forecast
 from foresum.model.fragments import FragmentGraph
 from foresum.model.job import Job, Positive, Progress, Request, Seed
@@ -26,14 +26,17 @@ SINCE_HEADER = "Foresum-Since"
 Copies = Annotated[int, Meta(ge=1, le=16)]
 
 
-class Failure(Struct, frozen=True):
+class Failure(Struct, frozen=True, omit_defaults=True):
     error: str
     """The name of a class in `foresum.model.errors`."""
     message: str
+    retry_after: float | None = None
+    bad_token: bool = False
 
     @classmethod
     def of(cls, error: Exception) -> "Failure":
-        return cls((NotFound if isinstance(error, NoBlob) else kind_of(error)).__name__, str(error))
+        kind = NotFound if isinstance(error, NoBlob) else kind_of(error)
+        return cls(kind.__name__, str(error), **facts_of(error))
 
 
 class JobInfo(Struct, frozen=True):

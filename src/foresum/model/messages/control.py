@@ -8,7 +8,7 @@ import pyarrow as pa
 from msgspec import Struct
 from pyroaring import AbstractBitMap, FrozenBitMap
 
-from foresum.model.job import Job
+from foresum.model.job import Awaited, Job
 from foresum.model.snapshot import Manifest
 
 
@@ -145,6 +145,9 @@ class Conclude(Struct, frozen=True):
     message: str
     loss: Loss | None = None
     """What it failed on, if that was a file. It may then move instead."""
+    awaits: Awaited = ""
+    lacks_money: bool = False
+    """Whether it was stopped for its `max_cost`."""
 
 
 class Bill(Struct, frozen=True):

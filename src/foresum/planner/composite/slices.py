@@ -23,7 +23,7 @@ from foresum.estimate.terms import aggregates_in
 from foresum.model.codec import ChunkSet, decode
 from foresum.model.errors import QueryError
 from foresum.model.fragments import FragmentGraph
-from foresum.model.job import Request
+from foresum.model.job import Note, Request
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer
 from foresum.model.synopses.synopsis import Synopsis
@@ -224,8 +224,8 @@ class SlicedExecution:
         for execution in self._running.values():
             execution.lose(machine, now)
 
-    def progress(self) -> str:
-        return next(filter(None, (each.progress() for each in self._running.values())), "")
+    def progress(self) -> Note:
+        return Note.gravest(each.progress() for each in self._running.values())
 
     def _draw(self, count: int) -> Slice:
         drawn, self._unread = self._unread[:count], self._unread[count:]

@@ -11,6 +11,7 @@ from hashlib import sha256
 
 from foresum import fold
 from foresum.model.codec import ChunkSet
+from foresum.model.job import Note
 from foresum.model.messages.tasks import Held
 from foresum.model.snapshot import Answer
 from foresum.model.units import has_shards, shards_in
@@ -60,17 +61,19 @@ class Finishing:
         is_counted = self._shards.is_done and not self._scans.uncounted
         return not (self._is_answering or self.reduction.current or is_counted)
 
-    def progress(self) -> str:
+    def progress(self) -> Note:
         """For the job's message, while its state is being reduced."""
         if self._is_answering:
-            return ""
+            return Note()
         if self.needs_scans and self._context.life.is_in("finishing"):
             if count := len(self._shards.wanted - self._shards.done):
-                return f"reading {count} shards again, as their state was lost"
-            return f"scanning {len(self._scans.uncounted)} chunks again, as their state was lost"
+                return Note(f"reading {count} shards again, as their state was lost")
+            return Note(
+                f"scanning {len(self._scans.uncounted)} chunks again, as their state was lost"
+            )
         if count := len(self.gathering.wanted - self.gathering.done):
-            return f"shrinking the state on the workers: {count} parts are left"
-        return self.reduction.progress() if self.reduction.stages else ""
+            return Note(f"shrinking the state on the workers: {count} parts are left")
+        return self.reduction.progress() if self.reduction.stages else Note()
 
     def lose(self, machine: Machine) -> None:
         """Call it after the machine's attempts have been dropped."""

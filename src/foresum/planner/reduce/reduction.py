@@ -24,6 +24,7 @@ from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap
 
 from foresum import fold
+from foresum.model.job import Note
 from foresum.model.messages.custody import ResumeReduce
 from foresum.model.messages.tasks import Failed, Held, Outcome, Reduce, Reduced
 from foresum.model.plan import Plan
@@ -152,12 +153,12 @@ class Reduction:
         """Those that have come, in order."""
         return [self.stages[stage].outcomes[split] for split in self.stages[stage].done]
 
-    def progress(self) -> str:
+    def progress(self) -> Note:
         stage = self.stages[min(self.current, len(self.stages) - 1)]
         if stage.setback:
-            return f"trying again: {stage.setback}"
+            return Note(f"trying again: {stage.setback}", "retry")
         doing = _DOING[stage.splits[0].task.stage]
-        return f"{doing}: {len(stage.done)} of {len(stage.splits)} parts are done"
+        return Note(f"{doing}: {len(stage.done)} of {len(stage.splits)} parts are done")
 
     def inherit(self, lineage: str, begun: list[tuple[Reduce, str]]) -> None:
         """The first stage has this lineage, and so may take over some tasks from their workers."""

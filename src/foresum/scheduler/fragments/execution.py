@@ -4,6 +4,7 @@ from collections.abc import Callable, Mapping
 from math import inf
 
 from foresum.model.fragments import FragmentGraph
+from foresum.model.job import Note
 from foresum.model.messages.exchange import ToAnswer
 from foresum.model.snapshot import Answer
 from foresum.model.unload import Destination
@@ -15,8 +16,6 @@ from foresum.scheduler.fragments.programs import Work
 from foresum.scheduler.fragments.shaping import Shaper
 from foresum.scheduler.fragments.stage import SILENCE, Outputs
 from foresum.scheduler.pool import Machine
-
-AWAITING_READER = "waiting for a worker that can read"
 
 
 class FragmentExecution:
@@ -77,17 +76,17 @@ class FragmentExecution:
         self._outputs.lost_workers += 1
         self._outputs.lineage.lose(machine.name)
 
-    def progress(self) -> str:
+    def progress(self) -> Note:
         busy = [stage for stage in self._shaper.stages if not stage.is_done]
         if not busy:
-            return ""
+            return Note()
         if files := [path for stage in busy for path in stage.stranded_files()]:
-            return f"{AWAITING_READER} {files[0]}"
+            return Note(f"waiting for a worker that can read {files[0]}", "holder")
         done, wanted = sum(len(s.done) for s in busy), sum(len(s.wanted) for s in busy)
         number, count = busy[-1].program.fragment + 1, len(self._work.graph.fragments)
         setbacks = [f"trying again: {stage.setback}" for stage in busy if stage.setback]
         state = f"fragment {number} of {count}: {done:,} of {wanted:,} tasks are done"
-        return "; ".join([state, *self.skew[:3], *setbacks[:1]])
+        return Note("; ".join([state, *self.skew[:3], *setbacks[:1]]), "retry" if setbacks else "")
 
     def _write_off_silent_holders(self, now: float) -> None:
         """A frozen worker's link stays open, and a fetch from it would wait long to fail."""

@@ -7,6 +7,7 @@ import sys
 import numpy as np
 import pytest
 
+from foresum.native import library
 from foresum.scan.decode.vector import take
 
 LOOPS = """
@@ -113,3 +114,17 @@ def test_code_that_does_not_compile_is_reported_and_not_tried_again_at_once(star
 def test_an_array_of_another_type_or_with_gaps_is_refused(places):
     with pytest.raises(TypeError):
         take(np.arange(9, dtype=np.uint32), places)
+
+
+def test_code_is_named_by_every_constant_and_by_its_compilers(monkeypatch):
+    def name():
+        own = library.Library(__name__)
+        own.functions.append(said)
+        return own._name
+
+    names = [name()]
+    for value in 0.5, 0.25, (1, 2), (1, 3), np.arange(2000), np.arange(2000) % 1999:
+        monkeypatch.setitem(globals(), "IMPORTED", value)
+        names.append(name())
+    monkeypatch.setattr(library, "compilers", lambda: ("another",), raising=False)
+    assert len({*names, name(), name()}) == len(names) + 1

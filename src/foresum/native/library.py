@@ -1,8 +1,8 @@
 """A module's compiled functions: where their object file is cached, who builds it, and calls to it.
 
-The file is named by a hash of the module's source, its constants and the processor, so it is never
-stale. Whoever takes its lock starts the compiler, which inherits the lock and writes its complaints
-into it.
+The file is named by a hash of the module's source, its constants, the processor and the compilers,
+so it is never stale. Whoever takes its lock starts the compiler, which inherits the lock and writes
+its complaints into it.
 """
 
 import ctypes
@@ -18,6 +18,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import cache, cached_property, wraps
+from importlib.metadata import version
 from pathlib import Path
 from types import ModuleType
 from typing import Any, TypeVar, cast, get_args
@@ -83,8 +84,10 @@ class Library:
             *map(Path(__file__).with_name, SHARED_SOURCES),
         ]
         scope = self.functions[0].__globals__  # what it has imported is compiled in too
-        constants = [f"{k}={v}" for k, v in scope.items() if k.isupper() and isinstance(v, int)]
-        parts = [*map(Path.read_bytes, sources), *map(str.encode, (*constants, *processor()))]
+        scopes = scope, *map(vars, self.included)
+        constants = [f"{k}={_spelt(v)}" for each in scopes for k, v in each.items() if k.isupper()]
+        texts = *constants, *processor(), *compilers()
+        parts = [*map(Path.read_bytes, sources), *map(str.encode, texts)]
         return f"{self.module}-{hashlib.sha256(b''.join(parts)).hexdigest()[:16]}"
 
     def _load(self) -> bool:
@@ -237,6 +240,20 @@ def parameter_types(function: Callable[..., Any]) -> list[np.dtype[Any] | None]:
 
 def symbol(function: Callable[..., Any]) -> str:
     return f"foresum_{function.__name__}"
+
+
+def _spelt(constant: object) -> str:
+    """As much of it as compiled code can take in."""
+    if isinstance(constant, tuple):
+        return f"({','.join(map(_spelt, constant))})"
+    if isinstance(constant, np.ndarray | np.generic) and not constant.dtype.hasobject:
+        return f"{constant.dtype}{constant.shape}{constant.tobytes().hex()}"
+    return repr(constant) if isinstance(constant, int | float | str | bytes) else ""
+
+
+@cache
+def compilers() -> tuple[str, ...]:
+    return version("numba"), version("llvmlite")
 
 
 @cache

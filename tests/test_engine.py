@@ -120,9 +120,13 @@ def test_a_file_in_a_new_folder_leaves_a_task_its_predicate_and_its_join_order(t
     engine.confine(tmp_path / "scratch")
     engine.warm()
     is_odd = lambda x: pa.array(x.to_numpy() % 2 == 1)  # noqa: E731
-    with engine.with_predicate("is_odd", "BIGINT", is_odd), engine.keeping_join_order():
-        engine.allow([tmp_path / "day=2" / "0.parquet"])
-        assert engine.text("count(*) FROM range(9) WHERE is_odd(range)") == "4"
-        assert engine.text("current_setting('disabled_optimizers')") == "join_order"
+
+    def task():
+        with engine.with_predicate("is_odd", "BIGINT", is_odd), engine.keeping_join_order():
+            engine.allow([tmp_path / "day=2" / "0.parquet"])
+            assert engine.text("count(*) FROM range(9) WHERE is_odd(range)") == "4"
+            assert engine.text("current_setting('disabled_optimizers')") == "join_order"
+
+    engine.perform(task)
     engine.limit_memory(100)
     assert engine.text("current_setting('disabled_optimizers')") == ""

@@ -3,7 +3,7 @@
 An executor's engine is also confined, in case some text gets past the checks of `sql`: no setting
 but the time zone can change, and it opens files only in the folders of those it has been allowed.
 DuckDB fixes that list at the lock, so the lock waits for the first query, and a file in a further
-folder costs a new connection. That is given the same time zone, predicates and optimizers.
+folder costs a new connection. A task that has used the old one then begins again: see `perform`.
 """
 
 import os
@@ -24,7 +24,7 @@ import pyarrow as pa
 from duckdb._sources import ArrowScanSource
 
 from foresum.model.arrow.crossing import Crossing, stored_types, with_variants
-from foresum.model.errors import OutOfMemory, QueryError, Unavailable
+from foresum.model.errors import Error, OutOfMemory, QueryError, Unavailable
 from foresum.model.sql import macros, moments
 from foresum.model.table import Column
 
@@ -38,6 +38,7 @@ MOST_FOLDERS = 8
 _CHECK_SPILLS = "SET force_mbedtls_unsafe = true; SET temp_file_encryption = true"
 """DuckDB checks what it has spilled only by the tag of its cipher, which need keep no secret."""
 _KEEP_JOIN_ORDER = "SET disabled_optimizers = 'join_order'"
+_SPILL_LIMIT = "Out of Memory Error: failed to offload data block"
 _DAMAGED_SPILL = "Invalid Input Error: Computed AES tag differs"
 _ERRORS = {
     name.lower(): getattr(duckdb, name) for name in dir(duckdb) if name.endswith("Exception")
@@ -102,6 +103,28 @@ def _readers_errors(tables: Iterable[object]) -> Iterator[None]:
         raise
 
 
+class _Outgrown(BaseException):
+    """A task needs another session. No handler of errors on its way may take this for a failure."""
+
+
+class SpillLimit(OutOfMemory):
+    """DuckDB has spilled to 90% of the room on the disk."""
+
+
+def _sorted(error: duckdb.Error) -> Error:
+    """Only the start of a message is read, as the rest may quote the data."""
+    if isinstance(error, duckdb.OutOfMemoryException):
+        return (SpillLimit if str(error).startswith(_SPILL_LIMIT) else OutOfMemory)(str(error))
+    if str(error).startswith(_DAMAGED_SPILL):
+        return Unavailable("a file that a query has spilled fails its checksum")
+    return QueryError(macros.explained(str(error)))
+
+
+def is_unbound(error: QueryError) -> bool:
+    """Whether DuckDB's binder refused. A plan in JSON tells that only by its error's title."""
+    return str(error).startswith("Binder Error")
+
+
 class Engine:
     def __init__(self, memory_mb: int = 1024, spill: Path | None = None) -> None:
         self._memory_mb, self._spill = memory_mb, spill
@@ -112,8 +135,24 @@ class Engine:
         self._remembered_bytes = 0
         self._predicates: dict[str, tuple[str, Callable[[pa.ChunkedArray], pa.Array]]] = {}
         """By name, the type and test of each that is in force."""
-        self._keeps_join_order = False
+        self._has_task = self._is_used = self._is_outgrown = False
         self._connect()
+
+    def perform(self, task: Callable[[], T]) -> T:
+        """Run a task in one session, so that nothing that it sets up is lost on the way.
+
+        Which files it opens shows only as it goes. If it needs another session, it is unwound and
+        run again, as any task may be. The folders only widen, so that happens a few times at most.
+        """
+        while True:
+            if self._is_outgrown:
+                self._reconnect()
+            self._has_task, self._is_used = True, False
+            try:
+                with suppress(_Outgrown):
+                    return task()
+            finally:
+                self._has_task = False
 
     def warm(self) -> None:
         """Load what DuckDB and Arrow leave until their first use."""
@@ -125,11 +164,10 @@ class Engine:
         self._is_confined, self._spill = True, scratch.resolve()
 
     def limit_memory(self, memory_mb: int) -> None:
-        """Temporary tables and views may be lost."""
         if memory_mb != self._memory_mb:
             self._memory_mb = memory_mb
             if self._is_locked:
-                self._reconnect()
+                self._outgrow()
             else:
                 self._db.execute(f"SET memory_limit = '{memory_mb}MiB'")
 
@@ -139,7 +177,7 @@ class Engine:
             self.readable = folders
 
     def allow(self, paths: Iterable[str | Path]) -> None:
-        """Let queries open these local files. Temporary tables and views may be lost."""
+        """Let queries open these local files."""
         if not self._is_confined:
             return
         allowed = (*self.readable, f"{self._spill}/")
@@ -149,17 +187,19 @@ class Engine:
         if fresh := {_folder_of(file) for file in files if not file.startswith(allowed)}:
             self.readable = _fewest_folders({*self.readable, *fresh})
             if self._is_locked:
-                self._reconnect()
+                self._outgrow()
+
+    def _outgrow(self) -> None:
+        if self._has_task and self._is_used:
+            self._is_outgrown = True
+            raise _Outgrown
+        self._reconnect()
 
     def _reconnect(self) -> None:
-        time_zone = self._time_zone
+        time_zone, self._is_outgrown = self._time_zone, False
         self._db.close()
         self._connect()
         self.use_time_zone(time_zone or "UTC")
-        for name in self._predicates:
-            self._declare(name)
-        if self._keeps_join_order:
-            self._db.execute(_KEEP_JOIN_ORDER)
 
     def _connect(self) -> None:
         self._is_locked, self._declared = False, set[str]()
@@ -265,11 +305,9 @@ class Engine:
         """For SQL that has been planned. With no counts of distinct values, DuckDB might first
         join two large inputs by a key that has few."""
         try:
-            self._keeps_join_order = True
             self.execute(_KEEP_JOIN_ORDER)
             yield
         finally:
-            self._keeps_join_order = False
             self._optimize_fully()
 
     @contextmanager
@@ -279,7 +317,8 @@ class Engine:
         """Meanwhile SQL may call the test, on one value. DuckDB runs it where it is written."""
         try:
             self._predicates[name] = type, test
-            self._declare(name)
+            with self._session({}):
+                self._declare(name)
             yield
         finally:
             self._predicates.pop(name, None)
@@ -356,20 +395,17 @@ class Engine:
 
     @contextmanager
     def _session(self, tables: dict[str, pa.Table]) -> Iterator[None]:
+        self._is_used = True
         try:
             if self._is_confined and not self._is_locked:
                 self._lock()
             for name, table in tables.items():
                 _register(self._db, name, table)
             yield
-        except duckdb.OutOfMemoryException as error:
-            raise OutOfMemory(str(error)) from error
         except duckdb.Error as error:
-            if self._is_broken():
+            if not isinstance(error, duckdb.OutOfMemoryException) and self._is_broken():
                 self._reconnect()
-            if str(error).startswith(_DAMAGED_SPILL):
-                raise Unavailable("a file that a query has spilled fails its checksum") from error
-            raise QueryError(macros.explained(str(error))) from error
+            raise _sorted(error) from error
         finally:
             for name, table in tables.items():
                 self._unregister(name, table)

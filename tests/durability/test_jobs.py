@@ -207,3 +207,24 @@ async def test_a_job_that_ends_every_planner_it_is_given_fails(node, monkeypatch
     _, progress = await node.next("a", 0, timeout=30)
     assert (progress.state, link.starts) == ("failed", [])
     assert "lost its planner 2 times" in progress.message
+
+
+@pytest.mark.parametrize("step", ["adopt", "resume"])
+async def test_a_bug_in_an_adoption_leaves_no_job_owned_and_idle(start, monkeypatch, step):
+    first = await start()
+    await first.jobs.submit("a", ANN, ALONE)
+    first.crash()
+    owner, name = (rules, "adopt") if step == "adopt" else (PlannerLink, "begin_call")
+    sound = getattr(owner, name)
+
+    def fail_once(*_):
+        monkeypatch.setattr(owner, name, sound)
+        raise KeyError("a bug")
+
+    monkeypatch.setattr(owner, name, fail_once)
+    node = await start()
+    if step == "adopt":
+        await until(lambda: node.planner.starts)
+    else:
+        await until(lambda: node.store.status("a").progress.state == "failed")
+        assert "a bug" in node.store.status("a").progress.message

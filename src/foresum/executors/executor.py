@@ -9,16 +9,16 @@ import socket
 import tempfile
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
-from functools import cache, lru_cache
+from functools import cache, lru_cache, partial
 from pathlib import Path
 from typing import Any, NamedTuple, NoReturn
 
 import duckdb
 import pyarrow as pa
 
-from foresum.engine import Engine
+from foresum.engine import Engine, SpillLimit
 from foresum.executors.confinement import cap_memory
 from foresum.executors.messages import Message, Received
 from foresum.executors.sizes import anonymous_bytes
@@ -32,8 +32,6 @@ from foresum.model.errors import (
     Unavailable,
 )
 
-SPILL_LIMIT = "Out of Memory Error: failed to offload data block"
-"""How DuckDB's message begins once it has spilled to 90% of the room on the disk."""
 TIDY_MS = 1000
 SIZING_CPU = 0.05
 """An executor reads its own size once in so many seconds of its work."""
@@ -89,15 +87,20 @@ def _answer(end: socket.socket, engine: Engine, known: dict[int, object]) -> Non
         for key in preface.forget:
             del known[key]
         known |= preface.remember
-        function, args = message.load()
-        del message
         engine.expect(preface.readable)
-        reply.add(_reply(engine, began, function(engine, *args), None))
+        reply.add(
+            _reply(engine, began, engine.perform(partial(_run, engine, message.repeated())), None)
+        )
         reply.send(end)
     except Exception as error:
         reply = Message()
         reply.add(_reply(engine, began, None, _explain(error), error))
         reply.send(end)
+
+
+def _run(engine: Engine, calls: Iterator[Any]) -> Any:
+    function, args = next(calls)
+    return function(engine, *args)
 
 
 def _reply(
@@ -168,7 +171,7 @@ def _is_too_large(error: Exception) -> bool:
 
 def _explain(error: Exception) -> Exception:
     """The error as the node should raise it."""
-    if isinstance(error, OutOfMemory) and str(error).startswith(SPILL_LIMIT):
+    if isinstance(error, SpillLimit):
         return _explain_spill(Path(tempfile.gettempdir()))
     if _is_too_large(error):
         detail = str(error).partition("\n")[0] or "an allocation was refused"

@@ -11,7 +11,7 @@ import os
 import pickle
 import socket
 import struct
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 from typing import Any
 
 import pyarrow as pa
@@ -98,7 +98,16 @@ class Message(pickle.Pickler):
         sink.write(pickle.dumps(spans) + FOOTER.pack(sink.tell()))
 
 
-class Received(pickle.Unpickler):
+class _Values(pickle.Unpickler):
+    def __init__(self, pickled: pa.Buffer, sources: Mapping[str, Callable[[int], object]]) -> None:
+        super().__init__(io.BytesIO(pickled))
+        self._pickled, self._sources = pickled, sources
+
+    def find_class(self, module: str, name: str, /) -> Any:
+        return self._sources[name] if module == __name__ else super().find_class(module, name)
+
+
+class Received(_Values):
     """The next message. Each `load` gives one of its values."""
 
     def __init__(self, end: socket.socket, known: Mapping[int, object] = {}) -> None:
@@ -114,16 +123,20 @@ class Received(pickle.Unpickler):
         view = memoryview(data).cast("B")
         spans = pickle.loads(view[FOOTER.unpack(view[-FOOTER.size :])[0] :])
         *bulk, pickled = (data.slice(*span) for span in spans)
-        super().__init__(io.BytesIO(pickled))
-        self._sources: dict[str, Callable[[int], object]] = {
+        sources: dict[str, Callable[[int], object]] = {
             "_known": known.__getitem__,
             "_shared": files.__getitem__,
             "_table": lambda place: pa.ipc.open_stream(bulk[place]).read_all(),
             "_bytes": lambda place: memoryview(bulk[place]).cast("B"),
         }
+        super().__init__(pickled, sources)
 
-    def find_class(self, module: str, name: str, /) -> Any:
-        return self._sources[name] if module == __name__ else super().find_class(module, name)
+    def repeated(self) -> Iterator[Any]:
+        """Its second value, which must be the next, and then any number of fresh copies of it."""
+        yield self.load()
+        while True:
+            (again := _Values(self._pickled, self._sources)).load()
+            yield again.load()
 
 
 def _known(key: int) -> None:

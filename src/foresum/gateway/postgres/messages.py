@@ -4,6 +4,7 @@ After its opening packet, a message is a letter, a length that counts itself, an
 """
 
 import asyncio
+import re
 import struct
 import time
 from collections.abc import Sequence
@@ -44,7 +45,7 @@ QUERY_STATES = {
     "Out of Range Error": "22003",
     "Division by zero": "22012",
 }
-"""By a phrase in its message."""
+"""By the first phrase in its message, which is all that SQL's `error()` gives."""
 VIOLATION, UNSUPPORTED = "08P01", "0A000"
 
 
@@ -60,7 +61,8 @@ def state_of(error: Exception) -> str:
     if isinstance(error, SqlError):
         return error.state
     if type(error) in (errors.QueryError, errors.JobStopped):
-        return next((s for phrase, s in QUERY_STATES.items() if phrase in str(error)), "42000")
+        first = re.search("|".join(map(re.escape, QUERY_STATES)), str(error))
+        return QUERY_STATES[first[0]] if first else "42000"
     return next((state for kind, state in STATES.items() if isinstance(error, kind)), "XX000")
 
 

@@ -17,6 +17,7 @@ from foresum.model.sql.macros import IN_UTC
 from foresum.model.sql.parameters import Parameters
 from foresum.model.table import Column
 from foresum.plan.expressions import listed
+from foresum.plan.reading.constants import UnreadConstant
 from foresum.plan.reading.fields import Node
 from foresum.plan.reading.pivots import LIST_THEM, is_description, with_values
 from foresum.plan.reading.reader import STAND_IN, Reader
@@ -89,11 +90,8 @@ class Binder:
         """
         with self._engine(is_optimized=False) as engine:
             text, is_whole = self._text(engine, sql, params, pivots, is_checked)
-            try:
+            with suppress(UnreadConstant):
                 return self._read_written(engine, text, is_whole)
-            except QueryError as error:
-                if not str(error).startswith("A constant of type"):
-                    raise
             other = prepare(engine, unfolded(engine, text), [], self._tables, is_checked=True)
             return self._read_written(engine, other._replace(named=text.named), is_whole)
 
@@ -141,7 +139,7 @@ class Binder:
             f"json_serialize_plan({literal(sql)}, optimize := {engine.is_optimized})"
         )
         if not found:  # DuckDB writes nothing if a constant's bytes are not text.
-            raise unsupported("A constant of type BIT or BIGNUM with a large table")
+            raise UnreadConstant.of("BIT or BIGNUM")
         try:
             reply = msgspec.json.decode(found)
         except msgspec.DecodeError:  # It has a NaN or an infinity.

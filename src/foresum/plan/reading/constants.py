@@ -9,7 +9,7 @@ from uuid import UUID
 from foresum.engine import literal, quote
 from foresum.model.sql.types import FLOATS, INTEGERS
 from foresum.plan.reading.fields import Node
-from foresum.sql.syntax.mistake import unsupported
+from foresum.sql.syntax.mistake import Mistake, unsupported
 
 _EPOCH = datetime(1970, 1, 1)
 _DAY = 86_400 * 10**9
@@ -24,6 +24,16 @@ _NANOSECONDS = {
 }
 _MOST_OFFSET = 16 * 3600 - 1
 """A TIMETZ keeps this, less its offset in seconds, in its low 24 bits."""
+
+
+class UnreadConstant(Mistake):
+    """The plan does not show its value. That of the query without folding may."""
+
+    is_unsupported = True
+
+    @classmethod
+    def of(cls, kind: str) -> "UnreadConstant":
+        return cls(f"A constant of type {kind} with a large table is not supported.")
 
 
 def type_sql(type: Node) -> str:
@@ -130,7 +140,7 @@ def _text(x: Any, kind: str, info: Node) -> str:
             return _time_of_day((x >> 24) * 1000) + zone
         case "UUID":
             return str(UUID(int=x + 2**127))
-    raise unsupported(f"A constant of type {kind} with a large table")
+    raise UnreadConstant.of(kind)
 
 
 def _decimal(units: int, scale: int) -> str:

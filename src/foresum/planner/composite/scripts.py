@@ -12,7 +12,7 @@ from typing import NamedTuple, TypeVar
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.engine import Engine
+from foresum.engine import Engine, is_unbound
 from foresum.estimate.composing import StageAnswer, Unbounded, compose, demands_of
 from foresum.fold.answer import MOST_HEADLINES
 from foresum.model.errors import QueryError
@@ -89,7 +89,7 @@ def course_of(engine: Engine, question: Question, results: Results) -> Course:
         script = cut_up(engine, request, layouts, lookups, results, submitted)
         plans = plans_of(engine, script, request, layouts, lookups)
     except QueryError as error:
-        if layouts and str(error).startswith("Binder Error") and _binds(question):
+        if layouts and is_unbound(error) and _binds(question):
             error.is_unsupported = True  # DuckDB refuses only what was made of the query.
         raise
     course = Course(script, plans, [], {})

@@ -208,19 +208,21 @@ class StagedJob:
     async def _write(self) -> bool:
         """Gives whether a COPY's answer is exact. It has then been handed on to be written."""
         job, script, results = self._job, self._course.script, self._results
-        if not (job.unloads and script.columns) or len(results) < len(script.stages):
+        if not (job.unloads and script.columns) or len(self._latest) < len(script.stages):
+            return False
+        last = None if script.rest else self._latest[script.stages[-1].name]
+        if not (last.exact if last else len(results) == len(script.stages)):
             return False
         job.unloads.require_fit(script.columns)
         try:
-            rows = (await self._exact()).cells if script.rest else results[script.stages[-1].name]
+            answer = last.answer if last else await self._exact()
         except QueryError as error:
             raise _Outgrown(str(error)) from None
-        self._require_room("the query", rows.nbytes)
+        rows, pages = answer.cells, [page.blob for page in answer.pages]
         length = 1 + len(rows) * PART_BYTES // max(1, rows.nbytes)
-        parts = {
-            f"_part{start}": await self._host.store(job.id, rows.slice(start, length))
-            for start in range(0, max(1, len(rows)), length)
-        }
+        starts = range(0, max(len(rows), not pages), length)
+        blobs = [await self._host.store(job.id, rows.slice(start, length)) for start in starts]
+        parts = {f"_part{number}": blob for number, blob in enumerate(blobs + pages)}
         made = ((stage.table, self._latest[stage.name]) for stage in script.stages)
         counted = [(table, manifest.table, manifest.chunks) for table, manifest in made]
         if job.table and all(version != job.table for _, version, _ in counted):
@@ -361,15 +363,13 @@ class StagedJob:
     async def _take_results(self) -> bool:
         """Gives whether any stage has newly ended. The job's own answer is left in its pages."""
         script, count = self._course.script, len(self._results)
-        passed_on = script.stages[: -1 if script.rest is None else None]
-        for stage in script.stages if self._job.unloads else passed_on:
+        for stage in script.stages[: -1 if script.rest is None else None]:
             manifest = self._latest.get(stage.name)
             if manifest and manifest.exact and stage.name not in self._results:
                 cells, pages = manifest.answer.cells, manifest.answer.pages
                 held = sum(rows.nbytes for rows in self._results.values())
                 self._require_room(stage.name, held + cells.nbytes + sum(p.size for p in pages))
-                if stage in passed_on:
-                    await self._require_few(stage, len(cells) + sum(page.rows for page in pages))
+                await self._require_few(stage, len(cells) + sum(page.rows for page in pages))
                 pieces = [
                     table_from_bytes(await self._patiently(self._host.fetch, page.blob))
                     for page in pages

@@ -70,14 +70,8 @@ class Model:
         self._write(self._new_path(), next(self._numbers), workers)
 
     def rewrite(self) -> None:
-        """Of a file that has only replicas, it takes effect only once the table has seen it."""
-        if homes := self._homes(path := self._any_file()):
-            self._write(path, next(self._numbers), homes)
-            return
-        live = {worker.name for worker in self._db.pool().workers}
-        able = [w for w in (self._any_worker(), *self._workers) if w.is_running and w.name in live]
-        self._write(path, next(self._numbers), able[:1])
-        self._db.table("t").refresh()
+        homes = self._homes(path := self._any_file()) or [self._any_worker()]
+        self._write(path, next(self._numbers), homes)
 
     def rename(self) -> None:
         new = self._new_path()

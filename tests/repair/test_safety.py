@@ -1,15 +1,25 @@
 """Copies count by host, and a replica goes only for a reason."""
 
+import asyncio
 import os
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
+from foresum.coordinator.repair import strays
 from foresum.coordinator.repair.draining import unsafe
-from foresum.coordinator.repair.reckoning import Pool, reckon
-from foresum.model.catalog.entry import Entry, Places
+from foresum.coordinator.repair.members import Member
+from foresum.coordinator.repair.reckoning import Pool, Reckoning, reckon
+from foresum.coordinator.repair.surplus import Surplus
+from foresum.engine import Engine
+from foresum.model.catalog.entry import Entry, Places, key_of
+from foresum.model.codec import encode
+from foresum.model.errors import ChunkError
 from foresum.model.synopses.placement import Site
 from foresum.pieces import PieceStore
+from foresum.scan.source import ChunkSource
+from foresum.tables.assembly import survey_here
 from foresum.tables.replicas import LEASE, Label, with_chunks, with_holders, with_piece
 from foresum.tables.safety import Safety
 from foresum.worker.sources.shelf import Shelf
@@ -55,6 +65,44 @@ def test_a_drain_settles_for_one_copy_only_if_no_other_worker_could_take_one(thi
     short = reckon(ENTRY, replicated("b1", 1), Places(), Pool(pool, {}), set(), failing).short
     left = unsafe(short, Pool(pool, {}), third == "silent")["a1"]
     assert (len(left.awaited), left.stuck) == (third != "none", [])
+
+
+def test_a_rotten_replica_does_not_hide_its_workers_own_original(tmp_path):
+    (own := tmp_path / "a.csv").write_text("x\n1\n")
+    table, pieces = survey_here(Engine(), "t", own), PieceStore(tmp_path / "own").of(LEASE)
+    chunk = with_piece("t", replace(table.chunks[0], holders=("a1",), path="a.csv"))
+    table = replace(table, chunks=[chunk := with_holders(chunk, (), ["b1"])])
+    with pieces.draft() as draft:
+        draft.append(0, own.read_bytes())
+        draft.commit(chunk.piece)
+    pieces.path(chunk.piece).write_text("x\n9\n")
+    with ChunkSource(tmp_path, replicas=pieces).local(table.layout, chunk, ["x"]) as path:
+        assert path == str(own)
+    pool = Pool(sites("a1", "b1"), {n: {chunk.piece} for n in chunk.holders}, {chunk.piece: {"a1"}})
+    found = reckon(ENTRY, table, Places(), pool, {"a1", "b1"}, set())
+    assert not found.short and found.spare == {"a1": {chunk.piece}}
+
+
+async def test_a_proof_of_a_surplus_holds_for_one_round(monkeypatch):
+    table, asked, removed = replicated("b1", 1), AsyncMock(), AsyncMock()
+    monkeypatch.setattr(strays, "remove", removed)
+    members = {name: Member(Mock(link=Mock(call=asked))) for name in ("a1", "b1")}
+    mirror = Mock(sync=AsyncMock(), records={key_of("t"): Mock(value=encode(ENTRY))})
+    surplus, id = Surplus(mirror, None, members), table.chunks[0].piece
+    pool = Pool(sites("a1", "b1", "c1"), {"b1": {id}, "c1": {id}})
+    found = reckon(ENTRY, table, Places(), pool, {"a1", "b1"}, set())
+
+    async def round(found):
+        shed = await surplus.shed(ENTRY, found)
+        for _ in range(20):
+            await asyncio.sleep(0)
+        return shed
+
+    assert not await round(found) and not await round(Reckoning())
+    asked.side_effect = ChunkError("it has rotted since")
+    assert not await round(found) and not await round(found) and not removed.called
+    asked.side_effect = None
+    assert not await round(found) and await round(found) == {"c1"} and removed.called
 
 
 @pytest.mark.parametrize("reason", ["deleted", "replaced", "purged", "surplus"])

@@ -63,7 +63,11 @@ class Commands(click.Group):
         except Error as error:
             from foresum.client.present import harmless
 
-            raise click.ClickException(harmless(str(error), keep="\n")) from error
+            failure = click.ClickException(harmless(str(error), keep="\n"))
+            if status := getattr(error, "exit_status", 0):
+                failure.show()
+                ctx.exit(status)
+            raise failure from error
 
 
 @click.group(cls=Commands, context_settings={"help_option_names": ["-h", "--help"]})

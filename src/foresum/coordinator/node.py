@@ -302,7 +302,7 @@ class Coordinator:
             **self._backups.handlers,
             Hello: self._greet,
             HandOver: lambda _, call: self._hand_over(call.name),
-            HandOverFiles: lambda _, call: self._repair.hand_over(call.name, call.seconds),
+            HandOverFiles: lambda _, call: self._repair.hand_over(call),
             IsHolder: lambda _, call: self._repair.is_holder(call.name),
             Stirred: lambda _, news: self.catalog.following.hear(news),
             control.Attach: lambda link, attach: self.planners.attach(link, attach.number),

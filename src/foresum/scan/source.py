@@ -182,11 +182,15 @@ class ChunkSource:
 
     def _copy_of(self, chunk: Chunk) -> tuple[str, Chunk]:
         """Where this worker has it, and what that file must be. A replica is never rewritten."""
+        own = os.path.join(self._folder, chunk.path)  # noqa: PTH118
         if self._replicas and chunk.replicas:
+            with suppress(OSError):
+                if os.stat(own).st_ctime_ns in chunk.stamps:  # noqa: PTH116
+                    return own, chunk
             with suppress(FileNotFoundError):
                 path = self._replicas.path(chunk.piece).absolute()
                 return str(path), replace(chunk, stamps=(path.stat().st_ctime_ns,))
-        return os.path.join(self._folder, chunk.path), chunk  # noqa: PTH118
+        return own, chunk
 
     def _check_replica(self, chunk: Chunk, wanted: Wanted | None) -> None:
         """All that may be read of it, each time, as rot changes no stamp."""

@@ -117,6 +117,7 @@ class Survey:
         self.uncounted: set[str] = set()
         """And those paths, but for new ones that cannot have the rows of a chunk that has gone."""
         self._rowless: set[str] = set()
+        self._copied: set[str] = set()
         self._written: dict[str, int] = {}
         """The inode of each file that is new or changed."""
         self._busy = set(busy)
@@ -157,7 +158,10 @@ class Survey:
         """What to ask a worker about some of the `wanted` copies."""
         paths, logged = [f.path for f in files], {f.path: f.logged for f in files if f.logged}
         listed = {file.path: file for file in files if file.path in self._written}
-        return Inspect(paths, self._source, self._reader, self._declared, logged, listed)
+        before = (self._old.get(file.path) for file in files if not file.size)
+        emptied = [chunk for chunk in before if chunk and chunk.replicas and chunk.stamps]
+        facts = self._source, self._reader, self._declared, logged, listed
+        return Inspect(paths, *facts, emptied=emptied)
 
     @property
     def outlived(self) -> set[str]:
@@ -165,6 +169,7 @@ class Survey:
         return self.uncounted & self._old.keys()
 
     def receive(self, holder: str, findings: Findings) -> None:
+        self._copied.update(findings.copied)
         self._rowless.update(path for path in findings.rowless if path not in self._old)
         for path, problem in findings.problems.items():
             inodes = (inode for chunk in self._old.values() for inode in chunk.inodes or [0])
@@ -348,14 +353,11 @@ class Survey:
         return touched + untouched
 
     def _is_rotated(self, old: Chunk) -> bool:
-        """Whether another file has taken an emptied log's place, or a namesake has come since."""
-        stem, copies = str(Path(old.path).with_suffix("")), self._copies[old.path]
-        starts = tuple(stem + mark for mark in ".-_")
-        namesakes = [own for p, own in self._copies.items() if p.startswith(starts)]
-        return any(
-            (inode and copies[holder].inode not in (0, inode))
-            or any((new := own.get(holder)) and new.size and new.stamp > stamp for own in namesakes)
-            for holder, stamp, inode in old.copies
+        """Whether another file has taken an emptied log's place, or now has its rows."""
+        copies = self._copies[old.path]
+        return old.path in self._copied or any(
+            inode and copies[holder].inode not in (0, inode)
+            for holder, _, inode in old.copies
             if holder in copies
         )
 

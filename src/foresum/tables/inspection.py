@@ -42,6 +42,7 @@ from foresum.tables.stores import s3, storage
 from foresum.tables.stores.downloads import GAP_BYTES, Copy, SmallThreads
 from foresum.tables.text import delimited, jsonl
 from foresum.tables.text.dialect import compression_of, verify_archive
+from foresum.tables.text.rotation import was_copied
 
 CLOCK_TICK = 0.02
 """Change times advance in ticks. A file is read only once a rewrite would get a later one."""
@@ -68,6 +69,8 @@ class Inspect(Struct, frozen=True):
     """Whether to see that a text file which was written a moment ago lies still."""
     is_only_proof: bool = False
     """Whether the table has no samples, whose build would hold large files' footers to the rows."""
+    emptied: list[Chunk] = []
+    """What some of the files were, before they were cut to no bytes."""
 
 
 class HashWhole(Struct, frozen=True):
@@ -108,6 +111,8 @@ class Findings(Struct, frozen=True):
     """Why a file could not be read, by path."""
     rowless: list[str] = []
     """Those of them that are Parquet files with no footer yet."""
+    copied: list[str] = []
+    """The emptied files that are logs, and were copied first."""
 
 
 def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
@@ -159,7 +164,8 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
         groups.append(Group(shape, files, fingerprints, summaries, own))
     local_problems = [path for path in problems if not s3.is_url(path)]
     rowless = [p for p in local_problems if unfinished.lacks_footer(folder / p)]
-    return Findings(groups, problems, rowless)
+    copied = [old.path for old in order.emptied if was_copied(old, folder / old.path)]
+    return Findings(groups, problems, rowless, copied)
 
 
 def _refuse_error_records(path: str, shape: Shape, stated: Container[str]) -> None:

@@ -50,6 +50,8 @@ class Label(Struct, frozen=True, array_like=True):
     wanted: int
     is_passed_over: bool = False
     """Whether its table has had another file at its path, while it was set aside."""
+    written: int = 0
+    """The earliest stamp of an original, if that is known. It outlasts the `homes`."""
 
 
 class Replica(Struct, frozen=True, array_like=True):
@@ -69,6 +71,11 @@ class Replica(Struct, frozen=True, array_like=True):
         return "." in self.id
 
     @property
+    def written(self) -> float:
+        """A stamp by which its file had been written."""
+        return (self.label.written if self.label else 0) or self.made * 1e9
+
+    @property
     def title(self) -> str:
         return f"{self.label.path} ({self.id})" if self.label else self.id
 
@@ -86,6 +93,8 @@ class MakeReplica(Struct, frozen=True):
     sources: dict[str, str]
     """Addresses by name."""
     label: Label
+    made: float | None = None
+    """A copy of one that is set aside keeps its age, so that the same purges reach it."""
 
 
 class Prove(Struct, frozen=True):
@@ -137,6 +146,8 @@ class HandOverFiles(Struct, frozen=True):
 
     name: str
     seconds: float
+    is_last: bool = False
+    """Whether the worker is about to stop. Only such a proof keeps it from being absent."""
 
 
 class IsHolder(Struct, frozen=True):
@@ -166,7 +177,8 @@ def label_of(chunk: Chunk, places: Places) -> Label:
         for holder, stamp, _ in chunk.copies
         if holder != POOL
     }
-    return Label(chunk.path, chunk.fingerprint, chunk.size, homes, wanted(chunk))
+    facts = chunk.path, chunk.fingerprint, chunk.size, homes, wanted(chunk)
+    return Label(*facts, written=min(chunk.stamps, default=0))
 
 
 def family_of(table: str) -> str:

@@ -17,8 +17,8 @@ from foresum.model.errors import Error
 from foresum.model.machine import Tenancy
 
 MARK = "worker.json"
-FORMAT = 2
-"""Earlier releases refuse it. Their purges would miss the copies of files that it may hold."""
+FORMAT = 3
+"""Earlier releases refuse it. They would delete the last copies of files that it may hold."""
 OWN = "packs", "staging", "spill", "held", "held.trash", "file-copies"
 MADE = {"staging": r"(ended-)?[0-9a-f]{32,}", "spill": r"\d+|sweep|early|express"}
 """The names that a worker makes in the subfolders that may be absent while it runs, or that the

@@ -28,7 +28,7 @@ from foresum.executors.lookups import LookupCache
 from foresum.executors.pool import CrowdedOut
 from foresum.model.config import Config
 from foresum.model.costs import QUERY_CPU, machine_seconds
-from foresum.model.errors import ChunkError, Error
+from foresum.model.errors import ChunkError
 from foresum.model.machine import Hello, MachineClass, Tenancy
 from foresum.model.messages.control import Drain
 from foresum.model.messages.custody import CustodyOrder
@@ -56,7 +56,7 @@ from foresum.worker.queueing.queue import Demand
 from foresum.worker.recount import recount
 from foresum.worker.running import Runner, start_executors
 from foresum.worker.sources import files, replicas
-from foresum.worker.sources.leaving import Departure
+from foresum.worker.sources.leaving import Departure, LeftBehind
 from foresum.worker.sources.scrubbing import Scrubber
 from foresum.worker.sources.shelf import Shelf
 from foresum.worker.storage import inventory
@@ -206,7 +206,7 @@ class Worker:
         if not links.cancelled():
             raise links.result()
         if left := self._departure.problem:
-            raise Error(f"keep the disks of {self.name}: its drain did not hand over {left}")
+            raise LeftBehind(f"keep the disks of {self.name}: its drain did not hand over {left}")
 
     def drain(self) -> None:
         if self._draining:
@@ -225,7 +225,7 @@ class Worker:
 
     async def _leave(self) -> None:
         """It hands over once more, as a new coordinator may since have counted on its copies."""
-        await self._departure.hand_over(DRAIN_SECONDS)
+        await self._departure.hand_over(DRAIN_SECONDS, is_last=True)
         self._loop.call_later(TIMER_GRAIN, self.stop)  # after the last report
 
     def _on_drain(self, _: Link, __: Drain) -> None:

@@ -2,9 +2,12 @@
 
 The first worker to reach a phase for which there is a file in $PHASES takes that file, and dies.
 While there is a file `cut-NAME`, that worker can neither give nor get a replica. With a
-file `hosts`, each two workers have a loopback address of their own.
+file `hosts`, each two workers have a loopback address of their own. While there is a file `hold`,
+a draining worker stays after its first proof, as if a job needed it, and makes the file `held`.
+With a file `rewound`, workers find their folders as old as that, as after a return to a snapshot.
 """
 
+import asyncio
 import os
 import signal
 from contextlib import suppress
@@ -14,6 +17,7 @@ from foresum.coordinator.catalog.sources import surveying
 from foresum.coordinator.repair import files
 from foresum.model.errors import Unavailable
 from foresum.pieces.store import Draft
+from foresum.tables.sources import rewinding
 from foresum.worker.node import Worker
 from foresum.worker.sources import replicas, scrubbing
 from foresum.worker.storage.pieces import WorkerPieces
@@ -50,7 +54,21 @@ def run(self, address, *args, real=Worker.run):
     return real(self, address, *args)
 
 
-Worker.run, WorkerPieces.replicate = run, replicate
+async def leave(self, real=Worker._leave):
+    if (hold := Path(os.environ["PHASES"], "hold")).exists():
+        await self._departure.prove(60)
+        hold.with_name("held").touch()
+    while hold.exists():
+        await asyncio.sleep(0.05)
+    await real(self)
+
+
+def is_older(path, stamp, real=rewinding._is_older):
+    return real(mark if (mark := Path(os.environ["PHASES"], "rewound")).exists() else path, stamp)
+
+
+rewinding._is_older = is_older
+Worker.run, Worker._leave, WorkerPieces.replicate = run, leave, replicate
 die_after(replicas, "_prove", "offered")
 die_after(replicas, "_read", "read")
 die_after(Draft, "extend", "written")

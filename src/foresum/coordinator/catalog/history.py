@@ -5,7 +5,7 @@ The record is written only in a commit that changes the name's entry, so that gu
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 from itertools import takewhile
 from pathlib import PurePosixPath
@@ -18,7 +18,7 @@ from foresum.model.catalog.entry import FENCE, Entry, Places
 from foresum.model.catalog.purge import History, Purge, history_key, purge_key
 from foresum.model.codec import ChunkSet, decode, encode
 from foresum.model.errors import NotFound, Unavailable
-from foresum.model.table import Table
+from foresum.model.table import Chunk, Table
 from foresum.tables import ON_WORKERS
 from foresum.tables.erased import (
     DIGEST,
@@ -30,6 +30,7 @@ from foresum.tables.erased import (
     farewell,
     large_in,
 )
+from foresum.tables.replicas import orphans
 from foresum.tables.sources.listing import WILDCARD
 
 Held = dict[frozenset[str], Digests]
@@ -79,6 +80,15 @@ class Histories:
             if old.places:
                 history = history.with_notes(await self._entries.load(old.places, Places))
         return {history_key(old.name): encode(history)}
+
+    async def left_to_replicas(self, live: Collection[str]) -> list[Chunk]:
+        """The files that tables of any name have, though no live worker has their originals."""
+        found = list[Chunk]()
+        for entry in await self._entries.all():
+            if entry.table and entry.source.startswith(ON_WORKERS):
+                with suppress(NotFound):
+                    found += orphans(await self._entries.load(entry.table, Table), live)
+        return found
 
     async def departed(self, history: History) -> Digests:
         return np.union1d(np.frombuffer(history.recent, DIGEST), await self.load(history.departed))

@@ -124,7 +124,7 @@ class Beginning:
             return purge.unlisted, purge.unseen
         view = self.store.mirror.records
         if purge_of(view, key).revision == purge.revision:
-            again = replace(again, removed=purge.removed)
+            again = replace(again, removed=purge.removed, asked=purge.asked or purge.began)
             change = Change({key: view[key].revision}, _records(again) | left)
             if new is None:
                 await self.entries.ledger.commit(*change)

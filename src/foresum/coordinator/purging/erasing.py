@@ -1,8 +1,8 @@
 """Which files a purge records as erased, and which workers it bars. See `tables.erased`.
 
 A file is erased if a table of that name has had it since the last purge, and it is now neither in
-the table nor to be found at the source of a dropped or replaced one. If only absent workers had it,
-it is looked for again when they return.
+the table nor to be found at the source of a dropped or replaced one, if only as another table's
+replicas. If only absent workers had it, it is looked for again when they return.
 """
 
 import asyncio
@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from foresum.coordinator.catalog.history import Histories
 from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
 from foresum.coordinator.catalog.sources.looking import Looker, copy_of
+from foresum.coordinator.catalog.sources.reclaiming import covers
 from foresum.coordinator.catalog.sources.screening import hash_whole
 from foresum.model.catalog.entry import Places
 from foresum.model.catalog.purge import History, Purge
@@ -28,6 +29,7 @@ from foresum.tables.erased import (
     TakeDigests,
     digest,
     digests_in,
+    digests_of,
     farewell,
     folder_bar,
     large_in,
@@ -45,7 +47,12 @@ async def after_purge(
     present = await asyncio.to_thread(digests_in, table) if table else NONE
     sources, elsewhere = [], NONE
     for source in history.sources if len(missing := np.setdiff1d(departed, present)) else ():
-        if len(found := np.intersect1d(missing, await _found_at(looker, source, table))):
+        kept = await histories.left_to_replicas(looker.workers.live)
+        others = [
+            d for c in kept if covers(source, c.path) for d in digests_of(c.path, c.fingerprint)
+        ]
+        there = np.union1d(await _found_at(looker, source, table), np.array(others, DIGEST))
+        if len(found := np.intersect1d(missing, there)):
             sources.append(source)
             elsewhere = np.union1d(elsewhere, found)
     if history.source and len(found := await _found_at(looker, history.source, table)):

@@ -1,14 +1,20 @@
 """Says what a draining worker would leave behind, if it stopped now."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.catalog.sources.follower import HOLDER_SECONDS
 from foresum.coordinator.catalog.sources.looking import differences
 from foresum.coordinator.repair.reckoning import Pool, Short
-from foresum.model.catalog.entry import Entry
+from foresum.model.catalog.entry import Entry, Places
+from foresum.model.table import Chunk
+from foresum.tables.replicas import Replica
+from foresum.tables.safety import Safety
+
+ASIDE_COPIES = 2
+"""No table says how many copies a file that is set aside should have. It gets at least so many."""
 
 
 class Left(NamedTuple):
@@ -27,6 +33,23 @@ class Standing(NamedTuple):
     left: dict[str, Left]
     is_recorded: bool
     """Whether the tables name all the replicas that it counted."""
+
+
+def set_aside(aside: Mapping[str, list[Replica]], pool: Pool) -> list[Short]:
+    """The files that leaving workers have set aside, and that would not be safe without those."""
+    keepers, found = defaultdict[str, dict[str, Replica]](dict), []
+    for name, replica in ((n, each) for n in aside for each in aside[n]):
+        keepers[replica.id][name] = replica
+    leaving = [name for name, site in pool.sites.items() if site.is_leaving]
+    safety = Safety(pool.sites, Places(), None)
+    for id, replica in {r.id: r for n in leaving for r in aside.get(n, ()) if r.label}.items():
+        label = replica.label
+        assert label
+        facts = label.path, label.fingerprint, label.size, tuple(keepers[id])
+        chunk = Chunk(0, *facts, piece=id, wanted=max(label.wanted, ASIDE_COPIES))
+        if safety.lack(chunk, sound := [n for n, r in keepers[id].items() if not r.is_rotten]):
+            found.append(Short(chunk, sound, safety, Places(), replica))
+    return found
 
 
 def unsafe(short: Iterable[Short], pool: Pool, has_silent: bool) -> dict[str, Left]:

@@ -44,6 +44,7 @@ from foresum.model.table import Chunk
 from foresum.system import Background, wait_for
 from foresum.tables import ON_WORKERS
 from foresum.tables.replicas import (
+    HandOverFiles,
     ListReplicas,
     MakeReplica,
     Offer,
@@ -102,16 +103,18 @@ class FileRepair:
         """When each leaving worker began to wait for its proof."""
         self._wake, self._copies = asyncio.Event(), Background()
 
-    async def hand_over(self, name: str, seconds: float) -> tuple[str, bool]:
-        """As `HandOverFiles` says. The proof rests only on what is seen after it is asked for."""
+    async def hand_over(self, call: HandOverFiles) -> tuple[str, bool]:
+        """The proof rests only on what is seen after it is asked for, and voids any earlier one."""
         self._muster()
-        if (member := self._members.get(name)) is None:
+        if (member := self._members.get(name := call.name)) is None:
             raise Unavailable(f"this coordinator does not repair the files of {name}")
-        member.is_leaving, deadline, told = True, time.monotonic() + seconds, ""
+        member.is_leaving, deadline, told = True, time.monotonic() + call.seconds, ""
         if name not in self._asked:
             await self._mirror.sync()
             if not (self._tables() or member.stock is None or member.stock):
                 return "", True
+            for entry in self._tables():
+                await self._catalog.refresher.note_drained(entry.name, name, is_so=False)
             self._restock(self._members)
         since = self._asked.setdefault(name, time.monotonic())
         while self._members.get(name) is member and time.monotonic() < deadline:
@@ -121,11 +124,11 @@ class FileRepair:
                 if not awaited:
                     new = await draining.untaken(self._catalog, name, standing.tables)
                     awaited, stuck = new.awaited, stuck + new.stuck
-                files = {*awaited, *stuck, *self._sweeper.aside.get(name, ())}
-                told = in_brief(files, most=MOST_NAMED)
+                unknown = (r.title for r in self._sweeper.aside.get(name, ()) if not r.label)
+                told = in_brief({*awaited, *stuck, *unknown}, most=MOST_NAMED)
                 is_alone = all(other.is_leaving for other in self._members.values())
                 if standing.is_recorded and (is_alone or not awaited):
-                    for entry in () if awaited or stuck else standing.tables:
+                    for entry in standing.tables if call.is_last and not (awaited or stuck) else ():
                         await self._catalog.refresher.note_drained(entry.name, name)
                     self._asked.pop(name, None)
                     return told, True
@@ -179,10 +182,11 @@ class FileRepair:
                 is_bug = not isinstance(error, Error)
                 log.warning("cannot repair the files of %s: %s", entry.name, error, exc_info=is_bug)
                 is_recorded = False
-        self._begin_copies(short, pool)
+        self._begin_copies(short + draining.set_aside(self._sweeper.aside, pool), pool)
         if is_idle and is_recorded and not any(m.queued for m in self._members.values()):
             self._begin_extra(extra)
         await self._sweep(tables)
+        short += draining.set_aside(self._sweeper.aside, pool)
         has_silent = bool(self._members.keys() - pool.sites.keys())
         left = await asyncio.to_thread(draining.unsafe, short, pool, has_silent)
         self._standing = draining.Standing(began, tables, left, is_recorded)
@@ -235,16 +239,18 @@ class FileRepair:
             for is_able in [m.stock is not None and m.rests_until < now]
             if m.is_leaving or not is_draining or (m.stock is not None and m.worker.is_answering)
         }
-        rotten = [(r.id, name) for name, m in members for r in m.stock or () if r.is_rotten]
-        for id, name in [*rotten, *self._surplus.spoilt]:
+        for id, name in ((r.id, n) for n, m in members for r in m.stock or () if r.is_rotten):
             rotted[id].add(name)
+        spoilt = defaultdict[str, set[str]](set)
+        for id, name in self._surplus.spoilt:
+            spoilt[id].add(name)
         stocks = {
             name: {replica.id for replica in member.stock if not replica.is_removed}
             for name, member in members
             if member.stock is not None
         }
         speeds = {name: speed(m.worker) for name, m in members if not m.is_leaving}
-        return Pool(sites, stocks, rotted, speeds)
+        return Pool(sites, stocks, rotted, speeds, spoilt)
 
     async def _reckon(self, entry: Entry, pool: Pool) -> Reckoning:
         following, refresher = self._catalog.following, self._catalog.refresher
@@ -336,7 +342,8 @@ class FileRepair:
             sizes = target.queued_from(copy.sources) if target else [QUEUED_BYTES]
             if target and len(sizes) < QUEUED_FILES and sum(sizes) < QUEUED_BYTES:
                 target.queued[copy.key] = copy
-                self._copies.start(self._copy(copy, file.chunk, file.places, target))
+                order = _order(file.chunk, file.places, file.aside)
+                self._copies.start(self._copy(copy, order, target))
 
     def _begin_extra(self, extra: list[tuple[Copy, Chunk, Places]]) -> None:
         """A worker that has only just joined may have files that are yet to be listed."""
@@ -344,10 +351,10 @@ class FileRepair:
             target = self._members.get(copy.target)
             if target and target.joined < time.monotonic() - GRACE_SECONDS:
                 target.queued[copy.key] = copy
-                self._copies.start(self._copy(copy, chunk, places, target, is_extra=True))
+                self._copies.start(self._copy(copy, _order(chunk, places), target, is_extra=True))
 
     async def _copy(
-        self, copy: Copy, chunk: Chunk, places: Places, target: Member, *, is_extra: bool = False
+        self, copy: Copy, order: MakeReplica, target: Member, *, is_extra: bool = False
     ) -> None:
         """It is left to the next round if either worker fails another while this one waits."""
         able = partial(self._sources, copy.key, copy.sources, copy.target)
@@ -360,15 +367,15 @@ class FileRepair:
                 is_wanted = is_extra or copy.key in self._short_since
                 is_able = target.rests_until < time.monotonic() and not target.is_leaving
                 if is_wanted and is_able and source.strikes + target.strikes <= strikes:
-                    await self._send(chunk, places, source, target)
+                    await self._send(order, source, target)
         finally:
-            del target.queued[copy.key]
+            target.queued.pop(copy.key, None)
             target.stocked = -inf
             self._wake.set()
 
-    async def _send(self, chunk: Chunk, places: Places, source: Member, target: Member) -> None:
+    async def _send(self, order: MakeReplica, source: Member, target: Member) -> None:
         name, to = source.worker.hello.name, target.worker.hello.name
-        order = MakeReplica(chunk, {name: source.worker.hello.address}, label_of(chunk, places))
+        chunk, order = order.chunk, replace(order, sources={name: source.worker.hello.address})
         try:
             if name not in chunk.replicas:
                 await source.worker.link.call(Offer(chunk), type(None), copying_seconds(chunk))
@@ -386,6 +393,13 @@ class FileRepair:
                 source.strikes, target.strikes = source.strikes + 1, target.strikes + 1
         else:
             source.strikes = target.strikes = 0
+
+
+def _order(chunk: Chunk, places: Places, aside: Replica | None = None) -> MakeReplica:
+    """It has no source yet."""
+    if aside and aside.label:
+        return MakeReplica(chunk, {}, aside.label, aside.made)
+    return MakeReplica(chunk, {}, label_of(chunk, places))
 
 
 @asynccontextmanager

@@ -17,7 +17,7 @@ from foresum.coordinator.repair.shares import Shares
 from foresum.model.catalog.entry import Entry, Places
 from foresum.model.synopses.placement import Site
 from foresum.model.table import Chunk, Table
-from foresum.tables.replicas import family_of, piece_of, with_holders, with_piece
+from foresum.tables.replicas import Replica, family_of, piece_of, with_holders, with_piece
 from foresum.tables.safety import Safety
 
 
@@ -27,9 +27,11 @@ class Pool:
     stocks: Mapping[str, Set[str]]
     """The ids of the replicas on each worker that has answered."""
     rotten: Mapping[str, Set[str]] = field(default_factory=dict)
-    """By the id of a replica, the workers whose copies of its file are damaged."""
+    """By the id of a replica, the workers on which it is damaged."""
     speeds: Mapping[str, float] = field(default_factory=dict)
     """Of the workers that are staying."""
+    spoilt: Mapping[str, Set[str]] = field(default_factory=dict)
+    """By the id of a replica, the workers whose originals of its file are damaged."""
 
     @cached_property
     def keepers(self) -> dict[str, set[str]]:
@@ -48,6 +50,8 @@ class Short(NamedTuple):
     sound: list[str]
     safety: Safety
     places: Places
+    aside: Replica | None = None
+    """One of its replicas, if no table has it."""
 
     @property
     def extant(self) -> list[str]:
@@ -96,11 +100,12 @@ def reckon(
     """Only the copies of `settled` workers make another one spare. Those of `failing` workers, and
     originals that are no longer as the table has them, do not count."""
     found = Reckoning()
-    family, named = family_of(entry.name), {chunk.piece for chunk in table.chunks}
+    family, named = family_of(entry.name), {chunk.piece: chunk for chunk in table.chunks}
     has_unnamed = any(id.startswith(family) and id not in named for id in pool.keepers)
     shares, plain = Shares(table, pool.speeds), []
-    for id in sorted(named & pool.rotten.keys()):
-        for name in sorted(pool.rotten[id]):
+    for id in sorted(named.keys() & {*pool.rotten, *pool.spoilt}):
+        unsound = {*pool.rotten.get(id, ())}.difference(h for h, _, _ in named[id].copies)
+        for name in sorted(unsound.union(pool.spoilt.get(id, ()))):
             found.rotten.setdefault(name, []).append(id)
     safety = Safety(pool.sites, replace(places, rotten=found.rotten), entry.copies, failing)
     for old in table.chunks:

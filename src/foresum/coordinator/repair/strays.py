@@ -89,8 +89,8 @@ class Sweeper:
     def __init__(self, entries: Entries, mirror: Mirror, workers: Workers) -> None:
         self._entries, self._mirror, self._workers = entries, mirror, workers
         self._unnamed_since: dict[str, float] = {}
-        self.aside: dict[str, list[str]] = {}
-        """By worker, the files of which it may have the last copies, though no table has them."""
+        self.aside: dict[str, list[Replica]] = {}
+        """By worker, those that may be the last copies of files which no table has."""
         self.is_waiting = False
         """Whether some replicas are yet to go, if nothing changes."""
 
@@ -112,13 +112,13 @@ class Sweeper:
             patience = seconds if replica.family in owners else dropped_seconds
             fate = fates.get(replica.id, "unknown")
             if fate == "unknown" and not _has_successor(replica, owners, held):
-                aside[name].append(replica.title)
+                aside[name].append(replica)
             elif now < self._unnamed_since[replica.id] + patience:
                 self.is_waiting = True
             elif replica.family in known:  # a new cluster may be about to be restored
                 verdicts[name][replica.id] = "deleted" if fate == "deleted" else "replaced"
-        for name, titles in aside.items():
-            if titles != self.aside.get(name):
+        for name, own in aside.items():
+            if (titles := [r.title for r in own]) != [r.title for r in self.aside.get(name, ())]:
                 log.warning("%s has set aside its copies of %s", name, in_brief(titles))
         self.aside = dict(aside)
         await remove(self._workers, verdicts)
@@ -205,7 +205,7 @@ async def _on_record(
     if not (unnamed := _unnamed(stocks, owners)) or CLOSED in (view := mirror.records):
         return verdicts
     purges = [decode(view[key].value, Purge) for key in view if key.startswith(PURGES)]
-    cleaning = {(family_of(p.table), name): p.began for p in purges for name in p.workers}
+    cleaning = {(family_of(p.table), n): p.asked or p.began for p in purges for n in p.workers}
     names, retired = _names(view), dict[str, Reason]()
     for family in names.keys() & {replica.family for _, replica in unnamed}:
         ids = {r.id for _, r in unnamed if r.family == family and not r.is_removed}

@@ -1,5 +1,9 @@
-"""Removes spare replicas, once the copies that are to stay have been read and found sound."""
+"""Removes spare replicas, once the copies that are to stay have been read and found sound.
 
+A file's copies are read together, and that proves them for the next round alone.
+"""
+
+import asyncio
 from collections.abc import Mapping
 from math import inf
 
@@ -17,15 +21,17 @@ from foresum.model.table import Chunk
 from foresum.system import Background
 from foresum.tables.replicas import Prove, copying_seconds
 
-PROVED_SECONDS, SPOILT_SECONDS = 60.0, 600.0
-"""A copy is taken to be as it was found for so long."""
+SPOILT_SECONDS = 600.0
+"""An original that has failed its proof is taken to be damaged for so long."""
 MOST_PROOFS = 64
+Witnesses = frozenset[Member]
 
 
 class Surplus:
     def __init__(self, mirror: Mirror, workers: Workers, members: Mapping[str, Member]) -> None:
         self._mirror, self._workers, self._members = mirror, workers, members
-        self._proved: TTLCache[tuple[str, Member], None] = TTLCache(1 << 20, PROVED_SECONDS)
+        self._proved: dict[str, dict[str, Witnesses]] = {}
+        """By lineage and id, those whose copies have been found sound since its last round."""
         self.spoilt: TTLCache[tuple[str, str], None] = TTLCache(1 << 16, SPOILT_SECONDS)
         """Each original that has failed its proof, by the id of its replicas and its holder."""
         self._busy: set[Member] = set()
@@ -33,16 +39,18 @@ class Surplus:
 
     async def shed(self, entry: Entry, found: Reckoning) -> set[str]:
         """Gives the workers that have removed any."""
-        due, unproved = dict[Member, list[Chunk]](), set[str]()
+        due, unproved = dict[Witnesses, list[Chunk]](), set(found.witnesses)
+        proved = self._proved.pop(entry.lineage, {})
         for id, (chunk, names) in found.witnesses.items():
-            for member in map(self._members.get, names):
-                if (id, member) not in self._proved:
-                    unproved.add(id)
-                    if member and member not in self._busy:
-                        due.setdefault(member, []).append(chunk)
-        for member, chunks in due.items():
-            self._busy.add(member)
-            self.proofs.start(self._prove_all(member, chunks[:MOST_PROOFS]))
+            if self._members.keys() >= set(names):
+                if proved.get(id) == (members := frozenset(self._members[n] for n in names)):
+                    unproved.remove(id)
+                else:
+                    due.setdefault(members, []).append(chunk)
+        for members, chunks in due.items():
+            if self._busy.isdisjoint(members) and all(m.worker.is_answering for m in members):
+                self._busy |= members
+                self.proofs.start(self._prove_all(entry.lineage, members, chunks[:MOST_PROOFS]))
         verdicts: strays.Verdicts = {
             name: dict.fromkeys(ids - unproved, "surplus")
             for name, ids in found.spare.items()
@@ -55,7 +63,7 @@ class Surplus:
                 await strays.remove(self._workers, verdicts)
         return set(verdicts)
 
-    async def prove(self, member: Member, chunk: Chunk) -> None:
+    async def prove(self, member: Member, chunk: Chunk) -> bool:
         name = member.worker.hello.name
         try:
             await member.worker.link.call(Prove(chunk), type(None), copying_seconds(chunk))
@@ -66,11 +74,13 @@ class Surplus:
         except Error:
             pass  # it is asked again
         else:
-            self._proved[chunk.piece, member] = None
+            return True
+        return False
 
-    async def _prove_all(self, member: Member, chunks: list[Chunk]) -> None:
+    async def _prove_all(self, lineage: str, members: Witnesses, chunks: list[Chunk]) -> None:
         try:
             for chunk in chunks:
-                await self.prove(member, chunk)
+                if all(await asyncio.gather(*(self.prove(member, chunk) for member in members))):
+                    self._proved.setdefault(lineage, {})[chunk.piece] = members
         finally:
-            self._busy.discard(member)
+            self._busy -= members

@@ -111,6 +111,8 @@ class Purge(Struct, frozen=True):
     """As `PurgeInfo.stray_folders`, when it began."""
     aside: tuple[str, ...] = ()
     """Some files of which it has left replicas, as their table ended before it saw them."""
+    asked: float | None = None
+    """When a user asked for it, if it has since repeated itself."""
 
     def bars(self, forgotten: Set[str]) -> dict[str, float]:
         """With those that are now forgotten, and have not been back since it began."""

@@ -14,16 +14,22 @@ COORDINATOR_SECONDS = 15.0
 """It waits so long for a coordinator that may be restarting, and not stopping with the cluster."""
 
 
+class LeftBehind(Error):
+    """A drain has ended without proof. The worker must not be started again unasked."""
+
+    exit_status = 3
+
+
 class Departure:
     def __init__(self, host: WorkerHost) -> None:
         self._host, self._turn = host, asyncio.Lock()
         self.problem = ""
         """What it would leave behind if it stopped now."""
 
-    async def hand_over(self, seconds: float) -> None:
-        await asyncio.gather(hand_over(self._host, seconds), self.prove(seconds))
+    async def hand_over(self, seconds: float, is_last: bool = False) -> None:
+        await asyncio.gather(hand_over(self._host, seconds), self.prove(seconds, is_last))
 
-    async def prove(self, seconds: float) -> None:
+    async def prove(self, seconds: float, is_last: bool = True) -> None:
         """Returns once its files are safe, or nothing more can be done for them."""
         async with self._turn:
             folders = self._host.data, self._host.pieces.store.of(LEASE).folder
@@ -31,10 +37,10 @@ class Departure:
             if held:
                 unproved = f"the files in {' and '.join(held)}, as no coordinator vouched for them"
                 self.problem = self.problem or unproved
-            await self._ask(seconds, COORDINATOR_SECONDS if held else 0.0)
+            await self._ask(seconds, COORDINATOR_SECONDS if held else 0.0, is_last)
 
-    async def _ask(self, seconds: float, patience: float) -> None:
-        call, heard = HandOverFiles(self._host.name, ASK_SECONDS), time.monotonic()
+    async def _ask(self, seconds: float, patience: float, is_last: bool) -> None:
+        call, heard = HandOverFiles(self._host.name, ASK_SECONDS, is_last), time.monotonic()
         while True:
             try:
                 left, is_final = await self._host.ask_coordinator(call, tuple[str, bool], seconds)

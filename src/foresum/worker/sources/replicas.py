@@ -35,6 +35,7 @@ from foresum.tables.replicas import (
     Trace,
 )
 from foresum.tables.sources.mounts import CheckFolders, check_folders, folder_of
+from foresum.tables.sources.rewinding import FindRewound, find_rewound
 from foresum.tables.stores import storage
 from foresum.wire import Handlers, Link
 from foresum.worker.host import WorkerHost
@@ -49,7 +50,8 @@ def handlers(host: WorkerHost, shelf: Shelf) -> Handlers:
 
     def find(lease: Lease, id: str) -> LocalPiece | PlainPiece:
         try:
-            return host.pieces.store.of(lease).open(id)
+            is_hidden = id in shelf.rotten and id in offers
+            return offers[id][0] if is_hidden else host.pieces.store.of(lease).open(id)
         except PiecesMissing:
             if offered := offers.get(id):
                 return offered[0]
@@ -58,6 +60,7 @@ def handlers(host: WorkerHost, shelf: Shelf) -> Handlers:
     async def offer(_: Link, order: Offer) -> None:
         chunk, path = order.chunk, host.data / order.chunk.path
         stamp = await asyncio.to_thread(_prove, path, chunk)
+        await asyncio.to_thread(shelf.check, chunk.piece)
         if chunk.piece in offers:
             offers[chunk.piece][1].cancel()
         expiry = asyncio.get_running_loop().call_later(OFFER_SECONDS, offers.pop, chunk.piece)
@@ -68,7 +71,7 @@ def handlers(host: WorkerHost, shelf: Shelf) -> Handlers:
         call = Replicate(LEASE, order.chunk.piece, order.sources)
         is_here = shelf.pieces.path(call.id).parent.exists()
         is_rotten = is_here and not await asyncio.to_thread(shelf.check, call.id)
-        await host.pieces.replicate(call, partial(_is_sound, order.chunk), replaces=is_rotten)
+        await host.pieces.replicate(call, partial(_accept, order), replaces=is_rotten)
         shelf.rotten.discard(call.id)
         await asyncio.to_thread(shelf.label, {call.id: order.label})
 
@@ -107,6 +110,7 @@ def handlers(host: WorkerHost, shelf: Shelf) -> Handlers:
         LabelReplicas: lambda _, order: asyncio.to_thread(shelf.label, order.labels),
         RemoveReplicas: remove,
         InspectReplicas: inspect_replicas,
+        FindRewound: lambda _, order: asyncio.to_thread(find_rewound, order, host.data),
         Trace: lambda _, order: asyncio.to_thread(_trace, order, host.name, host.data),
     }
 
@@ -136,6 +140,8 @@ def _trace(order: Trace, name: str, data: Path) -> list[Fate]:
             if (data / label.path).stat().st_ctime_ns != home.stamp:
                 storage.check(str(data / label.path), chunk, None)
         except FileNotFoundError:
+            if find_rewound(FindRewound({label.path: home.stamp}, home.folders), data):
+                return "unknown"
             noted = tuple(home.folders.items())
             return "unknown" if is_lost(folder_of(label.path), noted) else "deleted"
         except (OSError, ValueError):
@@ -166,6 +172,12 @@ def _read(path: Path, stamp: int, start: int, end: int) -> bytes:
         if len(data) == end - start and os.fstat(file.fileno()).st_ctime_ns == stamp:
             return data
     raise PiecesMissing("the file has changed or gone since it was offered")
+
+
+def _accept(order: MakeReplica, draft: Path) -> bool:
+    if order.made is not None:
+        os.utime(draft, (order.made, order.made))
+    return _is_sound(order.chunk, draft)
 
 
 def _is_sound(chunk: Chunk, path: Path) -> bool:

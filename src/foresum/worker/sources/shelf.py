@@ -19,6 +19,8 @@ from contextlib import suppress
 from hashlib import blake2b
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from foresum.model.codec import decode, encode
 from foresum.model.pieces import PiecesMissing
 from foresum.model.sealing import read_sealed, seal
@@ -65,7 +67,8 @@ class Shelf:
         for id, label in labels.items():
             path = self.pieces.path(id)
             with self._changing, suppress(OSError):  # which its next listing shows
-                _write(path.with_name(LABEL), encode(label))
+                written = (_label_in(path.parent) or label).written or label.written
+                _write(path.with_name(LABEL), encode(replace(label, written=written)))
                 if not self._opens(id) and _is_exactly(path, label):
                     _write(path.with_name(INDEX), index_of(path))
                     self.rotten.discard(id)

@@ -8,19 +8,23 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Set
 from hashlib import blake2b
+from itertools import chain
+from math import inf
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
-from foresum.coordinator.catalog.sources.looking import Differences, Looks
+from foresum.coordinator.catalog.sources.looking import Differences, Looks, copy_of
 from foresum.coordinator.workers import Workers
 from foresum.model.catalog.entry import Places
 from foresum.model.codec import encode
 from foresum.model.table import POOL, Table
 from foresum.tables import Listed, replicas
+from foresum.tables.replicas import ListReplicas, Replica
 from foresum.tables.sources.listing import root_of
 from foresum.tables.sources.mounts import CheckFolders, FindFilled, Folders, folder_of
+from foresum.tables.sources.rewinding import FindRewound
 from foresum.tables.stores import s3
 
 Listings = dict[str, list[Listed]]
@@ -90,6 +94,22 @@ async def check_folders(
     return found
 
 
+async def rewound(workers: Workers, table: Table, places: Places, looks: Looks) -> Lost:
+    """The files that are missing or older on workers that have come back with their old disks."""
+    orders = {}
+    for name in looks.seen.keys() & workers.live.keys() if table.is_local else ():
+        seen, tenancy = looks.seen[name], workers.live[name].hello.tenancy
+        if tenancy and tenancy.process != places.examined.get(name):
+            now = {file.path: file.stamp for file in seen.files}
+            paths = table.by_path if seen.is_whole else [*seen.gone, *now]
+            held = filter(None, (copy_of(table, name, path) for path in paths))
+            if stamps := {f.path: f.stamp for f in held if now.get(f.path, 0) < f.stamp}:
+                orders[name] = FindRewound(stamps, places.folders.get(name, {}))
+    asks = [(order, [name], CALL_SECONDS) for name, order in orders.items()]
+    replies = zip(orders, await ask_each(workers, asks, list[str]), strict=True)
+    return {name: dict.fromkeys(paths, ".") for name, paths in replies}
+
+
 def joined(*losses: Lost) -> Lost:
     holders = {holder for lost in losses for holder, paths in lost.items() if paths}
     return {h: {p: top for lost in losses for p, top in lost.get(h, {}).items()} for h in holders}
@@ -106,11 +126,34 @@ def outdated(table: Table, places: Places, looks: Looks) -> dict[tuple[str, str]
         for file in seen.files:
             chunk = table.by_path.get(file.path)
             if chunk and holder not in chunk.holders[: len(chunk.stamps)]:
-                mark = _mark(file.path, file.stamp)
+                mark = mark_of(file.path, file.stamp)
                 is_older = file.path in refused and file.stamp < min(chunk.stamps, default=0)
                 if is_older or places.struck.get(mark, chunk.id) != chunk.id:
                     found[holder, file.path] = mark
     return found
+
+
+async def outdated_on_newcomers(
+    workers: Workers, table: Table, places: Places, looks: Looks
+) -> dict[tuple[str, str], int]:
+    """Likewise, on workers that the table has never listed. Its replicas know each file's age."""
+    rivals = [
+        (holder, file, chunk)
+        for holder in looks.seen.keys() - places.digests.keys()
+        for file in looks.seen[holder].files
+        if (chunk := table.by_path.get(file.path)) and chunk.replicas
+        if holder not in chunk.holders[: len(chunk.stamps)]
+    ]
+    keepers = {name for _, _, chunk in rivals if not chunk.stamps for name in chunk.replicas}
+    order, written = ListReplicas(replicas.family_of(table.name)), dict[str, float]()
+    asks = [(order, [name], CALL_SECONDS) for name in keepers & workers.live.keys()]
+    for replica in chain(*await ask_each(workers, asks, list[Replica])):
+        written[replica.id] = min(replica.written, written.get(replica.id, inf))
+    return {
+        (holder, file.path): mark_of(file.path, file.stamp)
+        for holder, file, chunk in rivals
+        if file.stamp < min(chunk.stamps, default=written.get(chunk.piece, inf))
+    }
 
 
 def with_struck(
@@ -128,18 +171,18 @@ def with_struck(
                 if holder == POOL:
                     continue
                 if holder not in seen or old.path in lost.get(holder, ()):
-                    struck[_mark(old.path, stamp)] = old.id
+                    struck[mark_of(old.path, stamp)] = old.id
                 if holder not in seen and holder in digests:
                     digests[holder] = UNKNOWN_LISTING
                 if replicas.wanted(old) == 1 and len(old.stamps) == 1:
                     loners.add(holder)
     for new in after.chunks if struck else ():
         for stamp in new.stamps if new != before.by_path.get(new.path) else ():
-            struck.pop(_mark(new.path, stamp), None)
+            struck.pop(mark_of(new.path, stamp), None)
     return replace(places, struck=struck, loners=sorted(loners), digests=digests)
 
 
-def _mark(path: str, stamp: int) -> int:
+def mark_of(path: str, stamp: int) -> int:
     """A path may hold a value that is purged."""
     return int.from_bytes(blake2b(encode((path, stamp)), digest_size=8).digest())
 

@@ -106,12 +106,12 @@ async def search(
 
 
 def _is_later(replica: Replica, label: Label, table: Table) -> bool:
-    """Whether the table's file at its path is a copy on other workers that missed a rewrite."""
+    """Whether the table's file at its path is a copy that missed a rewrite."""
     chunk = table.by_path.get(label.path)
     if chunk is None or chunk.fingerprint == label.fingerprint:
         return False
-    written = min((home.stamp for home in label.homes.values()), default=replica.made * 1e9)
-    return all(name not in label.homes and 0 < stamp < written for name, stamp, _ in chunk.copies)
+    own = {name: home.stamp for name, home in label.homes.items()}
+    return all(0 < stamp < own.get(name, replica.written) for name, stamp, _ in chunk.copies)
 
 
 def _twins(held: list[tuple[str, Replica]], table: Table) -> dict[int, Chunk]:

@@ -181,14 +181,17 @@ class Refresher:
             await self.amend(entry, after, losses.with_struck(places, before, after, (), {}))
         return after is not before
 
-    async def note_drained(self, name: str, worker: str) -> None:
-        """That worker has handed over its files, so it will not be absent once it has left."""
+    async def note_drained(self, name: str, worker: str, is_so: bool = True) -> None:
+        """A worker that has handed over its files will not be absent once it has left."""
         process = surveying.process_of(self._workers, worker)
         while process and (entry := (await self._entries.read(name))[0]) and entry.source:
             places = await self.places(entry)
-            new = replace(places, drained=places.drained | {worker: process})
+            others = {n: id for n, id in places.drained.items() if n != worker}
+            new = replace(places, drained=others | {worker: process} if is_so else others)
+            if new == places:
+                return
             async with self.turn(name):
-                if new == places or await self.amend(entry, await self.table(entry), new):
+                if await self.amend(entry, await self.table(entry), new):
                     return
 
     async def reclaim(

@@ -142,6 +142,14 @@ async def resurvey(
     changes = await asyncio.to_thread(lambda: {h: differences(previous, h, seen[h]) for h in seen})
     paths = {path for found in changes.values() for path in chain(*found)}
     first, outdated = previous, await asyncio.to_thread(losses.outdated, previous, places, looks)
+    outdated |= await losses.outdated_on_newcomers(workers, previous, places, looks)
+    rewound = await losses.rewound(workers, previous, places, looks)
+    for holder, file in ((h, f) for h in rewound for f in seen[h].files if f.path in rewound[h]):
+        if len(previous.by_path[file.path].holders) > 1:  # an old copy is where one was lost
+            changes[holder].changed.remove(file.path)
+            changes[holder].gone.append(file.path)
+            changes[holder].new.append(file.path)
+            outdated[holder, file.path] = losses.mark_of(file.path, file.stamp)
     vanished = {(holder, path) for holder, found in changes.items() for path in found.gone}
     placed = {(h, path) for h, reply in seen.items() for path in reply.placed if changes[h].lost}
     removed = {
@@ -180,7 +188,7 @@ async def resurvey(
         checked = await losses.check_folders(workers, looks, held, now, places, source)
     else:
         checked = await losses.note_folders(workers, looks, places.folders)
-    lost = losses.joined(checked.lost, places.lost)
+    lost = losses.joined(rewound, checked.lost, places.lost)
     missing = losses.joined(checked.missed, lost, forgotten)
     news = {
         holder: found._replace(new=[path for path in found.new if (holder, path) not in outdated])
@@ -244,6 +252,7 @@ async def without_lost(
         for holder, seen in looks.seen.items()
     }
     lost = (await losses.check_folders(workers, looks, held, now, places, source)).lost
+    lost = losses.joined(await losses.rewound(workers, table, places, looks), lost)
     return (await asyncio.to_thread(losses.sort_out, table, {}, lost, set(), set(workers.live)))[0]
 
 

@@ -1,0 +1,95 @@
+"""A machine that is put back from a snapshot has lost its newer files. Nobody deleted them."""
+
+import json
+import os
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from foresum.coordinator.catalog.sources.reclaiming import _is_later
+from foresum.model.catalog.entry import Places
+from foresum.tables.replicas import Replica, label_of
+from foresum.tables.sources.mounts import CheckFolders, check_folders
+from foresum.tables.sources.rewinding import FindRewound, find_rewound
+from foresum.worker.folder import claim
+from simulation.cluster import table_of
+from tests.repair import rig
+from tests.repair.test_last_copies import retire
+from tests.waiting import eventually
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+cluster, pool = rig.cluster, rig.pool
+
+
+def test_only_the_same_folder_from_before_a_file_came_has_never_had_it(tmp_path):
+    for name in "logs", "earlier":
+        (tmp_path / name).mkdir()
+    (tmp_path / "logs/link").symlink_to(tmp_path / "deleted")
+    (tmp_path / "logs/old").touch()
+    (deleted := tmp_path / "logs/deleted").touch()
+    stamps = {"logs/deleted": (now := deleted.stat().st_ctime_ns)}
+    deleted.unlink()
+    later = ["logs/new", "logs/day=2/new", "logs/old"]
+    stamps |= dict.fromkeys([*later, "logs/link"], now + 10**12)
+    noted = check_folders(CheckFolders({"logs": "logs/old"}), tmp_path).identities
+    assert find_rewound(FindRewound(stamps, noted), tmp_path) == later
+    (tmp_path / "logs").rename(tmp_path / "moved")
+    (tmp_path / "earlier").rename(tmp_path / "logs")
+    assert find_rewound(FindRewound(stamps, noted), tmp_path) == []
+
+
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_replicas_keep_the_files_that_came_after_the_snapshot(pool, is_dropped):
+    pool.put([0], "old.parquet", x=[1])
+    pool.put([0], ".uncorrected", x=[900])
+    (mark := Path(os.environ["PHASES"], "rewound")).touch()
+    try:
+        table = pool.add(copies=2)
+        pool.put([0], "new.parquet", x=[10])
+        pool.put([0], "corrected.parquet", x=[100])
+        table.refresh()
+        pool.heal()
+        pool.lose(0, with_disk=False)
+        pool.path(0, "new.parquet").unlink()
+        (corrected := pool.path(0, "corrected.parquet")).unlink()
+        table.drop() if is_dropped else corrected.symlink_to(".uncorrected")  # for its old stamp
+        pool.start_all()
+        table = pool.add(copies=2) if is_dropped else table.refresh().refresh()
+        job = pool.db.submit(f"SELECT sum(x) FROM {pool.name} WHERE sin(x) < 2", allow_stale=True)
+        assert job.result(90)[0].to_pylist() == [111]
+        pool.put([0], "corrected.parquet", x=[200])
+        eventually(lambda: pool.total() == 211)
+    finally:
+        mark.unlink()
+
+
+def test_an_old_copy_does_not_undo_a_correction_in_a_table_that_never_knew_it(pool):
+    pool.put([0, 1], x=[1])
+    table = pool.add()
+    pool.lose(1, with_disk=False)
+    pool.put([0], x=[2])
+    table.refresh()
+    retire(pool, 0)
+    table.drop()
+    table = pool.add(forget_absent=True)
+    pool.start_all()
+    table.refresh().refresh()
+    job = pool.db.submit(f"SELECT sum(x) FROM {pool.name} WHERE sin(x) < 2", allow_stale=True)
+    assert job.result(90)[0].to_pylist() == [2]
+    pool.put([1], x=[3])
+    eventually(lambda: pool.total() == 3)
+
+
+def test_a_restored_table_is_older_than_a_correction_on_one_of_its_own_holders():
+    table = table_of([100], lambda: ("a", "b"))
+    table = replace(table, chunks=[chunk := replace(table.chunks[0], stamps=(5, 6))])
+    for stamp, is_later in (9, True), (4, False):
+        label = label_of(replace(chunk, fingerprint="new", stamps=(stamp,)), Places())
+        assert _is_later(Replica("id", label), label, table) == is_later
+
+
+def test_the_last_release_refuses_a_workers_folder(tmp_path):
+    (mark := tmp_path / "worker.json").write_text('{"id": "a", "format": 2}')
+    with claim(tmp_path, tmp_path / "chunks", False) as tenancy:
+        assert tenancy.folder == "a" and json.loads(mark.read_text())["format"] > 2

@@ -10,8 +10,8 @@ archived and made again failed every job.
 Any empty stand-in was taken for a mount point.
 
 **Fix.** A disk must be the one that was noted, unless the folder has a generation. Disks are noted at the first look
-after an upgrade. An empty folder inside the table's own, under the same parent, has been cleared.
+after an upgrade. The fix for the archived folder was undone: see bug-emptied-folder-passed-for-a-deletion.md.
 
 **Cost.** A worker that restarts sends its listing whole once.
 
-**Test.** `tests/tables/test_lost_disks.py`. Two tests that stood for a disk by a plain subfolder now use a link to one.
+**Test.** `tests/tables/test_lost_disks.py`.

@@ -78,10 +78,9 @@ def test_a_job_that_meets_a_changed_file_makes_those_that_skip_it_say_so(db, nam
 def test_an_empty_mount_point_keeps_its_files_until_they_are_forgotten(
     shared_cluster, db, name, tmp_path
 ):
-    for disk in tmp_path / "logs/a", (mount := tmp_path / "disk"):
-        write(disk / "day=1/0.parquet", {"x": [1]})
-    (tmp_path / "logs/b").symlink_to(mount)
-    table = db.add_table(name, tmp_path / "logs", samples=False)
+    for disk in "ab":
+        write(tmp_path / f"logs/{disk}/day=1/0.parquet", {"x": [1]})
+    table, mount = db.add_table(name, tmp_path / "logs", samples=False), tmp_path / "logs/b"
     unmount(shared_cluster, mount, tmp_path / "away")
     for files in (3, 4):
         write(tmp_path / f"logs/a/day=1/{files}.parquet", {"x": [1]})

@@ -50,8 +50,7 @@ def test_the_files_of_a_replaced_disk_are_lost_though_it_has_new_ones(cluster, d
 def test_a_file_stays_lost_until_it_is_put_back(cluster, db, name, tmp_path):
     put(tmp_path / "t/own.parquet", x=[1])
     for stem in "ab":
-        put((disk := tmp_path / "disk") / f"{stem}.parquet", x=[10])
-    (tmp_path / "t/disk").symlink_to(disk)
+        put((disk := tmp_path / "t/disk") / f"{stem}.parquet", x=[10])
     table = db.add_table(name, tmp_path / "t", samples=False)
     away = unmount(cluster, disk, tmp_path / "away")
     for arrival in "c", "a", "b":
@@ -63,6 +62,7 @@ def test_a_file_stays_lost_until_it_is_put_back(cluster, db, name, tmp_path):
     assert table.refresh().info.chunks == 3
 
 
+@pytest.mark.xfail(raises=foresum.TableError, strict=True, reason="a lost disk leaves the same")
 def test_a_subfolder_that_is_archived_and_made_again_has_been_cleared(cluster, db, name, tmp_path):
     for folder in "current", "older":
         put(tmp_path / "t" / folder / "a.parquet", x=[1])

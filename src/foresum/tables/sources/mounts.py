@@ -6,8 +6,7 @@ that was noted. Otherwise the file is lost, whatever has been written in its pla
 have only numbers, which a new disk gives out again, the disk too must be the one that was noted.
 
 A file is lost too if another, empty folder stands in for the nearest one that is left of its path.
-But under the same parent, one inside the table's own folder, or with a `key=value` name, has only
-been cleared.
+But an empty `key=value` folder under the same parent is a partition that has been cleared.
 """
 
 import fcntl
@@ -45,8 +44,8 @@ class CheckFolders(Struct, frozen=True):
     """The `identities` of the last reply."""
     tenancy: str = ""
     """The id of the worker's folder, which a new disk does not have."""
-    root: str | None = None
-    """The folder that the source spells out."""
+    has_no_table: bool = False
+    """Whether no table counts the files, so that any plain folder may have been cleared."""
 
 
 class Folders(Struct, frozen=True):
@@ -90,9 +89,9 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
 
     def stand_in(chain: list[str]) -> str | None:
         nearest = next((f for f in chain if os.path.isdir(base / f)), chain[-1])  # noqa: PTH112
-        path, root = Path(nearest), None if lacks_disks(noted) else order.root
-        is_inner = root is not None and Path(root) in path.parents and not mounted(nearest)
-        may_clear = (is_inner or "=" in path.name) and not (base / nearest).is_symlink()
+        path, is_plain = Path(nearest), not (nearest == "." or mounted(nearest))
+        is_free = order.has_no_table and is_plain and not lacks_disks(noted)
+        may_clear = (is_free or "=" in path.name) and not (base / nearest).is_symlink()
         is_cleared = is_same(nearest) or (may_clear and is_same(str(path.parent)))
         return None if is_cleared or has_files(base / nearest) else nearest
 

@@ -130,7 +130,7 @@ def _trace(order: Trace, name: str, data: Path) -> list[Fate]:
 
     @cache
     def is_lost(folder: str, noted: tuple[tuple[str, int], ...]) -> bool:
-        asked = CheckFolders({}, [folder], dict(noted), order.tenancy, root="")
+        asked = CheckFolders({}, [folder], dict(noted), order.tenancy, has_no_table=True)
         return not noted or bool(check_folders(asked, data).lost)
 
     def fate(label: Label) -> Fate:

@@ -22,7 +22,6 @@ from foresum.model.codec import encode
 from foresum.model.table import POOL, Table
 from foresum.tables import Listed, replicas
 from foresum.tables.replicas import ListReplicas, Replica
-from foresum.tables.sources.listing import root_of
 from foresum.tables.sources.mounts import CheckFolders, FindFilled, Folders, folder_of
 from foresum.tables.sources.rewinding import FindRewound
 from foresum.tables.stores import s3
@@ -57,7 +56,7 @@ async def note_folders(
 
 
 async def check_folders(
-    workers: Workers, looks: Looks, held: Listings, now: Listings, places: Places, source: str = ""
+    workers: Workers, looks: Looks, held: Listings, now: Listings, places: Places
 ) -> Checked:
     """Asks the worker that made each listing why it lacks some of the files that were `held`."""
     found = Checked({}, {}, {})
@@ -78,8 +77,7 @@ async def check_folders(
     async def check(holder: str, holding: dict[str, str], missing: list[Listed]) -> None:
         emptied, lister = _folders(missing), [looks.by[holder]]
         noted, tenancy = places.folders.get(holder, {}), tenancy_of(workers, holder)
-        root = root_of(source, missing[0].path) if source and missing else None
-        order = CheckFolders(holding, sorted(emptied), noted, tenancy, root)
+        order = CheckFolders(holding, sorted(emptied), noted, tenancy)
         (reply,) = await ask_each(workers, [(order, lister, CALL_SECONDS)], Folders)
         sought = [path for folder, path in emptied.items() if folder not in holding]
         asks = [(FindFilled(sought), lister, CALL_SECONDS)] if sought else []

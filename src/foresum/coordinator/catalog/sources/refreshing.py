@@ -176,7 +176,7 @@ class Refresher:
     async def strike_lost(self, entry: Entry, looks: Looks) -> bool:
         """Of a pinned table, as holders are no part of what it keeps to. Says if any were lost."""
         before, places = await self.table(entry), await self.places(entry)
-        after = await surveying.without_lost(self._workers, entry.source, before, places, looks)
+        after = await surveying.without_lost(self._workers, before, places, looks)
         if after is not before:
             await self.amend(entry, after, losses.with_struck(places, before, after, (), {}))
         return after is not before

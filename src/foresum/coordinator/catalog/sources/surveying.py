@@ -185,7 +185,7 @@ async def resurvey(
 
     if forgets or any(changes[holder].lost or reply.is_whole for holder, reply in seen.items()):
         held, now = await asyncio.to_thread(listings_of, previous)
-        checked = await losses.check_folders(workers, looks, held, now, places, source)
+        checked = await losses.check_folders(workers, looks, held, now, places)
     else:
         checked = await losses.note_folders(workers, looks, places.folders)
     lost = losses.joined(rewound, checked.lost, places.lost)
@@ -240,9 +240,7 @@ async def resurvey(
     return Surveyed(table, places, *problems, is_settling, is_partial, given_up)
 
 
-async def without_lost(
-    workers: Workers, source: str, table: Table, places: Places, looks: Looks
-) -> Table:
+async def without_lost(workers: Workers, table: Table, places: Places, looks: Looks) -> Table:
     """The same files, without the copies that went with a disk and that they can do without."""
     held = await asyncio.to_thread(as_listings, table)
     gone = {h: set(differences(table, h, seen).gone) for h, seen in looks.seen.items()}
@@ -251,7 +249,7 @@ async def without_lost(
         + seen.files
         for holder, seen in looks.seen.items()
     }
-    lost = (await losses.check_folders(workers, looks, held, now, places, source)).lost
+    lost = (await losses.check_folders(workers, looks, held, now, places)).lost
     lost = losses.joined(await losses.rewound(workers, table, places, looks), lost)
     return (await asyncio.to_thread(losses.sort_out, table, {}, lost, set(), set(workers.live)))[0]
 

@@ -68,11 +68,32 @@ def check(db, duck, sql):
         " ORDER BY 1",
         "SELECT a.id, b.price FROM small a ASOF RIGHT JOIN small b USING (slot, id) ORDER BY ALL",
         "PIVOT large ON slot USING max(price) GROUP BY _place ORDER BY _place",
+        "SELECT price, repeat(note, 8) AS long FROM large OFFSET 9",
+        "SELECT slot, max(x) AS x FROM large JOIN (SELECT id, var_pop(price / 7) OVER (ORDER BY id)"
+        " AS x FROM small) USING (id) GROUP BY 1 ORDER BY 1",
     ],
 )
 def test_a_copy_writes_the_rows_of_its_query(db, root, sql):
     db.submit(f"COPY ({sql}) TO '{(out := root / 'out' / str(next(NUMBERS)))}'").result(120)
     assert pq.read_table(out).to_pydict() == db.submit(sql).result(120).to_pydict()
+
+
+def test_a_copy_too_large_for_its_coordinator_to_hold_writes_the_rows_of_its_query(duck, root):
+    """It has 140 MB, and its coordinator holds 128."""
+    rows = "SELECT lag(price) OVER () AS before, repeat(note, 550) AS long FROM small"
+    options = {"limits": Limits(planner_memory_mb=512), "outputs": [root / "out"]}
+    with foresum.LocalCluster(workers=1, planners=1, **options) as cluster:
+        db = foresum.connect(cluster.url)
+        db.add_table("small", root / "small", samples=False)
+        db.submit(f"COPY ({rows}) TO '{root}/out/long'").result(120)
+    written = pq.read_table(root / "out/long", columns=["before"])
+    assert written.to_pydict() == duck.sql(rows).select("before").to_arrow_table().to_pydict()
+
+
+def test_a_limit_that_outgrows_its_stage_keeps_its_rows(db, duck):
+    first = "SELECT price, note FROM large LIMIT 120000"
+    job = check(db, duck, f"SELECT sum(id) AS n FROM large JOIN ({first}) USING (price, note)")
+    assert job.snapshot().manifest.fragments
 
 
 @pytest.mark.parametrize("is_adopted", [False, True])

@@ -71,6 +71,9 @@ class _Run:
         """The relations of each task."""
         common = {r.relation: _columns(self.runner.lookups[r.table], r) for r in fragment.lookups}
         whole = {each.relation: self.rows(each) for each in fragment.inputs if each.is_whole}
+        if fragment.scan and fragment.scan.is_by_place:
+            whole = {name: self.shuffled(rows) for name, rows in whole.items()}
+            return [common | whole | share for share in self.scans(fragment.scan)]
         if fragment.scan:
             shares = self.scans(fragment.scan)
         else:
@@ -79,6 +82,8 @@ class _Run:
 
     def scans(self, read: TableRead) -> list[dict[str, pa.Table]]:
         chunks = [_columns(chunk, read) for chunk in self.runner.large[read.table]]
+        for number, rows in enumerate(chunks if read.is_by_place else ()):
+            chunks[number] = rows.append_column("_chunk", pa.array([number] * len(rows), "uint32"))
         self.rng.shuffle(chunks)
         count = min(self.partitions, len(chunks))
         shares = [pa.concat_tables(chunks[i::count]) for i in range(count)]

@@ -204,9 +204,24 @@ def test_a_list_of_parts_of_a_null_time(routes):
     routes.usual.answer("SELECT date_part(['hour'], NULL::TIMESTAMP), count(*) FROM bids")
 
 
-@pytest.mark.xfail(strict=True, reason="a COPY that outgrows its coordinator runs as fragments")
-def test_fragments_take_an_unordered_limit_in_the_order_of_the_files(routes):
-    routes.check("fragments", "SELECT price FROM bids LIMIT 4")
+@each_route
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT price FROM bids LIMIT 4",
+        "SELECT price FROM bids WHERE slot > 2 OFFSET 90",
+        "SELECT sum(price) FROM (FROM (FROM bids LIMIT 200) WHERE tier > 1 LIMIT 70 OFFSET 9)",
+        "WITH c AS (SELECT -price AS x FROM bids) FROM c LIMIT 150",
+        "SELECT unnest([price, -price]) FROM bids LIMIT 5 OFFSET 198",
+        "SELECT price FROM bids UNION ALL SELECT -price FROM bids LIMIT 20 OFFSET 290",
+        "SELECT price FROM bids WHERE slot IN (1, 2, 3, 5, 6, 8, 9, 11) LIMIT 7",
+        "SELECT price FROM bids WHERE buyer IN (SELECT buyer FROM notes) LIMIT 7",
+        "SELECT price FROM bids WHERE id NOT IN (SELECT max(id) FROM bids GROUP BY slot) LIMIT 7",
+        "SELECT price FROM bids WHERE price > (SELECT avg(price) FROM bids) LIMIT 7",
+    ],
+)
+def test_an_unordered_limit_takes_rows_in_the_order_of_the_files(routes, route, sql):
+    routes.check(route, sql)
 
 
 @pytest.mark.xfail(strict=True, reason="only a frame with a fixed end is made of running counts")

@@ -6,9 +6,9 @@ it. Three promises make a graph safe to schedule:
 
 - The answer does not depend on how chunks or partitions are shared among tasks, or on how many
   partitions there are, so long as each counts once.
-- The rows that a task gives depend on which rows it reads, and not on their order. So two
-  attempts at a task give the same rows, bit for bit, though maybe in another order. The last
-  fragment also gives them in the same order.
+- The rows that a task gives depend on which rows it reads, and not on their order, unless its scan
+  `is_by_place`. So two attempts at a task give the same rows, bit for bit, though maybe in another
+  order. The last fragment also gives them in the same order.
 - Rows pass between fragments as Arrow, under DuckDB's default conversion. A fragment's SQL encodes
   the types that Arrow would harm, and casts what it reads.
 """
@@ -31,6 +31,8 @@ class TableRead(Struct, frozen=True):
     filter: str | None = None
     """A condition over `t."name"`, as `Plan.filter` is, for pruning. The SQL drops the rows that
     do not meet it, so a reader may drop any of them sooner."""
+    is_by_place: bool = False
+    """Whether the SQL also reads `_chunk`, and needs each chunk's rows in their stored order."""
 
 
 class Thinning(Struct, frozen=True):

@@ -32,6 +32,9 @@ from foresum.plan.tree import (
 )
 
 _TWO_ROWS = "More than one row returned by a subquery used as an expression"
+_CHUNK_STARTS = "row_number() OVER () AS _block, _chunk <> lag(_chunk) OVER () AS _weight"
+_PLACE_IN_CHUNK = "(_block - max(if(_weight, _block, 1)) OVER (ROWS UNBOUNDED PRECEDING))"
+"""It is the same whichever chunks a task reads together. No table has columns of these names."""
 _NAME = re.compile(r"""'[^']*'|"[^"]*"|\b(c|p|_cte)\d+\b""")
 
 
@@ -133,8 +136,11 @@ class _Printer:
         match rel:
             case Scan():
                 items = {c: quote(name) for c, name in rel.names.items()}
-                items |= {rel.position: "row_number() OVER ()"} if rel.position else {}
-                return _Select(items, f"FROM {self._relation_of(rel.table)}")
+                rows, place = self._relation_of(rel.table), "row_number() OVER ()"
+                if rel.is_by_chunk:
+                    rows, place = f"(SELECT *, {_CHUNK_STARTS} FROM {rows})", _PLACE_IN_CHUNK
+                items |= {rel.position: place} if rel.position else {}
+                return _Select(items, f"FROM {rows}")
             case Values():
                 return _values(rel)
             case Series():

@@ -113,6 +113,8 @@ def _check_binds(binder: Binder, graph: FragmentGraph, fragment: Fragment) -> No
     columns |= {
         each.relation: graph.fragments[each.fragments[0]].columns for each in fragment.inputs
     }
+    if fragment.scan and fragment.scan.is_by_place:
+        columns[fragment.scan.relation] += (Column("_chunk", "UINTEGER"),)
     named = ", ".join(f"{name} AS ({no_rows(own)})" for name, own in columns.items())
     try:
         binder.describe(f"WITH {named} {fragment.sql}" if named else fragment.sql)

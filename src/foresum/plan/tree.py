@@ -76,7 +76,9 @@ class Scan(Rel):
     table: str
     names: dict[Expr, str]
     position: Expr | None = None
-    """A column that numbers a lookup's rows."""
+    """A column that numbers its rows."""
+    is_by_chunk: bool = False
+    """Whether it numbers those of each chunk apart."""
 
     def _columns(self) -> list[Expr]:
         return [*self.names, *filter(None, [self.position])]

@@ -212,7 +212,7 @@ class GraphJobs:
         if floors or not prepared:
             prepared = await self.prepare(job, tables, floors, f"{job.id}/{order.epoch}")
         prepared = prepared if measures is None else prepared.with_measures(measures)
-        question = job, tables, await self._lookups(job), floors
+        question = job, tables, {} if prepared.only_writes else await self._lookups(job), floors
         require_wanted()
         if order.retry_after and any(scan.wanted for scan in prepared.scans):
             raise Overloaded.of("the workers have more scans than they can do", order.retry_after)
@@ -295,7 +295,8 @@ class GraphJobs:
                 return FragmentExecution(host.dispatcher, own.graph, scans, job.lookups, most, then)
 
             def run_query(own: PreparedGraph) -> Execution:
-                return answering(host, change(own))
+                """However often it is planned, a job has the columns that it began with."""
+                return answering(host, change(own.with_measures(prepared.own_outline.measures)))
 
             def run(own: PreparedGraph, small_bytes: int) -> Execution:
                 steps = question, run_list, run_query, small_bytes

@@ -38,7 +38,8 @@ class RecutExecution(Replanned):
         return inf
 
     def _go_on(self, prepared: PreparedGraph) -> None:
-        is_same = prepared.graph == as_last_resort(self._first.graph)
+        # The graph that lists a PIVOT's values tells nothing of the one that follows it.
+        is_same = prepared.graph == as_last_resort(self._first.graph) and not prepared.lists_values
         if self._refusal and is_same and not isinstance(self._refusal, Unwieldy):
             raise self._refusal
         self._running = self._run(prepared, 0)

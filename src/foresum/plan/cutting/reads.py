@@ -35,6 +35,7 @@ def table_reads(tree: Tree, rel: Rel) -> dict[str, TableRead]:
             table,
             tuple(column for column in tree.tables[table].columns if column.name in read),
             filters[table] or None if tree.tables[table].is_large else None,
+            tree.tables[table].is_large and "_chunk" in read,
         )
         for number, (table, read) in enumerate(names.items())
     }
@@ -60,7 +61,7 @@ def origin_of(rel: Rel, x: Expr, table: str) -> str:
     """The table's column whose value `x` has in each row, which is made of rows with that value."""
     match rel:
         case Scan():
-            return rel.names.get(x, "") if rel.table == table else ""
+            return rel.names.get(x, "") if rel.table == table and not rel.position else ""
         case Project():
             return origin_of(rel.inputs[0], rel.items[x], table) if x in rel.items else ""
         case Filter() | Unnest() | Limit() | Window() | Join() | Aggregate(sets=None):

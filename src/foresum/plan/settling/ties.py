@@ -4,6 +4,7 @@ Rows that tie come in the order of their keys if they are groups, and then of th
 the columns that are read later count, so rows that still tie cannot be told apart.
 """
 
+from collections.abc import Iterator
 from dataclasses import replace
 
 from foresum.plan.expressions import Call, Expr, SortKey, constant, function
@@ -32,6 +33,7 @@ from foresum.plan.tree import (
 from foresum.sql.syntax.mistake import unsupported
 
 Ordered = tuple[Rel, Order]
+_ONE_SIDED = ("SEMI", "ANTI", "MARK", "SINGLE")
 
 
 def break_ties(tree: Tree, is_unloaded: bool = False) -> Tree:
@@ -55,6 +57,8 @@ class _Ties:
     def __init__(self, tree: Tree) -> None:
         self._tree, self._fresh = tree, tree.fresh
         self.ctes: dict[int, Ordered] = {}
+        limited = (rel.inputs[0] for rel in tree.walk() if isinstance(rel, Limit))
+        self._by_place = {scan for rel in limited for scan in _listed_scans(tree, rel)}
 
     def ordered(self, rel: Rel) -> Ordered:
         """The relation, with the columns that its order needs, and that order."""
@@ -63,10 +67,14 @@ class _Ties:
         return found
 
     def _scan(self, rel: Scan) -> Ordered:
-        if self._tree.tables[rel.table].is_large:
+        """A LIMIT takes a large table's rows in the order of its files, as it does in a stage."""
+        is_large = self._tree.tables[rel.table].is_large
+        if is_large and rel not in self._by_place:
             return rel, Order()
+        chunk = {self._fresh("UINTEGER"): "_chunk"} if is_large else {}
         position = self._fresh("BIGINT")
-        return replace(rel, position=position), Order((SortKey(position),), "rows")
+        order = Order(tuple(map(SortKey, (*chunk, position))), "rows")
+        return replace(rel, names=rel.names | chunk, position=position, is_by_chunk=is_large), order
 
     def _values(self, rel: Values) -> Ordered:
         if len(rel.rows) < 2:
@@ -172,10 +180,13 @@ class _Ties:
         if rel.is_asof:
             right = self._one_for_each_time(rel, right), Order()
         joined = rel.over(left[0], right[0])
-        if rel.kind in ("SEMI", "ANTI", "MARK", "SINGLE") or left[1].kind == "stated":
+        if rel.kind in _ONE_SIDED or left[1].kind == "stated":
             return joined, left[1]
         if right[1].kind == "stated":
             return joined, right[1]
+        for side, (_, order) in zip(rel.inputs, (left, right), strict=True):
+            if self._by_place.intersection(_listed_scans(self._tree, side)):
+                return joined, order
         if "none" in (left[1].kind, right[1].kind):
             return joined, Order()
         if left[1].keys and right[1].keys:
@@ -193,6 +204,21 @@ class _Ties:
         if rel.kind in ("SEMI", "ANTI") or _is_determined(rel.inputs[1], set(keys)):
             return right[0]
         return first_rows(right[0], keys, total((), rel.inputs[1].columns, keys), self._fresh)
+
+
+def _listed_scans(tree: Tree, rel: Rel) -> Iterator[Scan]:
+    """The large ones whose rows the relation gives one after another, with no sort or grouping."""
+    match rel:
+        case Scan() if tree.tables[rel.table].is_large:
+            yield rel
+        case Shared():
+            yield from _listed_scans(tree, tree.ctes[rel.cte])
+        case Project() | Filter() | Unnest() | SetOperation(operator="UNION ALL"):
+            for each in rel.inputs:
+                yield from _listed_scans(tree, each)
+        case Join() if sum(map(tree.has_large_rows, rel.inputs)) == 1 or rel.kind in _ONE_SIDED:
+            for each in rel.inputs[:1] if rel.kind in _ONE_SIDED else rel.inputs:
+                yield from _listed_scans(tree, each)
 
 
 def _is_determined(rel: Rel, keys: set[Expr]) -> bool:

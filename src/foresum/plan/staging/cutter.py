@@ -84,6 +84,9 @@ class Script(NamedTuple):
     """As `Tree` has them."""
     is_eager: bool = False
     """Whether a stage runs a subquery for every key, and so may fail on one that no row has."""
+    minds_order: bool = False
+    """Whether it has a LIMIT, a window or an aggregate over lookups or results. Those take their
+    rows in an order that fragments do not keep."""
 
 
 def cut_up(
@@ -113,10 +116,16 @@ def cut_up(
                 script = Script(
                     stages, final, tree.columns, tree_sql(inlined(rough)), tree.measures
                 )
-                return script._replace(is_eager=_is_correlated(tree))
+                minds = _minds_order(tree) or _minds_order(rest)
+                return script._replace(is_eager=_is_correlated(tree), minds_order=minds)
         if cutter.awaited(rest.root):
             return Script(stages, "", None)
         pivots.append(cutter.run(sql)[0].to_pylist())
+
+
+def _minds_order(tree: Tree) -> bool:
+    minding = (rel for rel in tree.walk() if isinstance(rel, Limit | Window | Aggregate))
+    return not all(map(tree.reads_large, minding))
 
 
 def _is_correlated(tree: Tree) -> bool:

@@ -12,7 +12,7 @@ from foresum.engine import Engine, quote
 from foresum.model.catalog.versions import reusable
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
-from foresum.model.fragments import Fragment, FragmentGraph, Partitioning, TableRead
+from foresum.model.fragments import FragmentGraph, TableRead
 from foresum.model.job import ColumnsByTable, Job, Request
 from foresum.model.messages.api import Outline
 from foresum.model.messages.exchange import ShardRows
@@ -23,6 +23,7 @@ from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Column, Table
 from foresum.plan import Binder, TableFacts, Tree, cut, lookup_facts, plan_tree
 from foresum.plan.cutting.cutter import SMALL_BYTES
+from foresum.plan.cutting.stacking import in_turn
 from foresum.plan.leaf.compiler import check_targets
 from foresum.plan.slicing import Core, NoSlice, edge_totals
 from foresum.plan.staging.cutter import blank
@@ -77,6 +78,8 @@ class PreparedGraph(NamedTuple):
     """Or this is why it has none."""
     lists_values: bool = False
     """As `Tree` has it."""
+    only_writes: bool = False
+    """Whether the job's lookups are the parts of its answer, which no planner need hold."""
 
     @property
     def outline(self) -> Outline:
@@ -163,17 +166,15 @@ def writing_graph(
     They are an answer that was made from the `counted` chunks, each with its table and version.
     """
     stored = tuple(Column(f"v{i}", column.type) for i, column in enumerate(columns))
-    items = ", ".join(f"CAST({c.name} AS {c.type}) AS {c.name}" for c in stored)
-    sql = " UNION ALL ".join(f"SELECT {items} FROM {name}" for name in job.lookups)
-    parts = tuple(TableRead(name, name, stored) for name in job.lookups)
-    fragment = Fragment(0, sql, stored, Partitioning("gather"), lookups=parts)
-    graph = FragmentGraph((fragment,), tuple(columns), job.request.time_zone)
+    graph = FragmentGraph(in_turn(list(job.lookups), stored), tuple(columns), job.request.time_zone)
     scans = [
         ChunkScan(None, version, TableRead("", table, ()), chunks.scanned, chunks.pruned)
         for table, version, chunks in counted
     ]
     outline = Outline([column.name for column in columns], [], pa.table({}))
-    return PreparedGraph(graph, scans, job.reads, outline, {}, no_slices=ONLY_EXACT)
+    return PreparedGraph(
+        graph, scans, job.reads, outline, {}, no_slices=ONLY_EXACT, only_writes=True
+    )
 
 
 def prepare_edges(
@@ -282,7 +283,7 @@ def _sharded(
 ) -> ShardRows | None:
     """How to read some of the wanted chunks from the table's shards, if that should be cheaper."""
     shards = pinned.synopsis.shards if pinned.synopsis else None
-    if not (shards and all(shards.holders) and SHARDS.applies_to(plan)):
+    if read.is_by_place or not (shards and all(shards.holders) and SHARDS.applies_to(plan)):
         return None
     needed = set(read.columns)
     spans = [

@@ -78,9 +78,11 @@ def is_copied_by_fragments(course: Course) -> bool:
     Fragments give the same rows for one plain aggregation. And only they can list any number.
     """
     listings = [plan.listing for plan in course.plans if plan.listing]
-    if any(each.is_by_place for each in listings):
+    if any(each.is_by_place for each in listings) or course.script.minds_order:
         return False
-    is_plain = course.script.rest is None and not any(plan.has_windows for plan in course.plans)
+    if any(plan.has_windows for plan in course.plans):
+        return False
+    is_plain = course.script.rest is None
     return is_plain or any(each.most is None or each.most > MOST_PASSED_ROWS for each in listings)
 
 

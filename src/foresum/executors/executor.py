@@ -22,9 +22,10 @@ from foresum.engine import Engine, SpillLimit
 from foresum.executors.confinement import cap_memory
 from foresum.executors.messages import Message, Received
 from foresum.executors.sizes import anonymous_bytes
-from foresum.model.disks import MOST_RESERVE, RESERVE_SHARE, OutOfDisk
+from foresum.model.disks import MOST_RESERVE, RESERVE_SHARE, Hindered, OutOfDisk
 from foresum.model.errors import (
     CALLERS_FAULTS,
+    OUTAGES,
     Crashed,
     Error,
     OutOfMemory,
@@ -155,10 +156,10 @@ def _engine_fault(error: object) -> duckdb.Error | None:
     return error if isinstance(error, duckdb.IOException | duckdb.FatalException) else None
 
 
-def _is_the_machines(fault: duckdb.Error) -> bool:
+def _errnos(fault: duckdb.Error) -> set[int]:
     """DuckDB keeps only the text of a system call's error."""
-    texts = (os.strerror(number) for number in errno.errorcode.keys() - CALLERS_FAULTS)
-    return isinstance(fault, duckdb.IOException) and any(text in str(fault) for text in texts)
+    numbers = errno.errorcode if isinstance(fault, duckdb.IOException) else ()
+    return {number for number in numbers if os.strerror(number) in str(fault)}
 
 
 def _is_too_large(error: Exception) -> bool:
@@ -177,8 +178,8 @@ def _explain(error: Exception) -> Exception:
         detail = str(error).partition("\n")[0] or "an allocation was refused"
         return OutOfMemory(f"the query needs more memory than it may have ({detail})")
     if fault := _engine_fault(error):
-        if _is_the_machines(fault):
-            return Unavailable(str(error))
+        if numbers := _errnos(fault) - CALLERS_FAULTS:
+            return (Unavailable if numbers & OUTAGES else Hindered)(str(error))
         # A query may cause any other each time, so it has only the few tries of a crash.
         return Crashed(str(error).partition("\n\n")[0])  # without its stack trace
     if isinstance(error, Error):

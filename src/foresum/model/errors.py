@@ -11,6 +11,14 @@ CALLERS_FAULTS = frozenset(
     (errno.ENAMETOOLONG, errno.EINVAL, errno.EILSEQ, errno.E2BIG, errno.EMSGSIZE, errno.EOVERFLOW)
 )
 """A system call that fails with one of these was asked for what no machine can do."""
+OUTAGES = frozenset(
+    (
+        *(errno.EIO, errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.ENODEV, errno.ENXIO),
+        *(errno.ESTALE, errno.ETIMEDOUT, errno.ENOTCONN, errno.ECONNRESET, errno.ECONNABORTED),
+        *(errno.ECONNREFUSED, errno.EHOSTDOWN, errno.EHOSTUNREACH, errno.ENETUNREACH),
+    )
+)
+"""With one of these, a disk or a peer is away or full, whatever was asked of it."""
 
 
 class Error(Exception):

@@ -1,11 +1,11 @@
 """Which worker is at fault when one of a job's tasks fails, and whether the job can go on.
 
 A worker that cannot keep or serve data is barred, as `bars` has it. A job fails only for its own
-query, for a bug that every worker meets, or for state that has outgrown every disk.
+query, for a bug or a refusal that every worker meets, or for state that has outgrown every disk.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from math import inf
 
@@ -18,6 +18,8 @@ FIRST_BACKOFF, REREAD_SECONDS = 0.125, 5.0
 """The second is for a worker that could not read a chunk: the file may be back by then."""
 MOST_DISKS = 16
 """One task is taken to fit nowhere once it has outgrown so many."""
+HINDERED_SECONDS = 300.0
+"""For which every worker may refuse a job's tasks, if nothing is away that could come back."""
 
 
 @dataclass
@@ -43,6 +45,8 @@ class Blame:
         self._patience = tuning.state.reduce_patience
         self._first_bug = inf
         """When a task first met a bug, if none has succeeded since."""
+        self._hindered: dict[str, tuple[float, float]] = {}
+        """By worker, its first and last fault that `may_recur`, since a task last succeeded."""
         self.bars = Bars()
         self.began = inf
         """When the job sent its first task."""
@@ -60,6 +64,22 @@ class Blame:
 
     def note_success(self) -> None:
         self._first_bug = inf
+        self._hindered.clear()
+
+    def judge_hindrance(
+        self, worker: str, outcome: Failed, holders: Iterable[Collection[str]], now: float
+    ) -> None:
+        """Raises if all who could do some task have long failed. `holders` are those of each."""
+        since, _ = self._hindered.pop(worker, (now, now))
+        if not outcome.may_recur:
+            return
+        self._hindered[worker] = since, now
+        if now > since + HINDERED_SECONDS:
+            lately = now - HINDERED_SECONDS / 2
+            failing = {name for name, (_, last) in self._hindered.items() if last > lately}
+            is_hopeless = any(failing.issuperset(each or self._workers) for each in holders)
+            if is_hopeless or len(failing) >= MOST_DISKS:
+                raise Error(f"its tasks have failed for {now - since:.0f} s: {outcome.message}")
 
     def judge_fault(self, outcome: Failed, now: float) -> None:
         """Raises if the fault is the query's, or the job's tasks meet nothing but bugs."""
@@ -83,6 +103,7 @@ class Blame:
 
         `is_running` says whether the split has another attempt.
         """
+        self.judge_hindrance(worker, outcome, [holders], now)
         history.failures += 1
         (failed := history.workers[outcome.kind]).add(worker)
         if outcome.kind == "chunk":

@@ -9,9 +9,10 @@ the planner then tries elsewhere, unless it is the third file in a row: then it 
 from collections.abc import Callable
 from functools import partial
 
-from foresum.model.disks import OutOfDisk
+from foresum.model.disks import Hindered, OutOfDisk
 from foresum.model.errors import (
     CALLERS_FAULTS,
+    OUTAGES,
     ChunkError,
     Crashed,
     Error,
@@ -21,6 +22,7 @@ from foresum.model.errors import (
 )
 from foresum.model.messages.tasks import Failed, Outcome
 from foresum.model.pieces import PiecesMissing
+from foresum.tables.stores.s3_client import Outage
 from foresum.worker.kinds import kind_of
 from foresum.worker.work import Slice, Work
 
@@ -66,7 +68,7 @@ def outcome_of(work: Work, error: Exception) -> Callable[..., Outcome]:
     if isinstance(error, QueryError):
         return partial(Failed, "transient" if kind_of(work.task).is_optional else "query", message)
     if _may_pass(error):
-        return partial(Failed, "transient", message)
+        return partial(Failed, "transient", message, may_recur=not _is_outage(error))
     return partial(Failed, "internal", message if isinstance(error, Error) else repr(error))
 
 
@@ -75,3 +77,9 @@ def _may_pass(error: Exception) -> bool:
     if isinstance(error, OSError):
         return error.errno not in CALLERS_FAULTS
     return isinstance(error, Unavailable)
+
+
+def _is_outage(error: Exception) -> bool:
+    if isinstance(error, OSError):
+        return error.errno in OUTAGES or isinstance(error, Outage | TimeoutError)
+    return not isinstance(error, Hindered)

@@ -497,9 +497,14 @@ class StagedJob:
         while True:
             try:
                 return await call(argument)
-            except Unavailable:
+            except Unavailable as error:
                 if not self._is_running:
                     raise
+                if (note := Note(f"trying again: {error}", "retry")) != self._said:
+                    job, epoch, self._said = self._job.id, self._order.epoch, note
+                    said = Conclude(job, epoch, "running", note.message, awaits=note.awaits)
+                    await self._host.send(said)
+                    self._news.set()  # so that it is taken back
                 await asyncio.sleep(RETRY_SECONDS)
 
     async def _compute(

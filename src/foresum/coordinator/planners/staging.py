@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from foresum.coordinator.planners.calls import COMPILING
 from foresum.coordinator.planners.staged import Host, StagedJob
 from foresum.model.codec import ChunkSet, encode
-from foresum.model.errors import Fenced, NeedsRows, NotFound, QueryError
+from foresum.model.errors import Error, Fenced, NeedsRows, NotFound, QueryError
 from foresum.model.job import STAGE_MARK, ColumnsByTable, Job
 from foresum.model.messages.api import Compiled, Outline
 from foresum.model.messages.control import Conclude, Publish, Start, Story
@@ -131,6 +131,8 @@ class StagedJobs:
     ) -> tuple[Table, Question, Course]:
         host = self._host
         tables = [await host.table(pin.table) for pin in job.pins]
+        if [table.name for table in tables[1:]] != list(job.others):  # `Job.stage` goes by these
+            raise Error("internal error: a job's tables are not pinned under their own names")
         lookups = {name: await host.lookup(blob) for name, blob in job.lookups.items()}
         question, own = Question.of(job, tables, lookups), await host.table(job.table)
         call = key, job.user, COMPILING, scripts.attempt, scripts.course_of

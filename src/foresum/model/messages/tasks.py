@@ -351,6 +351,7 @@ class Prefetch(Struct, frozen=True, tag=True):
 class Recount(Struct, frozen=True):
     """From a coordinator: redo a task. The reply is the state of its run, or its moments."""
 
+    is_cancellable = True
     plan: Plan
     layout: Layout
     lookups: dict[str, str]
@@ -477,6 +478,8 @@ class Failed(Outcome, frozen=True):
     missing: list[str] = []
     unreached: list[str] = []
     """The holders that did not answer, and so may still have their runs."""
+    may_recur: bool = False
+    """Whether a transient fault names nothing that is away, and so may be the task's own doing."""
 
 
 class Report(Struct, frozen=True):

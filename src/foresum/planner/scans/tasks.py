@@ -330,6 +330,7 @@ class Scans(ScanPlacer):
             super()._fail(worker, splits, outcome, now)
             return
         blame.judge_fault(outcome, now)
+        blame.judge_hindrance(worker, outcome, map(self.holders, self.uncounted), now)
         self._resting[worker] = now + self._tuning.failure_rest
         self.failing_since = min(self.failing_since, now)
         if outcome.kind == "disk":

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from foresum.model.errors import TableError
 from foresum.model.table import Column, Quirk, Shape, Table
+from foresum.tables.flaws import Flawed
 from foresum.tables.parquet.footers import Stored, leaves
 from foresum.tables.parquet.quirks import UNITS
 from foresum.tables.stores import s3, storage
@@ -74,7 +75,7 @@ def disproved(
                 if stated and miscounts(stated, nulls[name]):
                     found[name], unread = None, name if stated.null_count == rows else unread
     if unread:
-        raise ValueError(f"its footer's statistics say that {unread} {FALSELY_NULL}")
+        raise Flawed(f"its footer's statistics say that {unread} {FALSELY_NULL}", "falsely null")
     return [(name, "statistics") for name in found]
 
 

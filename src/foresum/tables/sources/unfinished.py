@@ -15,6 +15,7 @@ from pathlib import Path
 
 from foresum.model.errors import TableError
 from foresum.model.table import Ending
+from foresum.tables.flaws import Flawed
 from foresum.tables.sources.listing import kind_of
 from foresum.tables.stores import storage
 
@@ -42,7 +43,7 @@ def require_closed(path: Path, was_heard_open: bool = False) -> float:
         is_open, status = _has_writer(path, file.fileno()), os.fstat(file.fileno())
     age = time.time() - min(status.st_mtime, status.st_ctime)  # a rename is no write
     if is_open or (is_open is None and was_heard_open and age < HEARD_SECONDS):
-        raise ValueError(OPEN)
+        raise Flawed(OPEN, "open")
     still = UNKNOWN_SECONDS if is_open is None else CLOSED_SECONDS
     return max(still - max(age, 0.0), 0.0) if age > -still else 0.0
 

@@ -197,6 +197,10 @@ def access() -> tuple[str | None, str, Keys]:
     return _client().access()
 
 
+class _Throttled(Outage):
+    """The store asks for fewer requests."""
+
+
 class _Misread(Outage):
     """The store, or something before it, is at fault, and not the object."""
 
@@ -300,7 +304,7 @@ def _send(
         except Outage as error:
             number, now = next(tries), time.monotonic()
             is_slowed = (
-                THROTTLED.search(str(error)) and now < max(began, *_served) + THROTTLED_SECONDS
+                isinstance(error, _Throttled) and now < max(began, *_served) + THROTTLED_SECONDS
             )
             if (is_slowed or is_midway) and now < began + LISTING_SECONDS:
                 time.sleep(random.uniform(0, min(0.1 * 2**number, LONGEST_PAUSE)))
@@ -322,7 +326,9 @@ def _refusal(url: str, reply: Reply) -> Exception:
         return (Outage if EXPIRED.search(reason) else NoCredentials)(f"{LAPSED} ({reason})")
     if reply.status in (301, 307, 400) and (region := reply.headers.get("x-amz-bucket-region")):
         reason += f". The bucket is in {region}, which AWS_REGION must name"
-    return (Outage if BUSY.search(reason) else OSError)(reason)
+    if not BUSY.search(reason):
+        return OSError(reason)
+    return (_Throttled if THROTTLED.search(reason) else Outage)(reason)
 
 
 def _client() -> Client:

@@ -60,8 +60,11 @@ JOIN_SECONDS = 3.0
 UPGRADE_GAP = 0.2
 GATHER_SECONDS = 0.02
 """Changes come in bursts."""
-BEING_TAKEN = "has changed or gone, and is being refreshed"
 log = logging.getLogger(__name__)
+
+
+class _BeingTaken(str):
+    """A doubt that the refresh which is under way will settle."""
 
 
 class Follower:
@@ -129,7 +132,7 @@ class Follower:
     @property
     def firm_doubts(self) -> list[str]:
         """A change that is being taken is none. It only keeps `checked` from moving on."""
-        return [why for why in self.doubts.values() if not why.endswith(BEING_TAKEN)]
+        return [why for why in self.doubts.values() if not isinstance(why, _BeingTaken)]
 
     @property
     def absent(self) -> tuple[str, ...]:
@@ -441,7 +444,8 @@ class Follower:
             if news := {
                 p for p in news if all(p in lost.get(h, ()) for h in table.by_path[p].holders)
             }:
-                self.doubts.setdefault(holder, f"{in_brief(news)} {BEING_TAKEN}")
+                why = _BeingTaken(f"{in_brief(news)} has changed or gone, and is being refreshed")
+                self.doubts.setdefault(holder, why)
                 self.lost_at, again = time.monotonic(), set(holders)
                 self.loss_round = max(self.loss_round, self.began)
         looks = looks.then(await self._look(places, again - looks.failed.keys()))

@@ -56,7 +56,7 @@ def type_sql(type: Node) -> str:
         case "STRUCT" | "UNION":
             members = info["child_types"][kind == "UNION" :]
             named = (f"{quote(each['first'])} {type_sql(each['second'])}" for each in members)
-            return f"{kind}({', '.join(named)})"
+            return f"{kind}({', '.join(named)})" if members else kind
     return '"NULL"' if kind == "NULL" else kind
 
 

@@ -168,6 +168,10 @@ def test_a_running_product_has_the_same_bits_however_it_is_divided(routes):
     "value",
     [
         *(f"{call.partition(' | ')[0].format('')} OVER (ORDER BY id)" for call in RUNNING),
+        *(
+            f"{call} OVER (ORDER BY id ROWS 30000 PRECEDING)"
+            for call in ("mode(tier)", "entropy(tier)", "product(1 + tier / 1e5)")
+        ),
         "list(DISTINCT tier) OVER (PARTITION BY id < 0)",
         "product(1 + tier / 1e5) OVER (PARTITION BY id < 0)",
         "tier NOT IN (SELECT tier FROM bids b WHERE b.id // 3 = a.id)",
@@ -199,9 +203,28 @@ def test_a_query_of_a_view_keeps_the_brackets_between_its_clauses(routes, sql):
     assert not difference(routes.usual.answer(spelled), truth, is_ordered=True)
 
 
-@pytest.mark.xfail(strict=True, reason="DuckDB folds it to a null of a type that has no name")
-def test_a_list_of_parts_of_a_null_time(routes):
-    routes.usual.answer("SELECT date_part(['hour'], NULL::TIMESTAMP), count(*) FROM bids")
+@pytest.mark.xfail(strict=True, reason="a merge keeps whichever spelling it meets first")
+def test_a_key_of_equal_intervals_is_spelled_alike_whichever_comes_first(routes):
+    sql = "SELECT if(id {} 100, INTERVAL 1 DAY, INTERVAL 24 HOUR), count(*) FROM bids GROUP BY 1"
+    assert len({bits(routes.usual.answer(sql.format(first))) for first in ("<", ">=")}) == 1
+
+
+@pytest.mark.xfail(raises=QueryError, strict=True, reason="a stage's state passes through Arrow")
+def test_an_extreme_that_arrow_cannot_hold_may_be_shown_as_text(routes):
+    routes.check("usual", "SELECT max(to_hours(id * 100000))::TEXT FROM bids")
+
+
+@each_route
+def test_a_list_of_parts_of_a_null_time(routes, route):
+    routes.check(route, "SELECT date_part(['hour'], NULL::TIMESTAMP), count(*) FROM bids")
+
+
+@pytest.mark.parametrize("route", ["usual", "fragments"])
+@pytest.mark.parametrize("first", ["<", ">="])
+def test_a_zero_that_stands_for_both_has_no_sign_whichever_comes_first(routes, route, first):
+    rows = f"SELECT if(id {first} 100, -0e0, 0e0) AS z FROM bids"
+    sql = f"SELECT z, min(z), max(z), any_value(z), median(z), mode(z) FROM ({rows}) GROUP BY z"
+    assert bits(getattr(routes, route).answer(sql)) == repr([[0.0]] * 6)
 
 
 @each_route
@@ -224,9 +247,24 @@ def test_an_unordered_limit_takes_rows_in_the_order_of_the_files(routes, route, 
     routes.check(route, sql)
 
 
-@pytest.mark.xfail(strict=True, reason="only a frame with a fixed end is made of running counts")
-def test_a_sliding_mode_sorts_no_frame(routes):
-    sql = "SELECT mode(tier) OVER (ORDER BY id ROWS 50000 PRECEDING) FROM bids"
-    assert not any(
-        re.search(r"mode\(\w+ ORDER", f.sql) for f in routes.fragments.plan(sql).fragments
-    )
+@pytest.mark.parametrize("route", ["whole", "fragments"])
+@pytest.mark.parametrize("x", ["tier", "price % 20 + if(slot = 2, 'nan'::DOUBLE, 0)"])
+@pytest.mark.parametrize(
+    "frame",
+    [
+        "PARTITION BY slot % 2 ORDER BY id ROWS BETWEEN 70 PRECEDING AND 9 FOLLOWING",
+        "ORDER BY buyer DESC RANGE BETWEEN 2 FOLLOWING AND 5 FOLLOWING",
+        "ORDER BY buyer GROUPS 1 PRECEDING EXCLUDE TIES",
+        "ORDER BY id ROWS BETWEEN 2 PRECEDING AND 1 PRECEDING",
+    ],
+)
+def test_a_sliding_aggregate_has_duckdbs_values(routes, route, x, frame):
+    calls = f"mode({x} {{}}) OVER w, entropy({x}) OVER w, product(1 + ({x}) / 9) OVER w"
+    routes.check(route, f"SELECT id, {calls} FROM bids WINDOW w AS ({frame}) | ORDER BY {x}")
+
+
+@pytest.mark.xfail(strict=True, reason="a product is made only of one stretch of rows")
+def test_a_product_that_excludes_a_row_sorts_no_frame(routes):
+    sql = "SELECT product(tier) OVER (ORDER BY id ROWS 999 PRECEDING EXCLUDE CURRENT ROW) FROM bids"
+    fragments = routes.fragments.plan(sql).fragments
+    assert not any(re.search(r"product\(.* ORDER BY .*\) OVER", f.sql) for f in fragments)

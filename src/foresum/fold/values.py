@@ -15,6 +15,8 @@ from foresum.model.snapshot import Run
 from foresum.model.sql.types import decimal_scale
 from foresum.scan.columns import QUANTILES, VARIANCES, WEIGHTED, is_inexact
 
+_CHOOSING = ("min", "max", *WEIGHTED)
+
 
 def groups(engine: Engine, plan: Plan, run: Run) -> pa.Table:
     """The `groups` relation, exact over the run's chunks. Read it through `typed_groups`.
@@ -44,12 +46,21 @@ def groups_of(plan: Plan, totals: pa.Table, is_transient: bool = False) -> pa.Ta
             columns[f"a{i}"] = pa.array(total[0], mask=integers(totals, f"n{i}") == 0)
         else:
             columns[f"a{i}"] = _value(totals, i, aggregate)
+    if not plan.listing:
+        chosen = (f"a{i}" for i, a in enumerate(plan.aggregates) if a.function in _CHOOSING)
+        columns |= {name: _unsigned(columns[name]) for name in (*group_types(plan), *chosen)}
     return pa.table(columns | {"_rows": integers(totals, "_rows")})
+
+
+def _unsigned(values: pa.ChunkedArray) -> pa.ChunkedArray:
+    """A zero's sign would be that of whichever zero was merged first."""
+    is_float = pa.types.is_floating(values.type)
+    return pc.add(values, pa.scalar(0, values.type)) if is_float else values
 
 
 def _value(totals: pa.Table, i: int, aggregate: Aggregate) -> pa.Array | pa.ChunkedArray:
     function = aggregate.function
-    if function in ("min", "max", *WEIGHTED):
+    if function in _CHOOSING:
         return totals[f"min{i}" if function == "min" else f"max{i}"]
     counts = integers(totals, f"n{i}")
     if function in ("count", "count_distinct"):

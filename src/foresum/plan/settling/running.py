@@ -81,14 +81,17 @@ def _way_of(call: Call) -> Callable[["_Steps"], Expr] | None:
         return None
     if call.name in _SHAPES:
         return _Steps.shape
-    ends = call.frame.start, call.frame.end
-    if call.frame.exclusion or not any(end.form.startswith("UNBOUNDED") for end in ends):
+    if call.frame.exclusion and call.name == "product":
         return None
     if call.name == "mode":
         (x,), (by, way) = call.args, call.order[0]
         is_own = {x, only_if(call.filter, x)} & {by, only_if(call.filter, by)}
         return _Steps.mode if is_own and way.startswith("ASC") else None
     return {"entropy": _Steps.entropy, "product": _Steps.product}.get(call.name)
+
+
+def _gaps(level: int) -> list[Expr]:
+    return [constant(str(n * _RADIX**level), "BIGINT") for n in range(1, _RADIX)]
 
 
 class _Steps:
@@ -101,15 +104,26 @@ class _Steps:
         self.rows, self._call, self._frame, self._fresh = rows, call, call.frame, fresh
         self._partition, self._order = partition, order
         self._is_rising = call.frame.start.form.startswith("UNBOUNDED")
+        has_fixed_end = self._is_rising or call.frame.end.form.startswith("UNBOUNDED")
+        self._slides = bool(call.frame.exclusion) or not has_fixed_end
         self._x = self._column(only_if(call.filter, call.args[0]))
 
     def mode(self) -> Expr:
-        """In any frame, a value's last coming has its count."""
+        """In a frame with a fixed end, a value's last coming has its count."""
+        if self._slides:
+            ranked = (
+                "list_transform({}, lambda _e: struct_pack(n := -_e.value::BIGINT, k := _e.key))"
+            )
+            return Expr(f"(list_sort({ranked})[1]).k.x", self._x.type, (self._counts(),))
         x, comings = unsigned(self._x), self._comings()
         key = sort_key([SortKey(comings, "DESC NULLS LAST"), *total((), [x])])
         return self._in_frame(Call("arg_min_null", (x, key), x.type, not_null(x)))[0]
 
     def entropy(self) -> Expr:
+        if self._slides:
+            terms = "list_transform({0}, lambda _e: _e.value / {1} * log2({1} / _e.value))"
+            totals = self._counts(), *self._in_frame(self._count)
+            return Expr(f"coalesce(list_sum({terms}), 0)", "DOUBLE", totals)
         form = "({0} * log2(greatest({0}, 1)) - ({0} - 1) * log2(greatest({0} - 1, 1)))"
         gain = Expr(form, "DOUBLE", (self._comings(),))
         totals = self._in_frame(self._count, Call("sum", (gain,), "DOUBLE"))
@@ -120,19 +134,49 @@ class _Steps:
         """Which factors are multiplied first turns only on their places in the partition."""
         place, own = self._fresh("BIGINT"), cast(self._x, "DOUBLE")
         self.rows = numbered(self.rows, place, self._partition, total(self._order, [self._x]))
+        if self._slides:
+            return self._sliding_product(own, place)
         kept, name = self.rows.columns, "lag" if self._is_rising else "lead"
         for level in range(_LEVELS):
-            gaps = (constant(str(n * _RADIX**level), "BIGINT") for n in range(1, _RADIX))
-            frame = self._frame._replace(unit="ROWS", start=_HERE, end=_HERE)
-            calls = {
-                self._fresh("DOUBLE"): Call(name, (own, n), "DOUBLE", frame=frame) for n in gaps
-            }
-            self.rows = Window([self.rows], calls, self._partition, (SortKey(place),))
-            form = " * ".join(["coalesce({}, 1)"] * _RADIX)
-            own = self._column(Expr(f"({form})", "DOUBLE", (own, *calls)))
+            own = self._multiplied(own, *self._shifted(name, own, place, _gaps(level)))
             self.rows = keeping(self.rows, [*kept, own])
         pick = "arg_max" if self._is_rising else "arg_min"
         return self._in_frame(Call(pick, (own, place), "DOUBLE", not_null(self._x)))[0]
+
+    def _sliding_product(self, own: Expr, place: Expr) -> Expr:
+        """At each level `own` is the product of a stretch that ends at its row. A frame takes as
+        many of those stretches as that digit of its length says."""
+        ends = (Call(name, (place,), "BIGINT", not_null(self._x)) for name in ("min", "max"))
+        first, last = self._in_frame(*ends)
+        kept, result = self.rows.columns, constant("1e0", "DOUBLE")
+        for level in range(_LEVELS):
+            step, length = _RADIX**level, "({1} - {0} + 1)"
+            digit, back = f"{length} // {step} % {_RADIX}", f"{{2}} - {{1}} + {length} % {step}"
+            # A lag by a row's own place finds no row.
+            forms = (f"if({digit} > {n}, {back} + {n * step}, {{2}})" for n in range(_RADIX - 1))
+            wanted = [Expr(form, "BIGINT", (first, last, place)) for form in forms]
+            found = self._shifted("lag", own, place, wanted + _gaps(level))
+            result = self._multiplied(result, *found[: len(wanted)])
+            own = self._multiplied(own, *found[len(wanted) :])
+            self.rows = keeping(self.rows, [*kept, own, result])
+        return only_if(not_null(first), result)
+
+    def _shifted(self, name: str, x: Expr, place: Expr, gaps: list[Expr]) -> list[Expr]:
+        frame = self._frame._replace(unit="ROWS", start=_HERE, end=_HERE)
+        calls = {self._fresh("DOUBLE"): Call(name, (x, n), "DOUBLE", frame=frame) for n in gaps}
+        self.rows = Window([self.rows], calls, self._partition, (SortKey(place),))
+        return list(calls)
+
+    def _multiplied(self, *factors: Expr) -> Expr:
+        form = " * ".join(["coalesce({}, 1)"] * len(factors))
+        return self._column(Expr(f"({form})", "DOUBLE", factors))
+
+    def _counts(self) -> Expr:
+        """The frame's values in rising order, with their counts. In a struct, NaN sorts rightly."""
+        key = Expr("struct_pack(x := {})", f"STRUCT(x {self._x.type})", (unsigned(self._x),))
+        counted = Call("histogram", (key,), f"MAP({key.type}, UBIGINT)", not_null(self._x))
+        kind = f"STRUCT(key {key.type}, value UBIGINT)[]"
+        return Expr("map_entries({})", kind, self._in_frame(counted))
 
     def shape(self) -> Expr:
         x, (least, form) = cast(self._x, "DOUBLE"), _SHAPES[self._call.name]

@@ -41,8 +41,10 @@ from foresum.model.synopses.synopsis import Pack, Synopsis
 from foresum.model.table import Chunk, Table
 from foresum.model.units import shards_in, units_of
 from foresum.planner.compute import checkpoint, computations
+from foresum.planner.shards import reads as shard_reads
 from foresum.planner.shards import waves as shard_waves
 from foresum.planner.shards.routes import ShardRoutes
+from foresum.planner.stage import RunningStage
 from foresum.synopses.access import Paths
 from foresum.synopses.bids import Inquiry
 from foresum.synopses.shards import access, scouting
@@ -89,6 +91,9 @@ class Query:
     """Whether its exact answer costs too little for deeper reads to pay."""
 
 
+NARROWED = b"the winners"
+
+
 @dataclass(frozen=True, slots=True)
 class State:
     counted: tuple[int, ...]
@@ -97,6 +102,8 @@ class State:
     """Which key partitions these rows are of, unless all."""
     stages: int = 0
     """How many of the reduce they have been through."""
+    is_narrowed: bool = False
+    """Whether it has only the groups that scouts chose."""
 
     def __len__(self) -> int:
         return self.rows
@@ -145,6 +152,8 @@ class Counting:
             patched(shard_waves, **self._waves),
             patched(ShardRoutes, _is_worth_scouting=lambda own, *_: self._is_scouted(own)),
             patched(scouting, is_safe=lambda *_: True, narrowed=self._narrowed),
+            patched(shard_reads, contest_of=self._may_be_scouted),
+            patched(RunningStage, _adopt=self._checked(RunningStage._adopt)),
             patched(computations, compile_query=self.compile, Estimator=self.estimator),
             patched(computations, _prepare=partial(self._prepare, computations._prepare)),
             patched(computations, columns_read=lambda _, __, tables: tables),
@@ -299,10 +308,23 @@ class Counting:
         chunks = ChunkSet() if task.scouts else task.chunks - self._pruned_at_once(plan)
         rows = query.rows * len(chunks) * len(shards) // self._shard_count
         rows = 0 if task.scouts else min(rows + 1, query.groups)
-        return Run(units_of(shards), State(parts_of(shards, chunks), rows))
+        state = State(parts_of(shards, chunks), rows, is_narrowed=task.program == NARROWED)
+        return Run(units_of(shards), state)
 
     def _is_scouted(self, routes: ShardRoutes) -> bool:
-        return self.query(routes._context.plan).is_scouted
+        return self._may_be_scouted(routes._context.plan)
+
+    def _may_be_scouted(self, plan: Plan) -> bool:
+        return self.query(plan).is_scouted
+
+    def _checked(self, adopt: Any) -> Any:
+        def checked(stage: RunningStage, run: Held) -> bool:
+            is_taken, state = adopt(stage, run), self._held.get(run.id)
+            is_narrowed = state is not None and state.is_narrowed
+            require(not (is_taken and is_narrowed), "a new owner took the narrowed {}", run.id)
+            return bool(is_taken)
+
+        return checked
 
     def _narrowed(self, *args: Any) -> tuple[bytes, int]:
         _, plan, _, reports, others = args
@@ -312,7 +334,7 @@ class Counting:
         require(not missing, "the winners were chosen without {}", missing)
         shards = sorted(shard for each in reports for shard in shards_in(each.chunks))
         require(shards == list(range(self._shard_count)), "the scouts reported {}", shards)
-        return b"", 1
+        return NARROWED, 1
 
     @property
     def _waves(self) -> dict[str, Any]:

@@ -16,13 +16,16 @@ PLANTS = {
     "winners are chosen before the other chunks are in": Plant(
         Scouting, "step", ">= self._chunks_wanted()", ">= 0"
     ),
+    "winners' runs are taken over as whole ones": Plant(
+        ShardReads, "adopt", "contest_of(self._context.plan)", "False"
+    ),
 }
 
 
 @pytest.mark.parametrize("bug", PLANTS)
 def test_a_planted_bug_is_caught(bug, monkeypatch):
     if bug.startswith("winners"):  # only a query that is scouted reaches that code
-        monkeypatch.setattr(Counting, "_is_scouted", lambda *_: True)
+        monkeypatch.setattr(Counting, "_may_be_scouted", lambda *_: True)
     with PLANTS[bug].planted():
         seed = next(seed for seed in range(1, 1000) if play(seed, sharded=True).problem)
     assert play(seed, sharded=True).problem is None

@@ -33,6 +33,9 @@ class Former(Joiner):
     def subquery(self, depth: int) -> str:
         if not self.is_new():
             return super().subquery(depth)
+        if self.rng.random() < 0.15:  # It would fail on a key that no outer row has.
+            value = "(SELECT sum(60 // r.b) FROM visits r WHERE r.b = l.b)"
+            return f"SELECT {self.items(a=value)} FROM (FROM {self.other(0)} WHERE b > 0) l"
         rows, key = self.joined(self.relation(depth), self.other(0)), self.key
         return (
             f"SELECT {self.items(b=f'{key} IN (SELECT {key} FROM {self.other(0)})')} FROM ({rows})"
@@ -40,8 +43,20 @@ class Former(Joiner):
 
     def distinct_on(self, depth: int) -> str:
         """DuckDB keeps each key's first row of a sorted subquery."""
-        rows = f"FROM ({self.group(depth)}) ORDER BY {self.order()}"
+        many = f"SELECT {self.items(b='9 * b + n', x='max(x)')} FROM visits, unnest(range(9)) u(n)"
+        groups = self.pick(self.group(depth), f"{many} GROUP BY ALL")
+        rows = f"FROM ({groups}) ORDER BY {self.order()}"
         return f"SELECT DISTINCT ON ({', '.join(self.some(1, 1))}) * FROM ({rows})"
+
+    def limit(self, depth: int) -> str:
+        if not (self.is_open or self.rng.random() < 0.2):
+            rows = super().limit(depth)
+            return self.pick(rows, rows, f"({rows}) ORDER BY {self.order()} LIMIT 5")
+        self.is_open = True
+        return self.pick(
+            f"FROM {self.other(depth)} LIMIT 9 OFFSET 2",
+            f"SELECT {self.items(b='lag(b) OVER ()')} FROM {self.other(depth)}",
+        )
 
     def aggregate(self) -> tuple[str, str]:
         if not self.is_new():
@@ -64,6 +79,9 @@ class Former(Joiner):
         if self.rng.random() < 0.8:
             return super().group(depth)
         calls = {name: f"max(l.{name})" for name in TYPES} | {"b": "count(r.*)"}
+        if self.is_new():
+            calls["b"] = f"{self.pick('first', 'last')}(b ORDER BY {_WAIT} DESC, b)"
+            return f"SELECT {self.items(**calls)} FROM visits l GROUP BY l.s"
         rows = f"{self.relation(depth)} l LEFT JOIN kinds r ON l.b = r.b"
         return f"SELECT {self.items(**calls)} FROM {rows} GROUP BY l.a"
 

@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager, nullcontext
 from functools import partial
+from itertools import count
 from multiprocessing import get_context
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -134,15 +135,21 @@ def _unsigned(rows: pa.Table) -> pa.Table:
 
 @contextmanager
 def on_a_cluster(seed: int, large, lookups) -> Iterator[Ask]:
-    """Each table is a view that leaves out a column whose only use is to make it large."""
+    """Each table is a view that leaves out a column whose only use is to make it large.
+
+    In every other round the tables are small. Each query's COPY must write the rows that it gives.
+    """
+    limits, names = Limits(lookup_mb=1), count()
     with (
         TemporaryDirectory() as folder,
-        foresum.LocalCluster(workers=2, planners=1, limits=Limits(lookup_mb=1)) as cluster,
+        foresum.LocalCluster(
+            workers=2, planners=1, limits=limits, outputs=[Path(folder, "out")]
+        ) as cluster,
         foresum.connect(cluster.url) as db,
     ):
         for name, chunks in large.items():
             Path(folder, name).mkdir()
-            size = 2**21 // sum(map(len, chunks))
+            size = 2 ** (21 if seed % 2 else 18) // sum(map(len, chunks))
             for number, rows in enumerate(chunks):
                 ballast = pa.array([random.randbytes(size) for _ in range(len(rows))], pa.binary())
                 path = Path(folder, name, f"{number}.parquet")
@@ -154,7 +161,11 @@ def on_a_cluster(seed: int, large, lookups) -> Iterator[Ask]:
 
         def ask(sql: str, **options) -> pa.Table:
             job = db.submit(sql, reuse=False, **options)
-            rows = job.result(120)
+            rows, out = job.result(120), Path(folder, "out", str(number := next(names)))
+            if number % 2 and len(set(rows.column_names)) == rows.num_columns:
+                db.submit(f"COPY ({sql}) TO '{out}'", **options).result(120)
+                written = pq.read_table(out).cast(rows.schema)
+                assert not (complaint := difference(written, rows, False, 0)), f"COPY: {complaint}"
             return rows if job.snapshot().manifest.fragments else _unsigned(rows)
 
         yield ask

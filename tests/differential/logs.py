@@ -25,7 +25,8 @@ SELECT
     ['tv', 'phone', 'phone', 'é', '', NULL][1 + floor(6 * u(i, 9))::INT] AS device,
     u(i, 10) < 0.4 AS won, u(i, 11) < 0.015 AS clicked,
     if(won, (100 / u(i, 12) ^ 0.6)::BIGINT, NULL) AS price, floor(200 * u(i, 13))::INT AS delay,
-    ln(u(i, 14)) * if(i % 2, 9, -7) AS bid, (-40 * ln(u(i, 15)))::DECIMAL(12, 3) AS cash
+    ln(u(i, 14)) * if(i % 2, 9, -7) AS bid, (-40 * ln(u(i, 15)))::DECIMAL(12, 3) AS cash,
+    if(i % {rows} = 7, 'nan'::DOUBLE, u(i, 16)) AS rate, if(i % 9000 = 5, 1e11, 1.5e0) AS spike
 FROM range({first}, {first} + {rows}) t(i)"""
 _CLICKS = f"""
 SELECT
@@ -97,6 +98,14 @@ class Asker:
             f"WHERE {self._filter()} GROUP BY {keys} {having} ORDER BY m {order}, {keys} "
             f"LIMIT {self.pick(1, 3, 5, 10, 25)} OFFSET {self.pick(0, 0, 0, 2)}"
         )
+
+    def _declined(self) -> str:
+        """The loop leaves to DuckDB the tasks that meet a NaN, so reads of a shard differ."""
+        key = self.pick("device", "delay // 10", "hour(ts)")
+        odd = self.pick(*["avg(rate)", "sum(rate)"] * 2, "sum(spike), sum(greatest(spike))")
+        where = self.pick("true", self._filter())
+        calls = f"count(DISTINCT user_id), {odd}"
+        return f"SELECT {key}, {calls} FROM shown WHERE {where} GROUP BY 1 ORDER BY 1"
 
     def _totals(self) -> str:
         """Waves of shards estimate these, and are then part of the exact answer."""

@@ -8,12 +8,15 @@ import random
 import sys
 from collections import Counter
 from contextlib import contextmanager
+from copy import copy
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+from msgspec.structs import replace
 
+from foresum.model.table import Deletes, Logged
 from foresum.model.tuning import ExchangeTuning
 from simulation.exchanges import Job
 from tests.differential import joined
@@ -23,13 +26,27 @@ from tests.exchange.sharding import Dealt
 from tests.plan.runner import Runner
 
 
+def _deleting(target, scan, folder):
+    """The same files, of which a lake has deleted the "first" row, or "none"."""
+    if not (path := folder / "deletes.parquet").exists():
+        pq.write_table(pa.table({"file_path": ["first"], "pos": [0]}), path)
+    logged = Logged("", (), (Deletes(str(path), path.stat().st_size, target=target),))
+    shapes = tuple(replace(shape, has_deletes=True) for shape in scan.layout.shapes)
+    chunks = [replace(chunk, logged=logged) for chunk in scan.chunks]
+    return scan._replace(layout=replace(scan.layout, shapes=shapes), chunks=chunks)
+
+
 @contextmanager
 def on_the_scheduler(seed, large, lookups):
     """The limits are so small that these tables need relays, filters and splits of hot keys."""
     runner, rng, scans, dealt = Runner(large, lookups), random.Random(seed), {}, {}
 
     def scan_of(read, shards):
-        return shards.scan_of(runner.engine, read, holders) if shards else scans[read.table]
+        return (
+            shards.scan_of(runner.engine, read, holders)
+            if shards and not read.is_by_place
+            else scans[read.table]
+        )
 
     def holders(shard):
         return f"w{shard}", f"w{shard + 1}", f"w{(shard + 2) % 5}"
@@ -43,16 +60,13 @@ def on_the_scheduler(seed, large, lookups):
         tuning = ExchangeTuning(size, size, rng.choice([2, 7, 16]), rng.choice([3, 256]))
         runner.engine.use_time_zone(graph.time_zone)
         with TemporaryDirectory() as workers:
-            rig = Rig(
-                runner.engine,
-                Path(workers),
-                job,
-                tuning,
-                5,
-                rng.getrandbits(32),
-                lookups,
-                Path(folder),
-            )
+            rest = tuning, 5, rng.getrandbits(32), lookups, Path(folder)
+            if rng.random() < 0.3:  # The same job has run before, over another version.
+                other = copy(job)
+                for each, target in ((other, "first"), (job, "none")):
+                    each.scans = {id: _deleting(target, s, Path(folder)) for id, s in own.items()}
+                Rig(runner.engine, Path(workers), other, *rest).run()
+            rig = Rig(runner.engine, Path(workers), job, *rest)
             for event in rng.choices([rig.replace, rig.replace, rig.change_owner], k=3):
                 rig.at(rng.uniform(0, 0.2), event)
             return rig.result().rename_columns([column.name for column in graph.columns])

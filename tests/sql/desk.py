@@ -30,7 +30,7 @@ class Desk:
 
     def answer(self, sql: str, params=None) -> pa.Table:
         layouts = {n: self.tables[n].layout for n in table_names(sql) if n in self.tables}
-        self.stages = 0
+        self.stages, self._is_eager = 0, False
         if len(layouts) == 1:
             try:
                 plan = self._plan(sql, *layouts, self.lookups, params)
@@ -45,7 +45,7 @@ class Desk:
                 scripts.Question(request, NOW.timestamp(), layouts, self.lookups)
             )
         except QueryError as error:
-            if not (error.is_unsupported and layouts):
+            if not ((error.is_unsupported or self._is_eager) and layouts):
                 raise
         self.stages, files = 0, {name: sorted(self.folders[name].iterdir()) for name in layouts}
         large = {name: list(map(pq.read_table, own)) for name, own in files.items()}
@@ -54,6 +54,7 @@ class Desk:
     def _in_stages(self, question: scripts.Question) -> pa.Table:
         engine, results = self.engine, {}
         course = scripts.course_of(engine, question, results)
+        self._is_eager = course.script.is_eager
         while due := [s for s in course.script.stages if s.name not in results]:
             lookups = self.lookups | results
             cells = self._run(self._plan(due[0].sql, due[0].table, lookups, is_stage=True), lookups)

@@ -8,6 +8,17 @@ insert into t values
 (6,1,null,7,1.005,3,1.00,'x,y,,z',null,'7','2024-02-29 12:00:00.000001','2024-02-29 12:00+00','2024-12-30',null,'0',false,array[2,2],'06:00');
 
 -- These give Postgres's rows. A line is a query, or what is selected from each row.
+select '2024-11-02 01:30-04'::timestamptz + interval '1 day', '2024-11-03 01:30-04'::timestamptz + interval '0 day'
+concat(nullif(nullif(r, 1), f))
+r in (0.1), r in (n, 0.1), r in (0.1, 0.2), r in (select 0.1), 0.1 in (select r), r = any(array[0.1]), 0.1 = any(array[r])
+n / 0.1 >= 3, 3 <= n / 0.1, n / 0.1 = 3, n / 0.1 in (3, 4), n / 0.1 between 3 and 4, id / 10.0 + 0.1 > 0.3
+select id from t group by id having sum(n) / 0.1 >= 3 order by id
+select count(*) from t a join t z on a.n / 0.1 = z.i
+(3 * id / 10.0) % 0.1, mod(n / 0.1, 3), (n / 0.1) % 7 = 2.5
+extract(epoch from ts) / 1.0 > 1709208000
+substring('https://x' from '^(http|https)'), regexp_replace('Ab c', '(?i)(?:x|a|ab)', ''), regexp_split_to_array('a, b,c', ',|, ')
+(select y from (select 9 as i, i + 1 as y) z)
+(select count(*) from unnest(array[[1, 2], [3, 4]]))
 floor(i / 2), trunc(i / 3), i / 2.0, n / 2, floor(i) / 2
 extract(year from ts) / 10, date_part('minute', ts) / 15
 date_trunc('hour', ts) + interval '5 minutes' * floor(extract(minute from ts) / 5)
@@ -130,3 +141,6 @@ l::text
 l[-1]
 (n / 3)::text
 array[d::text || ' 1:00 PM']::timestamp[]
+r in (n, 0.1, 2)
+select id + 1 as id from t full join t u using (id) group by 1 having id + 1 > 6
+select id + 1 as id from (select id from t) group by 1 having id + 1 > 6

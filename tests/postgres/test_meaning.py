@@ -140,17 +140,7 @@ def test_duckdbs_own_forms_keep_their_values(pg):
     assert run(pg, "json_array_length('[[1]]', ['$[0]'])").fetchone() == ([1],)
 
 
-UNNAMED = pytest.mark.xfail(strict=True, reason="no table's name stands for that column")
-
-
-@pytest.mark.parametrize(
-    "groups",
-    [
-        "t group by t.id + 1",
-        "t join t u using (id) group by 1",
-        pytest.param("t full join t u using (id) group by 1", marks=UNNAMED),
-    ],
-)
+@pytest.mark.parametrize("groups", ["t group by t.id + 1", "t join t u using (id) group by 1"])
 def test_a_key_in_a_having_reads_its_column_and_not_the_item(pg, groups):
     assert run(pg, f"select id + 1 as id from {groups} having id + 1 > 6").fetchall() == [(7,)]
 
@@ -170,19 +160,33 @@ def test_a_search_path_without_the_only_schema_is_refused(pg):
         pg.execute("SET search_path = scratch")
 
 
+def test_a_query_of_the_catalog_divides_integers_as_postgres_does(pg):
+    sql = "SELECT typlen / 3 FROM pg_catalog.pg_type WHERE typname = 'int4'"
+    assert pg.execute(sql).fetchall() == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, reason="DuckDB also divides on rows that Postgres passes over")
+def test_a_division_by_zero_fails(pg):
+    assert run(pg, "select max(f / j) filter (where j <> 0) from t").fetchone() == (1.25,)
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        run(pg, "f / j")
+
+
+NIGHTS = "generate_series('2024-11-02 01:30'::timestamptz, '2024-11-04', interval '1 day')"
+
+
 @pytest.mark.xfail(strict=True, reason="these have DuckDB's meaning")
 @pytest.mark.parametrize(
     ("item", "value"),
     [
-        ("(3 * id / 10.0) % 0.1", 0),
-        ("substring('ab' from 'a|ab')", "ab"),
         ("""'{"a": [1, 2]}'::json ->> 'a'""", "[1, 2]"),
-        ("r in (select 0.1)", False),
-        ("(select x from (select 9 as i, i + 1 as x) z)", 8),
-        ("(select count(*) from unnest(array[[1, 2], [3, 4]]))", 4),
+        ("""'{"a": 1.50}'::json ->> 'a'""", "1.50"),
+        ("(b * 100000000 + 1) / 1.0 - b * 100000000", 1),
+        (f"(select max(g) = '2024-11-03 06:30+00' from {NIGHTS} z (g))", True),
     ],
 )
 def test_rarer_forms_have_postgress_values(pg, item, value):
+    pg.execute(f"SET TIME ZONE '{ZONE}'")
     assert run(pg, item).fetchone() == (value,)
 
 

@@ -66,7 +66,7 @@ def evaluate(
         return pa.Table.from_pylist(
             [compared_types(engine, sql, open_params, {}, tables, also).compared]
         )
-    meant = translate(engine, sql, given=tables, also=also)
+    meant = translate(engine, sql, given=tables, also=also, is_tools=reads_catalog)
     if meant.refusal and not reads_catalog:  # a tool cannot rewrite what it asks of the catalog
         engine.describe(meant.sql, **tables)
         raise QueryError(meant.refusal)

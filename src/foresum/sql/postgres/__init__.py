@@ -20,6 +20,7 @@ from foresum.model.sql.parameters import Parameter
 from foresum.sql.postgres import (
     comparisons,
     functions,
+    inexact,
     lists,
     literals,
     names,
@@ -42,6 +43,7 @@ _RULES: list[Mapping[str, Rule]] = [
     times.RULES,
     lists.RULES,
     comparisons.RULES,
+    inexact.RULES,
     literals.RULES,
     names.RULES,
 ]
@@ -56,6 +58,7 @@ def translate(
     given: Mapping[str, pa.Table] = {},
     also: Set[str] = frozenset(),
     views: Mapping[str, str] = {},
+    is_tools: bool = False,
 ) -> Translation:
     """`columns` has the types of each table and view that the query may read, by its name.
 
@@ -64,10 +67,12 @@ def translate(
     """
     with pointing_into(sql):
         reading = Reading(engine, sql, params, columns, given, _TYPED, views)
+        reading.is_tools = is_tools
         check(query := reading.query, also)
         is_renamed = names.uncover_tables(reading) | names.name_sought_items(reading)
-        is_renamed |= names.qualify_keys(reading)
         refusals: list[str] = []
+        with _noting(sql, refusals):
+            is_renamed |= names.qualify_keys(reading) | names.qualify_outer_columns(reading)
         layers, changes = reading.layers(), reading.changes
         quoted = list(filter(reading.is_quoted, walk(query)))  # their places give them their types
         for layer in (*(filterfalse(reading.is_quoted, each) for each in layers), quoted):

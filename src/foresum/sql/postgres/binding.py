@@ -174,6 +174,8 @@ def _cast_to(value: Node, kind: Node) -> Iterator[tuple[int, Node]]:
 def _name(kind: Node) -> str:
     if kind["id"] == "DECIMAL":
         return "DECIMAL({width},{scale})".format(**kind["type_info"])
+    if kind["id"] == "LIST":
+        return _name(kind["type_info"]["child_type"]) + "[]"
     return str(kind["id"])
 
 

@@ -33,6 +33,7 @@ _FIRST = _names("lag lead first_value last_value nth_value any_value")
 _MEANS = _names("avg stddev stddev_samp stddev_pop variance var_samp var_pop")
 _REAL = _names("round trunc floor ceil ceiling sign sqrt exp ln log log10 pow power ^")
 """These have no form for integers, which they take as floats."""
+_INEXACT = _MEANS | _names("/ sqrt exp ln log log10 pow power ^")
 _WIDE = _names("BIGINT HUGEINT UINTEGER UBIGINT UHUGEINT")
 _SHORT = _names("""array_length array_position bit_length cardinality char_length character_length
     json_array_length length ntile octet_length position strpos -""")
@@ -70,6 +71,21 @@ def kind_of(reading: Reading, node: Source, outer: str = "") -> Kind:
     if form == "quantile_cont" and type.startswith("DECIMAL"):
         return Kind.FLOAT
     return _of_type("INTEGER" if type in _WIDE and form in _SHORT else type)
+
+
+def may_be_inexact(reading: Reading, node: Source) -> bool:
+    """False unless it may be a `numeric` that was computed in a DOUBLE. It binds nothing."""
+    if isinstance(node, Stored):
+        return reading.type_of(node) == "DOUBLE" and reading.view(node.table) is not None
+    if (form := form_of(node)) in _INEXACT:
+        return True
+    if form == "CAST":
+        return _target(node) == "DECIMAL" and not node["type_expr"]["children"]
+    parts = operands(node) if form in TRACED else []
+    numbers = (x["literal"] for x in parts if x.get("literal", {}).get("kind") == "NUMERIC")
+    return any("e" in number["text"].lower() for number in numbers) or any(
+        may_be_inexact(reading, part) for part in (*parts, *reading.origins.sources(node))
+    )
 
 
 def _of_type(type: str) -> Kind:

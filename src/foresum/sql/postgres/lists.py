@@ -1,5 +1,6 @@
 """Arrays, where they are null or empty, or are counted from their end."""
 
+from foresum.sql.postgres.comparisons import widen_sought
 from foresum.sql.postgres.reading import Reading, Rule, form_of, operands, with_operands
 from foresum.sql.postgres.times import of_instants
 from foresum.sql.syntax.mistake import unsupported
@@ -48,16 +49,29 @@ def _concatenate(reading: Reading, node: Node) -> Node | None:
 
 def _any(reading: Reading, node: Node) -> Node | None:
     """DuckDB takes a null array for an empty one."""
+    widened = widen_sought(reading, node)
     if not (call := unnested(node)):
-        return None
+        return widened
     (items,) = operands(call)
     while form_of(items) == "CAST":
         items = items["child"]
     if form_of(items) in ("list_value", "ARRAY_CONSTRUCTOR") or reading.value(items) is not None:
+        return widened
+    sought = (widened or node) | {"alias": ""}
+    return reading.write("CASE WHEN _0 IS NOT NULL THEN _1 END", *operands(call), sought)
+
+
+def _unnest(reading: Reading, node: Node) -> Node | None:
+    """Of an array of arrays, Postgres gives the innermost items."""
+    if (
+        len(parts := operands(node)) != 1
+        or form_of(reading.origin(parts[0])) != "ARRAY_CONSTRUCTOR"
+    ):
         return None
-    return reading.write(
-        "CASE WHEN _0 IS NOT NULL THEN _1 END", *operands(call), node | {"alias": ""}
-    )
+    if (depth := reading.full_type_of(parts[0]).count("[]") - 1) < 1:
+        return None
+    flat = reading.write(f"{'flatten(' * depth}_0{')' * depth}", *parts)
+    return with_operands(node, {id(parts[0]): flat})
 
 
 def _series(reading: Reading, node: Node) -> Node | None:
@@ -78,5 +92,5 @@ def _count(reading: Reading, node: Node) -> Node | None:
 
 RULES: dict[str, Rule] = dict.fromkeys(_OF_TWO, _call)
 RULES |= {"ARRAY_EXTRACT": _subscript, "ARRAY_SLICE": _subscript}
-RULES |= {"cardinality": _count, "json_array_length": _count}
+RULES |= {"unnest": _unnest, "cardinality": _count, "json_array_length": _count}
 RULES |= {"SUBQUERY": _any, "||": _concatenate, "generate_series": _series}

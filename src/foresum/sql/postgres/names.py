@@ -52,9 +52,28 @@ def qualify_keys(reading: Reading) -> bool:
         for node in list(_within(select["having"], set(map(loose_shape, keys)))):
             match node.get("column_names"):
                 case [name] if table_key(name) in aliases:
-                    if table := reading.origins.holder(select, name):
-                        node["column_names"], is_changed = [table, name], True
+                    is_changed |= _qualify(reading, node, select)
     return is_changed
+
+
+def qualify_outer_columns(reading: Reading) -> bool:
+    """In `SELECT 9 AS i, i + 1`, DuckDB would take an outer query's `i` for the first item."""
+    is_changed = False
+    for select in [node for node in walk(reading.query) if node is not reading.query]:
+        for item in select.get("select_list", ())[1:]:
+            for column in [node for node in walk(item) if "column_names" in node]:
+                if outer := reading.origins.hidden(column):
+                    is_changed |= _qualify(reading, column, outer)
+    return is_changed
+
+
+def _qualify(reading: Reading, column: Node, select: Node) -> bool:
+    if (table := reading.origins.holder(select, name := column["column_names"][0])) == "":
+        what = "Over Postgres, an item that has this column's name"
+        raise unsupported(what, place(column), "Name the item otherwise.")
+    if table:
+        column["column_names"] = [table, name]
+    return bool(table)
 
 
 def _within(condition: Node, shapes: set[bytes]) -> Iterator[Node]:

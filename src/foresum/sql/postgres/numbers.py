@@ -64,7 +64,9 @@ def _divide(reading: Reading, node: Node) -> Node | None:
     outer = next(reading.above(node))
     may_be_numeric = any("HUGE" in reading.type_of(part) for part in operands(node))
     is_floored = form_of(outer) == "floor" and not may_be_numeric  # as Grafana writes
-    if (is_floored or form_of(outer) == "trunc") and len(operands(outer)) == 1:
+    if reading.is_tools or (
+        (is_floored or form_of(outer) == "trunc") and len(operands(outer)) == 1
+    ):
         return reading.write("_0 // _1", *operands(node))
     hint = (
         "Postgres would drop the fraction, and Foresum's other clients keep it. "

@@ -42,12 +42,36 @@ class Origins:
     def sources(self, node: Node) -> list[Source]:
         """One step back from a column or a subquery's value. Empty if that cannot be told."""
         if node.get("subquery_type") == "SCALAR":
-            return [x for _, each in self.columns(node["subquery"]["node"])[:1] for x in each]
+            return self._first_column(node)
         return self._lookup(node) or [] if "column_names" in node else []
+
+    def among(self, subquery: Node) -> list[Source]:
+        """What gives the values of an IN's subquery, as far back as can be told."""
+
+        def ends(source: Source) -> list[Source]:
+            before = [] if isinstance(source, Stored) else self.sources(source)
+            return [end for each in before for end in ends(each)] or [source]
+
+        return [end for each in self._first_column(subquery) for end in ends(each)]
+
+    def _first_column(self, subquery: Node) -> list[Source]:
+        return [x for _, each in self.columns(subquery["subquery"]["node"])[:1] for x in each]
+
+    def hidden(self, column: Node) -> Node | None:
+        """The outer query that has this column, if an earlier item beside it has its name."""
+        if len(column["column_names"]) > 1:
+            return None
+        found = (
+            (query, is_item)
+            for query, is_item, columns in self._scopes(column, [])
+            if named(columns, column["column_names"][0]) is not None
+        )
+        is_hidden = next(found, (None, False))[1]
+        return next((query for query, is_item in found if is_hidden and not is_item), None)
 
     def _lookup(self, node: Node) -> list[Source] | None:
         *table, name = map(table_key, node["column_names"])
-        found = (named(columns, name) for columns in self._scopes(node, table[-1:]))
+        found = (named(columns, name) for *_, columns in self._scopes(node, table[-1:]))
         return next((sources for sources in found if sources is not None), None)
 
     def columns(self, query: Node) -> Columns:
@@ -62,12 +86,12 @@ class Origins:
         widest = max((x for x in columns if id(item) in map(id, x)), key=len, default=[])
         return [source for source in widest if source is not item]
 
-    def holder(self, query: Node, column: str) -> str:
-        """The name of the table in its FROM that gives the column, or else nothing."""
+    def holder(self, query: Node, column: str) -> str | None:
+        """The table in its FROM that gives the column, if any. Empty if no name stands for it."""
         parts = leaves(query["from_table"])
         found = [leaf_name(x) for x in parts if named(next(self._of([x], [])), column) is not None]
         joins = {each.get("join_type") for each in walk(query["from_table"])}
-        return "" if len(found) > 1 and joins & {"RIGHT", "FULL"} else next(iter(found), "")
+        return "" if len(found) > 1 and joins & {"RIGHT", "FULL"} else next(iter(found), None)
 
     def is_outer(self, column: Node, query: Node) -> bool:
         """Whether it belongs to a query around that one. Items may yet be named after this."""
@@ -80,7 +104,8 @@ class Origins:
     def is_row(self, node: Node) -> bool:
         """Whether a name stands for a whole row of a table."""
         *table, name = map(table_key, node["column_names"])
-        return not table and self._lookup(node) is None and any(self._scopes(node, [name]))
+        tables = (columns for *_, columns in self._scopes(node, [name]))
+        return not table and self._lookup(node) is None and any(tables)
 
     def is_unused(self, node: Node) -> bool:
         """Whether it lies in a CTE that nothing reads."""
@@ -91,8 +116,8 @@ class Origins:
             return False
         return all(self.is_unused(table) for table in tables if self.cte(table)[0] is body)
 
-    def _scopes(self, node: Node, table: list[str]) -> Iterator[Columns]:
-        """The columns that a name may mean, from the nearest on."""
+    def _scopes(self, node: Node, table: list[str]) -> Iterator[tuple[Node, bool, Columns]]:
+        """What a name may mean, from the nearest on: a query, whether as its items, and columns."""
         around = list(self._above(node))
         within = {id(node), *map(id, around)}
 
@@ -103,10 +128,11 @@ class Origins:
 
         for query in around:
             if "from_table" in query and within.isdisjoint(map(id, _ctes(query).values())):
-                yield from self._of(takewhile(is_apart, leaves(query["from_table"])), table)
+                for columns in self._of(takewhile(is_apart, leaves(query["from_table"])), table):
+                    yield query, False, columns
                 items = () if table else takewhile(is_apart, query["select_list"])
                 if all(map(is_apart, leaves(query["from_table"]))):
-                    yield [(output_name(item), [item]) for item in items if item["alias"]]
+                    yield query, True, [(output_name(x), [x]) for x in items if x["alias"]]
 
     def _columns(self, query: Node) -> Iterator[tuple[str, list[Source]]]:
         if query.get("setop_type") == "UNION_BY_NAME":

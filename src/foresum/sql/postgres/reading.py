@@ -14,7 +14,7 @@ from foresum.model.errors import QueryError
 from foresum.model.sql.parameters import Parameter, Typed
 from foresum.sql.postgres.binding import is_constant, operand_types
 from foresum.sql.postgres.origins import Origins, Stored
-from foresum.sql.syntax.parse import Node, children, parse, walk
+from foresum.sql.syntax.parse import Node, children, parse, unnested, walk
 
 Rule = Callable[["Reading", Node], Node | None]
 """Gives a node's replacement, or None to leave it. It raises `Mistake` to refuse it, and changes
@@ -83,6 +83,8 @@ class Reading:
         self.changes: dict[int, Node] = {}
         """By its `id`, the replacement of each node that has been rewritten."""
         self._read_views: dict[str, Reading] = {}
+        self.is_tools = False
+        """Whether a tool wrote it for the catalog, and so means it just as Postgres does."""
         self.doubt = ""
         """Why the query must be refused, if a type was asked for and could not be had."""
         nodes = list(walk(self.query))
@@ -157,6 +159,10 @@ class Reading:
 
     def type_of(self, operand: Node | Stored) -> str:
         """DuckDB's, once it is rewritten. Empty for a literal, and for what is never evaluated."""
+        return "LIST" if (type := self.full_type_of(operand)).endswith("[]") else type
+
+    def full_type_of(self, operand: Node | Stored) -> str:
+        """The same, but a list has its items' type, as in `FLOAT[]`."""
         if isinstance(operand, Stored):
             return self._tables[0][operand.table][operand.column]
         while self._is_link(operand):
@@ -177,7 +183,7 @@ class Reading:
 
     def taken_as(self, text: Node) -> str:
         """The type that a quoted text is cast to. Empty if it stays text."""
-        return self._types.get(id(text), "")
+        return "LIST" if (type := self._types.get(id(text), "")).endswith("[]") else type
 
     @cached_property
     def may_have_reals(self) -> bool:
@@ -253,6 +259,8 @@ class Reading:
             asked += operands(node) if form_of(node) in self._typed else ()
             if len(sources := self.origins.sources(node)) > 1:
                 asked += (source for source in sources if not isinstance(source, Stored))
+            if node.get("subquery_type") == "ANY" and self.may_have_reals and not unnested(node):
+                asked += (x for x in self.origins.among(node) if not isinstance(x, Stored))
             if self.is_quoted(node):  # the binder may fold it away with the constant that it is in
                 asked += takewhile(lambda x: "class" in x and is_constant(x), self.above(node))
                 asked += (x for x in self.origins.beside(node) if not isinstance(x, Stored))

@@ -1,6 +1,7 @@
 """Patterns, substrings, and values that are turned into text."""
 
 import re
+from itertools import pairwise, takewhile
 
 from foresum.engine import literal
 from foresum.model.sql.types import decimal_scale
@@ -11,7 +12,7 @@ from foresum.sql.syntax.mistake import unsupported
 from foresum.sql.syntax.parse import Node, place
 
 _LIKES = {"~~": "like", "~~*": "ilike", "!~~": "not_like", "!~~*": "not_ilike"}
-_PART = re.compile(r"\\.|\[\^?\]?(?:\[:\w+:\]|\\.|[^]])*\]|\(\?|.", re.DOTALL)
+_PART = re.compile(r"\\.|\[\^?\]?(?:\[:\w+:\]|\\.|[^]])*\]|\(\?(?::|\w+\))?|.", re.DOTALL)
 """Of a pattern: an escape, a class in brackets, the start of a group that does not capture, or one
 character."""
 _INTERVAL_TEXT = r"""regexp_replace(replace(CAST(_0 AS VARCHAR), ' month', ' mon'),
@@ -54,6 +55,8 @@ def _regular(reading: Reading, node: Node) -> Node | None:
         raise unsupported("Over Postgres, a flag for lines", place(parts[count]), hint)
     if (pattern is None or "." in pattern) and re.fullmatch("[gic]*", str(flags)):
         slots[count : count + 1] = [f"'{flags}s'"]
+    if pattern and name != "regexp_matches" and (ordered := _longest_first(pattern)) != pattern:
+        slots[1] = literal("".join(ordered))
     if count == 3 and "\\&" in (new := reading.text(parts[2]) or ""):
         slots[2] = literal(re.sub(r"\\.", lambda x: x[0].replace("&", "0"), new))
     if name == "regexp_split_to_array":
@@ -73,6 +76,30 @@ def _parts(reading: Reading, pattern: Node) -> list[str] | None:
     return parts
 
 
+def _longest_first(pattern: list[str]) -> list[str]:
+    """Of `http|https`, Postgres takes the longer match and DuckDB the first."""
+    parts = iter(pattern)
+
+    def group() -> list[str]:
+        branches: list[list[str]] = [[]]
+        for part in takewhile(")".__ne__, parts):
+            if part == "|":
+                branches.append([])
+            elif part in ("(", "(?:"):
+                branches[-1] += [part, *group(), ")"]
+            else:
+                branches[-1].append(part)
+        ordered: list[list[str]] = []
+        for branch in branches:
+            begun = (n for n, each in enumerate(ordered) if branch[: len(each)] == each)
+            ordered.insert(next(begun, len(ordered)), branch)
+        return [part for branch in ordered for part in ("|", *branch)][1:]
+
+    is_lazy = any(a in "*+?}" and b == "?" for a, b in pairwise(pattern))
+    is_closed = pattern.count("(") + pattern.count("(?:") == pattern.count(")")
+    return group() if is_closed and not is_lazy else pattern
+
+
 def _substring(reading: Reading, node: Node) -> Node | None:
     """A start before the text uses up some of the length. DuckDB counts it from the end."""
     if not 1 < len(parts := operands(node)) < 4:
@@ -81,8 +108,9 @@ def _substring(reading: Reading, node: Node) -> Node | None:
     is_quoted = start.get("literal", {}).get("kind") == "STRING"
     is_pattern = is_quoted or (reading.text(start) is not None and reading.whole(start) is None)
     if is_pattern and form_of(node) == "substring" and len(parts) == 2:
-        group = int("(" in (_parts(reading, start) or ()))
-        found = f"regexp_extract(_0, _1, {group}, 's')"
+        pattern = _parts(reading, start) or []
+        sought = literal("".join(_longest_first(pattern)))
+        found = f"regexp_extract(_0, {sought}, {int('(' in pattern)}, 's')"
         return reading.write(f"CASE WHEN regexp_matches(_0, _1, 's') THEN {found} END", *parts)
     if (reading.whole(start) or 0) > 0:
         return None

@@ -12,6 +12,7 @@ _MICROSECONDS |= dict.fromkeys(("millisecond", "milliseconds", "msec", "msecs", 
 ZONES = r"[a-z]+/\S*|UTC|GMT|UCT|Z|Zulu|EST|MST|HST|Japan|Egypt|Libya|Cuba|Eire|Iran|[a-z-]{6,}"
 """Those that mean the same to both. To Postgres, CET has no summer time and UTC+3 lies west."""
 _NAME_A_PLACE = "Name a place, such as Europe/Paris, or a fixed zone, such as Etc/GMT-1."
+_CLOCK_UNIT = "(?i:hour|min|sec|millisec|microsec)[a-zA-Z]*"
 _INSTANT = "TIMESTAMP WITH TIME ZONE"
 _NAIVE = "TIMESTAMP", "TIMESTAMP_NS", "TIMESTAMP_MS", "TIMESTAMP_S"
 
@@ -46,9 +47,12 @@ def _truncate(reading: Reading, node: Node) -> Node | None:
 
 
 def _shift(reading: Reading, node: Node) -> Node | None:
-    """Postgres adds months, then days, then the time. DuckDB takes a negative time off first."""
+    """Postgres adds months, then days, then the time. DuckDB takes a negative time off first.
+
+    If the days lead to an hour that the clocks show twice, Postgres takes the later one.
+    """
     parts = operands(node)
-    if len(parts) != 2 or any(_is_one_unit(reading, part) for part in parts):
+    if len(parts) != 2 or any(_is_by_the_clock(reading, part) for part in parts):
         return None
     by_type = {
         reading.type_of(part) or "INTERVAL" * reading.is_quoted(part): part for part in parts
@@ -58,16 +62,21 @@ def _shift(reading: Reading, node: Node) -> Node | None:
     sign, span = form_of(node), "CAST(_1 AS INTERVAL)"
     minutes = f"date_part('hour', {span}) * 60 + date_part('minute', {span})"
     time = f"to_microseconds(({minutes}) * 60000000 + date_part('microseconds', {span}))"
-    shifted = f"_0 {sign} ({span} - {time}) {sign} {time}"
+    days = f"({span} - {time})"
+    has_none = f"CAST({days} AS VARCHAR) = '00:00:00'"  # as intervals, a month equals 30 days
+    later = f"CAST(CAST(_0 {sign} {days} AS TIMESTAMP) AS TIMESTAMPTZ)"
+    shifted = f"CASE WHEN {has_none} THEN _0 ELSE {later} END {sign} {time}"
     return reading.write(shifted, by_type[_INSTANT], by_type["INTERVAL"])
 
 
-def _is_one_unit(reading: Reading, node: Node) -> bool:
-    """Whether it is written as a number of one unit of time, or of none."""
+def _is_by_the_clock(reading: Reading, node: Node) -> bool:
+    """Whether it is written as a number of one unit that is less than a day, or of none."""
     if form_of(node) in ("CAST", "*"):
-        return any(_is_one_unit(reading, x) for x in operands(node) if reading.whole(x) is None)
-    is_call = re.fullmatch("to_[a-z]+s", form_of(node))
-    return bool(is_call or re.fullmatch(r"\s*-?\d+\s*[a-zA-Z]*\s*", reading.text(node) or ""))
+        return any(_is_by_the_clock(reading, x) for x in operands(node) if reading.whole(x) is None)
+    is_call = re.fullmatch(f"to_{_CLOCK_UNIT}", form_of(node))
+    return bool(
+        is_call or re.fullmatch(rf"\s*-?\d+\s*({_CLOCK_UNIT})?\s*", reading.text(node) or "")
+    )
 
 
 def _subtract(reading: Reading, node: Node) -> Node | None:

@@ -1,0 +1,11 @@
+# A day later than 01:30 was the first 01:30 of the night when clocks go back
+
+**Found by** a seeded comparison with a real PostgreSQL.
+
+**How it showed.** The instant was an hour early.
+
+**Cause.** DuckDB keeps the offset while it adds days, if it can. Postgres reads the new local time afresh.
+
+**Fix.** The sum passes through a local time, unless the interval has no days or months. `generate_series` steps inside DuckDB, where no rule reaches, and still differs for that one row.
+
+**Test.** `tests/postgres/test_meaning.py`.

@@ -4,8 +4,8 @@
 
 **How it showed.** `typlen / 3` was 1.33.
 
-**Cause.** Refusals are passed over there, as a tool cannot rewrite its query.
+**Cause.** Refusals are passed over there, as a tool cannot rewrite its query. And no rule had types, as DuckDB cannot write a plan that scans Arrow.
 
-**Fix.** There it drops the fraction.
+**Fix.** Views stand in while the query is bound. There it drops the fraction.
 
 **Test.** `tests/postgres/test_meaning.py`.

@@ -28,7 +28,7 @@ from tests.postgres.meanings import SETUP, ZONE
 from tests.postgres.server import real_postgres
 
 LEAVES = {
-    "N": "i;j;b;f;r;n;0;1;2;-1;33;0.5;2.5;'1.254';i::float;(id - 3)",
+    "N": "i;j;b;f;r;n;0;1;2;-1;33;0.5;2.5;'1.254';i::float;(id - 3);(n / 0.1)",
     "S": "s;p;x;'';'a';',';'l+';' a ';'é';'%';'g';'day';'2026-07-01 12:00 BST';(chr(160) || s)",
     "D": "ts;tz;d;e;tm;'2024-01-15';'2024-01-15 1:00 PM';'03/01/24';'2024-07-01 23:00+02'",
     "T": "v;interval '90 min';interval '1 mon';'-1 d';interval '1.5 days';interval '1 mon -1 sec'",
@@ -48,6 +48,7 @@ SYNTAX = [
     *(form.replace("_", f"{{{x}}}") for x in "NNSDDTBAU" for form in ANY_TYPE.split(";")),
     *("trim({S})", "trim({S} from {S})", "position({S} in {S})", "({S} similar to {S})"),
     *("({A})[{N}]", "({A})[{N}:{N}]", "({N} = any({A}))", "({N} <> all({A}))", "({B})::int"),
+    *("({N} in ({N}))", "({N} in (select {N}))", "({N} = any(array[{N}, {N}]))"),
     *("({D} at time zone 'Asia/Tokyo')", "(({N}, {S}) < ({N}, {S}))"),
 ]
 SIGNATURES = """

@@ -8,6 +8,14 @@ insert into t values
 (6,1,null,7,1.005,3,1.00,'x,y,,z',null,'7','2024-02-29 12:00:00.000001','2024-02-29 12:00+00','2024-12-30',null,'0',false,array[2,2],'06:00');
 
 -- These give Postgres's rows. A line is a query, or what is selected from each row.
+nullif(n / 0.1, b), n / 0.1 = any(array[i]), n / 0.1 < i::float, (n / 0.1 - 2.5)::bigint
+25e-1::int, 3 * 1e-1 = 0.3, id * 1e-1 = 0.3, 'x' || .5, 0.25::numeric(2, 2)::text, x::"char"::text
+array_to_string(array[null::int], ','), lag(n, 1, '0.005') over (order by id)
+overlay(',' placing 'e' from 1 for id - 3), (interval '-1 day 8 hours')::text
+select * from (select i, id from t) a join (select j, id from t) z using (id) order by 1
+with z (k, y) as (select * from (select i, id from t) a natural full join (select id from t) c) select sum(y) from z
+select * from (select i, j, id from t) a join (select id, b from t) c using (id) join (select 1 o, 2 j) z using (j) order by 2
+select * from (select i, id from t) a join (select id, i from t) z using (id, i) order by 1
 select '2024-11-02 01:30-04'::timestamptz + interval '1 day', '2024-11-03 01:30-04'::timestamptz + interval '0 day'
 concat(nullif(nullif(r, 1), f))
 r in (0.1), r in (n, 0.1), r in (0.1, 0.2), r in (select 0.1), 0.1 in (select r), r = any(array[0.1]), 0.1 = any(array[r])
@@ -144,3 +152,7 @@ array[d::text || ' 1:00 PM']::timestamp[]
 r in (n, 0.1, 2)
 select id + 1 as id from t full join t u using (id) group by 1 having id + 1 > 6
 select id + 1 as id from (select id from t) group by 1 having id + 1 > 6
+select sum("I") from (select *, i * 10 as "I" from t) z
+with "T" as (select 1 as id) select count(*) from t
+select c::text from (select 1::numeric as c from t union all select n from t) z
+to_json(f)

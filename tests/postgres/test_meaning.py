@@ -26,7 +26,8 @@ def table(shared_cluster, tmp_path_factory):
 
 
 def run(pg, line, params=None):
-    return pg.execute(re.sub(r"\bt\b", "pg_meant", query_of(line)), params)
+    sql = re.sub(r"\bt\b", "pg_meant", query_of(line)).replace('"T"', '"PG_meant"')
+    return pg.execute(sql, params)
 
 
 @pytest.mark.parametrize("line", ANSWERED)

@@ -72,6 +72,7 @@ def translate(
         is_renamed = names.uncover_tables(reading) | names.name_sought_items(reading)
         refusals: list[str] = []
         with _noting(sql, refusals):
+            is_renamed |= names.put_keys_first(reading)
             is_renamed |= names.qualify_keys(reading) | names.qualify_outer_columns(reading)
         layers, changes = reading.layers(), reading.changes
         quoted = list(filter(reading.is_quoted, walk(query)))  # their places give them their types

@@ -14,6 +14,7 @@ import json
 import re
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager
 from itertools import product
 from typing import Any, NamedTuple
 
@@ -71,9 +72,8 @@ def operand_types(
     text = (f"WITH {', '.join(tables)} {sql}" if tables else sql).encode()
     places = {found.end() - 1: int(found[1]) for found in _NUMBERED.finditer(text)}
     text = _NUMBERED.sub(lambda found: b"'".rjust(len(found[0])), text)
-    rows = engine.query(
-        f"FROM (SELECT json_serialize_plan({literal(text.decode())})::TEXT)", **given
-    )
+    with _standing_in(engine, given):
+        rows = engine.query(f"FROM (SELECT json_serialize_plan({literal(text.decode())})::TEXT)")
     plan = json.loads(rows[0][0].as_py() or "{}")  # msgspec takes no infinity
     if plan.get("error", True):
         raise QueryError(plan.get("error_message", "its error is not valid text"))
@@ -81,6 +81,17 @@ def operand_types(
     types = {x: kind for x, is_cast, kind in found if is_cast == (x in quoted)}
     _share_among_twins(operands, types)
     return types
+
+
+@contextmanager
+def _standing_in(engine: Engine, given: Mapping[str, pa.Table]) -> Iterator[None]:
+    """Views take the place of Arrow's tables, as DuckDB cannot write a plan that scans one."""
+    with ExitStack() as views:
+        for name, rows in given.items():
+            columns = engine.describe("FROM given", given=rows)
+            engine.execute(f"CREATE TEMP VIEW {quote(name)} AS {no_rows(columns)}")
+            views.callback(engine.execute, f"DROP VIEW temp.{quote(name)}")
+        yield
 
 
 def _share_among_twins(operands: list[tuple[Node, Node]], types: dict[int, str]) -> None:

@@ -5,17 +5,15 @@ DuckDB's own inference gives up on all parameters if one is unclear, so it is no
 
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence, Set
-from contextlib import ExitStack, contextmanager
 
 import pyarrow as pa
 
-from foresum.engine import Engine, quote
+from foresum.engine import Engine
 from foresum.model.messages.service import Translation
 from foresum.model.sql.parameters import Parameter
 from foresum.sql.postgres.binding import operand_types
 from foresum.sql.postgres.reading import COMPARISONS, Reading, form_of, operands
 from foresum.sql.syntax.check import check
-from foresum.sql.syntax.drafting import no_rows
 from foresum.sql.syntax.mistake import pointing_into
 from foresum.sql.syntax.parse import Node, walk
 
@@ -35,22 +33,10 @@ def compared_types(
     pairs, found = list(_comparisons(reading)), defaultdict[str, list[str]](list)
     others = {id(other): (other, reading.select_of(other)) for _, other in pairs}
     if others:
-        with _standing_in(engine, given):
-            types = operand_types(engine, reading.query, [*others.values()], params, columns, {})
+        types = operand_types(engine, reading.query, [*others.values()], params, columns, given)
         for mark, other in pairs:
             found[mark["identifier"]].append(types.get(id(other), ""))
     return Translation(sql, compared=dict(found))
-
-
-@contextmanager
-def _standing_in(engine: Engine, given: Mapping[str, pa.Table]) -> Iterator[None]:
-    """Views take the place of Arrow's tables, as DuckDB cannot write a plan that scans one."""
-    with ExitStack() as views:
-        for name, rows in given.items():
-            columns = engine.describe("FROM given", given=rows)
-            engine.execute(f"CREATE TEMP VIEW {quote(name)} AS {no_rows(columns)}")
-            views.callback(engine.execute, f"DROP VIEW temp.{quote(name)}")
-        yield
 
 
 def _comparisons(reading: Reading) -> Iterator[tuple[Node, Node]]:

@@ -33,7 +33,7 @@ SHARED = frozenset(_SHARED.split())
 NAMESAKES = frozenset(("<->", "decode", "encode", "json_object", "like_escape"))
 """No call of these is valid in both."""
 _UNLIKE = {
-    "to_json": ("TIMESTAMP", "INTERVAL", "FLOAT", "BLOB"),
+    "to_json": ("TIMESTAMP", "INTERVAL", "FLOAT", "DOUBLE", "BLOB"),
     "string_agg": ("BLOB",),
 }
 """The types of a first argument that DuckDB spells otherwise."""

@@ -1,6 +1,6 @@
 """Comparisons and remainders of a `numeric` that is held in a DOUBLE, such as a quotient.
 
-Its last bits are noise: `0.3 / 0.1` is just under 3. They must not decide which rows count.
+Its last bits are noise: `2 / 10.0 + 0.1` is just over 0.3. They must not decide which rows count.
 """
 
 from foresum.sql.postgres.binding import is_constant

@@ -82,10 +82,7 @@ def may_be_inexact(reading: Reading, node: Source) -> bool:
     if form == "CAST":
         return _target(node) == "DECIMAL" and not node["type_expr"]["children"]
     parts = operands(node) if form in TRACED else []
-    numbers = (x["literal"] for x in parts if x.get("literal", {}).get("kind") == "NUMERIC")
-    return any("e" in number["text"].lower() for number in numbers) or any(
-        may_be_inexact(reading, part) for part in (*parts, *reading.origins.sources(node))
-    )
+    return any(may_be_inexact(reading, part) for part in (*parts, *reading.origins.sources(node)))
 
 
 def _of_type(type: str) -> Kind:

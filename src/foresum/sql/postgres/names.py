@@ -3,13 +3,14 @@
 To Postgres the item `bid::int` is called `bid`, and `"K"` is another name than `k`.
 """
 
+import re
 from collections.abc import Iterator
 
 from foresum.engine import quote
 from foresum.model.sql.lexing import STORED
 from foresum.sql.postgres.binding import loose_shape
 from foresum.sql.postgres.functions import SHARED
-from foresum.sql.postgres.origins import leaf_name, output_name
+from foresum.sql.postgres.origins import leaf_name, output_name, spelled
 from foresum.sql.postgres.reading import Reading, Rule, form_of
 from foresum.sql.syntax.drafting import leaves, outermost
 from foresum.sql.syntax.mistake import unsupported
@@ -81,6 +82,38 @@ def _within(condition: Node, shapes: set[bytes]) -> Iterator[Node]:
         yield from walk(part)
 
 
+def put_keys_first(reading: Reading) -> bool:
+    """To Postgres, the `*` of a join by USING or NATURAL begins with its keys."""
+    is_changed = False
+    for select in reversed([node for node in walk(reading.query) if "select_list" in node]):
+        stars = [x for x in select["select_list"] if x["class"] == "STAR" and _is_plain(x)]
+        if not stars or select["from_table"]["type"] != "JOIN":
+            continue
+        given, meant = (
+            [name for name, _ in reading.origins.joined(select["from_table"], are_keys_first)]
+            for are_keys_first in (False, True)
+        )
+        starts = (meant[:n] for n in range(len(meant) + 1))
+        keys = next(
+            x for x in starts if x == meant or [*x, *(n for n in given if n not in x)] == meant
+        )
+        if any(not key or meant.count(key) > 1 for key in keys):
+            raise unsupported("Over Postgres, * of this join", place(stars[0]), "Name the columns.")
+        for star in stars if keys else ():
+            at = list(map(id, select["select_list"])).index(id(star))
+            names = [reading.write(quote(reading.origins.spelling(select, key))) for key in keys]
+            rest = [reading.write(f"* EXCLUDE ({', '.join(map(quote, keys))})")]
+            select["select_list"][at : at + 1] = names + rest * (len(given) != len(keys))
+            reading.note_new_items()
+            is_changed = True
+    return is_changed
+
+
+def _is_plain(star: Node) -> bool:
+    extras = "relation_name", "exclude_list", "replace_list", "rename_list", "columns"
+    return not any(map(star.get, (*extras, "qualified_exclude_list")))
+
+
 def uncover_tables(reading: Reading) -> bool:
     """Rename each CTE that hides a table which is written with its schema. False if none does."""
     nodes = list(walk(reading.query))
@@ -113,6 +146,24 @@ def other_cases(reading: Reading) -> Iterator[tuple[Node, Node]]:
             names = {_folded(reading, item["alias"]) for item in aliased}
             if len(set(map(table_key, names))) < len(names):
                 raise _ambiguous(aliased[0])
+            _require_apart(reading, select, aliased)
+    for table in filter(is_table, walk(reading.query)):
+        name = quote(_folded(reading, table["table_name"]))
+        ctes = re.findall(rf"({re.escape(name)})\s*(?:AS\s*)?\(", reading.sql, re.I)
+        if set(ctes) - {name} and reading.origins.cte(table)[0]:
+            raise _ambiguous(table)
+
+
+def _require_apart(reading: Reading, select: Node, aliased: list[Node]) -> None:
+    """Of `spend` and `"Spend"` in a subquery, DuckDB gives the first for either name."""
+    own = set(map(id, walk(select))) if aliased else set()
+    for item in aliased:
+        key, name = output_name(item), _folded(reading, item["alias"])
+        alike = (x for each, xs in reading.origins.columns(select) if each == key for x in xs[:1])
+        if any(other is not item and spelled(other) != name for other in alike):
+            outside = (x for x in walk(reading.query) if "column_names" in x and id(x) not in own)
+            if any(table_key(column["column_names"][-1]) == key for column in outside):
+                raise _ambiguous(item)
 
 
 def _ambiguous(node: Node) -> Exception:

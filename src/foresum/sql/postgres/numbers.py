@@ -57,7 +57,7 @@ def _divide(reading: Reading, node: Node) -> Node | None:
     constants = [part for part in operands(node) if form_of(part) == "CONSTANT"]
     # Constants come first, as their kinds are known without binding the query.
     if not all(kind_of(reading, part) in WHOLE for part in (*constants, *operands(node))):
-        return None
+        return _of_decimals(reading, *operands(node))
     match list(map(reading.whole, constants)):
         case [int(x), int(y)] if y and x % y == 0:
             return reading.write("_0 // _1", *constants)
@@ -73,6 +73,26 @@ def _divide(reading: Reading, node: Node) -> Node | None:
         "Write a // b or trunc(a / b) to drop it, or a::float8 / b to keep it."
     )
     raise unsupported("Over Postgres, / between integers", place(node), hint)
+
+
+def _of_decimals(reading: Reading, *parts: Node) -> Node | None:
+    """DuckDB divides the floats nearest to 0.3 and 0.1. Those of 3 and 1 are exact."""
+    if not reading.may_have_decimals or max(kind_of(reading, x) for x in parts) != Kind.NUMERIC:
+        return None
+    scales = [_scale(reading, part) for part in parts]
+    if any(is_in_double(reading, part) for part in parts) or not 0 < max(scales) <= LEAST_PLACES:
+        return None
+    whole = (
+        f"{'round' * bool(scale)}(CAST(_{n} AS DOUBLE) * {10 ** max(scales)})"
+        for n, scale in enumerate(scales)
+    )
+    return reading.write(AS_NUMERIC.format(" / ".join(whole)), *parts)
+
+
+def _scale(reading: Reading, number: Node) -> int:
+    for value in filter(Decimal.is_finite, _numbers(_constant(reading, number))):
+        return max(0, -int(value.normalize().as_tuple().exponent))
+    return int(found[2]) if (found := _DECIMAL.fullmatch(reading.type_of(number))) else 0
 
 
 def _round(reading: Reading, node: Node) -> Node | None:
@@ -262,11 +282,14 @@ def _exponent(reading: Reading, node: Node) -> Node | None:
     text, outer = node["literal"].get("text", ""), next(reading.above(node))
     if node["literal"]["kind"] != "NUMERIC" or "e" not in text.lower():
         return None
-    if form_of(outer) not in (*"+-*%", *COMPARISONS) or abs(Decimal(text).adjusted()) > DIGITS:
+    if abs(Decimal(text).adjusted()) > DIGITS or len(plain := f"{Decimal(text):f}") > DIGITS:
         return None
-    if len(plain := f"{Decimal(text):f}") > DIGITS:
-        return None
-    if not any(reading.type_of(part).startswith("DECIMAL") for part in operands(outer)):
+    if form_of(outer) not in (*"+-*%", *COMPARISONS):
+        return reading.write(plain) if "." in plain and form_of(outer) == "CAST" else None
+    types = [reading.type_of(part).partition("(")[0] for part in operands(outer)]
+    if {"DECIMAL", *(INTEGERS if "." in plain else ())}.isdisjoint(types) and (
+        any(types) or "." not in plain
+    ):
         return None
     return reading.write(f"CAST({plain} AS DECIMAL({DIGITS + 1}, {len(plain.partition('.')[2])}))")
 
@@ -276,8 +299,9 @@ def _neighbour(reading: Reading, node: Node) -> Node | None:
     if len(node["arguments"]) != 3:
         return None
     value, _, default = operands(node)[:3]
-    is_plain = form_of(default) == "CONSTANT" and kind_of(reading, default) <= Kind.INTEGER
-    if is_plain or reading.type_of(value) == reading.type_of(default) != "":
+    if form_of(default) == "CONSTANT" and kind_of(reading, default) <= Kind.INTEGER:
+        return _choice(reading, node)
+    if reading.type_of(value) == reading.type_of(default) != "":
         return None
     widened = reading.write("CASE WHEN true THEN _0 ELSE _1 END", value, default)
     return _choice(reading, node) or with_operands(node, {id(value): widened})

@@ -20,8 +20,14 @@ Columns = list[tuple[str, list[Source]]]
 """In order, each with its `table_key`. A union's has a source in each arm."""
 
 
+def spelled(item: Source) -> str:
+    if isinstance(item, Stored):
+        return item.column
+    return str(item["alias"] or item.get("column_names", [""])[-1])
+
+
 def output_name(item: Node) -> str:
-    return table_key(item["alias"] or item.get("column_names", [""])[-1])
+    return table_key(spelled(item))
 
 
 def leaf_name(leaf: Node) -> str:
@@ -93,12 +99,36 @@ class Origins:
         joins = {each.get("join_type") for each in walk(query["from_table"])}
         return "" if len(found) > 1 and joins & {"RIGHT", "FULL"} else next(iter(found), None)
 
+    def joined(self, source: Node, are_keys_first: bool = False) -> Columns:
+        """All that a FROM gives. A key of USING or NATURAL stands once."""
+        if source["type"] != "JOIN":
+            return next(self._of([source], []))
+        left, right = (self.joined(source[side], are_keys_first) for side in ("left", "right"))
+        keys = list(map(table_key, source["using_columns"]))
+        if source["ref_type"] == "NATURAL":
+            keys = [name for name, _ in left if named(right, name) is not None]
+        if source["join_type"] in ("SEMI", "ANTI"):
+            return left
+        if are_keys_first and source["ref_type"] != "ASOF":
+            first = [(key, named(left, key) or []) for key in keys]
+            left = first + [column for column in left if column[0] not in keys]
+        return left + [column for column in right if column[0] not in keys]
+
+    def spelling(self, query: Node, column: str) -> str:
+        """The name of a column of its FROM, in the case that it has there."""
+        names = map(spelled, named(self.joined(query["from_table"]), column) or ())
+        return next((name for name in names if table_key(name) == column), column)
+
+    def forget(self) -> None:
+        """The items of a query have changed."""
+        self._known.clear()
+
     def is_outer(self, column: Node, query: Node) -> bool:
         """Whether it belongs to a query around that one. Items may yet be named after this."""
         own = self._of(leaves(query["from_table"]), [])
         is_own = any(named(columns, column["column_names"][-1]) is not None for columns in own)
         is_found = self._lookup(column) is not None
-        self._known.clear()
+        self.forget()
         return is_found and not is_own
 
     def is_row(self, node: Node) -> bool:
@@ -151,9 +181,10 @@ class Origins:
     def _starred(self, query: Node, star: Node) -> Columns:
         table = [table_key(star["relation_name"])] if star["relation_name"] else []
         new = {table_key(each["key"]): [each["value"]] for each in star["replace_list"]}
+        source = query["from_table"]
         return [
             (name, new.get(name, sources))
-            for columns in self._of(leaves(query["from_table"]), table)
+            for columns in (self._of(leaves(source), table) if table else [self.joined(source)])
             for name, sources in columns
             if name not in map(table_key, star["exclude_list"])
         ]

@@ -89,8 +89,12 @@ class Reading:
         """Why the query must be refused, if a type was asked for and could not be had."""
         nodes = list(walk(self.query))
         self.marks = {node["identifier"] for node in nodes if node.get("class") == "PARAMETER"}
-        self._parents = {id(child): node for node in nodes for child in children(node)}
         self.origins = Origins(columns, self.above)
+        self.note_new_items()
+
+    def note_new_items(self) -> None:
+        self._parents = {id(child): node for node in walk(self.query) for child in children(node)}
+        self.origins.forget()
 
     def layers(self) -> list[list[Node]]:
         """Every node, each in a later layer than all that its value comes from."""
@@ -188,8 +192,15 @@ class Reading:
     @cached_property
     def may_have_reals(self) -> bool:
         """Whether any column or cast is of single precision. It binds nothing."""
-        types = " ".join(type for table in self._tables[0].values() for type in table.values())
-        return "FLOAT" in types or bool(re.search(rb"(?i)real|float4|float\s*\(", self._text))
+        return self._mentions("FLOAT", rb"(?i)real|float4|float\s*\(")
+
+    @cached_property
+    def may_have_decimals(self) -> bool:
+        return self._mentions("DECIMAL", rb"(?i)numeric|dec|(\.|e-|\$)\d")
+
+    def _mentions(self, type: str, pattern: bytes) -> bool:
+        types = (each for table in self._tables[0].values() for each in table.values())
+        return any(type in each for each in types) or bool(re.search(pattern, self._text))
 
     def origin(self, node: Node) -> Node:
         """The expression that a subquery gives for this column or value, or else the node."""

@@ -9,14 +9,14 @@ from foresum.sql.postgres.kinds import Kind, kind_of
 from foresum.sql.postgres.numbers import CHOICES, MOST_DIGITS, ROUNDINGS, is_bare, is_in_double
 from foresum.sql.postgres.reading import Reading, Rule, form_of, operands, with_operands
 from foresum.sql.syntax.mistake import unsupported
-from foresum.sql.syntax.parse import Node, place
+from foresum.sql.syntax.parse import Node, place, walk
 
 _LIKES = {"~~": "like", "~~*": "ilike", "!~~": "not_like", "!~~*": "not_ilike"}
 _PART = re.compile(r"\\.|\[\^?\]?(?:\[:\w+:\]|\\.|[^]])*\]|\(\?(?::|\w+\))?|.", re.DOTALL)
 """Of a pattern: an escape, a class in brackets, the start of a group that does not capture, or one
 character."""
-_INTERVAL_TEXT = r"""regexp_replace(replace(CAST(_0 AS VARCHAR), ' month', ' mon'),
-    '(-1 (year|mon|day))( |$)', '\1s\3', 'g')"""
+_INTERVAL_TEXT = r"""regexp_replace(regexp_replace(replace(CAST(_0 AS VARCHAR), ' month', ' mon'),
+    '(-1 (year|mon|day))( |$)', '\1s\3', 'g'), '(-\d+ [a-z]+ )(\d)', '\1+\2', 'g')"""
 _SIMILAR = {"%": ".*", "_": ".", ".": r"\.", "^": r"\^", "$": r"\$"}
 
 
@@ -128,13 +128,14 @@ def _cast(reading: Reading, node: Node) -> Node | None:
         if item["type_name"].upper() == "VARCHAR" and item["children"]:
             what = "Over Postgres, an array of texts of a stated length"
             raise unsupported(what, place(item), "Write text[].")
-    if target["type_name"].upper() not in ("VARCHAR", "TEXT", "BPCHAR"):
+    if target["type_name"].upper() not in ("VARCHAR", "TEXT", "BPCHAR", "CHAR"):
         return None
     length = reading.whole(target["children"][0]) if target["children"] else None
     is_padded = re.match(r"n?char(acter)?\b(?!\s+varying)|bpchar\s*\(", reading.written(target))
     if is_padded and (length := length or 1) > 1:
         hint = f"Write varchar({length}), or rpad for its blanks."
         raise unsupported(f"Over Postgres, char({length})", place(target), hint)
+    length = 1 if reading.written(target) == '"char"' else length
     spelled = _spelled(reading, node["child"])
     if length is None:
         return spelled
@@ -147,7 +148,7 @@ def _concatenate(reading: Reading, node: Node) -> Node | None:
     if is_operator and "BLOB" in types and any(map(reading.is_quoted, parts)):
         what = "Over Postgres, joining bytes to a quoted text"
         raise unsupported(what, place(node), "Write a cast of the text to bytea.")
-    if is_operator and ("LIST" in types or types <= {"BLOB", ""}):
+    if is_operator and ("LIST" in types or types - {""} == {"BLOB"}):
         return None
     spelled = [
         reading.write("left(CAST(_0 AS VARCHAR), 1)", part)
@@ -183,6 +184,8 @@ def _spelled(reading: Reading, value: Node) -> Node | None:
         if is_parsed or varies or (is_float and not is_cast):
             hint = "State its places, as in round(x, 2)::text."
             raise unsupported("Over Postgres, turning this numeric into text", place(value), hint)
+        if re.fullmatch(r"DECIMAL\((\d+),\1\)|-?\.\d+", type or reading.text(value) or ""):
+            return reading.write("replace(CAST(_0 AS VARCHAR), '.', '0.')", value)
     whole = r"regexp_replace(CAST(_0 AS VARCHAR), '\.0$', '')"
     whole = f"replace(regexp_replace({whole}, '-?nan', 'NaN'), 'inf', 'Infinity')"
     return reading.write(whole, value) if is_float else None
@@ -190,7 +193,10 @@ def _spelled(reading: Reading, value: Node) -> Node | None:
 
 def _mixes_places(reading: Reading, choice: Node) -> bool:
     """Postgres keeps the places of the number that is chosen, and DuckDB the most of any."""
-    parts = operands(choice) if form_of(choice) in CHOICES else []
+    arms = [each for each in reading.origins.sources(choice) if isinstance(each, dict)]
+    if any(is_bare(part) for arm in arms for part in walk(reading.origin(arm))):
+        return True
+    parts = operands(choice) if form_of(choice) in CHOICES else arms
     types = {type for type in map(reading.type_of, parts) if type}
     written = (text.partition(".")[2] for text in map(reading.text, parts) if text)
     return len({*map(decimal_scale, types), *map(len, written)}) > 1
@@ -222,6 +228,16 @@ def _trim(reading: Reading, node: Node) -> Node | None:
     return reading.write(f"{form_of(node)}(_0, ' ')", *parts) if len(parts) == 1 else None
 
 
+def _overlay(reading: Reading, node: Node) -> Node | None:
+    """After a negative length, DuckDB could count the rest from the text's end."""
+    if len(parts := operands(node)) != 4 or (reading.whole(parts[3]) or 0) > 0:
+        return None
+    length = reading.write(
+        "CASE WHEN _0::INT + _1::INT < 1 THEN 1 - _0::INT ELSE _1 END", *parts[2:]
+    )
+    return with_operands(node, {id(parts[3]): length})
+
+
 def _split_part(reading: Reading, node: Node) -> Node | None:
     """To Postgres an empty delimiter splits nothing."""
     if len(parts := operands(node)) != 3 or reading.text(parts[1]):
@@ -235,5 +251,5 @@ RULES |= dict.fromkeys(("regexp_matches", "regexp_replace", "regexp_split_to_arr
 RULES |= dict.fromkeys(("substring", "substr"), _substring)
 RULES |= dict.fromkeys(("||", "concat", "concat_ws"), _concatenate)
 RULES |= dict.fromkeys(("trim", "ltrim", "rtrim"), _trim) | {"split_part": _split_part}
-RULES |= {"string_agg": _joined}
+RULES |= {"string_agg": _joined, "overlay": _overlay}
 RULES |= {"regexp_full_match": _similar, "CAST": _cast, "format": _format, "to_hex": _hexadecimal}

@@ -3,6 +3,7 @@
 import re
 
 from foresum.engine import literal
+from foresum.sql.postgres.kinds import AS_NUMERIC, Kind, kind_of
 from foresum.sql.postgres.reading import Reading, Rule, form_of, operands, with_operands
 from foresum.sql.syntax.mistake import unsupported
 from foresum.sql.syntax.parse import Node, place
@@ -33,7 +34,8 @@ def _part(reading: Reading, node: Node) -> Node | None:
     if _unit(reading, node) not in _MICROSECONDS:
         return None
     size = _MICROSECONDS[_unit(reading, node)]
-    return reading.write(f"date_part('microseconds', _1) / {size}", *operands(node))
+    kind = AS_NUMERIC if kind_of(reading, node) == Kind.NUMERIC else "{}"
+    return reading.write(kind.format(f"date_part('microseconds', _1) / {size}"), *operands(node))
 
 
 def _truncate(reading: Reading, node: Node) -> Node | None:

@@ -10,6 +10,9 @@ distinct count with a filter on a column that the shards lack were not ready in 
 **Fix.** No exact answer counts as quick while a shard has no holder, so the job first estimates from samples or the other shards.
 The two counts then took 0.5 s each, in one run.
 
+A job that needed over three quarters of the shards still asked for them all. While a shard has no holder, it now has waves too,
+and a late wave holds the other shards back. Only the planner's rig has shown that.
+
 **Still open.** A job that the remaining samples and shards cannot make ready waits for the lost files, as every exact answer must.
 
 **Test.** `test_a_cheap_job_has_a_wave_if_a_shard_has_lost_its_holders`.

@@ -253,7 +253,8 @@ def test_a_cheap_job_has_a_wave_if_a_shard_has_lost_its_holders(monkeypatch):
     assert rig.estimates == [8] and rig.last.answer.ready
 
 
-@pytest.mark.xfail(strict=True, reason="it gives up all the shards for the one that is lost")
-def test_a_job_that_needs_most_shards_is_estimated_without_a_lost_one(monkeypatch):
+@pytest.mark.parametrize("late", [0, 120])
+def test_a_job_that_needs_most_shards_is_estimated_without_a_lost_one(monkeypatch, late):
+    monkeypatch.setattr(WaveRig, "late", late)
     rig = with_a_lost_shard(WaveRig(monkeypatch, needs=120, share=0.9))
-    assert max(rig.estimates, default=0) >= 120
+    assert max(rig.estimates, default=0) >= 120 and rig.last.answer.ready

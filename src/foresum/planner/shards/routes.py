@@ -105,7 +105,8 @@ class ShardRoutes:
 
     def _by_need(self, prospect: Prospect, least: int, now: float) -> Route:
         plan, synopsis = self._context.plan, self._context.source.synopsis
-        share = prospect.shards if prospect.shards <= MOST_PROSPECT else None
+        has_hope = prospect.shards <= MOST_PROSPECT or (prospect.shards < 1 and self.has_gap())
+        share = prospect.shards if has_hope else None
         route, is_quick = (
             Route("waves", "", share, prospect.groups),
             self.is_quick(now, WAVE_DELAY / 2),
@@ -177,9 +178,9 @@ class ShardRoutes:
         tuning = self._context.shared.tuning.planner
         worth = max(1.0, len(self.holders(now)) / SOME_WORKERS)
         worth *= LEAST_GAIN if self.is_crowded else 1
-        return worth * self.exact_seconds(now) < delay * tuning.quick_scan and not self._has_gap()
+        return worth * self.exact_seconds(now) < delay * tuning.quick_scan and not self.has_gap()
 
-    def _has_gap(self) -> bool:
+    def has_gap(self) -> bool:
         """Whether a shard has no holder left. The exact answer then needs all the files."""
         catalog = self._shards.catalog
         gone = catalog.held.keys() - self._context.dispatcher.pool.machines.keys()

@@ -215,6 +215,8 @@ class ShardWaves:
             self._sample(now, "the row samples should make it ready for less than shards")
         elif has_wave:
             self._ask(forecast.shards, now)
+        elif forecast.late and self._waves <= MOST_WAVES and self._routes.has_gap():
+            self._ask(forecast.late, now)  # to release the lost shard would give up all
         elif forecast.late and self._may_wait_long(now):
             self._ask(forecast.late, now)
             self._release(now)

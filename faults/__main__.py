@@ -34,6 +34,7 @@ from faults.statements import Definer
 from faults.verdicts import judge
 
 PLANTS = ["double_count", "stale_read", "early_ack", "late_write", "departed_rows", "blind"]
+PLANTS += ["early_deletion"]
 CLASSES = ["slow", "slow", "cheap", "cheap", "cheap"]
 FOLDER = click.Path(file_okay=False, resolve_path=True, path_type=Path)
 data_option = click.option(

@@ -5,12 +5,16 @@
 After each step, some disk must have every file's bytes, and no fresh answer may differ from the
 model. Before the next, each file must be on two hosts again. The disks are searched for that, and
 the cluster's own count is not believed.
+
+With `--release PYTHON`, an earlier release makes the table and its first replicas.
 """
 
 import argparse
+import json
 import random
 import shutil
 import signal
+import subprocess
 import time
 import warnings
 from collections import defaultdict
@@ -18,6 +22,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -42,36 +47,50 @@ def bytes_of(value: int) -> bytes:
 
 
 class Model:
-    def __init__(self, cluster: foresum.LocalCluster, seed: int) -> None:
-        self._cluster, self._dice, self._numbers = cluster, random.Random(seed), count()
+    def __init__(
+        self, cluster: foresum.LocalCluster, seed: int, files: dict[str, int] | None = None
+    ) -> None:
+        """It goes on with the `files` of an earlier model's first steps, if there are any."""
+        self._cluster, self._dice, self._numbers = (
+            cluster,
+            random.Random(seed),
+            count(100 if files else 0),
+        )
         self._workers, self._db = cluster.nodes[1:], foresum.connect(cluster.url)
         self._hosts = {w.name: w.address.rpartition(":")[0] for w in self._db.pool().workers}
-        self.files: dict[str, int] = {}
+        self.files: dict[str, int] = files or {}
         """By path, the value in every row."""
+        self._covered: dict[str, int] = {}
+        """Likewise, the files with only replicas at whose paths this step has put another."""
         self._changes = [self.add, self.add, self.rewrite, self.rename, self.delete]
         self._faults = [self.crash, self.pause, self.wipe, self.lose_host, self.drain, self.restart]
         self._faults += [self.cut_original, self.spoil_index, self.drop, self.restore]
-        for _ in range(6):
-            self.add()
-        self._add_table()
+        if not files:
+            for _ in range(6):
+                self.add()
+            self._add_table()
         self.settle()
 
     def run(self, steps: int) -> None:
-        """Each kind of step comes once before any comes again."""
+        """Each kind of step comes once before any comes again. An upgrade ends each such turn."""
         kinds, due = self._changes + self._faults, list[Callable[[], None]]()
         for number in range(steps):
             due = due or self._dice.sample(kinds, len(kinds))
             print(number, due[-1].__name__, flush=True)
             due.pop()()
             self.settle()
+            if not due:
+                self.upgrade()
+                self.settle()
 
     def add(self, workers: list[Node] | None = None) -> None:
         workers = workers or self._dice.sample(self._workers, self._dice.randint(1, 2))
         self._write(self._new_path(), next(self._numbers), workers)
 
     def rewrite(self) -> None:
-        homes = self._homes(path := self._any_file()) or [self._any_worker()]
-        self._write(path, next(self._numbers), homes)
+        if not (homes := self._homes(path := self._any_file())):
+            self._covered[path] = self.files[path]
+        self._write(path, next(self._numbers), homes or [self._any_worker()])
 
     def rename(self) -> None:
         new = self._new_path()
@@ -152,18 +171,34 @@ class Model:
         operate.restore(self._cluster.config, backup)
         backup.unlink()
 
+    def upgrade(self) -> None:
+        """All nodes stop, and the replicas are left as 0.4.0 stored them."""
+        for node in self._cluster.nodes:
+            node.kill()
+        for name in ".label", ".spare":
+            for path in self._cluster.folder.glob(f"*/file-copies/all/*/{name}"):
+                path.unlink()
+
     def settle(self) -> None:
         self._start_all()
         with suppress(foresum.TableError):  # which makes its answers stale
             self._db.table("t").refresh()
         self._until(self._is_fresh, "a fresh answer")
+        unseen, self._covered = self._covered.keys() - self.files.keys(), {}
+        for path in unseen:
+            self._db.table("t").refresh(remove=path)
+        self._until(lambda: not unseen or self._is_fresh(), "a fresh answer")
         self._until(lambda: not self._short(2), "two copies of each file")
 
     def _is_fresh(self) -> bool:
+        """A file that was put at a path and taken away within one step may never have been seen.
+        The disks are then as if it had not been there, so the one that it covered may count."""
         if lost := self._short(1) & self._short(1):  # a search may miss a copy that is on its way
             raise Broken(f"no disk has {lost}")
         last = self._db.submit(SQL, reuse=False, allow_stale=True).wait_exact(PATIENCE)
         counts = {row["x"]: row["n"] for row in last.values.to_pylist()}
+        unseen = {(x, ROWS) for path, x in self._covered.items() if path not in self.files}
+        counts = dict(counts.items() - unseen)
         if not last.stale and counts != dict.fromkeys(self.files.values(), ROWS):
             raise Broken(f"a fresh answer has {counts}, and the files are {self.files}")
         return not last.stale
@@ -176,10 +211,13 @@ class Model:
             replicas = [each / each.name for each in worker.folder.glob("file-copies/all/*")]
             for file in (*worker.folder.glob("chunks/logs/*/*.parquet"), *replicas):
                 with suppress(FileNotFoundError, NotADirectoryError):
-                    path, label = paths.get(file.read_bytes(), ""), file.with_name(".label")
-                    if copies == 1 or file not in replicas or path.encode() in label.read_bytes():
+                    path = paths.get(file.read_bytes(), "")
+                    if copies == 1 or file not in replicas or self._is_of(file, path):
                         domains[path].add(self._domain(worker))
         return {path for path in self.files if len(domains[path]) < copies}
+
+    def _is_of(self, replica: Path, path: str) -> bool:
+        return path.encode() in replica.with_name(".label").read_bytes()
 
     def _domain(self, worker: Node) -> str:
         return self._hosts[worker.name] if len(set(self._hosts.values())) > 1 else worker.name
@@ -225,6 +263,13 @@ class Model:
         return self._dice.choice(self._workers)
 
 
+class Beginning(Model):
+    """For a release whose replicas have no labels."""
+
+    def _is_of(self, replica: Path, path: str) -> bool:
+        return True
+
+
 def _place(worker: Node, path: str) -> Path:
     return worker.folder / "chunks" / path
 
@@ -234,11 +279,35 @@ def _wipe(node: Node) -> None:
     shutil.rmtree(node.folder)
 
 
-if __name__ == "__main__":
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--steps", type=int, default=60)
+    parser.add_argument("--release", metavar="PYTHON", help="It has an earlier Foresum.")
+    parser.add_argument("--begin", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()
     warnings.simplefilter("ignore")
-    with foresum.LocalCluster(workers=4, planners=1) as local:
-        Model(local, options.seed).run(options.steps)
+    if options.begin:
+        with foresum.LocalCluster(options.begin, workers=4, planners=1) as local:
+            (model := Beginning(local, options.seed)).wipe()
+            model.settle()
+        return print(json.dumps(model.files))
+    with TemporaryDirectory() as folder:
+        begin = (
+            options.release,
+            "-m",
+            "faults.replicas",
+            f"--seed={options.seed}",
+            f"--begin={folder}",
+        )
+        files = json.loads(subprocess.check_output(begin)) if options.release else None
+        stored = set(Path(folder).glob("*/file-copies/all/[!.]*"))
+        with foresum.LocalCluster(folder, workers=4, planners=1) as local:
+            model = Model(local, options.seed, files)
+            if gone := [replica for replica in stored if not replica.exists()]:
+                raise Broken(f"the upgrade has removed {gone}")
+            return model.run(options.steps)
+
+
+if __name__ == "__main__":
+    main()

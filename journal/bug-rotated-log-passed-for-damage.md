@@ -9,6 +9,7 @@ counted its rows twice, until the log was written to again.
 
 **Fix.** It is taken if it is another file than before, or if a file named after it has come to the same worker since.
 
-**Cost.** A log that is cut in place, with its copy outside the table, still leaves the table stale until its next line.
+**Cost.** A log that is cut in place, with its copy outside the table, still left the table stale. The test by names was
+later replaced: see bug-emptied-file-passed-for-a-rotated-log.md.
 
 **Test.** `tests/repair/test_plain_use.py`.

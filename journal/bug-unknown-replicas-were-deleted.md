@@ -17,7 +17,9 @@ later file at its path, and a purge reached an unrelated table's file of the sam
 The model found a third, with seed 7. A table that was added again did not use its old replicas if their ids differed, so a job
 failed on an original that was cut short just afterwards. A first version now names them. Seed 8 showed a fault of the model
 itself: it put a new file at the path of one that had only replicas, and renamed it before any coordinator could see it. No
-listing can tell that from a new file, so such a rewrite is now followed by a refresh.
+listing can tell that from a new file, so such a rewrite was then put only on a live worker, and followed by a refresh. That
+hid all unseen rewrites, and was undone. Seeds 8 and 22 then failed again, both in this one way. The model now lets just the
+covered file's rows count, if its rewrite was renamed or deleted within the same step, and then removes it as a user would.
 
 **Cost.** Disk for a day of deleted files' replicas, and 9 bytes of the catalog for each file that leaves a table. A
 dropped table's last copies stay until a purge.

@@ -102,6 +102,24 @@ def blind():
     Follower.checked = property(lambda self: time.monotonic(), lambda self, value: None)
 
 
+def early_deletion():
+    """A replica passes for spare once no live worker has its original."""
+    from foresum.coordinator.repair import strays
+
+    on_record = strays._on_record
+
+    async def with_orphans(entries, mirror, workers, stocks, owners):
+        verdicts = await on_record(entries, mirror, workers, stocks, owners)
+        for name, stock in stocks.items():
+            orphans = (
+                r for r in stock if r.label and workers.live.keys().isdisjoint(r.label.homes)
+            )
+            verdicts[name] |= {replica.id: "surplus" for replica in orphans}
+        return verdicts
+
+    strays._on_record = with_orphans
+
+
 if name := os.environ.get("FORESUM_PLANT"):
-    plants = double_count, stale_read, early_ack, late_write, departed_rows, blind
+    plants = double_count, stale_read, early_ack, late_write, departed_rows, blind, early_deletion
     {plant.__name__: plant for plant in plants}[name]()

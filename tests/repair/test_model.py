@@ -1,11 +1,15 @@
 """Random changes and faults, on two hosts of two workers each, against a model of the files."""
 
 import os
+from pathlib import Path
 
 import pytest
 
+import faults
+import foresum
 from faults.replicas import Broken, Model
 from tests.repair.rig import quick_cluster
+from tests.waiting import eventually
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 SEED, STEPS = int(os.environ.get("COPIES_SEED", "1")), int(os.environ.get("COPIES_STEPS", "15"))
@@ -17,11 +21,12 @@ def test_no_file_is_lost_and_no_fresh_answer_is_wrong(tmp_path):
         Model(cluster, SEED).run(STEPS)
 
 
-def test_a_planted_early_deletion_is_caught(tmp_path):
-    with quick_cluster(tmp_path, workers=3) as cluster:
+def test_a_planted_early_deletion_is_caught(monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(faults.__file__).with_name("plants")), os.pathsep)
+    monkeypatch.setenv("FORESUM_PLANT", "early_deletion")
+    with foresum.LocalCluster(workers=3, planners=1) as cluster:
         model = Model(cluster, SEED)
-        model.drain()
-        for replica in cluster.folder.glob("*/file-copies/all/*/[!.]*"):
-            replica.unlink()
-        with pytest.raises(Broken, match="no disk has"):
+        with pytest.raises(Broken, match=r"no disk has|a drain left"):
+            model.drain()
+            eventually(lambda: model._short(1))
             model.settle()

@@ -1,0 +1,13 @@
+# 0.4.0 opened upgraded folders, and deleted last copies
+
+Found by an independent test on real processes.
+
+**How it showed.** After a rollback, a fresh count was 2,000 of 3,000.
+
+**Cause.** The folders' formats had not been raised, and 0.4.0 deletes each replica that no table names.
+
+**Fix.** A coordinator's folder has format 4, and a worker's has 3.
+
+**Cost.** A rollback needs a backup.
+
+**Test.** `tests/repair/test_old_disks.py`, and `tests/cluster/test_folders.py`.

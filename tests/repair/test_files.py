@@ -143,7 +143,7 @@ def test_a_file_whose_last_replica_goes_with_its_disk_is_lost(pool):
     table = pool.add(copies=1)
     pool.db.drain("worker-0")
     eventually(lambda: not pool.workers[0].is_running)
-    pool.lose(0, *pool.keepers())
+    pool.lose(*pool.keepers(), drained=[0])
     pool.start_all()
     eventually(lambda: "a.parquet is lost" in pool.db.table(pool.name).info.stale)
     assert pool.standing() == (1, 1, [])

@@ -2,11 +2,13 @@
 
 import json
 import os
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+import foresum
 from foresum.coordinator.catalog.sources.reclaiming import _is_later
 from foresum.model.catalog.entry import Places
 from foresum.tables.replicas import Replica, label_of
@@ -74,18 +76,72 @@ def test_an_old_copy_does_not_undo_a_correction_in_a_table_that_never_knew_it(po
     table.drop()
     table = pool.add(forget_absent=True)
     pool.start_all()
-    table.refresh().refresh()
+    table.refresh()
+    pool.path(1).chmod(0o640)
+    table.refresh()
     job = pool.db.submit(f"SELECT sum(x) FROM {pool.name} WHERE sin(x) < 2", allow_stale=True)
     assert job.result(90)[0].to_pylist() == [2]
     pool.put([1], x=[3])
     eventually(lambda: pool.total() == 3)
 
 
-def test_a_restored_table_is_older_than_a_correction_on_one_of_its_own_holders():
-    table = table_of([100], lambda: ("a", "b"))
+def test_an_old_copy_does_not_become_new_by_a_change_of_its_rights(pool):
+    pool.put([0, 1], x=[1])
+    table = pool.add()
+    pool.lose(1, with_disk=False)
+    pool.put([0], x=[2])
+    table.refresh()
+    pool.put([0], ".third", x=[3])
+    third = pool.path(0, ".third").read_bytes()
+    retire(pool, 0)
+    pool.path(1).chmod(0o640)
+    pool.start_all()
+    table.refresh()
+    job = pool.db.submit(f"SELECT sum(x) FROM {pool.name} WHERE sin(x) < 2", allow_stale=True)
+    assert job.result(90)[0].to_pylist() == [2]
+    pool.path(1).write_bytes(third)
+    eventually(lambda: pool.total() == 3)
+
+
+def test_an_abandoned_copy_does_not_hide_a_deletion_on_an_absent_worker(pool):
+    pool.put([0], x=[1])
+    pool.put([1], "b.parquet", x=[10])
+    table = pool.add(copies=2)
+    pool.heal()
+    pool.lose(0, with_disk=False)
+    pool.path(1).write_bytes(pool.path(0).read_bytes()[:50])
+    with suppress(foresum.TableError):
+        table.refresh()
+    pool.path(1).unlink(), pool.path(0).unlink()
+    pool.start_all()
+    assert table.refresh().info.chunks == 1
+
+
+def test_a_pinned_table_names_its_originals_again_when_their_disk_is_back(pool):
+    pool.put([0], x=[1])
+    pool.put([0], "b.parquet", x=[10])
+    table = pool.add(copies=2, pinned=True)
+    pool.heal()
+    pool.lose(0, with_disk=False)
+    away = (folder := pool.path(0, "")).rename(pool.workers[0].folder / "away")
+    folder.mkdir()
+    pool.start_all()
+    eventually(lambda: len(pool.keepers()) == 4)
+    pool.workers[0].kill()
+    away.rename(folder)
+    pool.start_all()
+    eventually(lambda: len(pool.keepers()) == 2)
+    pool.path(0).unlink()
+    assert table.refresh().info.chunks == 1
+
+
+@pytest.mark.parametrize("size", [100, 10**8])
+def test_a_restored_table_is_older_than_a_correction_on_one_of_its_own_holders(size):
+    table = table_of([size], lambda: ("a", "b"))
     table = replace(table, chunks=[chunk := replace(table.chunks[0], stamps=(5, 6))])
     for stamp, is_later in (9, True), (4, False):
-        label = label_of(replace(chunk, fingerprint="new", stamps=(stamp,)), Places())
+        mark = "new" if size == 100 else chunk.fingerprint
+        label = label_of(replace(chunk, fingerprint=mark, stamps=(stamp,)), Places())
         assert _is_later(Replica("id", label), label, table) == is_later
 
 

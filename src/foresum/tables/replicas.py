@@ -134,6 +134,12 @@ class Trace(Struct, frozen=True):
     tenancy: str
 
 
+class WhenWritten(Struct, frozen=True):
+    """Asks a worker when these files' bytes last changed. The reply is a list, with 0 for none."""
+
+    paths: list[str]
+
+
 class HandOver(Struct, frozen=True):
     """A draining worker's call to a coordinator. It is answered once its synopses are elsewhere."""
 

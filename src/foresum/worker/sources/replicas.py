@@ -33,6 +33,7 @@ from foresum.tables.replicas import (
     RemoveReplicas,
     Replica,
     Trace,
+    WhenWritten,
 )
 from foresum.tables.sources.mounts import CheckFolders, check_folders, folder_of
 from foresum.tables.sources.rewinding import FindRewound, find_rewound
@@ -111,6 +112,7 @@ def handlers(host: WorkerHost, shelf: Shelf) -> Handlers:
         RemoveReplicas: remove,
         InspectReplicas: inspect_replicas,
         FindRewound: lambda _, order: asyncio.to_thread(find_rewound, order, host.data),
+        WhenWritten: lambda _, order: asyncio.to_thread(_when_written, order, host.data),
         Trace: lambda _, order: asyncio.to_thread(_trace, order, host.name, host.data),
     }
 
@@ -149,6 +151,14 @@ def _trace(order: Trace, name: str, data: Path) -> list[Fate]:
         return "there"
 
     return list(map(fate, order.labels))
+
+
+def _when_written(order: WhenWritten, data: Path) -> list[int]:
+    times = dict.fromkeys(order.paths, 0)
+    for path in times:
+        with suppress(OSError):
+            times[path] = (data / path).stat().st_mtime_ns
+    return list(times.values())
 
 
 def _read_through(path: Path, chunk: Chunk) -> None:

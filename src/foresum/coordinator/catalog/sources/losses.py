@@ -7,9 +7,6 @@ that need it fail and all others are stale, until it is put back or an operator 
 import asyncio
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Set
-from hashlib import blake2b
-from itertools import chain
-from math import inf
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -18,10 +15,8 @@ from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
 from foresum.coordinator.catalog.sources.looking import Differences, Looks, copy_of
 from foresum.coordinator.workers import Workers
 from foresum.model.catalog.entry import Places
-from foresum.model.codec import encode
-from foresum.model.table import POOL, Table
+from foresum.model.table import Table
 from foresum.tables import Listed, replicas
-from foresum.tables.replicas import ListReplicas, Replica
 from foresum.tables.sources.mounts import CheckFolders, FindFilled, Folders, folder_of
 from foresum.tables.sources.rewinding import FindRewound
 from foresum.tables.stores import s3
@@ -29,8 +24,6 @@ from foresum.tables.stores import s3
 Listings = dict[str, list[Listed]]
 Lost = dict[str, dict[str, str]]
 """As `Places.lost`."""
-UNKNOWN_LISTING = -1
-"""No listing has this digest, so its holder's next one is sent whole."""
 
 
 class Checked(NamedTuple):
@@ -113,78 +106,6 @@ def joined(*losses: Lost) -> Lost:
     return {h: {p: top for lost in losses for p, top in lost.get(h, {}).items()} for h in holders}
 
 
-def outdated(table: Table, places: Places, looks: Looks) -> dict[tuple[str, str], int]:
-    """By holder and path, the copies that are older than the table's file there, with their marks.
-
-    Such a copy was struck off an earlier chunk, or has been refused and has an earlier stamp.
-    """
-    found = {}
-    for holder, seen in looks.seen.items() if table.is_local else ():
-        refused = set(places.pending.get(holder, ())).difference(places.proving)
-        for file in seen.files:
-            chunk = table.by_path.get(file.path)
-            if chunk and holder not in chunk.holders[: len(chunk.stamps)]:
-                mark = mark_of(file.path, file.stamp)
-                is_older = file.path in refused and file.stamp < min(chunk.stamps, default=0)
-                if is_older or places.struck.get(mark, chunk.id) != chunk.id:
-                    found[holder, file.path] = mark
-    return found
-
-
-async def outdated_on_newcomers(
-    workers: Workers, table: Table, places: Places, looks: Looks
-) -> dict[tuple[str, str], int]:
-    """Likewise, on workers that the table has never listed. Its replicas know each file's age."""
-    rivals = [
-        (holder, file, chunk)
-        for holder in looks.seen.keys() - places.digests.keys()
-        for file in looks.seen[holder].files
-        if (chunk := table.by_path.get(file.path)) and chunk.replicas
-        if holder not in chunk.holders[: len(chunk.stamps)]
-    ]
-    keepers = {name for _, _, chunk in rivals if not chunk.stamps for name in chunk.replicas}
-    order, written = ListReplicas(replicas.family_of(table.name)), dict[str, float]()
-    asks = [(order, [name], CALL_SECONDS) for name in keepers & workers.live.keys()]
-    for replica in chain(*await ask_each(workers, asks, list[Replica])):
-        written[replica.id] = min(replica.written, written.get(replica.id, inf))
-    return {
-        (holder, file.path): mark_of(file.path, file.stamp)
-        for holder, file, chunk in rivals
-        if file.stamp < min(chunk.stamps, default=written.get(chunk.piece, inf))
-    }
-
-
-def with_struck(
-    places: Places, before: Table, after: Table, seen: Collection[str], lost: Lost
-) -> Places:
-    """Notes the originals that the table has ceased to name, and forgets those that it names again.
-
-    Those that were not seen to go are on the workers that were not `seen`, or are `lost`.
-    """
-    struck, loners = dict(places.struck), set(places.loners)
-    digests = dict(places.digests)
-    for old in before.chunks if before.is_local else ():
-        if (new := after.by_path.get(old.path)) != old:
-            for holder, stamp, _ in set(old.copies).difference(new.copies if new else ()):
-                if holder == POOL:
-                    continue
-                if holder not in seen or old.path in lost.get(holder, ()):
-                    struck[mark_of(old.path, stamp)] = old.id
-                if holder not in seen and holder in digests:
-                    digests[holder] = UNKNOWN_LISTING
-                if replicas.wanted(old) == 1 and len(old.stamps) == 1:
-                    loners.add(holder)
-    for new in after.chunks if struck else ():
-        for stamp in new.stamps if new != before.by_path.get(new.path) else ():
-            struck.pop(mark_of(new.path, stamp), None)
-    return replace(places, struck=struck, loners=sorted(loners), digests=digests)
-
-
-def mark_of(path: str, stamp: int) -> int:
-    """A path may hold a value that is purged."""
-    return int.from_bytes(blake2b(encode((path, stamp)), digest_size=8).digest())
-
-
 def sort_out(
     table: Table,
     changes: Mapping[str, Differences],
@@ -227,6 +148,21 @@ def sort_out(
             for holder in losers:
                 kept[holder][path] = lost[holder][path]
     return replicas.with_chunks(table, struck), dict(kept)
+
+
+def with_absent(before: Table, after: Table, paths: Set[str], present: Set[str]) -> Table:
+    """A file that a survey has left to its replicas keeps its absent originals after all.
+
+    Whatever came to its path was not taken, and only their workers can tell of its deletion.
+    """
+    changed = {}
+    for path in paths & before.by_path.keys() & after.by_path.keys():
+        old, new = before.by_path[path], after.by_path[path]
+        if old.id == new.id and old.stamps and new.replicas and not new.stamps:
+            old = replace(new, holders=old.holders, stamps=old.stamps, inodes=old.inodes)
+            changed[new.id] = replicas.with_holders(old, {*present, *old.replicas})
+            changed[new.id] = replicas.with_holders(changed[new.id], (), new.replicas)
+    return replicas.with_chunks(after, changed)
 
 
 def _folders(files: list[Listed]) -> dict[str, str]:

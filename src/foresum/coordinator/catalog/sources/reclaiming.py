@@ -108,7 +108,8 @@ async def search(
 def _is_later(replica: Replica, label: Label, table: Table) -> bool:
     """Whether the table's file at its path is a copy that missed a rewrite."""
     chunk = table.by_path.get(label.path)
-    if chunk is None or chunk.fingerprint == label.fingerprint:
+    may_differ = label.written and not is_conclusive(label.path, label.size)
+    if chunk is None or (chunk.fingerprint == label.fingerprint and not may_differ):
         return False
     own = {name: home.stamp for name, home in label.homes.items()}
     return all(0 < stamp < own.get(name, replica.written) for name, stamp, _ in chunk.copies)

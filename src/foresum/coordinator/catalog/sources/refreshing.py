@@ -20,7 +20,7 @@ from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.history import Histories
 from foresum.coordinator.catalog.lookups import Lookups
 from foresum.coordinator.catalog.renames import with_renames
-from foresum.coordinator.catalog.sources import losses, reclaiming, surveying
+from foresum.coordinator.catalog.sources import outdating, reclaiming, surveying
 from foresum.coordinator.catalog.sources.looking import Looker, Looks
 from foresum.coordinator.catalog.sources.retiring import Retirements, retirements
 from foresum.coordinator.catalog.sources.surveying import Surveyed, in_brief
@@ -178,7 +178,7 @@ class Refresher:
         before, places = await self.table(entry), await self.places(entry)
         after = await surveying.without_lost(self._workers, before, places, looks)
         if after is not before:
-            await self.amend(entry, after, losses.with_struck(places, before, after, (), {}))
+            await self.amend(entry, after, outdating.with_struck(places, before, after, (), {}))
         return after is not before
 
     async def note_drained(self, name: str, worker: str, is_so: bool = True) -> None:

@@ -19,7 +19,7 @@ from typing import NamedTuple
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.sources import losses
+from foresum.coordinator.catalog.sources import losses, outdating
 from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
 from foresum.coordinator.catalog.sources.looking import (
     UNMOUNTED,
@@ -141,15 +141,14 @@ async def resurvey(
     dropped = expected(source, previous, places) - {*seen, *listed} if forgets else set()
     changes = await asyncio.to_thread(lambda: {h: differences(previous, h, seen[h]) for h in seen})
     paths = {path for found in changes.values() for path in chain(*found)}
-    first, outdated = previous, await asyncio.to_thread(losses.outdated, previous, places, looks)
-    outdated |= await losses.outdated_on_newcomers(workers, previous, places, looks)
+    first, outdated = previous, await outdating.outdated(workers, previous, places, looks)
     rewound = await losses.rewound(workers, previous, places, looks)
     for holder, file in ((h, f) for h in rewound for f in seen[h].files if f.path in rewound[h]):
         if len(previous.by_path[file.path].holders) > 1:  # an old copy is where one was lost
             changes[holder].changed.remove(file.path)
             changes[holder].gone.append(file.path)
             changes[holder].new.append(file.path)
-            outdated[holder, file.path] = losses.mark_of(file.path, file.stamp)
+            outdated[holder, file.path] = file
     vanished = {(holder, path) for holder, found in changes.items() for path in found.gone}
     placed = {(h, path) for h, reply in seen.items() for path in reply.placed if changes[h].lost}
     removed = {
@@ -213,14 +212,16 @@ async def resurvey(
         if table := await asyncio.to_thread(amending.splice, previous, basis, after):
             break
     assert table is not None
+    present = {*seen, *workers.live, *dropped}
+    table = await asyncio.to_thread(losses.with_absent, first, table, paths, present)
     table = await asyncio.to_thread(remembering, first, table)
     places = replace(places, folders=places.folders | checked.folders, lost={} if forgets else lost)
     unseen = (paths for holder, paths in places.pending.items() if holder not in seen)
     proving = sorted(found.put_off | set(places.proving).intersection(chain(*unseen)))
     places = replace(places, listed=sorted({*seen, *listed}), proving=proving)
     places = await asyncio.to_thread(_placed, places, table, seen, previous.next_id)
-    places = replace(places, struck=dict.fromkeys(outdated.values(), -1) | places.struck)
-    places = await asyncio.to_thread(losses.with_struck, places, first, table, seen, missing)
+    places = outdating.with_refused(places, outdated)
+    places = await asyncio.to_thread(outdating.with_struck, places, first, table, seen, missing)
     drained = {n: id for n, id in still_drained(workers, places).items() if n not in dropped}
     places = replace(places, drained=drained, loners=sorted(set(places.loners) - dropped))
     places = _examined(places, workers, seen)
@@ -242,6 +243,7 @@ async def resurvey(
 
 async def without_lost(workers: Workers, table: Table, places: Places, looks: Looks) -> Table:
     """The same files, without the copies that went with a disk and that they can do without."""
+    table = await asyncio.to_thread(outdating.with_regained, table, places, looks)
     held = await asyncio.to_thread(as_listings, table)
     gone = {h: set(differences(table, h, seen).gone) for h, seen in looks.seen.items()}
     now = {

@@ -76,6 +76,7 @@ from foresum.sql import table_names
 from foresum.system import take_precedence
 from foresum.tables.replicas import HandOver, HandOverFiles, IsHolder
 from foresum.tables.sources.watching import Stirred
+from foresum.watchdog import watch_loop
 from foresum.wire import Handlers, Link, bulk, listen
 from foresum.wire.tls import node_context, require_tls
 
@@ -360,6 +361,7 @@ def serve_coordinator(config: Config, name: str, folder: Path) -> None:
         require_tls(config.certificates, member.host)
 
     async def main() -> None:
+        watch_loop()
         node = with_room(partial(Coordinator, config, name, folder, forked))
         running = asyncio.create_task(node.run())
         for number in (signal.SIGTERM, signal.SIGINT):

@@ -45,6 +45,7 @@ from foresum.model.table import (
     Table,
 )
 from foresum.tables import ambiguity, partitions, summaries
+from foresum.tables.flaws import Flaw
 from foresum.tables.inspection import Findings, Hashed, Inspect, inspect
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.lakes.evolution import declared_columns, field_ids, uncovered, zoneless
@@ -52,7 +53,6 @@ from foresum.tables.lakes.finding import Source
 from foresum.tables.misreading import was_misread
 from foresum.tables.schema import stated_types, unify
 from foresum.tables.sources.listing import Listed, kind_of, list_files, settle
-from foresum.tables.sources.unfinished import OPEN, UNFINISHED
 from foresum.tables.stores.storage import is_conclusive
 
 SHARED = ""
@@ -108,6 +108,9 @@ class Survey:
         self._counts: dict[int, int] = defaultdict(int)
         self._copies: dict[str, dict[str, _Copy]] = defaultdict(dict)
         self._problems: dict[str, str] = {}
+        self._flaws: dict[str, Flaw | None] = {}
+        self.is_overtaken = False
+        """Whether a file was left out because it changed as it was read."""
         self._digests: dict[tuple[str, str, int], str] = {}
         self._listed = set(listings) - {POOL}
         self.wanted: dict[str, list[Listed]] = defaultdict(list)
@@ -173,7 +176,8 @@ class Survey:
         self._rowless.update(path for path in findings.rowless if path not in self._old)
         for path, problem in findings.problems.items():
             inodes = (inode for chunk in self._old.values() for inode in chunk.inodes or [0])
-            if OPEN in problem and path not in self._old and self._written[path] not in inodes:
+            flaw = self._flaws[path] = findings.flaws.get(path)
+            if flaw == "open" and path not in self._old and self._written[path] not in inodes:
                 self._rowless.add(path)
             self._problems[path] = f"{problem} (on {holder})" if holder else problem
         for group in findings.groups:
@@ -279,7 +283,7 @@ class Survey:
 
     def _assemble(self, engine: Engine, refused: Mapping[int | str, str]) -> Table:
         """`refused` says why new files of some shapes, or at some paths, are to be left out."""
-        self.left_out, self.unsure, self.uncounted = [], [], set()
+        self.left_out, self.unsure, self.uncounted, self.is_overtaken = [], [], set(), False
         next_id = self._previous.next_id if self._previous else 0
         kept: list[Chunk] = []
         fresh: list[Chunk] = []
@@ -295,10 +299,12 @@ class Survey:
                 if row is not None and why is not None:
                     raise TableError(f"cannot take {path}: {why}")
             except TableError as error:
-                may_wait = self._previous or UNFINISHED in str(error)
+                flaw = None if self._copies.get(path) else self._flaws.get(path)
+                may_wait = self._previous or flaw in ("open", "overtaken")
                 if not may_wait or path in self._doubted or self._declared:
                     raise
                 self.left_out.append(str(error))
+                self.is_overtaken |= flaw == "overtaken"
                 self.uncounted |= {path} - self._rowless
                 kept += [self._old[path]] if path in self._old else []
                 continue

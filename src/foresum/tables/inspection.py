@@ -28,6 +28,7 @@ from foresum.model.table import (
     Shape,
     number_of,
 )
+from foresum.tables.flaws import Flaw, Flawed
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.lakes.deletes import positions
 from foresum.tables.lakes.evolution import given_keys, renamed, require_nested_keys
@@ -113,13 +114,14 @@ class Findings(Struct, frozen=True):
     """Those of them that are Parquet files with no footer yet."""
     copied: list[str] = []
     """The emptied files that are logs, and were copied first."""
+    flaws: dict[str, Flaw] = {}
 
 
 def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
     engine.use_time_zone("UTC")
     described: dict[str, tuple[Column, ...]] = {}
     found: dict[Shape, list[tuple[Listed, str, dict[str, Any]]]] = {}
-    problems, contents = dict[str, str](), dict[str, str]()
+    problems, contents, flaws = dict[str, str](), dict[str, str](), dict[str, Flaw]()
     stated = stated_types(engine, order.reader.types)
     old_fields = OldFields(engine, [folder / p for p in order.paths if not s3.is_url(p)])
     for path, held in _each_held(order, folder):
@@ -143,6 +145,8 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
                     contents[path] = content_of(local, form == "parquet")
         except ChunkError as error:
             problems[path] = str(error)
+            if isinstance(error.__cause__, Flawed):
+                flaws[path] = error.__cause__.flaw
         except QueryError as error:
             problems[path] = storage.explain(path, error)
         else:
@@ -165,7 +169,7 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
     local_problems = [path for path in problems if not s3.is_url(path)]
     rowless = [p for p in local_problems if unfinished.lacks_footer(folder / p)]
     copied = [old.path for old in order.emptied if was_copied(old, folder / old.path)]
-    return Findings(groups, problems, rowless, copied)
+    return Findings(groups, problems, rowless, copied, flaws)
 
 
 def _refuse_error_records(path: str, shape: Shape, stated: Container[str]) -> None:
@@ -239,7 +243,7 @@ def _held_still(
         else:
             if _describe(path, folder) == file:
                 return
-        raise ValueError(OVERTAKEN)
+        raise Flawed(OVERTAKEN, "overtaken")
 
 
 @contextmanager
@@ -250,7 +254,7 @@ def _held_finished(listed: Listed, folder: Path, order: Inspect) -> Iterator[Hel
         time.sleep(seconds)
     with _held_still(listed.path, folder) as held:
         if not listed.is_like(held[1]):
-            raise ValueError(OVERTAKEN)
+            raise Flawed(OVERTAKEN, "overtaken")
         yield held
 
 

@@ -41,6 +41,7 @@ from foresum.synopses.samples import PackStore
 from foresum.synopses.samples.loan import PackLoan
 from foresum.system import Background
 from foresum.tables.replicas import LEASE
+from foresum.watchdog import watch_loop
 from foresum.wire import Handlers, Link, listen
 from foresum.wire.tls import node_context, require_tls
 from foresum.wire.tunnel import Line, Tunnel
@@ -107,6 +108,7 @@ def serve_worker(
     """Run a worker until it is stopped. `data` is the folder of its own chunks."""
 
     async def main() -> None:
+        watch_loop()
         worker = Worker(config, name, folder, machine, chunks, executors)
         loop = asyncio.get_running_loop()
         loop.add_signal_handler(signal.SIGTERM, worker.drain)

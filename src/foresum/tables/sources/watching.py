@@ -85,6 +85,8 @@ class Seen(Struct, frozen=True):
     """For those of the files that were heard to be made, at most how many seconds ago that was."""
     placed: list[str] = []
     """Those that need not lie still: see `rolling`."""
+    is_disputed: bool = False
+    """Whether the doubt is that other workers see files in a `bare` folder."""
 
 
 class Stirred(Struct, frozen=True):

@@ -61,7 +61,11 @@ def handlers(host: WorkerHost) -> Handlers:
                 return Findings([], {path: f"cannot read {path}: {error}" for path in order.paths})
         each = [await inspect_all(replace(order, paths=[path]), True) for path in order.paths]
         problems = {path: why for found in each for path, why in found.problems.items()}
-        return Findings([group for found in each for group in found.groups], problems)
+        groups = [group for found in each for group in found.groups]
+        flaws = {path: flaw for found in each for path, flaw in found.flaws.items()}
+        rowless = [path for found in each for path in found.rowless]
+        copied = sorted({path for found in each for path in found.copied})
+        return Findings(groups, problems, rowless, copied, flaws)
 
     return {
         Look: watches.look,

@@ -154,7 +154,8 @@ class Looker:
                 else:
                     name, seen = await self._race(order, timeout)
                     if seen.bare and not seen.doubt and (is_thorough or source not in self._agreed):
-                        seen = replace(seen, doubt=await self._dissent(source, name, seen.bare))
+                        doubt = await self._dissent(source, name, seen.bare)
+                        seen = replace(seen, doubt=doubt, is_disputed=bool(doubt))
             except Error as error:
                 log.warning("cannot look at %s on %s: %s", source, holder or "any worker", error)
                 looks.failed[holder] = error

@@ -31,7 +31,6 @@ from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.tables import ON_WORKERS, misreading, replicas
 from foresum.tables.erased import Screen
-from foresum.tables.inspection import OVERTAKEN
 from foresum.tables.parquet import proving
 from foresum.tables.stores import s3
 
@@ -242,7 +241,7 @@ class Refresher:
         )
         found = await self._with_reclaimed(blank.source, found, screen)
         entry = await self._uncommitted(blank, found)
-        return await self.caught_up(entry, screen) if _is_overtaken(found) else entry
+        return await self.caught_up(entry, screen) if found.is_overtaken else entry
 
     async def caught_up(self, entry: Entry, screen: Screen) -> Entry:
         """A first version that is not yet committed, with the changes since it was made."""
@@ -267,7 +266,7 @@ class Refresher:
             looks = await self.looker.look_thoroughly(source, places)
             facts = source, table, places, looks, (), screen, waiver
             found = await surveying.resurvey(self._workers, *facts, proves=not entry.samples)
-            if not _is_overtaken(found):
+            if not found.is_overtaken:
                 break
             table, places = found.table, found.places
         return await self._with_reclaimed(source, found, screen, await self.table(entry))
@@ -355,10 +354,6 @@ def _has_taken_all(before: Places, found: Surveyed) -> bool:
         {p for paths in each.pending.values() for p in paths} for each in (before, found.places)
     )
     return bool(old) and all(path in found.table.by_path and path not in new for path in old)
-
-
-def _is_overtaken(found: Surveyed) -> bool:
-    return any(OVERTAKEN in why for why in found.left_out)
 
 
 def _is_same(before: Table, after: Table) -> bool:

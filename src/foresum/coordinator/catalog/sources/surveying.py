@@ -22,7 +22,6 @@ from msgspec.structs import replace
 from foresum.coordinator.catalog.sources import losses, outdating
 from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
 from foresum.coordinator.catalog.sources.looking import (
-    UNMOUNTED,
     Looker,
     Looks,
     copy_of,
@@ -79,6 +78,7 @@ class Surveyed(NamedTuple):
     that may be those of a chunk that it kept for such a file, as when a log is rotated."""
     given_up: Collection[str] = ()
     """The paths that an operator has given up for lost. Nobody deleted those files."""
+    is_overtaken: bool = False
 
     @property
     def problem(self) -> str | None:
@@ -100,9 +100,9 @@ async def survey(
     looks = await looker.look_thoroughly(source, Places())
     seen, workers = looks.seen, looker.workers
     listings = {holder: reply.files for holder, reply in seen.items()}
-    for doubt in _doubts(seen):
-        if doubt.endswith(UNMOUNTED):
-            raise TableError(f"{doubt}. Every worker must see all of {source}")
+    for reply in seen.values():
+        if reply.is_disputed:
+            raise TableError(f"{reply.doubt}. Every worker must see all of {source}")
     if not (any(listings.values()) or _declared(seen)):
         if not source.startswith(ON_WORKERS):
             raise no_files(source)
@@ -112,7 +112,8 @@ async def survey(
     begin = partial(Survey, name, source=source, reader=reader, declared=_declared(seen))
     found, table, denied = await _inspect(workers, begin, listings, screen, proves=proves)
     places = await asyncio.to_thread(_placed, Places(sorted(seen), folders), table, seen)
-    return Surveyed(table, _examined(places, workers, seen), denied + found.left_out, _doubts(seen))
+    places, left_out = _examined(places, workers, seen), denied + found.left_out
+    return Surveyed(table, places, left_out, _doubts(seen), is_overtaken=found.is_overtaken)
 
 
 def no_files(source: str) -> TableError:
@@ -238,7 +239,7 @@ async def resurvey(
     gone, gained = basis.everything - after.everything, after.everything - basis.everything
     is_partial = bool((found.uncounted and gone) or (found.outlived and gained))
     problems = left_out + found.left_out, unsure + found.unsure
-    return Surveyed(table, places, *problems, is_settling, is_partial, given_up)
+    return Surveyed(table, places, *problems, is_settling, is_partial, given_up, found.is_overtaken)
 
 
 async def without_lost(workers: Workers, table: Table, places: Places, looks: Looks) -> Table:

@@ -136,3 +136,15 @@ def test_a_purge_of_another_name_on_the_same_files_leaves_a_table_its_last_copie
     eventually(lambda: f"copies of {pool.name}/" in log.read_text() or not pool.keepers())
     pool.add()
     assert pool.total() == 1
+
+
+def test_a_last_replica_with_no_label_is_taken_back_after_a_drop(pool):
+    pool.put([0], x=[1])
+    table = pool.add()
+    retire(pool, 0)
+    stop(pool, *pool.keepers())
+    next(pool.cluster.folder.glob("*/file-copies/all/*/.label")).unlink()
+    table.drop()
+    pool.start_all()
+    pool.add()
+    assert pool.total() == 1

@@ -30,7 +30,7 @@ from foresum.tables.erased import (
     farewell,
     large_in,
 )
-from foresum.tables.replicas import orphans
+from foresum.tables.replicas import Label, label_of, orphans
 from foresum.tables.sources.listing import WILDCARD
 
 Held = dict[frozenset[str], Digests]
@@ -77,8 +77,11 @@ class Histories:
             )
             held = await asyncio.to_thread(_by_holders, table) if table.is_local else {}
             history = replace(history, held=await self.store_held(held) or history.held)
-            if old.places:
-                history = history.with_notes(await self._entries.load(old.places, Places))
+            places = await self._entries.load(old.places, Places) if old.places else Places()
+            history = history.with_notes(places)
+            if labels := await asyncio.to_thread(_labels_in, table, places):
+                blob = await self._entries.put(encode(await self.labels(history) | labels))
+                history = replace(history, labels=blob)
         return {history_key(old.name): encode(history)}
 
     async def left_to_replicas(self, live: Collection[str]) -> list[Chunk]:
@@ -89,6 +92,11 @@ class Histories:
                 with suppress(NotFound):
                     found += orphans(await self._entries.load(entry.table, Table), live)
         return found
+
+    async def labels(self, history: History) -> dict[str, Label]:
+        """By the id of a replica."""
+        data = await self._entries.blobs.get(history.labels) if history.labels else encode({})
+        return decode(data, dict[str, Label])
 
     async def departed(self, history: History) -> Digests:
         return np.union1d(np.frombuffer(history.recent, DIGEST), await self.load(history.departed))
@@ -136,6 +144,10 @@ def departure(table: Table, ids: ChunkSet | None) -> Digests:
     large = (chunk for chunk in large_in(table) if ids is None or chunk.id in ids)
     farewells = np.array([farewell(chunk, ids is None) for chunk in large], DIGEST)
     return np.concatenate([digests_in(table, ids), farewells])
+
+
+def _labels_in(table: Table, places: Places) -> dict[str, Label]:
+    return {chunk.piece: label_of(chunk, places) for chunk in table.chunks if chunk.replicas}
 
 
 def _by_holders(table: Table) -> Held:

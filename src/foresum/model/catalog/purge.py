@@ -51,10 +51,13 @@ class History(Struct, frozen=True):
     """The blob of `Screen.twins`."""
     unseen: str | None = None
     """The blob of the last purge's unseen files. If it repeats itself, it erases only these."""
+    labels: str | None = None
+    """The blob of the labels of its ended tables' replicas. 0.4.0 put none beside them."""
 
     @property
     def blobs(self) -> set[str]:
-        return set(filter(None, (self.departed, self.erased, self.held, self.twins, self.unseen)))
+        blobs = self.departed, self.erased, self.held, self.twins, self.unseen, self.labels
+        return set(filter(None, blobs))
 
     def with_notes(self, places: Places) -> "History":
         """With what 0.3.0 noted for a table that is ending, or is being purged."""

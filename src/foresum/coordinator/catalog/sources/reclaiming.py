@@ -15,6 +15,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.builds.holding import ask_all
+from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.catalog.history import Histories
 from foresum.coordinator.catalog.sources import surveying
 from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
 from foresum.coordinator.catalog.sources.losses import tenancy_of
@@ -65,7 +67,7 @@ async def trace(workers: Workers, labels: Mapping[str, Label]) -> dict[str, Fate
 
 
 async def search(
-    workers: Workers, retired: Retirements, names: Collection[str], source: str, *tables: Table
+    workers: Workers, entries: Entries, names: Collection[str], source: str, *tables: Table
 ) -> Search:
     """On these workers. The last of the `tables` is the one to add to, and follows the others."""
     table, order = tables[-1], ListReplicas(replicas.family_of(tables[-1].name))
@@ -85,8 +87,10 @@ async def search(
         return Search([], [], set())
     named = await asyncio.to_thread(lambda: set[str]().union(*map(replicas.pieces_of, tables)))
     held = [(n, r) for n, own in zip(names, stocks, strict=True) for r in own if r.id not in named]
-    gone = await retired.among(table.name, {replica.id for _, replica in held})
+    gone = await Retirements(entries).among(table.name, {replica.id for _, replica in held})
     held = [(name, replica) for name, replica in held if replica.id not in gone]
+    if not all(replica.label for _, replica in held):
+        held = await _labelled(workers, Histories(entries), table.name, held)
     labels = {replica.id: replica.label for _, replica in held if replica.label}
     twins = _twins(held, table)
     fates = await trace(workers, labels)
@@ -103,6 +107,19 @@ async def search(
             others.append(f"{replica.title} on {name}")
     outdated = frozenset(r.label.path for _, r in held if r.label and _is_later(r, r.label, table))
     return Search(list(wanted.values()), others, {name for name, _ in held}, twins, outdated)
+
+
+async def _labelled(
+    workers: Workers, histories: Histories, table: str, held: list[tuple[str, Replica]]
+) -> list[tuple[str, Replica]]:
+    """A table may have ended before its replicas were labelled, as just after an upgrade."""
+    known = await histories.labels(await histories.read(table))
+    due = defaultdict[str, dict[str, Label]](dict)
+    for name, replica in held:
+        if not replica.label and replica.id in known:
+            due[name][replica.id] = known[replica.id]
+    await ask_all(workers, {n: replicas.LabelReplicas(due[n]) for n in due}, type(None))
+    return [(name, replace(r, label=r.label or known.get(r.id))) for name, r in held]
 
 
 def _is_later(replica: Replica, label: Label, table: Table) -> bool:

@@ -197,7 +197,7 @@ class Refresher:
         self, entry: Entry, names: Collection[str]
     ) -> tuple[Entry, reclaiming.Search, set[str]]:
         """Take back what these workers have set aside. Also gives the paths that it still lacks."""
-        facts = self._workers, self._retired
+        facts = self._workers, self._entries
         while True:
             table, places = await self.table(entry), await self.places(entry)
             found = await reclaiming.search(*facts, names, entry.source, table)
@@ -225,7 +225,7 @@ class Refresher:
         if not source.startswith(ON_WORKERS):
             return found
         workers, table, places = self._workers, found.table, found.places
-        facts = workers, self._retired, places.listed, source
+        facts = workers, self._entries, places.listed, source
         aside = await reclaiming.search(*facts, *earlier, table)
         table = table if earlier else replicas.with_chunks(table, aside.twins)
         if wanted := aside.wanted:

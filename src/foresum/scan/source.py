@@ -9,7 +9,7 @@ import os
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cache, partial
-from itertools import pairwise
+from itertools import filterfalse, pairwise
 from pathlib import Path
 
 import duckdb
@@ -23,11 +23,12 @@ from foresum.model.table import Chunk, Layout
 from foresum.pieces import LeasedPieces
 from foresum.tables.lakes.deletes import positions
 from foresum.tables.parquet import footers, splitting
+from foresum.tables.parquet.checksums import verify_pages
 from foresum.tables.parquet.footers import Wanted
 from foresum.tables.relation import ROW_NUMBER, LocalChunk, hides, relation
 from foresum.tables.stores import s3, storage
 from foresum.tables.stores.downloads import Window
-from foresum.tables.stores.holding import Holdings
+from foresum.tables.stores.holding import Loan
 from foresum.tables.text import copies
 
 ChooseBlocks = Callable[[Chunk, int], Sequence[int]]
@@ -43,17 +44,16 @@ class ChunkSource:
         folder: Path,
         window: Window | None = None,
         replicas: LeasedPieces | None = None,
-        held: Holdings | None = None,
+        held: Loan | None = None,
     ) -> None:
         self._folder = str(folder.absolute())
         """Where this worker's own chunks lie."""
         self._window, self._replicas, self._held = window, replicas, held
 
-    def holding(self, held: Holdings, chunks: Iterable[Chunk]) -> "ChunkSource":
-        """A source that can read these local files even if they are deleted from now on."""
-        for chunk in chunks:
-            if not s3.is_url(chunk.path):
-                held.hold(os.path.join(self._folder, chunk.path), chunk)  # noqa: PTH118
+    def holding(self, held: Loan | None) -> "ChunkSource":
+        """A source that can read those files even if they have been deleted."""
+        if held is None:
+            return self
         return ChunkSource(Path(self._folder), self._window, self._replicas, held)
 
     @contextmanager
@@ -65,7 +65,7 @@ class ChunkSource:
         What is asked of one is fetched for them all, and for those `ahead`, which are expected in
         this process's next calls. It changes nothing for files that are on a disk.
         """
-        with Window(_remote(chunks), _remote(ahead)) as window:
+        with Window(self._remote(chunks), self._remote(ahead)) as window:
             facts = Path(self._folder), window, self._replicas, self._held
             yield self if self._window else ChunkSource(*facts)
 
@@ -152,15 +152,14 @@ class ChunkSource:
             return window.path(chunk, wanted(chunk), verifies)
 
         paths, stamps = [], list[tuple[LocalChunk, int]]()
-        with Window(_remote(chunks)) as own, ExitStack() as copied:
+        with Window(self._remote(chunks)) as own, ExitStack() as copied:
             for chunk in chunks:
                 with storage.blame(chunk.path, chunk.id):
-                    if s3.is_url(chunk.path):
-                        path = download(own if blocks else self._window or own, chunk)
-                    elif self._held and self._held.has_deleted(chunk):
+                    if self._held and self.has_outlived(chunk):
                         path = str(kept := copied.enter_context(self._held.copied(chunk)))
-                        copy = replace(chunk, stamps=(kept.stat().st_ctime_ns,))
-                        storage.check(path, copy, wanted(chunk) if verifies else None)
+                        _check_held(kept, chunk, wanted(chunk) if verifies else None)
+                    elif s3.is_url(chunk.path):
+                        path = download(own if blocks else self._window or own, chunk)
                     else:
                         path, copy = self._copy_of(chunk)
                         if copy is not chunk:
@@ -171,9 +170,14 @@ class ChunkSource:
             yield paths, partial(_recheck, stamps)
             _recheck(stamps)
 
+    def has_outlived(self, chunk: Chunk) -> bool:
+        """Whether it is read from what the worker holds, and not at its path."""
+        held = self._held
+        return held is not None and held.stands_in(chunk, self._folder)
+
     def require_unchanged(self, chunks: Iterable[Chunk]) -> None:
         """For an answer that does not read these local files. Raises as `open` does."""
-        for chunk in chunks:
+        for chunk in filterfalse(self.has_outlived, chunks):
             with storage.blame(chunk.path, chunk.id):
                 path, copy = self._copy_of(chunk)
                 status = os.stat(path)  # noqa: PTH116
@@ -211,9 +215,16 @@ class ChunkSource:
         """About how many bytes a scan of these columns reads."""
         return int(chunk.size * layout.share(columns))
 
+    def _remote(self, chunks: Sequence[Chunk]) -> list[Chunk]:
+        return [chunk for chunk in chunks if s3.is_url(chunk.path) and not self.has_outlived(chunk)]
 
-def _remote(chunks: Sequence[Chunk]) -> list[Chunk]:
-    return [chunk for chunk in chunks if s3.is_url(chunk.path)]
+
+def _check_held(kept: Path, chunk: Chunk, wanted: Wanted | None) -> None:
+    """An object's copy was read under its ETag."""
+    if not s3.is_url(chunk.path):
+        storage.check(str(kept), replace(chunk, stamps=(kept.stat().st_ctime_ns,)), wanted)
+    elif wanted:
+        verify_pages(kept, wanted)
 
 
 def _stored(layout: Layout, shape: int, columns: Collection[str]) -> list[int]:

@@ -19,7 +19,7 @@ from foresum.model.messages.tasks import Read, RollupRead, Scan, ShardRead
 from foresum.model.pieces import PiecesMissing
 from foresum.synopses.samples.loan import PackLoan, UnreadablePack
 from foresum.tables.stores import s3
-from foresum.tables.stores.holding import MOST_HELD
+from foresum.tables.stores.holding import HOLDINGS
 from foresum.worker.host import WorkerHost
 from foresum.worker.kinds import Order, kind_of, perform
 from foresum.worker.memory import ENGINE_PART, Memory
@@ -104,7 +104,9 @@ class Runner:
         specs, lookups = [order.spec for order in orders], work.inputs.lookups.values()
         reused = [*loan.reused, *specs, work.job.spec.layout, *lookups]
         context = self._host.context(loan)
-        return start(perform, context, orders, reused=[*reused, context.source, context.folder])
+        reused += [context.source, context.folder]
+        context.source = context.source.holding(HOLDINGS.loan)
+        return start(perform, context, orders, reused=reused)
 
     def _hear(self, begun: Slice, call: Call[Any]) -> None:
         if call.result.cancelled():  # for a while, the executor could still write files
@@ -157,8 +159,7 @@ def _order(work: Work, begun: Slice, is_behind: bool) -> Order[Any]:
         if is_behind:
             task = replace(task, inline_rows=0, kept_rows=0)
         is_remote = work is begun.works[0] and s3.is_url(begun.chunks[0].path)
-        is_held = work.job.spec.is_racing and not s3.is_url(begun.chunks[0].path)
-        ahead = list(islice(work.queue.values(), MOST_HELD if is_held else MOST_CHUNKS * is_remote))
+        ahead = list(islice(work.queue.values(), MOST_CHUNKS * is_remote))
         job, cuts_first = work.job, work.cuts_first or work.job.is_frugal
         return Order(
             job.name, job.spec, task, work.inputs, work.run, cuts_first, ahead, job.is_frugal

@@ -1,7 +1,8 @@
-"""Files that a process keeps open, so that a job can still read them once they are deleted.
+"""Files that a worker keeps open, so that jobs can still read them once they are deleted.
 
-Only a job that deletions have already moved asks for this. Each file takes room on its disk for as
-long as it is held.
+That is asked for only while jobs keep losing files. Each takes room on its disk for as long as it
+is held. An object, or a file on a network mount, goes though it is open, so a nameless copy is held
+in its place. Executors reach both through the worker's process.
 """
 
 import os
@@ -9,62 +10,136 @@ import resource
 import shutil
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
+from functools import cache
 from pathlib import Path
-from typing import BinaryIO, NamedTuple
+from typing import IO, NamedTuple
 
+from msgspec import Struct
+
+from foresum.model.errors import Error
 from foresum.model.table import Chunk
+from foresum.tables.stores import s3, storage
 
 UNUSED_SECONDS = 10.0
-MOST_HELD = 256
-"""Of the files that one task has yet to read."""
+MOST_COPIED_BYTES, PIECE_BYTES = 512 << 20, 8 << 20
+
+
+class Key(NamedTuple):
+    path: str
+    fingerprint: str
+    size: int
+    stamps: tuple[int, ...]
+
+
+def key_of(chunk: Chunk) -> Key:
+    return Key(chunk.path, chunk.fingerprint, chunk.size, chunk.stamps)
+
+
+class HoldFiles(Struct, frozen=True):
+    """Asks a worker to hold these for a while longer. The reply is how many orders wait."""
+
+    files: list[Key]
+    may_copy: bool = False
 
 
 class _Held(NamedTuple):
-    file: BinaryIO
-    modified: int
-    wanted_at: float
+    descriptor: int
+    facts: tuple[int, int, int]
+    is_copy: bool
 
 
-class Holdings:
-    def __init__(self) -> None:
-        self._held: dict[tuple[str, tuple[int, ...]], _Held] = {}
+def _facts(status: os.stat_result) -> tuple[int, int, int]:
+    return status.st_ino, status.st_size, status.st_mtime_ns
 
-    def hold(self, path: str, chunk: Chunk) -> None:
-        """If it is just as it was inspected, and there are descriptors to spare."""
-        key, now = (chunk.path, chunk.stamps), time.monotonic()
-        if key in self._held:
-            self._held[key] = self._held[key]._replace(wanted_at=now)
-        elif len(self._held) < resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4:
-            with suppress(OSError):  # which its reader will meet too
-                file = Path(path).open("rb", buffering=0)  # noqa: SIM115
-                status = os.fstat(file.fileno())
-                if status.st_ctime_ns in chunk.stamps:
-                    self._held[key] = _Held(file, status.st_mtime_ns, now)
-                else:
-                    file.close()
 
-    def has_deleted(self, chunk: Chunk) -> bool:
-        """Whether it is held, has no name left, and was not written to before it lost its last."""
+class Loan(NamedTuple):
+    """What a process held at one time. It may since have used a descriptor for another file."""
+
+    process: int
+    files: Mapping[Key, _Held]
+
+    def stands_in(self, chunk: Chunk, folder: str) -> bool:
+        """Whether it has a copy, or the file itself, which has left its path unwritten."""
         with suppress(OSError):
-            if held := self._held.get((chunk.path, chunk.stamps)):
-                status = os.fstat(held.file.fileno())
-                is_same = (status.st_size, status.st_mtime_ns) == (chunk.size, held.modified)
-                return is_same and not status.st_nlink
+            if held := self.files.get(key_of(chunk)):
+                status = self._link(held).stat()
+                is_gone = not (status.st_nlink and Path(folder, chunk.path).exists())
+                return is_gone and _facts(status) == held.facts
         return False
 
     @contextmanager
     def copied(self, chunk: Chunk) -> Iterator[Path]:
         """Readers need a path."""
-        file = self._held[chunk.path, chunk.stamps].file
+        held = self.files[key_of(chunk)]
         with tempfile.NamedTemporaryFile(prefix="foresum-") as copy:
-            file.seek(0)
-            shutil.copyfileobj(file, copy)
+            with self._link(held).open("rb") as file:
+                if _facts(os.fstat(file.fileno())) == held.facts:
+                    shutil.copyfileobj(file, copy)
+                if _facts(os.fstat(file.fileno())) != held.facts:
+                    raise ValueError(storage.CHANGED)
             copy.flush()
             yield Path(copy.name)
 
-    def release_unused(self) -> None:
-        for key, held in list(self._held.items()):
-            if time.monotonic() > held.wanted_at + UNUSED_SECONDS:
-                self._held.pop(key).file.close()
+    def _link(self, held: _Held) -> Path:
+        return Path(f"/proc/{self.process}/fd/{held.descriptor}")
+
+
+class Holdings:
+    """`hold` blocks, and is for one thread at a time. A `loan` may be taken meanwhile."""
+
+    def __init__(self) -> None:
+        self._held: dict[Key, _Held] = {}
+        self._wanted_at: dict[Key, float] = {}
+
+    @property
+    def loan(self) -> Loan | None:
+        return Loan(os.getpid(), self._held.copy()) if self._held else None
+
+    def hold(self, order: HoldFiles, base: Path, scratch: Path) -> int:
+        """Those that are as they were inspected, while there is room. It lets unwanted ones go."""
+        now = time.monotonic()
+        recent = {key: at for key, at in self._wanted_at.items() if at > now - UNUSED_SECONDS}
+        self._wanted_at = recent | dict.fromkeys(order.files, now)
+        for key in self._held.keys() - self._wanted_at.keys():
+            with suppress(OSError):
+                os.close(self._held.pop(key).descriptor)
+        most = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4
+        room = MOST_COPIED_BYTES - sum(key.size for key, held in self._held.items() if held.is_copy)
+        is_far = cache(lambda folder: s3.is_url(folder) or storage.is_remote(str(base / folder)))
+        for key in order.files:
+            if key in self._held or len(self._held) >= most:
+                continue
+            with suppress(OSError, ValueError, Error):  # which its reader will meet too
+                if not is_far(key.path.rpartition("/")[0]):
+                    with (base / key.path).open("rb") as file:
+                        self._keep(key, file, is_copy=False)
+                elif order.may_copy and key.size <= room and time.monotonic() < now + 1:
+                    with tempfile.TemporaryFile(dir=scratch) as copy:
+                        _copy(key, base, copy)
+                        self._keep(key, copy, is_copy=True)
+                    room -= key.size
+        return len(self._held)
+
+    def _keep(self, key: Key, file: IO[bytes], is_copy: bool) -> None:
+        status = os.fstat(file.fileno())
+        if status.st_size == key.size and (is_copy or status.st_ctime_ns in key.stamps):
+            self._held[key] = _Held(os.dup(file.fileno()), _facts(status), is_copy)
+
+
+def _copy(key: Key, base: Path, copy: IO[bytes]) -> None:
+    if s3.is_url(key.path):
+        version = s3.Version(key.path, key.fingerprint, key.size)
+        for start in range(0, key.size, PIECE_BYTES):
+            copy.write(s3.read(version, start, min(start + PIECE_BYTES, key.size)))
+    else:
+        with (base / key.path).open("rb") as file:
+            shutil.copyfileobj(file, copy)
+            if os.fstat(file.fileno()).st_ctime_ns not in key.stamps:
+                raise ValueError(storage.CHANGED)
+    copy.flush()
+
+
+HOLDINGS = Holdings()
+"""Descriptors are the whole process's."""

@@ -3,6 +3,7 @@
 from typing import Any
 
 from foresum.engine import Engine
+from foresum.model.errors import ChunkError
 from foresum.model.messages.exchange import CopyOutput, FindOutputs, RunFragment
 from foresum.model.messages.tasks import (
     CoverRead,
@@ -61,5 +62,14 @@ def perform(
 ) -> tuple[list[Product], int, Decoded]:
     """A slice, in an executor. Gives what it made, the bytes it read, and the packs it decoded."""
     engine.use_time_zone(orders[0].spec.plan.time_zone)
-    made = kind_of(orders[0].task).perform_all(engine, context, orders)
-    return made, context.bytes_read, context.packs.fresh
+    kind = kind_of(orders[0].task)
+    files = kind.files(orders[0].task)
+    while True:  # until no held file is deleted while it is read
+        outlived = sum(map(context.source.has_outlived, files))
+        try:
+            made = kind.perform_all(engine, context, orders)
+        except ChunkError:
+            if sum(map(context.source.has_outlived, files)) <= outlived:
+                raise
+        else:
+            return made, context.bytes_read, context.packs.fresh

@@ -91,6 +91,10 @@ class Kind(Generic[T]):
         """What must be fetched to this worker first. `Context.packs` then has them."""
         return ()
 
+    def files(self, task: T) -> list[Chunk]:
+        """The chunks whose files it reads."""
+        return []
+
     def columns(self, task: T, spec: JobSpec) -> Sequence[str]:
         """Those that it reads of its packs."""
         return spec.plan.columns

@@ -11,6 +11,7 @@ from foresum.model.costs import SHARE_READ
 from foresum.model.messages.exchange import CopyOutput, FindOutputs, RunFragment
 from foresum.model.messages.tasks import Outcome, Produced
 from foresum.model.pieces import job_lease
+from foresum.model.table import Chunk
 from foresum.pieces import PieceStore
 from foresum.synopses.shards.rows import HeldShards
 from foresum.worker.kinds.base import Context, Kind, Order
@@ -36,6 +37,9 @@ class FragmentKind(_Producing[RunFragment]):
     def cost(self, task: RunFragment, job: Job) -> tuple[float, float]:
         stored = sum(chunk.size for chunk in task.scan.chunks) if task.scan else 0
         return task.cpu, stored * SHARE_READ + sum(s.size * len(s.shards) for s in task.shards)
+
+    def files(self, task: RunFragment) -> list[Chunk]:
+        return task.scan.chunks if task.scan else []
 
     def describe(self, task: RunFragment) -> str:
         if task.scan and task.scan.chunks:

@@ -2,27 +2,21 @@
 
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, nullcontext, suppress
-from dataclasses import replace
 
 import pyarrow as pa
 
 from foresum import fold, scan
 from foresum.engine import Engine
 from foresum.executors.confinement import returning_freed_memory
-from foresum.executors.executor import when_idle
 from foresum.model.codec import ChunkSet
-from foresum.model.errors import ChunkError
 from foresum.model.messages.tasks import Scan, fits
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
+from foresum.model.table import Chunk
 from foresum.scan.kernel import Scattered
 from foresum.scan.source import ChunkSource
-from foresum.tables.stores.holding import Holdings
 from foresum.worker.kinds.base import Context, Kind, Order, send_or_hold, shuffle_of
 from foresum.worker.work import Product
-
-_held = Holdings()
-when_idle.append(_held.release_unused)
 
 
 class ScanKind(Kind[Scan]):
@@ -30,33 +24,17 @@ class ScanKind(Kind[Scan]):
 
     is_bulk = True
 
+    def files(self, task: Scan) -> list[Chunk]:
+        return task.chunks
+
     def perform_all(
         self, engine: Engine, context: Context, orders: list[Order[Scan]]
     ) -> list[Product]:
-        chunks, racing = orders[0].task.chunks, [o for o in orders if o.spec.is_racing]
-        for order in racing:
-            source = context.source.holding(_held, [*chunks, *order.ahead])
-        _held.release_unused()
-        if not racing:
-            return _perform(engine, context, orders)
-        own = replace(context, source=source)
-        while True:  # until none of them is deleted while it is read
-            deleted = sum(map(_held.has_deleted, chunks))
-            try:
-                return _perform(engine, own, orders)
-            except ChunkError:
-                if sum(map(_held.has_deleted, chunks)) <= deleted:
-                    raise
-            finally:
-                context.bytes_read = own.bytes_read
-
-
-def _perform(engine: Engine, context: Context, orders: list[Order[Scan]]) -> list[Product]:
-    if len(orders) > 1 or not orders[0].cuts_first:
-        with suppress(Scattered):
-            return _group(engine, context, orders)
-    with returning_freed_memory() if orders[0].is_frugal else nullcontext():
-        return [_list(engine, context, orders[0])]
+        if len(orders) > 1 or not orders[0].cuts_first:
+            with suppress(Scattered):
+                return _group(engine, context, orders)
+        with returning_freed_memory() if orders[0].is_frugal else nullcontext():
+            return [_list(engine, context, orders[0])]
 
 
 def _group(engine: Engine, context: Context, orders: list[Order[Scan]]) -> list[Product]:

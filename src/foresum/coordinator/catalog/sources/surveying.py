@@ -151,7 +151,6 @@ async def resurvey(
             changes[holder].new.append(file.path)
             outdated[holder, file.path] = file
     vanished = {(holder, path) for holder, found in changes.items() for path in found.gone}
-    placed = {(h, path) for h, reply in seen.items() for path in reply.placed if changes[h].lost}
     removed = {
         chunk.path
         for chunk in (previous.chunks if dropped or waiver.remove else ())
@@ -207,7 +206,7 @@ async def resurvey(
         held, listings = await asyncio.to_thread(listings_of, basis)
         for holder in kept.keys() & seen.keys():
             listings[holder] += [file for file in held[holder] if file.path in kept[holder]]
-        facts = partial(begin, basis), listings, screen, is_hasty, placed, proves
+        facts = partial(begin, basis), listings, screen, is_hasty, proves
         found, after, denied = await _inspect(workers, *facts)
         after = await asyncio.to_thread(replicas.carried_over, basis, after)
         if table := await asyncio.to_thread(amending.splice, previous, basis, after):
@@ -378,22 +377,16 @@ async def _inspect(
     listings: Listings,
     screen: Screen,
     is_hasty: bool = False,
-    placed: Collection[tuple[str, str]] = (),
     proves: bool = False,
 ) -> tuple[Survey, Table, list[str]]:
-    """Surveys the listings, as if they lacked the files that the screen denies. Says which.
-
-    The `placed` copies need not lie still. Or where files keep going, each version would have lost
-    one by the time that it was made.
-    """
+    """Surveys the listings, as if they lacked the files that the screen denies. Says which."""
     found = await asyncio.to_thread(begin, listings)
     is_whole, orders = proves or found.format != "parquet", []
     for holder, files in found.wanted.items():
         sharers = max(1, len(_only(holder) or workers.live))
         for batch in _batches(files, math.ceil(len(files) / sharers), is_whole):
             reading = sum(file.size for file in batch) / SLOWEST_BYTES_S if is_whole else 0
-            is_patient = any((holder, file.path) not in placed for file in batch)
-            order = replace(found.order(batch), is_patient=is_patient, is_only_proof=proves)
+            order = replace(found.order(batch), is_only_proof=proves)
             orders.append((order, _only(holder), CALL_SECONDS + reading))
     senders = [only[0] if only else SHARED for _, only, _ in orders]
     findings = list(zip(senders, await ask_each(workers, orders, Findings), strict=True))

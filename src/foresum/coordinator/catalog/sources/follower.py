@@ -492,11 +492,12 @@ class Follower:
     async def _has_struck_lost(self, entry: Entry, looks: Looks) -> bool:
         if not entry.source.startswith(ON_WORKERS):
             return False
-        table = await self._refresher.table(entry)
+        table, places = await self._refresher.table(entry), await self._refresher.places(entry)
         seen = {
             holder: reply
             for holder, reply in looks.seen.items()
-            if not set(differences(table, holder, reply).gone) <= set(self.drifted.get(holder, ()))
+            if (places.struck and reply.files)
+            or not set(differences(table, holder, reply).gone) <= set(self.drifted.get(holder, ()))
         }
         is_struck = seen and await self._refresher.strike_lost(entry, looks._replace(seen=seen))
         return bool(is_struck) and not await self._is_newest(entry)

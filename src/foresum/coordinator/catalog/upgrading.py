@@ -31,7 +31,7 @@ from foresum.model.table import EDITION, NO_TABLE, Chunk, Table
 from foresum.synopses.lifecycle import trusted
 from foresum.system import Background
 from foresum.tables import misreading
-from foresum.tables.parquet import durations, proving
+from foresum.tables.parquet import durations
 
 RETRY_SECONDS = 30.0
 UNASKED_AT_ONCE = 4
@@ -158,7 +158,10 @@ class Upgrades:
         away = table.beyond(self._workers.live)
         near = [chunk for chunk in unknown if chunk.id not in away]
         findings = await inspect_chunks(self._workers, near, table.reader)
-        proving.refuse_falsely_null(why for each in findings for why in each.problems.values())
+        for each in findings:
+            for path, flaw in each.flaws.items():
+                if flaw == "falsely null":  # any other fails just the jobs that read the file
+                    raise TableError(each.problems[path])
         found = durations.found_in(findings)
         while (entry := (await self._entries.require(name))[0]).table:
             table = await self._entries.load(entry.table, Table)

@@ -20,6 +20,7 @@ from foresum.gateway.identity import Identities
 from foresum.model.config import Config
 from foresum.model.errors import Error, NotFound, Refused
 from foresum.model.messages.api import CROWDED_HEADER
+from foresum.system import vital
 from foresum.web import routes as page
 
 log = logging.getLogger(__name__)
@@ -40,7 +41,7 @@ async def serve(
     app = application(config, name, front, identities)
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5)
     await runner.setup()
-    counting = asyncio.create_task(app[pool.REPLIES].run())
+    counting = asyncio.create_task(vital(app[pool.REPLIES].run()))
     try:
         assert runner.server is not None
         yield runner.server

@@ -6,7 +6,7 @@ are built: see `synopses.witness`. A column that fails gets the quirk `statistic
 """
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -17,7 +17,6 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from msgspec.structs import replace
 
-from foresum.model.errors import TableError
 from foresum.model.table import Column, Quirk, Shape, Table
 from foresum.tables.flaws import Flawed
 from foresum.tables.parquet.footers import Stored, leaves
@@ -26,7 +25,6 @@ from foresum.tables.stores import s3, storage
 
 BATCH_ROWS = 65_536
 INCOMPARABLE = pa.ArrowException, TypeError, ValueError, OverflowError
-FALSELY_NULL = "is all null, yet has values"
 AS_STORED = frozenset(UNITS.values())
 """With these quirks a column's statistics are believed, and are of the values that are read."""
 
@@ -75,15 +73,9 @@ def disproved(
                 if stated and miscounts(stated, nulls[name]):
                     found[name], unread = None, name if stated.null_count == rows else unread
     if unread:
-        raise Flawed(f"its footer's statistics say that {unread} {FALSELY_NULL}", "falsely null")
+        why = f"its footer's statistics say that {unread} is all null, yet has values"
+        raise Flawed(why, "falsely null")
     return [(name, "statistics") for name in found]
-
-
-def refuse_falsely_null(problems: Iterable[str]) -> None:
-    """Of a table's own files. Any other problem fails just the jobs that read the file."""
-    for problem in problems:
-        if FALSELY_NULL in problem:
-            raise TableError(problem)
 
 
 def corrected(table: Table, counted: pa.Table) -> Table | None:

@@ -6,6 +6,7 @@ import pyarrow as pa
 import pytest
 
 from foresum.coordinator.catalog import columns
+from foresum.coordinator.catalog.uploads.errands import types_of
 from foresum.sql.syntax.intake import sql_types
 
 
@@ -56,7 +57,7 @@ def test_a_wide_schema_is_described_in_parts_and_off_the_loop(monkeypatch):
         return sql_types(part)
 
     monkeypatch.setattr(columns, "sql_types", describe)
-    assert list(asyncio.run(columns.types_of(schema)).items()) == list(sql_types(schema).items())
+    assert list(types_of(schema.serialize()).items()) == list(sql_types(schema).items())
 
 
 def test_a_columns_name_is_not_taken_for_a_pivot_with_no_list(pair, name):

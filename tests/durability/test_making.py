@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog import receipts
+from foresum.coordinator.catalog.uploads import errands
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.changing import assume_waiting, record_old_intents
 from foresum.model.catalog.access import Caller
@@ -128,7 +129,9 @@ async def test_an_upload_that_is_refused_is_not_kept_in_memory(node):
     catalog = node.jobs.resolver._catalog
     attempt = catalog.attempt(receipts.Call("call", "made"), assume_waiting)
     with pytest.raises(TableError, match="already a table"):
-        await catalog.put_lookup(attempt, "made", pa.table({"x": [7]}), False, ANN)
+        await catalog.put_lookup(
+            attempt, "made", errands.stored("made", pa.table({"x": [7]}), 1), False, ANN
+        )
     assert not node.blobs.drafts
 
 

@@ -12,6 +12,7 @@ from foresum.client.uploading import rows_of
 from foresum.coordinator.catalog.receipts import Call
 from foresum.coordinator.catalog.sources.follower import Follower
 from foresum.coordinator.catalog.upgrading import Upgrades
+from foresum.coordinator.catalog.uploads import errands
 from foresum.coordinator.workers import Workers
 from foresum.model.arrow.crossing import as_stored
 from foresum.model.catalog.entry import Entry
@@ -73,7 +74,9 @@ async def test_an_upload_can_still_be_repeated(tmp_path):
     async with catalog_in(tmp_path) as (catalog, _):
         old = await stored(catalog._entries, frame)
         attempt = catalog.attempt(Call("again", "t"), assume_waiting)
-        new = await catalog.put_lookup(attempt, "t", rows_of(frame), False, ROOT)
+        new = await catalog.put_lookup(
+            attempt, "t", errands.stored("t", rows_of(frame), 256), False, ROOT
+        )
         assert (new.version, new.guard) == (old.version, old.guard)
 
 

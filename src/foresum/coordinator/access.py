@@ -175,7 +175,11 @@ class Access:
         Why one is stale is told by the job, and is no part of its rows. Nor are its loans,
         unless it may spell out a type.
         """
-        tokens = chain(*statements(job.request.sql)) if job.loans else ()
+        tokens = (
+            chain(*statements(job.request.sql))
+            if job.loans and SPELLS_TYPES.search(job.request.sql)
+            else ()
+        )
         words = " ".join(token.text for token in tokens if token.kind != "string")
         loans = job.loans if SPELLS_TYPES.search(words) else ()
         sources = seen_in(replace(job, makes=None, stale=(), loans=loans))

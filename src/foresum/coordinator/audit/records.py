@@ -219,7 +219,7 @@ def _detail(ask: service.UsersAsk[Any]) -> str:
         case service.AlterTable(options=options):
             said = options
         case service.UploadTable(rows=rows, private=private):
-            said = {"rows": len(rows), "private": private}
+            said = {"rows": rows, "private": private}
         case service.DrainWorker(name=name):
             said = {"worker": name}
         case RevokeToken(id=id):

@@ -13,26 +13,25 @@ import re
 import time
 from collections.abc import Awaitable, Callable, Container, Iterable
 from contextvars import ContextVar
+from typing import NamedTuple
 
 import pyarrow as pa
-from async_lru import alru_cache
 from cachetools import LRUCache, TTLCache
 
 from foresum.blobs import Blobs
 from foresum.coordinator.access import Access
 from foresum.coordinator.catalog.entries import OWNER
-from foresum.coordinator.catalog.uploads import categories
-from foresum.coordinator.catalog.uploads.trimming import trimmed
+from foresum.coordinator.catalog.uploads import categories, errands
+from foresum.coordinator.errands import Errands
+from foresum.model.caching import Loader, SizedCache
 from foresum.model.catalog.access import WITHHELD, Caller
 from foresum.model.catalog.entry import Entry, View
-from foresum.model.codec import encode, table_from_bytes, table_to_bytes
+from foresum.model.codec import encode
 from foresum.model.errors import Crashed, Error, OutOfMemory, QueryError, TableError
 from foresum.model.job import Loan, Request
 from foresum.model.messages.api import Outline
 from foresum.model.messages.service import TableColumns
 from foresum.model.table import Table
-from foresum.sql.syntax.intake import sql_types
-from foresum.sql.syntax.mistake import suggest
 from foresum.tables.sources.listing import FORMATS
 
 ABOUT_A_FILE = re.compile(
@@ -45,7 +44,8 @@ _is_describing = ContextVar("is_describing", default=False)
 """A view may itself read the list of columns."""
 COSTLY_SECONDS, COSTLY_KEPT_SECONDS = 1.0, 3600.0
 """A view that takes so long to fail is not tried again for so long, unless its tables change."""
-TYPED_AT_ONCE = 256
+KEPT_BYTES = 32 << 20
+"""By each cache of columns."""
 
 
 def censored(text: str, hidden: Iterable[str] = ()) -> str:
@@ -60,25 +60,30 @@ def censored(text: str, hidden: Iterable[str] = ()) -> str:
     return re.sub(rf"(?<!\w)(?:{names})(?!\w)", "…", text) if names else text
 
 
-async def types_of(schema: pa.Schema) -> dict[str, str]:
-    """DuckDB's. Its time grows with the square of the columns that it is given at once."""
-    fields, types = list(schema), dict[str, str]()
-    for start in range(0, len(fields), TYPED_AT_ONCE):
-        types |= await asyncio.to_thread(
-            sql_types, pa.schema(fields[start : start + TYPED_AT_ONCE])
-        )
-    return types
+class _Head(NamedTuple):
+    """Of a lookup's blob."""
+
+    schema: bytes
+    types: dict[str, str]
+    """Arrow's."""
+    has_whole_enums: bool
+
+
+def _head_of(data: bytes) -> _Head:
+    schema = pa.ipc.read_schema(pa.py_buffer(data))
+    types = {field.name: str(field.type) for field in schema}
+    return _Head(schema.serialize().to_pybytes(), types, categories.are_whole([schema]))
 
 
 class Columns:
     def __init__(self, blobs: Blobs, access: Access) -> None:
-        self._blobs, self._access = blobs, access
-        self._of = alru_cache(1024)(self._load)
-        self._sql_types = alru_cache(1024)(self._load_sql_types)
+        self._blobs, self._access, self.errands = blobs, access, Errands()
+        self._of = Loader(self._load, KEPT_BYTES)
+        self._sql_types = Loader(self._load_sql_types, KEPT_BYTES)
         self._narrowed: LRUCache[tuple[str, frozenset[str]], str] = LRUCache(1024)
-        self._schema = alru_cache(256)(self._load_schema)
+        self._head = Loader(self._load_head, KEPT_BYTES)
         self._widened: LRUCache[tuple[str, bytes], str] = LRUCache(1024)
-        self._views: LRUCache[bytes, dict[str, str]] = LRUCache(1024)
+        self._views = SizedCache[bytes, dict[str, str]](KEPT_BYTES)
         self._costly: TTLCache[bytes, None] = TTLCache(1024, COSTLY_KEPT_SECONDS)
         self.describe: Callable[[Caller, Request, bool], Awaitable[Outline]] | None = None
         """Given once jobs can be compiled."""
@@ -119,14 +124,19 @@ class Columns:
                 return None
             finally:
                 _is_describing.reset(outer)
-            rows = outline.cells.rename_columns(outline.names)
-            columns = self._views[key] = await types_of(rows.schema)
+            columns = self._views[key] = await self.of_outline(caller.user, outline)
         return columns
+
+    async def of_outline(self, user: str, outline: Outline) -> dict[str, str]:
+        schema = outline.cells.rename_columns(outline.names).schema
+        return await self.errands.run(user, errands.types_of, schema.serialize().to_pybytes())
 
     async def sql_types(self, caller: Caller, entry: Entry) -> dict[str, str]:
         """As `visible`, but an upload's types have DuckDB's names too."""
         columns = await self.visible(caller, entry)
-        types = await self._sql_types(entry.lookup) if entry.is_lookup and entry.lookup else columns
+        if not (entry.is_lookup and entry.lookup):
+            return dict(columns)
+        types = await self._sql_types(entry.lookup, entry.uploader or "")
         return {name: types[name] for name in columns}
 
     async def listing(self, caller: Caller) -> list[TableColumns]:
@@ -159,18 +169,20 @@ class Columns:
         chosen = set[str]()
         for name in asked:
             if (found := spelling.get(name) or spelling.get(name.lower())) is None:
-                raise TableError(f"{entry.name} has no column {name}.{suggest(name, columns)}")
+                hint = await self.errands.run("", errands.suggestion, name, list(columns))
+                raise TableError(f"{entry.name} has no column {name}.{hint}")
             chosen.add(found)
         if not chosen:
             raise TableError("a grant needs at least one column")
         return tuple(name for name in columns if name in chosen)
 
-    async def narrowed(self, lookup: str, columns: frozenset[str], named: Container[str]) -> str:
+    async def narrowed(
+        self, lookup: str, columns: frozenset[str], named: Container[str], user: str = ""
+    ) -> str:
         """The blob of a lookup's rows with only these columns. `named` are safe from the sweep."""
         if (blob := self._narrowed.get((lookup, columns), "")) not in named:
-            rows = table_from_bytes(await self._blobs.get(lookup))
-            rows = rows.select([name for name in rows.column_names if name in columns])
-            data = await asyncio.to_thread(table_to_bytes, rows.replace_schema_metadata())
+            whole = memoryview(await self._blobs.get(lookup))
+            data = await self.errands.run(user, errands.narrowed, whole, columns)
             blob = self._narrowed[lookup, columns] = await self._blobs.put(data, OWNER)
         return blob
 
@@ -181,43 +193,38 @@ class Columns:
         sql: str,
         makes_table: bool,
         tables: Iterable[tuple[Caller, Entry]] = (),
+        user: str = "",
     ) -> tuple[dict[str, str], tuple[Loan, ...]]:
         """By name, copies of those with an ENUM that lacks categories of another that it may meet.
 
         `tables` are the job's tables of files, which may have an ENUM as a stated type.
         """
-        schemas = {name: await self._schema(lookup) for name, lookup in uploads.items()}
-        if categories.are_whole(schemas.values()):
+        heads = {name: await self._head(lookup) for name, lookup in uploads.items()}
+        if all(head.has_whole_enums for head in heads.values()):
             return {}, ()
         stated = {entry.name: await self.visible(caller, entry) for caller, entry in tables}
-        types = {kind for columns in stated.values() for kind in columns.values()}
-        copies, by_table = {}, categories.changes(schemas, sql, types, makes_table)
+        copies, schemas, run = {}, {n: head.schema for n, head in heads.items()}, self.errands.run
+        by_table, loans = await run(user, errands.widenings, schemas, stated, sql, makes_table)
         for name, changes in by_table.items():
-            key = uploads[name], hashlib.sha256(encode(changes)).digest()
+            key = uploads[name], hashlib.sha256(changes).digest()
             if (blob := self._widened.get(key, "")) not in named:
-                rows = table_from_bytes(await self._blobs.get(uploads[name]))
-                data = await asyncio.to_thread(table_to_bytes, categories.changed(rows, changes))
+                narrow = memoryview(await self._blobs.get(uploads[name]))
+                data = await run(user, errands.widened, narrow, changes)
                 blob = self._widened[key] = await self._blobs.put(data, OWNER)
             copies[name] = blob
-        return copies, categories.loans(schemas, stated, by_table)
+        return copies, loans
 
-    async def with_parts(self, rows: pa.Table, lookups: Iterable[str]) -> pa.Table:
-        """A made table's rows, whose ENUMs stay comparable as those that its query read are.
+    async def schemas(self, lookups: Iterable[str]) -> list[bytes]:
+        return [(await self._head(lookup)).schema for lookup in lookups]
 
-        Their dictionaries and other notes list the job's ENUMs, which may tell of other columns.
-        """
-        rows = categories.inherited(rows, [await self._schema(lookup) for lookup in lookups])
-        notes = enumerate(field.metadata or {} for field in rows.schema)
-        return trimmed(rows, [place for place, each in notes if categories.PART in each])
+    async def _load_head(self, lookup: str) -> _Head:
+        return await asyncio.to_thread(_head_of, await self._blobs.get(lookup))
 
-    async def _load_schema(self, lookup: str) -> pa.Schema:
-        return (await asyncio.to_thread(table_from_bytes, await self._blobs.get(lookup))).schema
-
-    async def _load_sql_types(self, lookup: str) -> dict[str, str]:
-        return await types_of(await self._schema(lookup))
+    async def _load_sql_types(self, lookup: str, uploader: str) -> dict[str, str]:
+        return await self.errands.run(uploader, errands.types_of, (await self._head(lookup)).schema)
 
     async def _load(self, version: str | None, lookup: str | None) -> dict[str, str]:
         if version or not lookup:
             table = await self._blobs.versions.load(version or "", Table)
             return {column.name: column.type for column in table.layout.columns}
-        return {field.name: str(field.type) for field in await self._schema(lookup)}
+        return (await self._head(lookup)).types

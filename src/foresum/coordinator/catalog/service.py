@@ -15,7 +15,6 @@ import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Set
 from contextlib import suppress
 
-import pyarrow as pa
 from cachetools import TTLCache
 from msgspec.structs import asdict
 from msgspec.structs import replace as changed
@@ -39,7 +38,7 @@ from foresum.coordinator.catalog.sources import pausing, surveying
 from foresum.coordinator.catalog.sources.following import Following
 from foresum.coordinator.catalog.sources.looking import Looker
 from foresum.coordinator.catalog.sources.refreshing import Refresher
-from foresum.coordinator.catalog.uploads import retyping
+from foresum.coordinator.catalog.uploads.errands import StoredRows, uploaded
 from foresum.coordinator.guards import guard_after
 from foresum.coordinator.workers import Workers
 from foresum.ledger import Ledger, Mirror, Record
@@ -242,11 +241,14 @@ class Catalog:
     def are_absent(self, holders: tuple[str, ...]) -> bool:
         return bool(holders) and self._workers.live.keys().isdisjoint(holders)
 
+    async def read_upload(self, user: str, name: str, stream: memoryview) -> StoredRows:
+        return await self.columns.errands.run(user, uploaded, name, stream, self._limits.lookup_mb)
+
     async def put_lookup(
         self,
         attempt: Attempt,
         name: str,
-        rows: pa.Table,
+        stored: StoredRows,
         replace: bool,
         caller: Caller,
         private: bool | None = None,
@@ -256,14 +258,9 @@ class Catalog:
 
         They are private unless that is stated. Without `replace`, an upload may only be repeated.
         """
-        most_mb = self._limits.lookup_mb
-        data = await asyncio.to_thread(retyping.stored, rows, most_mb << 20)
-        if data is None:
-            raise Refused(f"{name} is larger than the {most_mb} MB allowed for a lookup")
-        if len({column.lower() for column in rows.column_names}) < max(1, rows.num_columns):
-            raise TableError(f"{name} must have columns, each with a name of its own")
+        data, rows = stored
         blob = await asyncio.to_thread(blob_id, data, OWNER)
-        entry = Entry(name=name, lookup=blob, rows=len(rows), size=len(data), uploader=caller.user)
+        entry = Entry(name=name, lookup=blob, rows=rows, size=len(data), uploader=caller.user)
         entry = changed(entry, is_retyped=True, origins=maker.origins if maker else None)
 
         async def step() -> None:

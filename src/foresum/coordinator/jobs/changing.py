@@ -14,8 +14,6 @@ from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
-import pyarrow as pa
-
 from foresum.blobs import Blobs
 from foresum.coordinator.access import may_change
 from foresum.coordinator.audit.records import of_made_table, of_statement
@@ -23,15 +21,15 @@ from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.attempts import Rule
 from foresum.coordinator.catalog.receipts import Call
 from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.catalog.uploads.errands import StoredRows, made
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.store import JobStore
 from foresum.ledger import Change as Commit
 from foresum.ledger import View as Records
 from foresum.ledger import revision_of
-from foresum.model.arrow.crossing import as_stored
 from foresum.model.catalog.access import Caller
 from foresum.model.catalog.entry import View, key_of
-from foresum.model.codec import encode, table_from_bytes
+from foresum.model.codec import encode
 from foresum.model.config import Limits
 from foresum.model.errors import (
     Error,
@@ -47,7 +45,7 @@ from foresum.model.job import Job, Request
 from foresum.model.messages.api import Failure, Outline
 from foresum.model.messages.service import Sent
 from foresum.model.snapshot import Manifest
-from foresum.model.sql.statements import Change, read_statement
+from foresum.model.sql.statements import Change, opens_a_change
 from foresum.sql.syntax.intake import sql_types
 
 Check = Callable[[], Awaitable[None]]
@@ -69,7 +67,7 @@ class Statement(NamedTuple):
 
 def has_taken_effect(job: Job) -> bool:
     """Whether it only says what was done as it was recorded."""
-    return bool(job.written and not job.makes and read_statement(job.written.sql).change)
+    return bool(job.written and not job.makes and opens_a_change(job.written.sql))
 
 
 def report(change: Change, request: Request) -> Request:
@@ -205,12 +203,12 @@ class Changes:
         rows, replaces = await self.rows_of(job, manifest), replaces or caller.has_dropped(name)
         await self._catalog.put_lookup(attempt, name, rows, replaces, caller, private or None, job)
 
-    async def rows_of(self, job: Job, manifest: Manifest) -> pa.Table:
-        answer = manifest.answer
-        pages = [table_from_bytes(await self._blobs.get(page.blob)) for page in answer.pages]
-        cells = pa.concat_tables([answer.cells] * bool(len(answer.cells) or not pages) + pages)
-        rows = as_stored(manifest.values(cells))
-        return await self._catalog.columns.with_parts(rows, job.lookups.values())
+    async def rows_of(self, job: Job, manifest: Manifest) -> StoredRows:
+        assert job.makes
+        columns, most_mb = self._catalog.columns, self._limits.lookup_mb
+        pages = [await self._blobs.get(page.blob) for page in manifest.answer.pages]
+        name, read = job.makes.name, await columns.schemas(job.lookups.values())
+        return await columns.errands.run(job.user, made, name, manifest, pages, read, most_mb)
 
     def _require_intent(self, job: Job) -> None:
         assert job.makes

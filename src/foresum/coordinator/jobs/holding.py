@@ -4,14 +4,11 @@ Its CREATE TABLE AS is a job that ends without storing anything. The transaction
 exact answer, and its commit stores the same answer. Nothing has to be undone if it never commits.
 """
 
-import asyncio
-
 from foresum.blobs import Blobs
 from foresum.coordinator.access import seen_in
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.coordinator.catalog.service import Catalog
-from foresum.coordinator.catalog.uploads import retyping
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.changing import Changes, Check
 from foresum.coordinator.jobs.manifests import Manifests
@@ -21,7 +18,7 @@ from foresum.ledger import Change
 from foresum.ledger import View as Records
 from foresum.model.catalog.access import Caller, Guard, Uncommitted
 from foresum.model.catalog.entry import Entry, View
-from foresum.model.codec import decode, encode, table_to_bytes
+from foresum.model.codec import decode, encode
 from foresum.model.errors import Fenced, NotFound, QueryError
 from foresum.model.job import Job
 from foresum.model.snapshot import Manifest
@@ -48,12 +45,11 @@ class Holding:
             raise NotFound(f"there is no table {held.name}")
         await self._store.mirror.sync()
         self._access.require_job(caller, job := self._job(held), "read")
-        rows = await self._changes.rows_of(job, await self._manifest(job))
-        data = await asyncio.to_thread(lambda: table_to_bytes(retyping.readable(rows)))
+        data, rows = await self._changes.rows_of(job, await self._manifest(job))
         return Entry(
             name=held.name,
             lookup=await self._blobs.put(data, OWNER),
-            rows=len(rows),
+            rows=rows,
             size=len(data),
             uploader=caller.user,
             is_retyped=True,

@@ -6,6 +6,7 @@ that is private to them. Either way the query is spelled out anew. So reuse, the
 workers know of neither.
 """
 
+import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import partial
@@ -133,4 +134,5 @@ class Resolver:
             )
 
     async def _information(self, name: str, caller: Caller) -> pa.Table:
-        return information.relation(name, await self._catalog.columns.listing(caller))
+        listed = await self._catalog.columns.listing(caller)
+        return await asyncio.to_thread(information.relation, name, listed)

@@ -87,8 +87,9 @@ class TableAnswers:
         return self._info(ask.caller, entry) if entry else None
 
     async def _upload(self, visit: Visit, ask: service.UploadTable) -> TableInfo | None:
+        rows = await self._catalog.read_upload(ask.caller.user, ask.name, memoryview(ask.stream))
         entry = await self._catalog.put_lookup(
-            self.attempt(visit, ask), ask.name, ask.rows, ask.replace, ask.caller, ask.private
+            self.attempt(visit, ask), ask.name, rows, ask.replace, ask.caller, ask.private
         )
         return self._info(ask.caller, entry) if entry else None
 

@@ -58,6 +58,7 @@ STATUSES: dict[type, int] = {
     errors.Overloaded: 429,
     errors.Unavailable: 503,
 }
+MOST_JSON_BYTES = 1 << 20
 ABANDONED = 60.0
 CROWD = 32
 """So many calls under way at one gateway are a crowd."""
@@ -81,7 +82,9 @@ def failure(error: errors.Error, status: int | None = None) -> web.Response:
 
 
 async def body_of(request: web.Request, kind: type[T]) -> T:
-    body = await request.read()
+    most = max(MOST_JSON_BYTES, request.app[LIMITS].query_bytes)
+    if len(body := await request.read()) > most:
+        raise errors.Refused(f"a request's JSON may take {most} bytes at most")
     try:
         return whole(msgspec.json.decode(body), msgspec.json.decode(body, type=kind))
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

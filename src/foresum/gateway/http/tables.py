@@ -111,8 +111,8 @@ async def upload(request: web.Request) -> web.Response:
     share = await asyncio.to_thread(expanded_size, stream) / (most_mb << 20)
     request.app[IN_FLIGHT].admit(user, share)
     with request.app[IN_FLIGHT].holding(user, share):
-        rows = await asyncio.to_thread(read_upload, name, stream, most_mb)
-        return await _write(request, service.UploadTable, rows, asked.replace, asked.private)
+        rows = await asyncio.to_thread(lambda: len(read_upload(name, stream, most_mb)))
+        return await _write(request, service.UploadTable, stream, rows, *astuple(asked))
 
 
 @routes.delete(TABLE)

@@ -18,8 +18,11 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
 
+import pyarrow as pa
+
 from foresum.gateway.front import Front
 from foresum.gateway.postgres import types
+from foresum.gateway.postgres.aside import aside
 from foresum.gateway.postgres.fetching import Copy, Declare, Fetch, fetching_in
 from foresum.gateway.postgres.handshake import Opening
 from foresum.gateway.postgres.messages import (
@@ -63,8 +66,17 @@ from foresum.system import Background
 
 MOST_STATEMENTS, MOST_TOKENS, MOST_PORTALS = 1024, 200_000, 32
 PIECE_ROWS, THREADED_ROWS, AHEAD = 1 << 16, 2000, 4
+THREADED_BYTES = 1 << 20
 CATCH_UP_SECONDS = 1.0
 log = logging.getLogger(__name__)
+
+
+async def _lexed(text: str) -> list[list[Token]]:
+    return await aside(len(text), statements, text) or [[]]
+
+
+def _is_light(piece: pa.Table) -> bool:
+    return bool(piece.get_total_buffer_size() < THREADED_BYTES)
 
 
 class Conversation:
@@ -190,14 +202,16 @@ class Conversation:
                 raise ConnectionResetError(str(error)) from error
 
     async def _simple_query(self, fields: Fields) -> None:
-        for tokens in statements(fields.text()) or [[]]:
+        for number, tokens in enumerate(await _lexed(fields.text())):
+            if number:
+                await asyncio.sleep(0)  # thousands of them may have nothing to wait for
             self._pay_tag()
             await self._run(portal_of(tokens, []), 0, is_described=has_rows(tokens))
 
     async def _parse(self, fields: Fields) -> None:
         name, (tokens, *others), oids = (
             fields.text(),
-            statements(fields.text()) or [[]],
+            await _lexed(fields.text()),
             fields.numbers(4),
         )
         if others:
@@ -367,7 +381,7 @@ class Conversation:
 
     async def _carry_out(self, tokens: list[Token], params: list[Argument]) -> str:
         transaction = self._transaction
-        if change := change_in(tokens):
+        if change := await aside(len(tokens), change_in, tokens):
             transaction.require_writable(change.tag)
             tag, warnings = await self._runner.write(change, tokens, params)
             self._warn(warnings)
@@ -413,7 +427,7 @@ class Conversation:
                 continue
             piece = portal.rest[: min(PIECE_ROWS, most - count if most else PIECE_ROWS)]
             portal.rest, count = portal.rest[len(piece) :], count + len(piece)
-            if len(piece) < THREADED_ROWS and not coming:
+            if len(piece) < THREADED_ROWS and not coming and _is_light(piece):
                 self._unsent.append(encode(piece))
             else:
                 coming.append(asyncio.ensure_future(asyncio.to_thread(encode, piece)))

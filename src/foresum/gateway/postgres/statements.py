@@ -23,6 +23,7 @@ from foresum.gateway.postgres import (
     users,
     writes,
 )
+from foresum.gateway.postgres.aside import aside
 from foresum.gateway.postgres.fetching import Declare, fetching_in
 from foresum.gateway.postgres.messages import UNSUPPORTED, Heading, SqlError
 from foresum.gateway.postgres.outcomes import Outcomes, patiently
@@ -38,7 +39,13 @@ from foresum.model.messages.service import Evaluate, GetRevision, GetTable, List
 from foresum.model.snapshot import Manifest, bound_names
 from foresum.model.sql.lexing import Token, spell, statements
 from foresum.model.sql.parameters import Parameter, portable
-from foresum.model.sql.statements import SHOW_TABLES, Change, place_of_destination, read_statement
+from foresum.model.sql.statements import (
+    SHOW_TABLES,
+    Change,
+    Statement,
+    place_of_destination,
+    read_statement,
+)
 
 QUERIES = {"select", "with", "from", "values", "(", "show"}
 ALWAYS_JOBS = {"table", "pivot", "unpivot", "describe", "desc", "summarize", "explain"}
@@ -81,6 +88,24 @@ def _query_in(change: list[Token]) -> list[Token]:
     return query
 
 
+def _query_if_any(tokens: list[Token]) -> list[Token]:
+    if is_query(tokens):
+        return tokens
+    return _query_in(tokens) if change_in(tokens) or place_of_destination(tokens) else []
+
+
+def _respelled(tokens: list[Token]) -> str:
+    return spell(templates.respelled(untyped.respelled(catalog.unqualified(tokens))))
+
+
+def _for_catalog(tokens: list[Token], params: list[Parameter], user: str) -> str:
+    return catalog.respell(templates.respelled(untyped.respelled(tokens)), params, user)
+
+
+async def _read(request: Request) -> Statement:
+    return await aside(len(request.sql), read_statement, request.sql)
+
+
 class StatementRunner:
     def __init__(
         self,
@@ -105,8 +130,7 @@ class StatementRunner:
 
     async def parameter_types(self, tokens: list[Token], oids: list[int]) -> list[int]:
         """With a type for each that is open."""
-        holds_query = change_in(tokens) or place_of_destination(tokens)
-        query = tokens if is_query(tokens) else _query_in(tokens) if holds_query else []
+        query = await aside(len(tokens), _query_if_any, tokens)
         if isinstance(declare := fetching_in(tokens), Declare):
             query = declare.query
         examples = list(map(types.example_of, oids))
@@ -140,7 +164,7 @@ class StatementRunner:
             elif change.verb == "drop":
                 effect = replace(effect, drops=True)
             elif change.kind == "view":
-                effect = replace(effect, view=read_statement(write.request.sql).query)
+                effect = replace(effect, view=(await _read(write.request)).query)
                 await self._check(Request(effect.view), self._plain.seeing(effect))
             else:
                 made = await self._outcomes.answer(session, write.request, write.since)
@@ -156,9 +180,9 @@ class StatementRunner:
         if held := self._transaction.write:
             raise writes.unseen(held)
         async with self._outcomes.stoppable() as deadline:
-            params = await self._settled(_query_in(tokens), arguments)
+            params = await self._settled(await aside(len(tokens), _query_in, tokens), arguments)
             tokens = await self._with_user(tokens, params, _query_in)
-            request, _ = await self._meant(self._request(tokens, params))
+            request, _ = await self._meant(await self._request(tokens, params))
         manifest = await self._outcomes.unload(self._plain, request, deadline)
         return f"COPY {manifest.values(manifest.answer.cells)['rows'][0]}", manifest.warnings
 
@@ -178,11 +202,11 @@ class StatementRunner:
         """Its effect is yet only the DROP that came before it, if one did."""
         held = self._transaction.write
         joined = writes.following(held, change) if held else change
-        params = await self._settled(_query_in(tokens), arguments)
+        params = await self._settled(await aside(len(tokens), _query_in, tokens), arguments)
         written, tokens = tokens, await self._with_user(tokens, params, _query_in)
         if tokens != written and change.tag == "CREATE VIEW":
             raise SqlError(UNSUPPORTED, "a view cannot ask who its user is")
-        request, _ = await self._meant(self._request(tokens, params))
+        request, _ = await self._meant(await self._request(tokens, params))
         sql = request.sql if joined == change else joined.spelled("")
         if held:
             since = held.since
@@ -218,16 +242,17 @@ class StatementRunner:
 
     async def _compared(self, tokens: list[Token], params: list[Parameter]) -> untyped.Compared:
         front, params = self._session.front, cast(list[Parameter], portable(params))
-        if _is_evaluated(tokens):
+        if await aside(len(tokens), _is_evaluated, tokens):
             evaluate = replace(await self._evaluation(tokens, []), open_params=params)
             return next(iter((await patiently(lambda: front.ask(evaluate))).to_pylist()), {})
-        sql = read_statement(self._request(await self._with_user(tokens, params), params).sql).query
+        request = await self._request(await self._with_user(tokens, params), params)
+        sql = (await _read(request)).query
         ask = Translate(self._session.caller, sql, params, is_for_types=True)
         return (await patiently(lambda: front.ask(ask))).compared
 
     async def _meant(self, request: Request, may_refuse: bool = True) -> tuple[Request, list[str]]:
         """With Postgres's meaning, and the names of the columns that are to be called `numeric`."""
-        statement = read_statement(request.sql)
+        statement = await _read(request)
         if not (query := statement.query):
             return request, []
         params = request.params if isinstance(request.params, list) else []
@@ -268,10 +293,12 @@ class StatementRunner:
         elif tokens[0].name == "show":
             value = pa.array([self._settings.get(name := setting_named(tokens[1:]))])
             return _small(pa.table([value], [name]))
-        if _is_evaluated(tokens):
+        if await aside(len(tokens), _is_evaluated, tokens):
             result = (await self._evaluate(tokens, params))._replace(names_vary=bool(params))
         else:
-            result = await as_job(self._request(await self._with_user(tokens, params), params))
+            result = await as_job(
+                await self._request(await self._with_user(tokens, params), params)
+            )
         if params:  # a decimal's digits may turn on their values
             return result._replace(headings=[h._replace(modifier=-1) for h in result.headings])
         return result
@@ -283,29 +310,32 @@ class StatementRunner:
         query_in: Callable[[list[Token]], list[Token]] = list,
     ) -> list[Token]:
         front, caller = self._plain.front, self._plain.caller
-        if not users.places(tokens):
+        if not await aside(len(tokens), users.places, tokens):
             return tokens
         try:
             with suppress(Denied, NotFound):  # the statement itself is to be refused, and recorded
-                await self._describe_job(self._request(query_in(tokens), params), is_probe=True)
+                query = await aside(len(tokens), query_in, tokens)
+                await self._describe_job(await self._request(query, params), is_probe=True)
         except QueryError:
             tables = await patiently(lambda: front.ask(ListColumns(caller)))
-            return users.with_user(tokens, caller.user, tables)
+            return await aside(len(tokens), users.with_user, tokens, caller.user, tables)
         return tokens
 
-    def _request(self, tokens: list[Token], params: list[Parameter]) -> Request:
-        tokens = untyped.respelled(catalog.unqualified(tokens))
-        sql = spell(templates.respelled(tokens))
+    async def _request(self, tokens: list[Token], params: list[Parameter]) -> Request:
+        sql = await aside(len(tokens), _respelled, tokens)
         return replace(self._settings.request(sql), params=params or None)
 
     async def _evaluation(self, tokens: list[Token], params: list[Parameter]) -> Evaluate:
         front, caller, settings = self._session.front, self._session.caller, self._settings
-        sql = catalog.respell(templates.respelled(untyped.respelled(tokens)), params, caller.user)
-        needs_tables = catalog.reads_catalog(tokens) or "to_regclass" in sql
+        sql = await aside(len(tokens), _for_catalog, tokens, params, caller.user)
+        needs_tables = (
+            await aside(len(tokens), catalog.reads_catalog, tokens) or "to_regclass" in sql
+        )
         if needs_tables and (held := self._transaction.write):
             raise writes.unseen(held)
         tables = await patiently(lambda: front.ask(ListColumns(caller))) if needs_tables else []
-        relations = catalog.relations(sql, tables, settings, caller.user)
+        count = sum(len(table.columns) for table in tables)
+        relations = await aside(count, catalog.relations, sql, tables, settings, caller.user)
         return Evaluate(caller, sql, settings.get("timezone"), catalog.SETUP, relations)
 
     async def _evaluate(self, tokens: list[Token], params: list[Parameter]) -> ResultSet:

@@ -6,11 +6,13 @@ could still be meant as text, so it is read as something else only where text ca
 """
 
 import re
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator, Mapping
 from contextlib import suppress
 from decimal import Decimal
 
 from foresum.gateway.postgres import types
+from foresum.gateway.postgres.aside import aside
 from foresum.gateway.postgres.messages import SqlError
 from foresum.gateway.postgres.types import Argument, Untyped
 from foresum.model.errors import QueryError
@@ -52,10 +54,7 @@ async def settled(
     compare: Callable[[list[Parameter]], Awaitable[Compared]],
 ) -> list[Parameter]:
     """Both calls raise `QueryError` for values whose types do not fit the query."""
-    every = [
-        _readings(tokens, number, each.text) if isinstance(each, Untyped) else [each]
-        for number, each in enumerate(arguments)
-    ]
+    every = await aside(len(tokens) if arguments else 0, _all_readings, tokens, arguments)
     params = [each[0] for each in every]
     readings = {number: each for number, each in enumerate(every) if each[1:]}
 
@@ -99,9 +98,21 @@ async def settled(
     return [await reading(n) if n in readings else param for n, param in enumerate(params)]
 
 
-def _readings(tokens: list[Token], number: int, text: str) -> list[Parameter]:
+def _all_readings(tokens: list[Token], arguments: list[Argument]) -> list[list[Parameter]]:
+    places = defaultdict[str, list[int]](list)
+    for at, token in enumerate(tokens if arguments else ()):
+        if token.kind == "parameter":
+            places[token.text].append(at)
+    return [
+        _readings(tokens, places[f"${n + 1}"], n, each.text)
+        if isinstance(each, Untyped)
+        else [each]
+        for n, each in enumerate(arguments)
+    ]
+
+
+def _readings(tokens: list[Token], places: list[int], number: int, text: str) -> list[Parameter]:
     """What that parameter may be. The first that fits is meant."""
-    places = _places_of(tokens, number)
     casts = {cast_of(tokens, at) for at in places}
     if text.startswith("{") and any(takes_array(tokens, at) for at in places):
         return _as_lists(_items(text))[: None if casts == {""} else 1]
@@ -116,10 +127,6 @@ def _readings(tokens: list[Token], number: int, text: str) -> list[Parameter]:
 
 def _unclear(number: int) -> SqlError:
     return SqlError("42P18", f"the type of parameter ${number + 1} is not clear: cast it")
-
-
-def _places_of(tokens: list[Token], number: int) -> list[int]:
-    return [at for at, token in enumerate(tokens) if token[:2] == ("parameter", f"${number + 1}")]
 
 
 def respelled(tokens: list[Token]) -> list[Token]:

@@ -290,7 +290,9 @@ class RefreshTable(TableWrite[TableInfo | None], frozen=True):
 
 
 class UploadTable(TableWrite[TableInfo | None], frozen=True):
-    rows: pa.Table
+    stream: bytes
+    """As it was sent. The gateway has found that it is sound, and fits."""
+    rows: int
     replace: bool
     private: bool | None
 

@@ -21,6 +21,8 @@ TOKEN = re.compile(
 )
 STORED = "/* public. */"
 """Before a name that a Postgres client wrote with its schema, so that it means no CTE."""
+SHORT = 2000
+"""So many characters are lexed in a few milliseconds at worst, and may be on an event loop."""
 NESTING = re.compile(r"/\*|\*/")
 
 
@@ -46,6 +48,12 @@ def statements(text: str) -> list[list[Token]]:
     """Those that are not empty."""
     runs = groupby(_tokens(text), lambda token: token.text == ";")
     return [list(tokens) for is_end, tokens in runs if not is_end]
+
+
+def first_word(text: str) -> str:
+    """In lower case, or empty if it begins with something else. No more of the text is read."""
+    first = next((token for token in _tokens(text) if token.text != ";"), None)
+    return first.name if first and first.kind == "word" else ""
 
 
 def spell(tokens: list[Token]) -> str:

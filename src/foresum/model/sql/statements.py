@@ -11,7 +11,7 @@ from itertools import accumulate, pairwise
 from typing import Literal, NamedTuple, cast, get_args
 
 from foresum.model.errors import QueryError
-from foresum.model.sql.lexing import Token, spell, statements
+from foresum.model.sql.lexing import Token, first_word, spell, statements
 from foresum.model.unload import Compression, Destination
 
 Kind = Literal["view", "table"]
@@ -19,7 +19,7 @@ Kind = Literal["view", "table"]
 SHOW_TABLES = "SELECT table_name AS name FROM information_schema.tables ORDER BY 1"
 BY_SQL = "SQL cannot drop or replace one"
 MOST_PIVOTS, MOST_SEARCHED = 16, 1_000_000
-"""Each may have all the tokens after it searched, on a coordinator's event loop."""
+"""Each may have all the tokens after it searched."""
 _WORTH_READING = re.compile(r"\b(create|drop|copy|explain|show|pivot|pivot_wider)\b", re.IGNORECASE)
 _AFTER_ON = {"using", "group", "order", "limit", "offset", "union", "except", "intersect"}
 _FORMS = (
@@ -75,7 +75,7 @@ class Statement(NamedTuple):
 
 def read_statement(sql: str) -> Statement:
     """Any text that is not understood is taken for a query."""
-    if not _WORTH_READING.search(sql) or len(found := statements(sql)) != 1:
+    if is_plain_query(sql) or len(found := statements(sql)) != 1:
         return Statement(sql)
     tokens = found[0]
     if [token.name for token in tokens] in (["show", "tables"], ["show", "all", "tables"]):
@@ -88,6 +88,16 @@ def read_statement(sql: str) -> Statement:
         return _unload(tokens, at)
     marked = _marked(tokens)
     return Statement(sql if marked == tokens else spell(marked))
+
+
+def is_plain_query(sql: str) -> bool:
+    """If so, it need not be lexed."""
+    return not _WORTH_READING.search(sql)
+
+
+def opens_a_change(sql: str) -> bool:
+    """Whether it is a CREATE or a DROP, sound or not. This costs the same at any length."""
+    return first_word(sql) in ("create", "drop")
 
 
 def place_of_destination(tokens: list[Token]) -> int | None:

@@ -1,4 +1,4 @@
-"""All that is done with the rows of uploads and made tables. The main process has only their bytes."""
+"""What is done with the rows of uploads and made tables. The main process has only their bytes."""
 
 from typing import NamedTuple
 

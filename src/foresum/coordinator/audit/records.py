@@ -102,9 +102,18 @@ def of_turned_away(ask: service.UsersAsk[Any], why: str) -> AuditRecord:
 
 
 def tables_named(sql: str, entry_of: Callable[[str], Entry | None]) -> tuple[str, ...]:
-    """Those stored ones that a text may read, by its words alone, as it need not even parse."""
+    return tables_among(words_for_tables(sql), entry_of)
+
+
+def words_for_tables(sql: str) -> list[str]:
+    """What a text may read, by its words alone, as it need not even parse."""
     pairs = pairwise(chain(*statements(sql)))
-    due = [word.value for before, word in pairs if before.name in BEFORE_A_TABLE]
+    return [word.value for before, word in pairs if before.name in BEFORE_A_TABLE]
+
+
+def tables_among(words: list[str], entry_of: Callable[[str], Entry | None]) -> tuple[str, ...]:
+    """The stored ones, with those beneath their views."""
+    due = list(dict.fromkeys(words))
     found: dict[str, None] = {}
     for name in filter(is_name, due):
         if (entry := entry_of(name)) and entry.name not in found:

@@ -203,6 +203,13 @@ class Changes:
         rows, replaces = await self.rows_of(job, manifest), replaces or caller.has_dropped(name)
         await self._catalog.put_lookup(attempt, name, rows, replaces, caller, private or None, job)
 
+    async def view_of(
+        self, user: str, sql: str, reads: list[str], mentions: list[str], outline: Outline
+    ) -> View:
+        _require_distinct("view", outline.names)
+        columns = await self._catalog.columns.of_outline(user, outline)
+        return View(sql, tuple(reads), columns, tuple(mentions))
+
     async def rows_of(self, job: Job, manifest: Manifest) -> StoredRows:
         assert job.makes
         columns, most_mb = self._catalog.columns, self._limits.lookup_mb

@@ -5,8 +5,8 @@ import asyncio
 import pyarrow as pa
 import pytest
 
-from foresum.coordinator.catalog import columns
-from foresum.coordinator.catalog.uploads.errands import types_of
+from foresum.coordinator.catalog.uploads import errands
+from foresum.coordinator.errands import Errands
 from foresum.sql.syntax.intake import sql_types
 
 
@@ -56,8 +56,9 @@ def test_a_wide_schema_is_described_in_parts_and_off_the_loop(monkeypatch):
             asyncio.get_running_loop()
         return sql_types(part)
 
-    monkeypatch.setattr(columns, "sql_types", describe)
-    assert list(types_of(schema.serialize()).items()) == list(sql_types(schema).items())
+    monkeypatch.setattr(errands, "sql_types", describe)
+    types = asyncio.run(Errands().run("", errands.types_of, schema.serialize()))
+    assert list(types.items()) == list(sql_types(schema).items())
 
 
 def test_a_columns_name_is_not_taken_for_a_pivot_with_no_list(pair, name):

@@ -55,3 +55,9 @@ def test_a_job_that_stops_short_costs_what_was_spent_with_or_without_a_snapshot(
     progress, spent = play(**limit)
     assert (progress.state, progress.version > 0) == ("stopped", "deadline" in limit)
     assert progress.cost == pytest.approx(spent)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it had not billed its last moments")
+def test_nothing_that_was_spent_is_lost_with_a_planner(play):
+    progress, spent = play("its planner dies")
+    assert progress.cost == pytest.approx(spent)

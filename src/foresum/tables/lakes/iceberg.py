@@ -203,7 +203,7 @@ def _metadata(path: str) -> Any:
 
 @cached(
     LRUCache(KEPT_ENTRIES, lambda entries: len(entries) + 1),
-    lambda manifest: (manifest.manifest_path, manifest.manifest_length),
+    lambda manifest: (manifest.manifest_path, manifest.manifest_length, manifest.sequence_number),
     threading.Lock(),
 )
 def _entries(manifest: ManifestFile) -> list[Entry]:

@@ -164,8 +164,9 @@ def test_picks_that_name_a_numbered_top_keep_only_its_rows(places, monkeypatch):
         "(SELECT k, zip, max(id) AS id FROM events GROUP BY ALL)",
     ],
 )
-def test_a_pivot_of_a_top_runs_no_column_that_it_does_not_read(places, rows):
-    top = f"SELECT id, k, zip, ('x' || id)::{{}} AS idle FROM {rows} ORDER BY id LIMIT 9"
+@pytest.mark.parametrize("idle", ["'x' || id", "id + 5000000000"])
+def test_a_pivot_of_a_top_runs_no_column_that_it_does_not_read(places, rows, idle):
+    top = f"SELECT id, k, zip, ({idle})::{{}} AS idle FROM {rows} ORDER BY id LIMIT 9"
     sql = f"WITH top AS ({top}) FROM (PIVOT top ON k USING max(id) GROUP BY zip)"
     found, plain = (read_statement(sql.format(kind)).query for kind in ("INT", "TEXT"))
     assert not difference(places[0].answer(found), places[0].answer(plain), False)

@@ -22,6 +22,7 @@ from foresum.plan.expressions import (
     not_null,
     only_if,
 )
+from foresum.plan.fallible import may_fail
 from foresum.plan.lowering import Lowering
 from foresum.plan.printer import tree_sql
 from foresum.plan.settling.choices import ENDS, EXTREMES, LISTS, exactly, sorted_afterwards
@@ -141,11 +142,33 @@ def _is_windowed(rel: Rel) -> bool:
 def with_ties_fixed(tree: Tree) -> Tree:
     """Break ties before trimming, so that queries that read other columns take the same rows.
 
-    A cast of text takes no part, as it may fail and DuckDB would not run it if it is not read.
+    DuckDB would not run a column that is not read, so one that fails must not fail the sort. It is
+    tried if it is made just beneath the sort. Any other cast of text takes no part.
     """
     parts = (part for rel in tree.walk() for x in rel.reads for part in x.walk())
     risky = tree.resting_on(x for x in parts if x.name == "cast" and x.args[0].type == "VARCHAR")
-    return tree.rewritten(lambda rel: with_ties_broken(rel, tree.fresh, risky))
+
+    def rule(rel: Rel) -> Rel:
+        if not isinstance(rel, Sort | Window):
+            return rel
+        below, tried = _with_tries(rel.inputs[0], tree.fresh)
+        fixed = with_ties_broken(rel.over(below), tree.fresh, {*risky, *tried})
+        return showing(fixed, rel.columns) if tried else fixed
+
+    return tree.rewritten(rule)
+
+
+def _with_tries(rel: Rel, fresh: Namer) -> tuple[Rel, dict[Expr, Expr]]:
+    """Each column that a projection may fail to make is followed by one that is null there."""
+    if not isinstance(rel, Project):
+        return rel, {}
+    (below, known), items, tried = _with_tries(rel.inputs[0], fresh), {}, {}
+    for column, x in rel.items.items():
+        items[column], safe = x, x.given(known)
+        if (safe != x or may_fail(x)) and not any(part.name == "error" for part in x.walk()):
+            tried[column] = fresh(column.type)
+            items[tried[column]] = Expr("TRY({})", x.type, (safe,), "TRY")
+    return Project([below], items), tried
 
 
 def _with_keys(rel: Rel) -> tuple[Rel, list[Expr]]:

@@ -90,6 +90,14 @@ def test_a_copy_too_large_for_its_coordinator_to_hold_writes_the_rows_of_its_que
     assert written.to_pydict() == duck.sql(rows).select("before").to_arrow_table().to_pydict()
 
 
+def test_the_rows_of_each_of_many_partitions_are_in_order(db, root):
+    sql = "SELECT id, price % 300 AS part FROM small ORDER BY id DESC"
+    db.submit(f"COPY ({sql}) TO '{root}/out/parts' (PARTITION_BY (part))").result(120)
+    files = [pq.read_table(path)["id"].to_pylist() for path in root.glob("out/parts/*/*.parquet")]
+    assert sum(map(len, files)) == 8000
+    assert all(ids == sorted(ids, reverse=True) for ids in files)
+
+
 def test_a_limit_that_outgrows_its_stage_keeps_its_rows(db, duck):
     first = "SELECT price, note FROM large LIMIT 120000"
     job = check(db, duck, f"SELECT sum(id) AS n FROM large JOIN ({first}) USING (price, note)")

@@ -102,7 +102,9 @@ def _copy(
             raise QueryError(
                 f"PARTITION_BY would make over {MOST_PARTITIONS:,} folders, which is the limit"
             )
-        engine.execute(f"COPY {_ROWS} {to}, PARTITION_BY ({keys}))")
+        # DuckDB shuffles the rows of many partitions as it parts them, unless they lie together.
+        together = f"FROM {_ROWS} ORDER BY {keys}, row_number() OVER ()"
+        engine.execute(f"COPY ({together}) {to}, PARTITION_BY ({keys}))")
         return {tuple(values): place for place, values in enumerate(partitions)}
     finally:
         engine.execute(f"DROP TABLE IF EXISTS {_ROWS}")

@@ -15,5 +15,4 @@ cuts. If the stages fail, it begins again as fragments.
 
 **Test:** `tests/e2e/test_routes.py`: `test_a_copy_writes_the_rows_of_its_query`.
 
-**Still open:** Past a quarter of `limits.planner_memory_mb` the job still runs as fragments, so an unordered
-`LIMIT` of that size writes the least rows.
+Large answers were [mended later](bug-large-copy-took-other-rows.md).

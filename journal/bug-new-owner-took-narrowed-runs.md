@@ -12,4 +12,5 @@ and its whole read, less the guesses at its size.
 
 **Cost:** Such a top N reads its shards again after a change of owner.
 
-**Test:** `tests/planner/test_shards.py::test_a_new_owner_takes_no_run_that_scouts_may_have_narrowed`.
+**Test:** `tests/planner/test_shards.py::test_a_new_owner_takes_no_run_that_scouts_may_have_narrowed`. The
+simulation's plans never reached that guard. They now do, and `test_shard_plants.py` sees its removal caught.

@@ -15,5 +15,7 @@ how rows were divided.
 
 **Test:** `tests/sql/test_routes.py`: the tests of running aggregates and of cost.
 
-**Still open:** `mode`, `entropy` and `product` in a frame with two moving ends or an `EXCLUDE` still cost the rows
-times the frame's width.
+**Frames that slide:** `mode` and `entropy` are read off the frame's `histogram`, so they cost the rows times the
+frame's distinct values. A `product` takes, for each digit of the frame's length, so many stretches of that size.
+
+**Still open:** A `product` with an `EXCLUDE` costs the rows times the frame's width.

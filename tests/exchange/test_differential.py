@@ -27,12 +27,14 @@ from tests.plan.runner import Runner
 
 
 def _deleting(target, scan, folder):
-    """The same files, of which a lake has deleted the "first" row, or "none"."""
+    """The files with one more row in front. A lake has deleted that "one", or the first "two"."""
     if not (path := folder / "deletes.parquet").exists():
-        pq.write_table(pa.table({"file_path": ["first"], "pos": [0]}), path)
+        pq.write_table(pa.table({"file_path": ["one", "two", "two"], "pos": [0, 0, 1]}), path)
     logged = Logged("", (), (Deletes(str(path), path.stat().st_size, target=target),))
     shapes = tuple(replace(shape, has_deletes=True) for shape in scan.layout.shapes)
-    chunks = [replace(chunk, logged=logged) for chunk in scan.chunks]
+    padded = table_scan([Path(f"{chunk.path}.padded") for chunk in scan.chunks], (), 0).chunks
+    pairs = zip(scan.chunks, padded, strict=True)
+    chunks = [replace(chunk, id=own.id, logged=logged) for own, chunk in pairs]
     return scan._replace(layout=replace(scan.layout, shapes=shapes), chunks=chunks)
 
 
@@ -63,7 +65,7 @@ def on_the_scheduler(seed, large, lookups):
             rest = tuning, 5, rng.getrandbits(32), lookups, Path(folder)
             if rng.random() < 0.3:  # The same job has run before, over another version.
                 other = copy(job)
-                for each, target in ((other, "first"), (job, "none")):
+                for each, target in ((other, "two"), (job, "one")):
                     each.scans = {id: _deleting(target, s, Path(folder)) for id, s in own.items()}
                 Rig(runner.engine, Path(workers), other, *rest).run()
             rig = Rig(runner.engine, Path(workers), job, *rest)
@@ -76,6 +78,7 @@ def on_the_scheduler(seed, large, lookups):
             paths = [Path(folder, f"{name}{number}.parquet") for number in range(len(chunks))]
             for rows, path in zip(chunks, paths, strict=True):
                 pq.write_table(rows, path)
+                pq.write_table(pa.concat_tables([chunks[0][:1], rows]), f"{path}.padded")
             scans[name] = table_scan(paths, runner.facts[name].columns, sum(map(len, chunks)))
             dealt[name] = []
             for key in "abs":

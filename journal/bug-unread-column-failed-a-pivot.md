@@ -1,0 +1,15 @@
+# A column that nothing reads failed the PIVOT of a top N
+
+**Found by:** A trial of the known issues.
+
+**How it showed:** An unread `price::TINYINT`, or a division by zero, failed a query that DuckDB answers.
+
+**Cause:** A `PIVOT` runs its source twice, so ties are broken by all its columns. Only casts of text were left out.
+
+**Fix:** A column that may fail is sorted by under `TRY`. To leave it out would let the two runs take other rows.
+
+**Cost:** None.
+
+**Test:** `test_a_pivot_of_a_top_runs_no_column_that_it_does_not_read`, in `tests/sql/test_copies.py`.
+
+**Still open:** The column is tried only if it is made just beneath the sort, and not in fragments.

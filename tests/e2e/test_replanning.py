@@ -42,5 +42,5 @@ def test_it_keeps_the_measures_of_the_stages_that_it_outgrew(ask):
 
 
 def test_a_pivot_whose_values_were_found_at_once_is_planned_again(ask):
-    pivot = "PIVOT logs ON kind USING count(*) GROUP BY x"
-    ask(f'WITH p AS ({pivot}) {JOINED.format("sum")} JOIN p USING (x) WHERE p."1" GROUP BY kind')
+    pivot = "PIVOT (VALUES (1, 'a'), (2, 'b')) v(kind, k) ON k USING count(*)"
+    ask(f"{JOINED.format('sum')} JOIN ({pivot}) USING (kind) WHERE a > 0 GROUP BY kind")

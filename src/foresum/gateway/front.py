@@ -14,12 +14,12 @@ from typing import Any, Protocol, TypeVar, cast
 
 from foresum.blobs import BlobReader
 from foresum.blobs.versions import Versions
-from foresum.model.errors import NotFound, QueryError, Unavailable
+from foresum.model.errors import NotFound, Unavailable
 from foresum.model.messages import service
 from foresum.model.messages.control import GetBlob
 from foresum.model.messages.service import Ask, IsWaiting, RunRecount, UploadTable, reply_of
 from foresum.model.messages.transactions import Interrupt
-from foresum.model.sql.statements import read_statement
+from foresum.model.sql.statements import opens_a_change
 from foresum.wire import WHILE_ALIVE, Handlers
 
 R = TypeVar("R")
@@ -109,6 +109,5 @@ class Front:
 def _may_detour(ask: Ask[Any]) -> bool:
     """These asks are safe to repeat, and mean the same on any coordinator."""
     if isinstance(ask, service.Submit):
-        with suppress(QueryError):
-            return read_statement(ask.request.sql).change is None
+        return not opens_a_change(ask.request.sql)
     return isinstance(ask, (*READS, service.CancelByKey))

@@ -28,12 +28,13 @@ from foresum.coordinator.catalog.entries import key_of
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.admission import Admission
-from foresum.coordinator.jobs.changing import Changes, Check, Settle, Statement, report, view_of
+from foresum.coordinator.jobs.changing import Changes, Check, Settle, Statement, report
 from foresum.coordinator.jobs.doomed import origins_of
 from foresum.coordinator.jobs.forecasts import Forecaster
 from foresum.coordinator.jobs.overtaking import if_overtaken
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.pinning import large_of, pin
+from foresum.coordinator.jobs.reading import statement_of
 from foresum.coordinator.jobs.resolving import Resolver
 from foresum.coordinator.jobs.reuse import Reuse
 from foresum.coordinator.jobs.store import JobStore, Status
@@ -61,9 +62,8 @@ from foresum.model.forecast import Forecast
 from foresum.model.job import ColumnsByTable, Job, NewRows, Request
 from foresum.model.messages.api import Outline
 from foresum.model.messages.service import Sent, Translate, Translation
-from foresum.model.sql.statements import Change, read_statement
+from foresum.model.sql.statements import Change
 from foresum.model.unload import Destination
-from foresum.sql.syntax.intake import sql_types
 from foresum.sql.syntax.parse import table_key
 from foresum.wire import WHILE_ALIVE
 
@@ -115,6 +115,7 @@ class Submits:
         self._ownership, self._reuse, self._admission = ownership, reuse, admission
         self._view, self._named = store.mirror.records, named
         self._resolver, self._changes = resolver, changes
+        self._read = partial(statement_of, catalog.columns.errands)
         self._forecaster = Forecaster(store, ownership.planners)
         self._submitting, self._crowded_at = 0, -inf
         self._recent_users: TTLCache[str, None] = TTLCache(RUSH, RUSH_SECONDS)
@@ -132,7 +133,7 @@ class Submits:
         if len(request.sql.encode()) > self._limits.query_bytes:
             raise Refused(f"a query may take {self._limits.query_bytes} bytes at most")
         admit = cache(partial(self._admission.admit, id, caller.user))  # once for all its tries
-        query, change, destination, is_explained, _ = read_statement(request.sql)
+        query, change, destination, is_explained, _ = await self._read(caller.user, request.sql)
         written, request = request, replace(request, sql=query)
         submission = Submission(id, caller, request, require_caller, admit, written, change)
         self._recent_users[caller.user] = None
@@ -205,7 +206,7 @@ class Submits:
         raises `TimeoutError` unless it is soon done."""
         if not is_listed:
             self._admission.require_room()
-        query, change, destination, is_explained, _ = read_statement(request.sql)
+        query, change, destination, is_explained, _ = await self._read(caller.user, request.sql)
         is_query = change is None or change.tag == "CREATE TABLE"
         request = (
             report(change, request) if change and not is_query else replace(request, sql=query)
@@ -267,7 +268,7 @@ class Submits:
             return types
         table = ".".join(map(quote, name.split(".", 1))) if is_given(name) else quote(name)
         outline = await self.describe(caller, Request(f"FROM {table} LIMIT 0"))
-        return sql_types(outline.cells.rename_columns(outline.names).schema)
+        return await self._catalog.columns.of_outline(caller.user, outline)
 
     async def _settle(self, submission: Submission, statement: Statement) -> Status:
         """An error is final for all its attempts, unless it asks for another."""
@@ -320,7 +321,7 @@ class Submits:
         view = None
         if change.verb == "create":
             outline = await self.describe(caller, Request(request.sql))
-            view = view_of(request.sql, reads, unread, outline)
+            view = await changes.view_of(caller.user, request.sql, reads, unread, outline)
             below = [e.view for e in self._catalog.access.beneath(named) if e.view]
             if any(PIVOT.search(each.sql) for each in (view, *below)):
                 view = replace(view, columns={})  # their names may be values, which a purge erases
@@ -496,11 +497,13 @@ class Submits:
         lookups, narrowed = dict(job.lookups), self._catalog.columns.narrowed
         for name, blob in lookups.items():
             if (columns := visible.get(name.lower())) is not None:
-                lookups[name] = await narrowed(blob, frozenset(columns), self._named)
+                lookups[name] = await narrowed(blob, frozenset(columns), self._named, caller.user)
         uploads = {n: b for n, b in lookups.items() if entries[n].is_lookup and not is_given(n)}
         tables = [(caller, entry) for entry in entries.values() if entry.table]
         widened = self._catalog.columns.widened
-        copies, loans = await widened(uploads, self._named, request.sql, makes_table, tables)
+        copies, loans = await widened(
+            uploads, self._named, request.sql, makes_table, tables, caller.user
+        )
         job = replace(job, originals={n: uploads[n] for n in copies}, loans=loans)
         lookups |= copies
         return replace(job, lookups=lookups, groups=tuple(sorted(caller.groups)), visible=visible)

@@ -19,6 +19,7 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 
 from foresum.blobs.versions import Versions
+from foresum.coordinator.errands import carry_out
 from foresum.coordinator.planners.calls import COMPILING, CallQueue, Meter
 from foresum.coordinator.planners.evaluating import evaluate
 from foresum.coordinator.planners.forecasting import forecast
@@ -58,6 +59,7 @@ from foresum.model.messages.control import (
     Stop,
     Story,
 )
+from foresum.model.messages.errands import RunErrand
 from foresum.model.messages.service import Evaluate, Translate, Translation
 from foresum.model.plan import Plan
 from foresum.model.synopses.synopsis import Synopsis
@@ -132,6 +134,7 @@ class PlannerProcess:
             NameTables: self._name_tables,
             MentionTables: self._mention_tables,
             SpellOut: self._spell_out,
+            RunErrand: self._run_errand,
             Describe: self._describe,
             Census: self._census,
             ClearScratch: lambda *_: self._executors.clear_scratch(),
@@ -370,6 +373,10 @@ class PlannerProcess:
     async def _spell_out(self, _: Link, order: SpellOut) -> str:
         args = order.sql, order.views, order.hidden, order.own, order.unseen
         return await self.compile("", order.user, spell_out_granted, args)
+
+    async def _run_errand(self, _: Link, order: RunErrand) -> memoryview:
+        args = order.module, order.name, order.args
+        return await self.compute("", order.user, "reading what was sent", carry_out, *args)
 
     async def _mention_tables(self, _: Link, order: MentionTables) -> list[str]:
         return await self.compile("", order.user, tables_mentioned, (order.sql,))

@@ -9,6 +9,7 @@ is never refused afterwards. The door also tells the audit log of each refusal, 
 a job that shows its rows or ends it.
 """
 
+import asyncio
 import time
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import AbstractAsyncContextManager, nullcontext, suppress
@@ -53,7 +54,8 @@ from foresum.model.messages.service import (
 )
 from foresum.model.messages.tokens import CheckToken, RevokeToken
 from foresum.model.messages.transactions import CommitTable
-from foresum.model.sql.statements import read_statement
+from foresum.model.sql.lexing import SHORT, first_word
+from foresum.model.sql.statements import opens_a_change
 from foresum.wire import WHILE_ALIVE, Handlers, Link
 
 MOST_SEARCHED = 1 << 16
@@ -204,17 +206,22 @@ class Door:
 
     async def _record_if_read(self, ask: Submit | DescribeQuery) -> None:
         """To compile a PIVOT reads rows. With no job, its columns or its error give values."""
-        record = self._record_of(ask)
+        record = await self._record_with_tables(ask)
         if record.tables and self._access.is_named_by_rows(ask.request.sql, record.tables):
             await self._recorder.record(records.of_values_found(record))
 
     async def _record_refusal(self, ask: UsersAsk[Any], why: str) -> None:
-        await self._recorder.record(records.refused(self._record_of(ask), why))
+        await self._recorder.record(records.refused(await self._record_with_tables(ask), why))
+
+    async def _record_with_tables(self, ask: UsersAsk[Any]) -> AuditRecord:
+        """A long text is lexed on a thread, as a refusal must be recorded even with no planner."""
+        if not isinstance(ask, Submit | DescribeQuery):
+            return self._record_of(ask)
+        lex = partial(records.words_for_tables, sql := ask.request.sql[:MOST_SEARCHED])
+        words = await asyncio.to_thread(lex) if len(sql) > SHORT else lex()
+        return records.of_ask(ask, tables=records.tables_among(words, self._access.entry))
 
     def _record_of(self, ask: UsersAsk[Any]) -> AuditRecord:
-        if isinstance(ask, Submit | DescribeQuery):
-            sql = ask.request.sql[:MOST_SEARCHED]
-            return records.of_ask(ask, tables=records.tables_named(sql, self._access.entry))
         status = self._store.jobs.get(ask.id) if isinstance(ask, AboutJob) else None
         return records.of_ask(ask, listed(status.job) if status else None)
 
@@ -224,6 +231,5 @@ class Door:
 
 def _is_write(ask: UsersAsk[Any]) -> bool:
     if isinstance(ask, Submit):
-        statement = read_statement(ask.request.sql)
-        return bool(statement.change or statement.destination)
+        return opens_a_change(ask.request.sql) or first_word(ask.request.sql) == "copy"
     return isinstance(ask, WRITES)

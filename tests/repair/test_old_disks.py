@@ -117,6 +117,24 @@ def test_an_abandoned_copy_does_not_hide_a_deletion_on_an_absent_worker(pool):
     assert table.refresh().info.chunks == 1
 
 
+def test_a_pinned_table_names_its_originals_again_when_their_disk_is_back(pool):
+    pool.put([0], x=[1])
+    pool.put([0], "b.parquet", x=[10])
+    table = pool.add(copies=2, pinned=True)
+    pool.heal()
+    pool.lose(0, with_disk=False)
+    away = (folder := pool.path(0, "")).rename(pool.workers[0].folder / "away")
+    folder.mkdir()
+    pool.start_all()
+    eventually(lambda: len(pool.keepers()) == 4)
+    pool.workers[0].kill()
+    away.rename(folder)
+    pool.start_all()
+    eventually(lambda: len(pool.keepers()) == 2)
+    pool.path(0).unlink()
+    assert table.refresh().info.chunks == 1
+
+
 @pytest.mark.parametrize("size", [100, 10**8])
 def test_a_restored_table_is_older_than_a_correction_on_one_of_its_own_holders(size):
     table = table_of([size], lambda: ("a", "b"))

@@ -20,7 +20,7 @@ from pathlib import Path
 import psutil
 from msgspec import Struct
 
-from foresum.tables.stores.storage import MADE_UP_INODES, REMOTE
+from foresum.tables.stores.storage import MADE_UP_INODES, REMOTE, file_system
 
 GET_GENERATION = 0x80087601
 """Linux's FS_IOC_GETVERSION. It tells a folder from an earlier one with the same inode number."""
@@ -29,6 +29,8 @@ GET_GEOMETRY, GEOMETRY_BYTES, UUID = 0x80705864, 112, slice(64, 80)
 TOP = "//"
 """In `identities`, it follows the path of a disk's top folder, and the value names that disk. A top
 folder is a mount point, or the worker's own data folder."""
+LINK = "//>"
+"""Likewise it follows the path of a link, and the value names its target and that one's disk."""
 ANY_DISK = 1
 """0.3.0 noted this of every mount point. It proves nothing."""
 
@@ -77,6 +79,8 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
     def missing_disk(chain: list[str]) -> str | None:
         is_alike = False
         for folder in chain:
+            if (then := noted.get(folder + LINK)) and 0 < then ^ _behind(base / folder) < 1 << 32:
+                return folder  # it leads to the same place, which is on another disk
             if REMOTE.fullmatch(kind := mounted(folder)) or MADE_UP_INODES.fullmatch(kind):
                 break  # its numbers differ from one machine or mount to the next
             if folder in noted and (kind or folder == "." or folder + TOP in noted):
@@ -102,11 +106,12 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
     folders = with_parents(order.holding)
     now = {folder: identity(folder) for folder in folders}
     now |= {folder + TOP: disk(folder) for folder in folders if folder == "." or mounted(folder)}
+    now |= {folder + LINK: mark for folder in folders if (mark := _behind(base / folder))}
     # A disk may have gone since it was listed, and what is in its place must not be noted.
     if any(noted.get(key, value) != value for key, value in now.items()):
         there = (f for f, file in order.holding.items() if os.path.isfile(base / file))  # noqa: PTH113
         left = set(folders).difference(with_parents(there))
-        now |= {key: value for key, value in noted.items() if key.removesuffix(TOP) in left}
+        now |= _notes_of(left, noted)
     return Folders(now, lost)
 
 
@@ -118,7 +123,11 @@ def lacks_disks(noted: Mapping[str, int]) -> bool:
 
 def notes_on(path: str, noted: Mapping[str, int]) -> dict[str, int]:
     """Those that tell whether the file at this path was deleted or lost."""
-    keys = (folder + end for folder in with_parents([folder_of(path)]) for end in ("", TOP))
+    return _notes_of(with_parents([folder_of(path)]), noted)
+
+
+def _notes_of(folders: Iterable[str], noted: Mapping[str, int]) -> dict[str, int]:
+    keys = (folder + end for folder in folders for end in ("", TOP, LINK))
     return {key: noted[key] for key in keys if key in noted}
 
 
@@ -141,6 +150,18 @@ def _identity(folder: Path) -> int:
     with suppress(OSError):  # it is gone or closed to us
         inode = folder.stat().st_ino
     return inode ^ zlib.crc32(_generation(folder)) << 32
+
+
+def _behind(link: Path) -> int:
+    """Its target, above 32 bits for the disk there. 0 if it is no link, or that disk has no id."""
+    if not os.path.islink(link):  # noqa: PTH114
+        return 0
+    target = Path(os.path.realpath(link))
+    if REMOTE.fullmatch(kind := file_system(str(target))) or MADE_UP_INODES.fullmatch(kind):
+        return 0
+    nearest = next(filter(os.path.isdir, (target, *target.parents)))
+    disk = zlib.crc32(str(_file_system_id(nearest)).encode())
+    return (zlib.crc32(os.fsencode(target)) >> 1 | 1) << 32 | disk
 
 
 def _generation(folder: Path) -> bytes:

@@ -87,17 +87,17 @@ def is_passing(error: BaseException | None, path: str = "") -> bool:
 
 def is_remote(path: str) -> bool:
     """From a disk, EIO means a bad sector. A soft NFS mount and its like give it for a timeout."""
-    return bool(REMOTE.fullmatch(_file_system(path)))
+    return bool(REMOTE.fullmatch(file_system(path)))
 
 
 def inode(path: str, status: os.stat_result) -> int:
     """What tells a file from another of the same size and stamp, or 0 if nothing does."""
     if status.st_dev not in _keeps_inodes:
-        _keeps_inodes[status.st_dev] = not MADE_UP_INODES.fullmatch(_file_system(path))
+        _keeps_inodes[status.st_dev] = not MADE_UP_INODES.fullmatch(file_system(path))
     return status.st_ino if _keeps_inodes[status.st_dev] else 0
 
 
-def _file_system(path: str) -> str:
+def file_system(path: str) -> str:
     kinds = {Path(mount.mountpoint): mount.fstype for mount in psutil.disk_partitions(all=True)}
     real = Path(os.path.realpath(path))
     return next((kinds[place] for place in (real, *real.parents) if place in kinds), "")

@@ -11,3 +11,5 @@ files. It was shown with a planted failure, and not on a cluster.
 files. A query that is truly wrong takes longer to fail.
 
 **Test.** `test_only_the_files_can_fail_a_query` in `tests/exchange/test_shards.py`.
+
+The same goes for a holder whose disk is too small. If the shard's other holder was dead, the job retried for ever.

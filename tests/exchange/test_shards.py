@@ -106,9 +106,10 @@ def test_files_are_read_if_one_holder_misses_a_file_and_one_is_gone(logs, over_s
     assert rows_of(played.result()) == truth
 
 
-def test_only_the_files_can_fail_a_query(logs, over_shards, monkeypatch):
+@pytest.mark.parametrize("kind", ["query", "disk"])
+def test_only_the_files_can_fail_a_query(logs, over_shards, monkeypatch, kind):
     job, truth = window(logs, "views")
-    run, failure = Rig._run, partial(Failed, "query", "it needs more memory than it may have")
+    run, failure = Rig._run, partial(Failed, kind, "it needs more room than it may have")
     monkeypatch.setattr(Rig, "_run", lambda *call: failure if call[-1].shards else run(*call))
     assert rows_of(over_shards(job, "views").result()) == truth
 

@@ -211,7 +211,7 @@ class Stage(TaskSet):
                 outcome, message=f"{split.skew}, and its task failed: {outcome.message}"
             )
         failed = outcome if split.shards and isinstance(outcome, Failed) else None
-        if failed and (PREFIX in failed.missing or failed.kind in ("internal", "chunk", "query")):
+        if failed and (PREFIX in failed.missing or failed.kind not in ("missing", "transient")):
             split.holders = [name for name in split.holders if name != attempt.machine.name] or [""]
             self._abandon(attempt)
             return

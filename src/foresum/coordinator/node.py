@@ -72,7 +72,6 @@ from foresum.model.errors import Error, Unavailable
 from foresum.model.machine import Hello
 from foresum.model.messages import control
 from foresum.model.messages.lookups import GetLookup
-from foresum.sql import table_names
 from foresum.system import take_precedence
 from foresum.tables.replicas import HandOver, HandOverFiles, IsHolder
 from foresum.tables.sources.watching import Stirred
@@ -121,6 +120,7 @@ class Coordinator:
             self.ledger, self.mirror, self.blobs, self.workers, config, list(members).index(name)
         )
         self.planners = Planners(config, self.member, folder / SPILL, forked)
+        self.catalog.columns.errands.planner = lambda: self.planners.least_busy().link
         self.mirror.listeners += [self._preload_tables, self._note_demands]
         self.detector = FailureDetector(
             config,
@@ -221,7 +221,6 @@ class Coordinator:
                 parts.create_task(self.planners.run())
                 parts.create_task(self.workers.run())
                 parts.create_task(self._cells.run())
-                parts.create_task(asyncio.to_thread(table_names, "FROM t"))  # to warm it
                 if self._etcd:
                     parts.create_task(self._etcd.run(is_orderly=True))
                     await self._etcd.recovered.wait()

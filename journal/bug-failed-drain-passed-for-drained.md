@@ -9,6 +9,8 @@ answer said that it was missing.
 
 **Fix.** Only a proof that is made as the worker stops is noted, and each new proof voids the one before.
 
+Nor does a cluster that is being restored vouch for a drain because it has no tables yet.
+
 **Cost.** A worker that is killed while its drain waits for jobs is absent.
 
 **Test.** `tests/repair/test_hand_overs.py`.

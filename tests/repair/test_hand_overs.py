@@ -3,7 +3,7 @@
 import os
 import shutil
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from click.testing import CliRunner
@@ -12,6 +12,9 @@ import foresum
 from faults.decoding import files_with
 from foresum.cli import main
 from foresum.cluster import launch, operate
+from foresum.coordinator.repair.files import FileRepair
+from foresum.coordinator.restoring import CLOSED
+from foresum.tables.replicas import HandOverFiles
 from foresum.worker.sources.leaving import LeftBehind
 from tests.purge.test_leftovers import is_over
 from tests.repair import rig
@@ -56,6 +59,18 @@ def test_a_worker_whose_last_proof_fails_is_absent(pool):
     eventually(lambda: not pool.workers[0].is_running and len(pool.db.pool().workers) == 3)
     assert "late.parquet" in (pool.workers[0].folder / "node.log").read_text()
     assert pool.standing()[2] == ["worker-0"]
+
+
+@pytest.mark.parametrize("records", [{}, {CLOSED: b""}])
+async def test_a_half_restored_cluster_does_not_vouch_for_a_drain(records):
+    catalog, mirror = (
+        Mock(access=Mock(tables=lambda _: [])),
+        Mock(records=records, sync=AsyncMock()),
+    )
+    repair = FileRepair(catalog, None, mirror, Mock(live={"w": Mock()}), lambda: True)
+    repair._muster()
+    repair._members["w"].stock = []
+    assert await repair.hand_over(HandOverFiles("w", 0.01)) == ("", not records)
 
 
 def test_a_log_may_be_copied_to_a_name_outside_its_table_and_cut(pool):

@@ -111,7 +111,8 @@ class FileRepair:
         member.is_leaving, deadline, told = True, time.monotonic() + call.seconds, ""
         if name not in self._asked:
             await self._mirror.sync()
-            if not (self._tables() or member.stock is None or member.stock):
+            may_have_tables = self._tables() or CLOSED in self._mirror.records
+            if not (may_have_tables or member.stock is None or member.stock):
                 return "", True
             for entry in self._tables():
                 await self._catalog.refresher.note_drained(entry.name, name, is_so=False)

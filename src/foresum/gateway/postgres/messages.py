@@ -46,6 +46,8 @@ QUERY_STATES = {
     "Division by zero": "22012",
 }
 """By the first phrase in its message, which is all that SQL's `error()` gives."""
+IN_A_CAST = " is not supported over Postgres. "
+"""A translated query refuses a row by casting a text that says this, so it comes as a quote."""
 VIOLATION, UNSUPPORTED = "08P01", "0A000"
 
 
@@ -61,6 +63,8 @@ def state_of(error: Exception) -> str:
     if isinstance(error, SqlError):
         return error.state
     if type(error) in (errors.QueryError, errors.JobStopped):
+        if IN_A_CAST in str(error):
+            return UNSUPPORTED
         first = re.search("|".join(map(re.escape, QUERY_STATES)), str(error))
         return QUERY_STATES[first[0]] if first else "42000"
     return next((state for kind, state in STATES.items() if isinstance(error, kind)), "XX000")

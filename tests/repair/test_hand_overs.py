@@ -140,6 +140,7 @@ def test_a_neighbour_with_other_rows_does_not_make_an_emptied_file_a_rotated_log
 
 def test_a_purge_of_another_name_on_the_same_files_leaves_a_table_its_last_copies(pool):
     pool.put([0], x=[1])
+    pool.put([1], "b.parquet", x=[0])
     table = pool.add()
     pool.db.add_table("trial", f"workers:{pool.name}", samples=False).drop()
     retire(pool, 0)

@@ -10,6 +10,9 @@ and the first returned. Fresh answers had the old rows.
 **Fix.** A replica's label keeps the time at which its file was written. An earlier copy on a worker that the table has
 never listed is outdated.
 
+An independent model then found a table that stayed stale: a copy of a replica lacked that time, so it passed for later
+than a rewrite. It now takes the time from its source.
+
 **Cost.** This compares two machines' clocks. If the newcomer's is behind, the table is stale until its file is written
 again.
 

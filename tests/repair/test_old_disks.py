@@ -103,6 +103,19 @@ def test_an_old_copy_does_not_become_new_by_a_change_of_its_rights(pool):
     eventually(lambda: pool.total() == 3)
 
 
+def test_a_copy_of_a_replica_is_no_newer_than_its_file(pool):
+    pool.put([0], x=[1])
+    table = pool.add()
+    retire(pool, 0)
+    table.refresh(forget_absent=True)
+    pool.put([0], x=[2])
+    retire(pool, *pool.keepers())
+    table.drop()
+    pool.start_all()
+    pool.add()
+    assert pool.total() == 2
+
+
 def test_an_abandoned_copy_does_not_hide_a_deletion_on_an_absent_worker(pool):
     pool.put([0], x=[1])
     pool.put([1], "b.parquet", x=[10])
@@ -149,3 +162,10 @@ def test_the_last_release_refuses_a_workers_folder(tmp_path):
     (mark := tmp_path / "worker.json").write_text('{"id": "a", "format": 2}')
     with claim(tmp_path, tmp_path / "chunks", False) as tenancy:
         assert tenancy.folder == "a" and json.loads(mark.read_text())["format"] > 2
+
+
+@pytest.mark.xfail(strict=True, reason="a deletion would have left the folder just the same")
+def test_an_old_folder_is_known_though_it_has_been_written_to_since(tmp_path):
+    stamps, noted = {"lost": tmp_path.stat().st_ctime_ns}, CheckFolders({".": "new"})
+    (tmp_path / "new").touch()
+    assert find_rewound(FindRewound(stamps, check_folders(noted, tmp_path).identities), tmp_path)

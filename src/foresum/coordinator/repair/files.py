@@ -377,6 +377,9 @@ class FileRepair:
     async def _send(self, order: MakeReplica, source: Member, target: Member) -> None:
         name, to = source.worker.hello.name, target.worker.hello.name
         chunk, order = order.chunk, replace(order, sources={name: source.worker.hello.address})
+        held = (r.label for r in source.stock or () if r.id == chunk.piece)
+        if not order.label.written and (own := next(held, None)):
+            order = replace(order, label=replace(order.label, written=own.written))
         try:
             if name not in chunk.replicas:
                 await source.worker.link.call(Offer(chunk), type(None), copying_seconds(chunk))

@@ -105,6 +105,14 @@ def test_a_views_numerics_round_as_numerics_do(pg, db):
         db.table(view).drop()
 
 
+def test_a_views_numeric_of_varying_places_is_not_spelled_with_the_most(pg, db):
+    pg.execute("CREATE VIEW pg_places AS SELECT id, n, coalesce(33, n) AS c FROM pg_meant")
+    assert pg.execute("SELECT n::text FROM pg_places WHERE id = 1").fetchall() == [("10.05",)]
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="State its places"):
+        pg.execute("SELECT c::text FROM pg_places")
+    db.table("pg_places").drop()
+
+
 def test_a_view_that_0_4_0_cut_to_six_digits_is_mended(db):
     stored = (
         "SELECT CAST(printf('%.6g', CAST(b AS DOUBLE)) AS DOUBLE) AS whole, "

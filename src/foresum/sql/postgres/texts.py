@@ -1,12 +1,14 @@
 """Patterns, substrings, and values that are turned into text."""
 
 import re
+from collections.abc import Sequence
 from itertools import pairwise, takewhile
 
 from foresum.engine import literal
 from foresum.model.sql.types import decimal_scale
 from foresum.sql.postgres.kinds import Kind, kind_of
 from foresum.sql.postgres.numbers import CHOICES, MOST_DIGITS, ROUNDINGS, is_bare, is_in_double
+from foresum.sql.postgres.origins import Source, Stored, named
 from foresum.sql.postgres.reading import Reading, Rule, form_of, operands, with_operands
 from foresum.sql.syntax.mistake import unsupported
 from foresum.sql.syntax.parse import Node, place, walk
@@ -193,10 +195,20 @@ def _spelled(reading: Reading, value: Node) -> Node | None:
 
 def _mixes_places(reading: Reading, choice: Node) -> bool:
     """Postgres keeps the places of the number that is chosen, and DuckDB the most of any."""
-    arms = [each for each in reading.origins.sources(choice) if isinstance(each, dict)]
-    if any(is_bare(part) for arm in arms for part in walk(reading.origin(arm))):
-        return True
-    parts = operands(choice) if form_of(choice) in CHOICES else arms
+    is_choice = form_of(choice) in CHOICES
+    return _differ(reading, operands(choice) if is_choice else reading.origins.sources(choice))
+
+
+def _differ(reading: Reading, numbers: Sequence[Source]) -> bool:
+    """Whether Postgres may give them different places."""
+    for column in (each for each in numbers if isinstance(each, Stored)):
+        view = reading.view(column.table)
+        if view and _differ(view, named(view.origins.columns(view.query), column.column) or []):
+            return True
+    parts = [each for each in numbers if isinstance(each, dict)]
+    for origin in map(reading.origin, parts):
+        if any(map(is_bare, walk(origin))) or _mixes_places(reading, origin):
+            return True
     types = {type for type in map(reading.type_of, parts) if type}
     written = (text.partition(".")[2] for text in map(reading.text, parts) if text)
     return len({*map(decimal_scale, types), *map(len, written)}) > 1

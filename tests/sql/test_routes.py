@@ -4,9 +4,11 @@ import re
 import time
 
 import duckdb
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from foresum.fold.ordering import in_order
 from foresum.model.errors import QueryError
 from foresum.sql.syntax.views import spell_out
 from tests.differential.joined import bits
@@ -268,3 +270,11 @@ def test_a_product_that_excludes_a_row_sorts_no_frame(routes):
     sql = "SELECT product(tier) OVER (ORDER BY id ROWS 999 PRECEDING EXCLUDE CURRENT ROW) FROM bids"
     fragments = routes.fragments.plan(sql).fragments
     assert not any(re.search(r"product\(.* ORDER BY .*\) OVER", f.sql) for f in fragments)
+
+
+def test_groups_that_are_sorted_in_ranges_go_by_the_instants_of_zoned_times(routes):
+    desk, at = routes.usual, "(slot || ':00:00+0' || slot * 3 % 7)::TIMETZ"
+    sql = f"SELECT slot FROM bids GROUP BY slot ORDER BY {at}, slot"
+    groups = pa.table({"k0": pa.array(range(7), "int32"), "_rows": [1] * 7})
+    found, _ = in_order(desk.engine, desk._plan(sql, "bids", {}), groups)
+    assert found["k0"].to_pylist() == [slot for (slot,) in routes.duck.sql(sql).fetchall()]

@@ -17,6 +17,7 @@ from foresum.fold.answer import Lookups, needs_order, order_sql, order_terms, ty
 from foresum.fold.blocks import ORDER
 from foresum.fold.rollup import group_types
 from foresum.model.plan import Aggregate, Plan
+from foresum.model.sql.types import in_byte_order
 from foresum.scan import to_state
 
 _MARKS = 32
@@ -72,6 +73,7 @@ def in_order(engine: Engine, plan: Plan, groups: pa.Table) -> tuple[pa.Table, li
     kinds = [column.type for column in engine.describe(values, _groups=groups)]
     if not terms or any(word in f"{values} {kinds}".upper() for word in ("COLLATE", "INTERVAL")):
         return groups, []  # a sort key tells apart some values of these that ORDER BY does not
+    terms = [(in_byte_order(sql, kind), way) for (sql, way), kind in zip(terms, kinds, strict=True)]
     terms.append(("''", "ASC NULLS LAST"))  # or a short key would come as an integer
     key = f"create_sort_key({', '.join(f'{sql}, {way!r}' for sql, way in terms)})"
     numbered = groups.append_column("_row", pa.arange(0, len(groups)))

@@ -75,7 +75,7 @@ def written_tree(
             # So do the relations that queries are run beside.
             raise Mistake("A lookup whose name begins with an underscore is not supported.")
         if pivots or tree.lists_values:  # The values must be those of the very rows that are used.
-            tree = with_ties_fixed(tree)
+            tree = through(tree, with_ties_fixed)
         once = partial(inlined, most_uses=1)
         return through(tree, with_totals_as_windows, once, trim, settle_calls)
 

@@ -11,6 +11,7 @@ from dataclasses import replace
 from foresum.model.fragments import Fragment, FragmentGraph, Input, Partitioning
 from foresum.model.table import Column
 from foresum.plan.carrying import carrier
+from foresum.plan.checking import through
 from foresum.plan.cutting.reads import table_reads
 from foresum.plan.expressions import Expr, columns_in
 from foresum.plan.printer import to_sql
@@ -30,7 +31,8 @@ def can_cut_by_key(totals: Tree, keys: Mapping[str, str]) -> bool:
 
 def cut_by_key(totals: Tree, outer: Outer, keys: Mapping[str, str]) -> FragmentGraph:
     """`totals` is what `slice_tree` gave for these keys."""
-    tree, fragments = trim(make_exact(break_ties(with_strict_keys(totals)))), list[Fragment]()
+    tree = through(totals, with_strict_keys, break_ties, make_exact, trim)
+    fragments = list[Fragment]()
 
     def received(rel: Rel) -> Rel:
         """Gives the relation, with a fragment for each large table's scan and its filter."""

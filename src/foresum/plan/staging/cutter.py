@@ -181,13 +181,16 @@ class _Cutter:
         self._tables, self._values = dict(tree.tables), Listed(tree)
         tree = through(tree, everywhere(partial(with_first_subquery, tree)))
         tree = through(tree, everywhere(partial(decorrelated, tree)), trim)
-        self._tree = tree = replace(tree, tables=self._tables)
+        rest = through(replace(tree, tables=self._tables), self._in_stages)
+        return rest, rest.root is self._last
+
+    def _in_stages(self, tree: Tree) -> Tree:
+        self._tree = tree
         ties = partial(with_ties_broken, fresh=tree.fresh)
         for number, cte in tree.ctes.items():  # Each stage that copies one must get the same rows.
             tree.ctes[number] = self._small(cte).rewritten(ties)
         self._last: Rel | None = None
-        root = self._listed(tree.root)
-        return replace(tree, root=root), root is self._last
+        return replace(tree, root=self._listed(tree.root))
 
     def run(self, sql: str) -> pa.Table:
         named = {name: rows for name, rows in self._lookups.items() if quote(name) in sql}

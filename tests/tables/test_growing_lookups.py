@@ -18,8 +18,8 @@ from foresum.model.codec import ChunkSet
 from tests.tables.rig import write
 
 
-@pytest.mark.parametrize(("step", "joined"), [(1, "10"), (-1, "7")], ids=["grows", "shrinks"])
-async def test_it_is_read_again_only_if_it_has_lost_files(step, joined):
+@pytest.mark.parametrize(("step", "purges", "joined"), [(1, 1, "10"), (-1, 1, "7"), (-1, 0, "10")])
+async def test_it_is_read_again_only_if_it_has_lost_files_beside_a_purge(step, purges, joined):
     """A version is named for its number of files, and each of the first three is overtaken."""
     state = SimpleNamespace(entry=Entry(name="users", table="10"), reads=0)
 
@@ -39,6 +39,7 @@ async def test_it_is_read_again_only_if_it_has_lost_files(step, joined):
         return True
 
     entries = SimpleNamespace(load=load, require=require, write=write, blobs=AsyncMock())
+    entries.ledger = SimpleNamespace(get=AsyncMock(side_effect=lambda _: state.reads * purges))
     entries.drafted = lambda *_: nullcontext()
     lookups = Lookups(entries, None, 1)
     lookups._read = read
@@ -47,7 +48,7 @@ async def test_it_is_read_again_only_if_it_has_lost_files(step, joined):
 
 
 async def test_rows_that_a_refresh_overtakes_do_not_stay_in_memory(tmp_path):
-    entries = Entries(None, blobs := Blobs(LocalBlobStore(tmp_path), [], None))
+    entries = Entries(AsyncMock(), blobs := Blobs(LocalBlobStore(tmp_path), [], None))
     entries.require = AsyncMock(return_value=(Entry(name="users", table="new"), 1))
     entries.load = AsyncMock(return_value=SimpleNamespace(everything=ChunkSet()))
     lookups = Lookups(entries, None, 1)

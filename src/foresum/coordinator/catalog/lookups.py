@@ -14,8 +14,10 @@ from msgspec.structs import replace
 from foresum.coordinator.catalog.entries import OWNER, Entries
 from foresum.coordinator.catalog.sources import surveying
 from foresum.coordinator.workers import Workers
+from foresum.ledger import Record
 from foresum.model.arrow.crossing import as_stored
 from foresum.model.catalog.entry import Entry
+from foresum.model.catalog.purge import PURGE_BEGUN
 from foresum.model.codec import table_to_bytes
 from foresum.model.errors import ChunkError, NotFound, Unavailable
 from foresum.model.table import Table
@@ -46,6 +48,7 @@ class Lookups:
         """With its rows, unless it is too large. Raises `ChunkError` or `Unavailable`."""
         if not self.may_lack_rows(entry):
             return entry
+        purged = await self._entries.ledger.get(PURGE_BEGUN)
         if not (rows := await self._rows_of(entry.table)):
             return replace(entry, is_deferred=False)
         self._rows_of.cache_invalidate(entry.table)  # until an entry names it, it may be swept
@@ -54,15 +57,16 @@ class Lookups:
         except NotFound:  # they were read for a caller who left, and have made way since
             return await self.complete(entry)
         with self._entries.drafted(rows, data):
-            entry = await self._name(entry, rows)
+            entry = await self._name(entry, rows, purged)
         del data
         return await self.complete(entry)
 
-    async def _name(self, entry: Entry, rows: str) -> Entry:
+    async def _name(self, entry: Entry, rows: str, purged: Record | None) -> Entry:
         """The entry with those rows, or else the later one that they do not serve."""
         while True:
             now, revision = await self._entries.require(entry.name)
-            if now.table != entry.table and not now.lookup and await self._has_grown(entry, now):
+            is_overtaken = now.table != entry.table and not now.lookup
+            if is_overtaken and await self._may_serve(entry, now, purged):
                 # To read again could be overtaken for ever. Only the job will name these rows.
                 await self._entries.blobs.put(await self._entries.blobs.get_or_draft(rows), OWNER)
                 return replace(entry, lookup=rows)
@@ -71,10 +75,12 @@ class Lookups:
             if await self._entries.write(whole := replace(now, lookup=rows), revision):
                 return whole
 
-    async def _has_grown(self, then: Entry, now: Entry) -> bool:
-        """Whether it still has every file that it had, so that no row of those has been erased."""
+    async def _may_serve(self, then: Entry, now: Entry, purged: Record | None) -> bool:
+        """Whether no row has been erased: no purge has begun since `purged`, or no file went."""
         if now.lineage != then.lineage or now.table is None:
             return False
+        if await self._entries.ledger.get(PURGE_BEGUN) == purged:
+            return True
         old, new = [await self._entries.load(each.table, Table) for each in (then, now)]
         return old.everything.issubset(new.everything)
 

@@ -20,6 +20,8 @@ once all have noted it. With one step, a crash between two members' writes would
 
 **Cost:** A copy of a member's own disk from before that moment is refused too. Its coordinator must start on an empty folder.
 
-**Beyond any design:** If the folders are mixed up at the very first start after the upgrade, no disk has an id to compare.
+**Third fix:** At the very first start after the upgrade, no disk has an id. But in one cluster a term and index have
+only one entry, so members compare the first entries of their logs. That shows nothing if the two openings share no term
+and index, as when the first elections differed or etcd has dropped its oldest file.
 
 **Test:** `tests/ledger/test_identity.py`.

@@ -52,8 +52,9 @@ async def test_a_folder_of_an_earlier_cluster_refuses_to_start_and_harms_neither
         assert await keys(third) == ["of/new"]
 
 
+@pytest.mark.parametrize("is_first_start", [False, True])
 async def test_so_does_a_folder_of_another_cluster_that_was_founded_without_an_id(
-    tmp_path, monkeypatch
+    tmp_path, monkeypatch, is_first_start
 ):
     with monkeypatch.context() as earlier_release:
         earlier_release.setattr(EtcdMember, "_agree_on_cluster", lambda *_: None)
@@ -70,9 +71,10 @@ async def test_so_does_a_folder_of_another_cluster_that_was_founded_without_an_i
             await insist(lambda: first.ledger.commit({}, {"of/new": b""}))
             await kill(*everyone)
             earlier_release.undo()
-            await revive(*everyone)
-            await until(lambda: all((each.folder / "etcd/cluster").exists() for each in everyone))
-            await kill(*everyone)
+            if not is_first_start:
+                await revive(*everyone)
+                await until(lambda: all((r.folder / "etcd/cluster").exists() for r in everyone))
+                await kill(*everyone)
 
             third.swap_disk(old)
             third.start()

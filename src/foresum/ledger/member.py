@@ -34,7 +34,7 @@ from foresum.ledger.scrubbing import scrub
 from foresum.ledger.sealing import Damaged
 from foresum.ledger.standing import AskStanding, Standing, WriteOff, starters
 from foresum.ledger.vouching import Vouching
-from foresum.ledger.wal import log_position
+from foresum.ledger.wal import log_opening, log_position
 from foresum.model.config import Config, Member
 from foresum.model.errors import Error, Unavailable
 from foresum.system import drafted, sync
@@ -433,7 +433,8 @@ class EtcdMember:
         position = None if self._joining.exists() else log_position(self._data)
         failing, damaged = ending != "killed", ending == "damaged"
         facts = position, self._founded.exists(), failing, damaged, _read(self._cluster)
-        return Standing("stopped", *facts, proposed=_read(self._proposed))
+        opening = log_opening(self._data) if position and not _read(self._cluster) else ()
+        return Standing("stopped", *facts, proposed=_read(self._proposed), opening=opening)
 
     def _mark_founded(self) -> None:
         sync(self._data)

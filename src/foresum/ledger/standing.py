@@ -43,10 +43,15 @@ class Standing(Struct, frozen=True):
     """The id that its cluster is to take, if it has none."""
     seats: tuple[str, ...] = ()
     """The names of the coordinators in its configuration."""
+    opening: tuple[tuple[Position, int], ...] = ()
+    """How its log begins, if its cluster has no id. In one cluster, a position has one entry."""
 
     def is_stranger_to(self, other: "Standing") -> bool:
         """An empty disk is of no cluster."""
         are_of_any = all(each.founded or each.log for each in (self, other))
+        if not (self.cluster or other.cluster) and self.log and other.log:
+            mine = dict(self.opening)
+            return any(mine.get(position, data) != data for position, data in other.opening)
         ids = {each.cluster or each.proposed for each in (self, other)}
         return are_of_any and self.cluster != other.cluster and len(ids) > 1
 

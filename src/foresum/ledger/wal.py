@@ -7,6 +7,7 @@ A file is a run of frames, each an 8-byte length (the top byte tells the padding
 record of type, running CRC-32C and data. A power cut may tear the last few.
 """
 
+import zlib
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -15,13 +16,14 @@ Position = tuple[int, int]
 """The term and index of the last entry. Raft elects only a log that compares highest."""
 
 ENTRY, SNAPSHOT = 2, 5
+OPENING_BYTES, OPENING_ENTRIES = 1 << 16, 32
 
 
 def log_position(data_folder: Path) -> Position | None:
     """None if there is no log."""
     snapshots: list[Position] = []
     for path in sorted(data_folder.glob("member/wal/*.wal"), reverse=True):
-        for kind, fields in _records_backwards(path.read_bytes()):
+        for kind, fields, _ in _records_backwards(path.read_bytes()):
             if kind == SNAPSHOT:
                 snapshots.append((fields.get(2, 0), fields.get(1, 0)))
             elif kind == ENTRY:
@@ -29,8 +31,21 @@ def log_position(data_folder: Path) -> Position | None:
     return max(snapshots, default=None)
 
 
-def _records_backwards(data: bytes) -> Iterator[tuple[int, dict[int, int]]]:
-    """The type and numeric fields of each entry or snapshot whose checksum holds."""
+def log_opening(data_folder: Path) -> tuple[tuple[Position, int], ...]:
+    """The first entries that a leader wrote, each with a checksum of its data."""
+    for path in sorted(data_folder.glob("member/wal/*.wal")):
+        with path.open("rb") as file:
+            entries = [
+                ((fields[2], fields.get(3, 0)), zlib.crc32(data))
+                for kind, fields, data in _records_backwards(file.read(OPENING_BYTES))
+                if kind == ENTRY and fields.get(2, 0) > 1
+            ]
+        return tuple(sorted(entries)[:OPENING_ENTRIES])
+    return ()
+
+
+def _records_backwards(data: bytes) -> Iterator[tuple[int, dict[int, int], memoryview]]:
+    """The type, numeric fields and data of each entry or snapshot whose checksum holds."""
     frames, at = [], 0
     while 0 < (size := int.from_bytes(data[at : at + 7], "little")) <= len(data) - at:
         frames.append(memoryview(data)[at + 8 : at + 8 + size])
@@ -40,7 +55,7 @@ def _records_backwards(data: bytes) -> Iterator[tuple[int, dict[int, int]]]:
             header, payload = _parse(frames[number])
             before = _parse(frames[number - 1])[0].get(2, 0)
             if header.get(1) in (ENTRY, SNAPSHOT) and _crc32c(before, payload) == header.get(2):
-                yield header[1], _parse(payload)[0]
+                yield header[1], *_parse(payload)
 
 
 def _parse(message: memoryview) -> tuple[dict[int, int], memoryview]:

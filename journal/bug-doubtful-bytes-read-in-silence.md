@@ -15,6 +15,8 @@ Three more have no sign in the bytes at all. A folder in mid-compaction does hol
 listings can be dodged by a moving file. A page with no checksum can be checked only against a stored hash of every
 column chunk, which was not built.
 
+That refusal was later undone: see bug-whole-file-passed-for-cut.md.
+
 **Cost:** `Dialect` has three new fields. Stored files get the warnings only once they are inspected again.
 
 **Test:** `tests/tables/test_named_doubts.py`.

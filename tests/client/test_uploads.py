@@ -242,7 +242,7 @@ def test_an_order_that_parquet_did_not_keep_is_refused_with_the_cause(db, tmp_pa
     assert found[0].to_pylist() == ["high"]
 
 
-@pytest.mark.xfail(reason="Arrow presents the order of the rows as that of the categories")
+@pytest.mark.xfail(strict=True, reason="Arrow gives the rows' order as that of the categories")
 def test_an_order_that_parquet_did_not_keep_is_not_made_up(db, tmp_path):
     rows = by_way_of_parquet(tmp_path, ["high", "low"], use_dictionary=False)
     with pytest.raises(foresum.TableError, match="tier"):
@@ -355,7 +355,10 @@ def test_an_index_keeps_its_name_beside_two_levels_of_columns(db):
     assert answer(db, frame, "SELECT k FROM t ORDER BY k")[0].to_pylist() == [1, 3]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an INTERVAL has microseconds")
-def test_durations_that_differ_by_nanoseconds_stay_apart(db):
-    frame = {"x": pa.array([1001, 1002], pa.duration("ns"))}
+def test_durations_are_refused_if_they_would_lose_nanoseconds(db):
+    fine = pa.array([1000, None, -1002], pa.duration("ns"))
+    for column in fine, fine.dictionary_encode(), pa.ListArray.from_arrays([0, 3], fine):
+        with pytest.raises(foresum.TableError, match="x has durations with nanoseconds"):
+            db.upload("fine", pa.table({"x": column}))
+    frame = {"x": pa.array([1000, None, -2000], pa.duration("ns"))}
     assert answer(db, frame, "SELECT count(DISTINCT x) FROM t")[0].to_pylist() == [2]

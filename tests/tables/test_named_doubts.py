@@ -23,14 +23,16 @@ def note(table):
 
 
 @pytest.mark.parametrize("last", ["7,12", "7,"])
-def test_a_last_value_that_is_cut_is_refused_beside_finished_files(engine, tmp_path, last):
-    with pytest.raises(TableError, match=r"1\.csv seems to be cut short.*end that line"):
-        table_of(engine, tmp_path, PRICES, PRICES + last)
-    (tmp_path / "1.csv").unlink()
-    table = add(engine, tmp_path)
-    for end, files in ("", 1), ("\n", 2):
-        (tmp_path / "1.csv").write_text(PRICES + last + end)
-        assert len(add(engine, tmp_path, table).chunks) == files
+def test_a_whole_file_may_end_in_a_short_value_and_no_line_end(engine, tmp_path, last):
+    table = table_of(engine, tmp_path, PRICES, PRICES + last)
+    assert len(contents(engine, table)) == 121 and "1.csv has no last line end" in note(table)
+
+
+def test_a_spreadsheets_empty_rows_are_refused_until_a_type_is_stated(engine, tmp_path):
+    (tmp_path / "a.csv").write_bytes(b"k,x,y\r\na,1,\r\n,,\r\nb,2,3\r\n,,\r\n")
+    with pytest.raises(TableError, match=r"spreadsheet's empty rows.*type of k"):
+        add(engine, tmp_path / "a.csv")
+    assert len(contents(engine, add(engine, tmp_path / "a.csv", types={"k": "VARCHAR"}))) == 4
 
 
 def test_a_file_with_no_last_line_end_is_read_and_named_only_if_others_have_one(engine, tmp_path):

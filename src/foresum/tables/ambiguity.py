@@ -59,13 +59,7 @@ def refuse_misread_csv(
             )
 
 
-def refuse_cut_short(path: str, shape: Shape, shapes: Collection[Shape]) -> None:
-    """`shapes` are those of all the table's files."""
-    if shape.dialect.ending == "short" and _endings(shapes) - {"short", "block"} == {"line"}:
-        raise TableError(
-            f"{path} seems to be cut short: unlike the other files, its last line has no end, and "
-            "its last value is shorter than any above it. If it is whole, end that line"
-        )
+def refuse_cut_short(path: str, shape: Shape, *_: object) -> None:
     if shape.dialect.ending == "block":
         raise TableError(
             f"{path} seems to be cut short: its last line has no end, and it stops at the end of "

@@ -1,6 +1,7 @@
 """Other Arrow types for an upload's columns, which hold the same values."""
 
 from contextlib import suppress
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -30,6 +31,9 @@ def stored(rows: pa.Table, most_bytes: int) -> memoryview | None:
     )
     if sum(spelt_bytes(piece) for column in changed for piece in column.chunks) > most_bytes:
         return None
+    for name, column in zip(rows.column_names, rows.columns, strict=True):
+        if any(map(_may_be_finer, types_in(column.type))):
+            with_leaves(column, partial(_in_microseconds, name))
     data = table_to_bytes(readable(rows))
     return data if len(data) <= most_bytes else None
 
@@ -71,6 +75,24 @@ def renewed(data: bytes | memoryview) -> memoryview | None:
     with suppress(pa.ArrowException):
         rows = categories.noted(rows, may_refuse=False)
     return None if bytes(new := table_to_bytes(rows)) == bytes(data) else new
+
+
+def _may_be_finer(kind: pa.DataType) -> bool:
+    kind = kind.value_type if pa.types.is_dictionary(kind) else kind
+    return kind in (pa.duration("ns"), pa.month_day_nano_interval())
+
+
+def _in_microseconds(name: str, values: "pa.Array") -> "pa.Array":
+    """Raises `TableError` unless an INTERVAL keeps them."""
+    if _may_be_finer(values.type) and len(known := values.drop_null()):
+        width = values.type.byte_width // 8
+        words = np.frombuffer(known.buffers()[1], np.int64, (known.offset + len(known)) * width)
+        if (words.reshape(-1, width)[known.offset :, -1] % 1000).any():
+            raise TableError(
+                f"{name} has durations with nanoseconds, which an INTERVAL would lose. Round them "
+                'to microseconds, as with .dt.floor("us"), or upload a number'
+            )
+    return values
 
 
 def _is_foreign(kind: pa.DataType) -> bool:

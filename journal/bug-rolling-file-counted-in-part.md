@@ -7,11 +7,10 @@ the file: 7 of 105 in a rolling folder, and 20 of 120 in a quiet one if the firs
 
 **Cause:** That fix skipped the wait of 1.5 s after any rename, and in a rolling folder after a first close.
 
-**Fix:** A close is no sign that a file is whole. A rename is one, as the manual says, but the wait is skipped only
-while the folder rolls, and not for a minute after a renamed file has been written to. So a part can still count only
-if it is published by a rename into a rolling folder, and is the first there to be added to.
+**Tried, and undone:** Trusting only a rename, in a folder that rolls. A file that was renamed and then added to still
+counted in part.
 
-**Cost:** Jobs wait for the first 6 to 9 s of rolling. Files that roll each second and are written in place starve
-jobs, as in 0.4.0: no event tells a writer's last close from an earlier one.
+**Fix:** The guess is gone, so every text file must lie still. Jobs end because their files are held: see
+bug-rolling-text-files-starved-jobs.md.
 
-**Test:** `test_only_a_renamed_file_need_not_lie_still_and_only_where_whole_ones_roll`, in `tests/tables/test_rolling.py`.
+**Test:** `test_a_file_that_is_added_to_after_its_rename_is_not_counted_in_part`, in `tests/tables/test_rolling.py`.

@@ -6,11 +6,17 @@
 
 **Cause:** Each new text file had to lie still for 1.5 s, so each version had lost a file by its commit.
 
-**Fix:** Once a source has kept losing files for 6 to 9 s, a survey that takes a loss does not wait for a file that was
-heard to be renamed into place. Trusting a close too was undone: see bug-rolling-file-counted-in-part.md.
+**Tried, and undone:** Not waiting for a file that was closed or renamed. See bug-rolling-file-counted-in-part.md.
 Taking the loss without the new file was rejected: after a compaction, that version would lack rows.
 
-**Left:** Files that are written in place still starve jobs.
-A network mount has no watch, so there the wait of 5 s still starves jobs.
+**Fix:** Once jobs have met losses in two versions, the coordinator has every worker hold the table's oldest files open.
+The files that the next version loses are among them. A job that has lost files twice has its own version held until it
+ends. Scans, fragments and lookups all read what is held. After three losses, objects and files on network mounts are
+copied, since holding those open keeps nothing. Network mounts were tested only with a stand-in.
 
-**Test:** `tests/tables/test_rolling.py`.
+**Cost:** With a text file rolling each second, a job can take 13 s, as it waits for new versions. A deleted file keeps
+its room for 10 s after it was last wanted. Each worker may download 512 MB.
+
+**Left:** A job still starves if over 4,096 files, or 512 MB of objects, go before it reads them.
+
+**Test:** `tests/tables/test_rolling.py` and `tests/tables/test_holding.py`.

@@ -11,6 +11,6 @@ enough. So an executor also holds open the next 256 files of its task, and reads
 deleted.
 
 **Cost:** Such a job's first estimate comes later. A deleted file keeps its room until 10 s after the job last needed
-it. Fragments of joins and windows, and objects in S3, are not held. `JobSpec` has a new field.
+it. The workers now hold the files, for joins and S3 too: see bug-rolling-text-files-starved-jobs.md. `JobSpec` has a new field.
 
 **Test:** `test_a_job_ends_though_each_file_goes_before_it_has_been_read`, in `tests/tables/test_rolling.py`.

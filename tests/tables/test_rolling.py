@@ -8,10 +8,8 @@ from itertools import count
 
 import numpy as np
 import pytest
-from inotify_simple import flags
 
 import foresum
-from foresum.tables.sources.rolling import Rolling
 from tests.tables.rig import write
 from tests.tables.test_proving import PLAIN, falsify
 from tests.waiting import eventually
@@ -68,33 +66,36 @@ def is_one_window(job, files, rows):
     return high - low + 1 in (files, files + 1) and total == (high - low + 1) * rows
 
 
-@pytest.mark.parametrize(("losses", "is_added_to"), [(12, False), (12, True), (2, False)])
-def test_only_a_renamed_file_need_not_lie_still_and_only_where_whole_ones_roll(losses, is_added_to):
-    heard = Rolling()
-    for now in range(12 - losses, 12):
-        heard.hear("old", flags.DELETE, True, now)
-    for path in "renamed", "other":
-        heard.hear(path, flags.MOVED_TO, False, 11)
-    heard.hear("other", flags.MODIFY if is_added_to else flags.ATTRIB, False, 11)
-    whole = ["renamed"] * (losses == 12 and not is_added_to)
-    for mask in flags.CREATE, flags.MODIFY, flags.CLOSE_WRITE:
-        heard.hear("new", mask, False, 12)
-        assert heard.finished(["new", "renamed"], 12) == whole
-    heard.hear("renamed", flags.MODIFY, False, 12)
-    assert heard.finished(["renamed"], 12) == []
-
-
-STARVES = pytest.mark.xfail(raises=foresum.Unavailable, reason="each new file must lie still")
-
-
-@pytest.mark.parametrize("is_renamed", [True, pytest.param(False, marks=STARVES)])
-def test_a_job_ends_on_csv_files_that_roll_each_second(db, tmp_path, is_renamed):
+@pytest.mark.parametrize("is_renamed", [True, False])
+def test_jobs_end_on_csv_files_that_roll_each_second(db, tmp_path, is_renamed):
     def put(path, n):
         path.write_text("k,x\n" + "".join(f"{n},{x}\n" for x in range(100)))
 
-    with rolling(db, tmp_path, "csv", put, 20, 1.2, is_renamed):
-        job = db.submit("SELECT min(k), max(k), count(*) FROM t WHERE x % 2 = 0")
-        assert is_one_window(job, 20, 50)
+    with rolling(db, tmp_path, "csv", put, 20, 1.0, is_renamed):
+        for rows in "t", "t JOIN t AS other USING (k, x)":
+            job = db.submit(f"SELECT min(k), max(k), count(*) FROM {rows} WHERE x % 2 = 0")
+            assert is_one_window(job, 20, 50)
+
+
+def test_a_file_that_is_added_to_after_its_rename_is_not_counted_in_part(db, tmp_path):
+    def put(path, n):
+        path.write_text(f"k,x\n{n},0\n{n},1\n")
+
+    with rolling(db, tmp_path, "csv", put, 30, 1.0):
+        time.sleep(6)
+    (draft := tmp_path / ".draft").write_text("k,x\n99,0\n")
+    path = draft.rename(tmp_path / "late.csv")
+    (tmp_path / "1-29.csv").unlink()
+
+    def finish():
+        with path.open("a") as file:
+            file.write("99,1\n")
+
+    threading.Timer(0.7, finish).start()
+    sql = "SELECT count(*) FROM t WHERE k = 99"
+    counts = set()
+    eventually(lambda: counts.add(db.submit(sql).result(120)[0][0].as_py()) or 2 in counts)
+    assert 1 not in counts
 
 
 def test_a_job_ends_though_each_file_goes_before_it_has_been_read(db, tmp_path):

@@ -19,6 +19,7 @@ from foresum.model.errors import ChunkError, TableError
 from foresum.scan import decode
 from foresum.tables.stores import downloads, s3
 from tests.tables.rig import PLAIN, SOURCE, add, ask, contents, summary
+from tests.tables.test_holding import hold, total
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.skipif(not shutil.which("weed"), reason="SeaweedFS is not installed")
@@ -313,3 +314,16 @@ def test_a_table_with_a_log_is_read_by_it(engine, store, proxy, url, tmp_path, f
     table = add(engine, url)
     assert contents(engine, table) == [(1, "a b")]
     assert add(engine, url, table).everything == table.everything
+
+
+def test_a_held_object_is_read_once_it_is_deleted(
+    engine, store, url, tmp_path, monkeypatch, server
+):
+    put(store, f"{url}/a.parquet", parquet({"x": [1, 2]}))
+    loan = hold(table := add(engine, url), tmp_path, may_copy=True).loan
+    for name, value in environment(server[2]).items():
+        monkeypatch.setenv(name, value)
+    s3.delete(f"{url}/a.parquet")
+    assert total(engine, table, tmp_path, loan) == 3
+    with pytest.raises(ChunkError):
+        total(engine, table, tmp_path, None)

@@ -16,7 +16,7 @@ from foresum.model.codec import ChunkSet
 FileFormat = Literal["parquet", "csv", "jsonl"]
 Quoting = Literal["double", "backslash", "none"]
 """How a quote is written inside a quoted field of CSV, or that quotes are only text."""
-Ending = Literal["line", "open", "block"]
+Ending = Literal["line", "open", "block", "short"]
 """A CSV file ends with a line end, or without one, or without one at the end of a disk's block, or
 after a value that is shorter than all those above it."""
 Quirk = Literal[

@@ -21,6 +21,7 @@ from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.lookups import Lookups
 from foresum.coordinator.catalog.sources.follower import Follower
 from foresum.coordinator.catalog.sources.looking import Differences, Looker, differences
+from foresum.coordinator.catalog.sources.racing import Races
 from foresum.coordinator.catalog.sources.refreshing import Refresher
 from foresum.coordinator.catalog.sources.surveying import in_brief, told_lost
 from foresum.coordinator.catalog.upgrading import Upgrades
@@ -60,6 +61,7 @@ class Following:
         self._proved: dict[str, int] = {}
         """The version whose samples its footers were last held to. These three are by lineage."""
         self._background = Background()
+        self.races = Races(entries, looker.workers, self._background)
 
     def look_after(self, entries: list[Entry]) -> None:
         followed = {entry.lineage: entry for entry in entries if entry.source}
@@ -190,6 +192,7 @@ class Following:
         """Have every holder looked at, as a file has been found lost."""
         if follower := self._followers.get(lineage):
             follower.stir(self._looker.holders(follower.entry.source), is_loss=True)
+            self.races.meet_loss(follower)
 
     def hasten(self, lineage: str, holder: str) -> None:
         """Have that holder's new files taken now."""

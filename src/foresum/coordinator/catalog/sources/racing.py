@@ -1,0 +1,101 @@
+"""Lets jobs end though their tables' files keep being deleted.
+
+A version may lose a file before any job can read it, as when each new text file must first lie
+still. So once jobs have met losses in two versions, the workers hold the oldest files of each new
+one, among which are those that the next will lose. See `tables.stores.holding`.
+
+A long job outlasts that. So from its second loss until its end, its own versions are held too.
+"""
+
+import asyncio
+import heapq
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from contextlib import suppress
+
+from async_lru import alru_cache
+from cachetools import TTLCache
+
+from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.catalog.sources.follower import Follower
+from foresum.coordinator.workers import Workers
+from foresum.model.errors import Error
+from foresum.model.job import Job
+from foresum.model.table import Table
+from foresum.system import Background
+from foresum.tables import SHARED
+from foresum.tables.stores.holding import UNUSED_SECONDS, HoldFiles, Key, key_of
+
+FEWEST_HELD, MOST_HELD = 64, 4096
+"""Of one version's files. Each loss doubles the number."""
+COPYING_LOSSES = 3
+"""After so many, files that cannot be held open are copied."""
+RACE_SECONDS, RENEWAL_SECONDS = 30.0, UNUSED_SECONDS / 10
+Wanted = Callable[[], tuple[list[str], int]]
+"""Gives the versions to hold, and how many losses have been met. With none, the race is over."""
+
+
+class Races:
+    def __init__(self, entries: Entries, workers: Workers, background: Background) -> None:
+        self._entries, self._workers, self._background = entries, workers, background
+        self._running: set[str] = set()
+        self._met: TTLCache[str, set[str | None]] = TTLCache(4096, RACE_SECONDS)
+        """By lineage, the versions in which jobs have lately met losses."""
+        self._oldest = alru_cache(maxsize=16, ttl=UNUSED_SECONDS)(self._find_oldest)
+
+    def meet_loss(self, follower: Follower) -> None:
+        lineage = follower.entry.lineage
+        self._met[lineage] = self._met.get(lineage, set()) | {follower.entry.table}
+
+        def wanted() -> tuple[list[str], int]:
+            is_on = min(follower.used, follower.lost_at) > time.monotonic() - RACE_SECONDS
+            version = follower.entry.table if is_on and not follower.entry.pinned else None
+            return [version] if version else [], len(self._met.get(lineage, ()))
+
+        if len(self._met[lineage]) > 1:
+            self._enter(lineage, wanted)
+
+    def enter(self, id: str, running: Callable[[], Job | None]) -> None:
+        def wanted() -> tuple[list[str], int]:
+            job = running()
+            return ([pin.table for pin in job.pins if pin.follows], job.moves) if job else ([], 0)
+
+        self._enter(id, wanted)
+
+    def is_on(self, lineage: str) -> bool:
+        return lineage in self._running
+
+    def _enter(self, name: str, wanted: Wanted) -> None:
+        if name not in self._running:
+            self._running.add(name)
+            self._background.start(self._run(name, wanted))
+
+    async def _run(self, name: str, wanted: Wanted) -> None:
+        losses = 0
+        while (now := wanted())[0]:
+            losses = max(losses, now[1])
+            for version in now[0]:
+                with suppress(Error):  # its jobs then move again
+                    await self._hold(version, losses)
+            await asyncio.sleep(RENEWAL_SECONDS)
+        self._running.remove(name)
+
+    async def _hold(self, version: str, losses: int) -> None:
+        own = await self._oldest(version, min(FEWEST_HELD << losses, MOST_HELD))
+        calls = (
+            worker.link.call(HoldFiles(files, losses >= COPYING_LOSSES), int, RENEWAL_SECONDS)
+            for name, worker in self._workers.live.items()
+            if (files := own.get(SHARED) or own.get(name))
+        )
+        await asyncio.gather(*calls, return_exceptions=True)
+
+    async def _find_oldest(self, version: str, count: int) -> dict[str, list[Key]]:
+        """By holder."""
+        chunks, own = (await self._entries.load(version, Table)).chunks, defaultdict(list)
+        for chunk in await asyncio.to_thread(
+            lambda: heapq.nsmallest(count, chunks, lambda each: min(each.stamps, default=0))
+        ):
+            for holder in chunk.holders or [SHARED]:
+                own[holder].append(key_of(chunk))
+        return own

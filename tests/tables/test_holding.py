@@ -1,0 +1,55 @@
+"""A file that a worker holds can be read once it has gone, and only as it was."""
+
+import pytest
+
+from foresum.model.errors import ChunkError
+from foresum.scan.source import ChunkSource
+from foresum.tables.stores import holding, storage
+from foresum.tables.stores.holding import HoldFiles, Holdings, key_of
+from tests.tables.rig import add, write
+
+
+def hold(table, folder, may_copy=False):
+    (held := Holdings()).hold(HoldFiles(list(map(key_of, table.chunks)), may_copy), folder, folder)
+    return held
+
+
+def total(engine, table, folder, loan):
+    with ChunkSource(folder).holding(loan).open(engine, table.layout, table.chunks, ["x"]) as rows:
+        return engine.query(f"SELECT sum(x) FROM {rows.sql}")[0][0].as_py()
+
+
+@pytest.mark.parametrize("fate", ["deleted", "archived", "replaced"])
+def test_a_held_file_is_read_until_it_is_let_go(engine, tmp_path, monkeypatch, fate):
+    table = add(engine, path := write(tmp_path / "a.parquet", {"x": [1, 2]}))
+    loan = (held := hold(table, tmp_path)).loan
+    other = write(tmp_path / "b.parquet", {"x": [3, 4]})
+    if fate == "replaced":
+        other = other.rename(path)
+    else:
+        path.unlink() if fate == "deleted" else path.rename(tmp_path / "old")
+    assert total(engine, table, tmp_path, loan) == 3
+    monkeypatch.setattr(holding, "UNUSED_SECONDS", 0)
+    assert not held.hold(HoldFiles([]), tmp_path, tmp_path)
+    with other.open("rb"), other.open("rb"), pytest.raises(ChunkError):
+        total(engine, table, tmp_path, loan)
+
+
+def test_a_held_file_that_was_written_to_is_not_read(engine, tmp_path):
+    table = add(engine, path := write(tmp_path / "a.parquet", {"x": [1, 2]}))
+    loan = hold(table, tmp_path).loan
+    path.write_bytes(write(tmp_path / "b.parquet", {"x": [3, 4]}).read_bytes())
+    path.unlink()
+    with pytest.raises(ChunkError):
+        total(engine, table, tmp_path, loan)
+
+
+def test_files_on_a_network_mount_are_copied_while_there_is_room(engine, tmp_path, monkeypatch):
+    table = add(engine, path := write(tmp_path / "a.parquet", {"x": [1, 2]}))
+    monkeypatch.setattr(storage, "is_remote", lambda _: True)
+    assert hold(table, tmp_path).loan is None
+    loan = hold(table, tmp_path, may_copy=True).loan
+    monkeypatch.setattr(holding, "MOST_COPIED_BYTES", 10)
+    assert hold(table, tmp_path, may_copy=True).loan is None
+    path.write_bytes(b"")
+    assert total(engine, table, tmp_path, loan) == 3

@@ -90,8 +90,11 @@ class Binder:
         """
         with self._engine(is_optimized=False) as engine:
             text, is_whole = self._text(engine, sql, params, pivots, is_checked)
-            with suppress(UnreadConstant):
+            try:
                 return self._read_written(engine, text, is_whole)
+            except QueryError as error:  # `pointing_into` has raised it in the mistake's place.
+                if not isinstance(error.__context__, UnreadConstant):
+                    raise
             other = prepare(engine, unfolded(engine, text), [], self._tables, is_checked=True)
             return self._read_written(engine, other._replace(named=text.named), is_whole)
 

@@ -92,7 +92,8 @@ class Moves:
         if is_done or job.moves >= MOST_EARLY_MOVES:
             return False
         for pin in job.pins:
-            if self._following.has_lost(pin.lineage, began, first.exact):
+            is_held = self._following.races.is_on(pin.lineage)
+            if not is_held and self._following.has_lost(pin.lineage, began, first.exact):
                 entry = await self._following.catch_up(pin.lineage, is_needed=False)
                 with suppress(TableError):  # only new jobs are refused
                     if entry and entry.table != pin.table and await self._move(job, pin, epoch):
@@ -102,6 +103,8 @@ class Moves:
     async def after_loss(self, job: Job, epoch: int, loss: Loss, told: Told) -> bool:
         """Raises `JobStopped` at its deadline, and `Fenced` if it is to read the file again."""
         pin = next(pin for pin in job.pins if pin.table == loss.table)
+        if job.moves:
+            self._following.races.enter(job.id, partial(self._running, job.id))
         async with self._waiting(job, epoch, "its table's files to settle"):
             is_elsewhere = partial(self._repinning.is_elsewhere, pin, told, loss.chunk)
             if not await self._await_change(job, pin, loss.chunk, is_elsewhere):
@@ -235,6 +238,10 @@ class Moves:
                     return False
                 raise Unavailable("its table's files cannot be checked")
             await asyncio.sleep(LOOK_GAP)
+
+    def _running(self, id: str) -> Job | None:
+        status = self._store.running.get(id)
+        return status.job if status else None
 
     def _reread(self, job: Job, most: int) -> None:
         """A file that is as it was may only have been away, as when its folder is moved back."""

@@ -293,7 +293,7 @@ class Survey:
             try:
                 chunk, row = self._reconcile(path, next_id)
                 if row is not None and not self._declared:
-                    ambiguity.refuse_cut_short(path, shapes[chunk.shape], shapes)
+                    ambiguity.refuse_cut_short(path, shapes[chunk.shape])
                     partitions.refuse_words(chunk, shapes[chunk.shape], self._settled)
                 why = refused.get(path, refused.get(chunk.shape))
                 if row is not None and why is not None:

@@ -29,7 +29,6 @@ from foresum.tables.lakes.finding import Source
 from foresum.tables.sources import commits, listing, mounts
 from foresum.tables.sources.confirming import Changes, Listings, Stirs, apply
 from foresum.tables.sources.listing import Listed
-from foresum.tables.sources.rolling import Rolling
 from foresum.tables.stores import s3, storage
 
 WHOLE_SECONDS = 8.0
@@ -83,8 +82,6 @@ class Seen(Struct, frozen=True):
     """On shared storage, the folders that hold nothing. Other workers may have disks there."""
     created: dict[str, float] = {}
     """For those of the files that were heard to be made, at most how many seconds ago that was."""
-    placed: list[str] = []
-    """Those that need not lie still: see `rolling`."""
     is_disputed: bool = False
     """Whether the doubt is that other workers see files in a `bare` folder."""
 
@@ -167,7 +164,6 @@ class Watch:
         """The files that are being written. Only their owner could ask the kernel that."""
         self._created: deque[tuple[str, float]] = deque(maxlen=MOST_CREATED)
         """The latest files and folders to be made, and when. One that was moved here may be old."""
-        self._rolling = Rolling()
         self._sure_until = inf
         self._has_new_folder = False
         self._footing: object = None
@@ -246,8 +242,7 @@ class Watch:
         is_shared = not self._source.startswith(listing.ON_WORKERS)
         bare = self._walking.bare if self._walking and is_shared else []
         created = self._ages(files)
-        placed = self._rolling.finished([file.path for file in files], time.monotonic())
-        return Seen(self._digest, files, gone, *facts, self._doubt, deleted, bare, created, placed)
+        return Seen(self._digest, files, gone, *facts, self._doubt, deleted, bare, created)
 
     def hear(self, folder: str, name: str, mask: int) -> None:
         walk = self._walking
@@ -274,8 +269,6 @@ class Watch:
             self._notifier.remove(self, self._descriptors)
 
     def _hear_writer(self, path: str, mask: int, is_plain: bool) -> None:
-        if is_plain:
-            self._rolling.hear(path, mask, path in self._listings.latest, time.monotonic())
         if is_plain and mask & flags.MODIFY:
             self._open.add(path)
         elif mask & (flags.CLOSE_WRITE | ARRIVALS | DEPARTURES):

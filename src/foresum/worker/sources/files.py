@@ -28,9 +28,11 @@ from foresum.tables.erased import TakeDigests, take_digests
 from foresum.tables.sources.mounts import CheckFolders, FindFilled, check_folders, find_filled
 from foresum.tables.sources.watching import Look
 from foresum.tables.stores import s3, storage
+from foresum.tables.stores.holding import HOLDINGS, HoldFiles
 from foresum.unload.committing import close_staging, open_staging, place_files, prepare_files
 from foresum.wire import Handlers
 from foresum.worker.host import WorkerHost
+from foresum.worker.sources.holder import Holder
 from foresum.worker.sources.watches import Watches
 
 T = TypeVar("T")
@@ -39,7 +41,7 @@ HASHES = 1 << 14
 
 
 def handlers(host: WorkerHost) -> Handlers:
-    watches = Watches(host.name, host.data)
+    watches, holder = Watches(host.name, host.data), Holder(host.data, host.folder)
 
     def run(path: str, function: Callable[..., T], *args: object) -> Awaitable[T]:
         return host.background(function, *args, urgent_for=f"files in {path.rpartition('/')[0]}")
@@ -77,8 +79,11 @@ def handlers(host: WorkerHost) -> Handlers:
         PrepareFiles: lambda _, order: asyncio.to_thread(prepare_files, order, host.data),
         PlaceFiles: lambda _, order: asyncio.to_thread(place_files, order),
         CloseStaging: lambda _, order: asyncio.to_thread(close_staging, order),
+        HoldFiles: lambda _, order: holder.hold(order),
         HashWhole: lambda _, order: hash_now(order.path),
-        ReadWhole: lambda _, order: run(order.chunks[0].path, _read_whole, host.source, order),
+        ReadWhole: lambda _, order: run(
+            order.chunks[0].path, _read_whole, host.source.holding(HOLDINGS.loan), order
+        ),
     }
 
 

@@ -105,12 +105,25 @@ def test_one_worker_may_read_a_shared_cte_that_is_too_large_to_broadcast(db):
     assert any("planned again" in event.text for event in job.log()) and job.verify() == []
 
 
-TOO_MANY = pytest.mark.xfail(strict=True, reason="its quartiles bring every number to one worker")
+def test_the_quartiles_of_too_many_skewed_and_odd_values_are_exact(db, tmp_path):
+    columns = {
+        "skewed": "CASE WHEN i % 10 < 4 THEN 0 WHEN i % 10 < 9 THEN i - 9 END",
+        "odd": "CASE WHEN i % 3 = 0 THEN -0.0 ELSE (hash(i) % 99991 - 3e4) / 7 END::DOUBLE",
+        "moment": "TIMESTAMP '2026-01-01' + to_seconds(i * i % 1000003)",
+        "few": "(i % 3)::DECIMAL(9, 2)",
+        "empty": "NULL::BIGINT",
+    }
+    items = ", ".join(f"{x} AS {name}" for name, x in columns.items())
+    write(path := tmp_path / "0.parquet", f"SELECT {items} FROM range(700001) r(i)")
+    db.add_table("mixed", tmp_path, samples=False)
+    rows = db.submit("SUMMARIZE mixed").result().to_pylist()
+    for name, row in zip(columns, rows, strict=True):
+        wanted = ", ".join(f"quantile_disc({name}, {q})::TEXT" for q in (0.25, 0.5, 0.75))
+        (exact,) = duckdb.connect().sql(f"SELECT {wanted} FROM '{path}'").fetchall()
+        assert (row["q25"], row["q50"], row["q75"]) == exact
 
 
-@pytest.mark.parametrize(
-    ("count", "times"), [(20_000, 40), pytest.param(3_000_000, 0, marks=TOO_MANY)]
-)
+@pytest.mark.parametrize(("count", "times"), [(20_000, 40), (3_000_000, 0)])
 def test_a_table_too_large_for_one_worker_is_summarized(db, tmp_path, count, times):
     rows = f"SELECT i, hash(i) AS h, repeat(md5(i::TEXT), {times}) AS body FROM range({count}) r(i)"
     write(tmp_path / "0.parquet", rows)

@@ -4,6 +4,7 @@ from dataclasses import replace
 from functools import reduce
 from typing import NamedTuple
 
+from foresum.plan.cutting.banding import by_bands, can_band
 from foresum.plan.expressions import (
     Call,
     Expr,
@@ -35,6 +36,8 @@ _MERGES = dict.fromkeys(("count", "count_star", "count_if", "sum"), "sum") | {
 }
 _PICKS = {"arg_min_null": "min", "arg_max_null": "max"}
 """In a settled tree, rows that tie under one of these have the same value."""
+_BANDED_ROWS = 1 << 16
+"""For each column with a quantile. Fewer rows are not worth the fragments that bands take."""
 _COLUMNS_A_SCAN = 32
 """Each that is counted with DISTINCT has a grouping set, and one call can tell only 63 apart."""
 
@@ -106,24 +109,32 @@ def without_distinct(rel: Aggregate, fresh: Namer) -> Rel:
     return Project([outer], {column: values.get(column, column) for column in rel.columns})
 
 
-def with_mergeable_apart(rel: Aggregate, tree: Tree) -> Rel | None:
+def with_mergeable_apart(rel: Aggregate, tree: Tree, rows: float) -> Rel | None:
     """For a total over a large table that one task must take, as a quantile is. The calls that
-    read other columns are taken in further scans, so that those columns need not go to it."""
+    read other columns are taken in further scans, so that those columns need not go to it.
+    Over many `rows`, the quantiles that can be are found by bands."""
     (source,), rest = rel.inputs, [call for call in rel.calls.values() if not is_mergeable(call)]
     is_plain = all(isinstance(each, Scan | Project | Filter) for each in source.walk())
     if rel.keys or rel.sets or not (rest and is_plain and tree.reads_large(rel)):
         return None
+    banded: dict[Expr, dict[Expr, Call]] = {}
+    for column, call in rel.calls.items():
+        if can_band(call):
+            banded.setdefault(call.args[0], {})[column] = call
+    banded = banded if rows > _BANDED_ROWS * len(banded) else {}
+    left = {c: call for c, call in rel.calls.items() if not (banded and can_band(call))}
+    rest = [call for call in left.values() if not is_mergeable(call)]
     brought = set(columns_in(x for call in rest for x in call.reads))
     others = [column for column in source.columns if column not in brought]
     scans = {column: 1 + place // _COLUMNS_A_SCAN for place, column in enumerate(others)}
     parts: dict[int, dict[Expr, Call]] = {}
-    for column, call in rel.calls.items():
+    for column, call in left.items():
         scan = max((scans.get(each, 0) for each in columns_in(call.reads)), default=0)
         # Beside a DISTINCT, an extreme would be kept for each value, and a text's cannot spill.
         parts.setdefault(-scan if call.is_distinct else scan, {})[column] = call
-    if len(parts) == 1:
+    if len(parts) == 1 and not banded:
         return None
-    totals: list[Rel] = []
+    totals = [by_bands(source, x, calls, tree.fresh) for x, calls in banded.items()]
     for calls in parts.values():
         read = columns_in(x for call in calls.values() for x in call.reads)
         totals.append(Aggregate([keeping(source, list(read))], [], calls))

@@ -103,7 +103,8 @@ class Placer:
     def _aggregate(self, rel: Aggregate, wanted: Wanted) -> Placed:
         """Partial groups may be few, so they wish for no key that a later operator does not."""
         (source,), exchanges, fresh = rel.inputs, self._exchanges, self._tree.fresh
-        if self._sizes.is_wary and (parted := with_mergeable_apart(rel, self._tree)):
+        rows = self._sizes.rows(source).most
+        if self._sizes.is_wary and (parted := with_mergeable_apart(rel, self._tree, rows)):
             return self.place(parted, wanted)
         has_distinct = any(call.is_distinct for call in rel.calls.values())
         if has_distinct and can_split(rel) and not self._sizes.is_small(source):

@@ -231,7 +231,8 @@ class Shuffle:
     def _judge(self, size: int, hot: HotKey | None) -> str:
         """Names the key for which a task must read `size` bytes, if that holds the job up."""
         key, most = self._consumer.key, self._tuning.one_node_bytes
-        if not (size > most or (hot and min(hot.size, size) > 4 * self._target)):
+        is_ordinary = not hot and size <= self._tuning.task_bytes  # so no split has been tried
+        if is_ordinary or not (size > most or (hot and min(hot.size, size) > 4 * self._target)):
             return ""
         which = f"the key {key} = {hot.text}" if hot and hot.text else f"one value of {key}"
         skew = f"{which} has {in_mb(hot.size if hot else size)} of rows, which cannot be split"

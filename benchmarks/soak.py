@@ -31,7 +31,7 @@ QUERIES = [
     "SELECT who, sum(price + {n}) s FROM shown GROUP BY 1 ORDER BY s DESC, 1 LIMIT 10",
     "SELECT count(*) FROM shown WHERE id IN (SELECT id FROM clicks WHERE campaign = {n} % 400)",
     "SELECT c.campaign, sum(s.price) + {n} FROM shown s LEFT JOIN clicks c USING (id) GROUP BY 1",
-    "SELECT max(d) + {n} FROM (SELECT id - lag(id) OVER (PARTITION BY who ORDER BY id) d FROM logs)",
+    "SELECT max(d) + {n} FROM (SELECT lag(id) OVER (PARTITION BY who ORDER BY id) d FROM logs)",
     "SELECT k, count(*) FROM (SELECT count(*) + {n} k FROM logs GROUP BY who) GROUP BY 1",
     "SELECT team % 7, avg(price) + {n} FROM logs JOIN teams USING (campaign) GROUP BY 1",
     "SELECT count(*) FROM shown WHERE price > (SELECT avg(price) + {n} % 50 FROM logs)",
@@ -66,6 +66,29 @@ def usage(node: Node) -> str:
     return f"{node.name}: {memory} {max(opened):4} open {disk}"
 
 
+def work(
+    n: int, db: foresum.Connection, postgres: psycopg.Connection, top: Path, kept: int
+) -> None:
+    sql = random.Random(n).choice(QUERIES).format(n=n)
+    if n % 10 == 0:
+        teams = {"campaign": np.arange(100_000), "team": np.arange(100_000) + n}
+        db.upload("teams", pa.table(teams), replace=True)
+    elif n % 25 == 1:
+        shutil.rmtree(top / "out" / str(n - 25), ignore_errors=True)
+        sql = f"COPY (FROM logs WHERE id % 9 = {n % 9}) TO '{top}/out/{n}'"
+    elif n % 25 == 2:
+        land(top / f"side{n}", n, 20_000)
+        db.add_table(f"side{n // 25 % 8}", top / f"side{n}", replace=True)
+    if n % 4 == 3 and sql.startswith("SELECT"):
+        postgres.execute(sql.encode()).fetchall()
+    elif n % 7 == 6:
+        db.submit(sql).cancel()
+    else:
+        db.submit(sql).result(120)
+    for job in db.jobs(limit=1000)[kept:] if n % 10 == 0 else ():
+        job.delete()
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--minutes", type=float, default=30)
@@ -96,35 +119,17 @@ def main() -> None:
                     return
                 land(folders[number % len(folders)], number, 200)
 
-        def work(n: int) -> None:
-            sql = random.Random(n).choice(QUERIES).format(n=n)
-            if n % 10 == 0:
-                teams = {"campaign": np.arange(100_000), "team": np.arange(100_000) + n}
-                db.upload("teams", pa.table(teams), replace=True)
-            elif n % 25 == 1:
-                shutil.rmtree(top / "out" / str(n - 25), ignore_errors=True)
-                sql = f"COPY (FROM logs WHERE id % 9 = {n % 9}) TO '{top}/out/{n}'"
-            elif n % 25 == 2:
-                land(top / f"side{n}", n, 20_000)
-                db.add_table(f"side{n // 25 % 8}", top / f"side{n}", replace=True)
-            if n % 4 == 3 and sql.startswith("SELECT"):
-                postgres.execute(sql.encode()).fetchall()
-            elif n % 7 == 6:
-                db.submit(sql).cancel()
-            else:
-                db.submit(sql).result(120)
-            for job in db.jobs(limit=1000)[args.kept_jobs :] if n % 10 == 0 else ():
-                job.delete()
-
         (lander := threading.Thread(target=keep_landing, daemon=True)).start()
         began, minute = time.monotonic(), 0
         for n in count():
             if time.monotonic() - began >= 60 * minute:
-                print(f"{minute:3} min {n:5} jobs", *map(usage, cluster.nodes), sep=" | ", flush=True)
+                print(
+                    f"{minute:3} min {n:5} jobs", *map(usage, cluster.nodes), sep=" | ", flush=True
+                )
                 if (minute := minute + 1) > args.minutes:
                     break
             try:
-                work(n)
+                work(n, db, postgres, top, args.kept_jobs)
                 outcomes["done"] += 1
             except (foresum.Error, psycopg.Error) as error:
                 outcomes["failed"] += 1

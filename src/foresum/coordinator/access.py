@@ -24,11 +24,13 @@ from functools import lru_cache
 from itertools import chain, pairwise
 from typing import Literal
 
+from cachetools import LRUCache, cached
 from msgspec.structs import replace
 
 from foresum.coordinator.reach import tables_of
 from foresum.engine import quote
 from foresum.ledger import View
+from foresum.model.caching import digest_of
 from foresum.model.catalog.access import EVERYONE, Caller, Grant, Grants, Guard, Seen, Source
 from foresum.model.catalog.entry import TABLES, Entry, closed_key, grants_key, key_of
 from foresum.model.catalog.entry import View as StoredView
@@ -261,7 +263,7 @@ def _untraced(owner: str) -> Guard:
     return Guard(UNTRACED, owner, private=True)
 
 
-@lru_cache(maxsize=1024)
+@cached(LRUCache(1024), key=digest_of)
 def _finds_values(sql: str) -> bool:
     """Whether it has a PIVOT with a name for its list, as `read_statement` gives one with none."""
     with suppress(QueryError):

@@ -6,12 +6,15 @@ version. Only running ones are rewritten, as purges and retention go by their re
 
 from collections.abc import Iterable
 from contextlib import suppress
-from functools import cache, lru_cache
+from functools import cache
+from threading import Lock
 
+from cachetools import LRUCache, cached
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs
 from foresum.engine import Engine
+from foresum.model.caching import digest_of
 from foresum.model.catalog.access import Guard
 from foresum.model.catalog.entry import is_name
 from foresum.model.errors import Error, QueryError
@@ -53,7 +56,7 @@ def mentioned_in(job: Job) -> tuple[str, ...]:
     return _mentioned(sql) if job.edition < LISTS_MENTIONS and "with" in sql.lower() else ()
 
 
-@lru_cache(maxsize=1 << 14)
+@cached(LRUCache(1 << 14), key=digest_of, lock=Lock())
 def _mentioned(sql: str) -> tuple[str, ...]:
     with suppress(QueryError):
         return tuple(filter(is_name, tables_mentioned(_parser(), sql)))

@@ -34,6 +34,7 @@ from foresum.coordinator.catalog.sources.surveying import in_brief
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.manifests import owner_for
 from foresum.coordinator.jobs.store import JobStore
+from foresum.coordinator.memory import Tidier
 from foresum.coordinator.restoring import CLOSED, require_open
 from foresum.ledger import Record, revision_of
 from foresum.model.catalog.entry import FENCE, RETIRED, Entry, Retired
@@ -108,10 +109,11 @@ class Retention:
         store.mirror.listeners.append(self._follow)
 
     async def run(self) -> None:
-        swept = float("-inf")
+        swept, memory = float("-inf"), Tidier()
         while True:
             due, self._newly_named = self._newly_named, set()
             await asyncio.sleep(TICK)  # most copies that are missing now are on their way
+            await memory.tidy()
             try:
                 await self.repair(due)
                 await self._try_roots()

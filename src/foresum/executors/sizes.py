@@ -1,8 +1,11 @@
 """How much CPU a process has had, and how much memory that the kernel cannot take back."""
 
+import ctypes
 from functools import lru_cache
 
 import psutil
+
+malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", None)
 
 
 def anonymous_bytes(pid: int) -> int:

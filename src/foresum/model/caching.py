@@ -1,5 +1,6 @@
 """Caches of things whose size a user chooses. They are bounded by bytes, and not by number."""
 
+import hashlib
 import sys
 from collections.abc import Awaitable, Callable, Hashable
 from typing import Any, Generic, TypeVar
@@ -14,6 +15,11 @@ V = TypeVar("V")
 
 ENTRY_BYTES = 512
 """For a short key, and the cache's own records."""
+
+
+def digest_of(text: str) -> bytes:
+    """A key that is short, however long the text is."""
+    return hashlib.sha256(text.encode()).digest()
 
 
 def bytes_of(value: object) -> int:

@@ -12,7 +12,6 @@ itself. But no call is ended while the machine has its reserve: until then, memo
 """
 
 import asyncio
-import ctypes
 import fcntl
 import os
 import random
@@ -27,7 +26,7 @@ from uuid import uuid4
 import psutil
 
 from foresum.executors import Executors
-from foresum.executors.sizes import anonymous_bytes
+from foresum.executors.sizes import anonymous_bytes, malloc_trim
 from foresum.synopses.samples import PackStore
 
 MB = 1 << 20
@@ -48,7 +47,6 @@ CHECK_GAPS, COUNT_GAP = (0.02, 0.5), 2.0
 COMMON = Path("/dev/shm")
 """Services often have temporary folders of their own, but share this one."""
 CGROUPS, OWN_CGROUP = Path("/sys/fs/cgroup"), Path("/proc/self/cgroup")
-_malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", None)
 
 
 class Cgroup(NamedTuple):
@@ -177,8 +175,8 @@ class Memory:
         """A build passes gigabytes through this process, and malloc would keep the peak."""
         size = anonymous_bytes(os.getpid())
         self._trimmed_at = min(self._trimmed_at, size)
-        if size > self._own_at_rest + TRIMMED and size != self._trimmed_at and _malloc_trim:
-            await asyncio.to_thread(_malloc_trim, 0)
+        if size > self._own_at_rest + TRIMMED and size != self._trimmed_at and malloc_trim:
+            await asyncio.to_thread(malloc_trim, 0)
             self._trimmed_at = anonymous_bytes(os.getpid())
 
     def _make_room(self) -> int:

@@ -101,10 +101,6 @@ def of_turned_away(ask: service.UsersAsk[Any], why: str) -> AuditRecord:
     return refused(_by(ask.caller, action_of(ask)), why)
 
 
-def tables_named(sql: str, entry_of: Callable[[str], Entry | None]) -> tuple[str, ...]:
-    return tables_among(words_for_tables(sql), entry_of)
-
-
 def words_for_tables(sql: str) -> list[str]:
     """What a text may read, by its words alone, as it need not even parse."""
     pairs = pairwise(chain(*statements(sql)))

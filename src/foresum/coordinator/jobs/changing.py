@@ -46,7 +46,6 @@ from foresum.model.messages.api import Failure, Outline
 from foresum.model.messages.service import Sent
 from foresum.model.snapshot import Manifest
 from foresum.model.sql.statements import Change, opens_a_change
-from foresum.sql.syntax.intake import sql_types
 
 Check = Callable[[], Awaitable[None]]
 """Raises if the client has hung up. Its call may then be so old that the job's id has been used,
@@ -73,12 +72,6 @@ def has_taken_effect(job: Job) -> bool:
 def report(change: Change, request: Request) -> Request:
     """The query of a job that has nothing left to do."""
     return Request(f"SELECT '{change.tag}' AS statement", time_zone=request.time_zone, reuse=False)
-
-
-def view_of(sql: str, reads: list[str], mentions: list[str], outline: Outline) -> View:
-    _require_distinct("view", outline.names)
-    columns = sql_types(outline.cells.rename_columns(outline.names).schema)
-    return View(sql, tuple(reads), columns, tuple(mentions))
 
 
 class Changes:

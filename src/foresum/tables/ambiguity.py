@@ -59,7 +59,7 @@ def refuse_misread_csv(
             )
 
 
-def refuse_cut_short(path: str, shape: Shape, *_: object) -> None:
+def refuse_cut_short(path: str, shape: Shape) -> None:
     if shape.dialect.ending == "block":
         raise TableError(
             f"{path} seems to be cut short: its last line has no end, and it stops at the end of "

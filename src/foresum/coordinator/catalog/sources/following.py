@@ -21,6 +21,7 @@ from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.lookups import Lookups
 from foresum.coordinator.catalog.sources.follower import Follower
 from foresum.coordinator.catalog.sources.looking import Differences, Looker, differences
+from foresum.coordinator.catalog.sources.outdating import UNKNOWN_LISTING
 from foresum.coordinator.catalog.sources.racing import Races
 from foresum.coordinator.catalog.sources.refreshing import Refresher
 from foresum.coordinator.catalog.sources.surveying import in_brief, told_lost
@@ -292,10 +293,17 @@ class Following:
         return follower
 
     async def _unlisted(self, follower: Follower) -> set[str]:
-        """The workers that have just connected, and that the table's last survey did not see."""
-        if not (late := set(follower.newcomers())):
-            return late
-        return late.difference((await self._refresher.places(follower.entry)).listed)
+        """The workers that have just connected, and that the table's last survey did not see.
+
+        So too those whose files were struck off by a coordinator that cannot reach them.
+        """
+        if not follower.entry.source.startswith(ON_WORKERS):
+            return set()
+        places, live = await self._refresher.places(follower.entry), self._looker.workers.live
+        digests = {} if follower.entry.pinned else places.digests
+        if struck := {name for name in live if digests.get(name) == UNKNOWN_LISTING}:
+            follower.stir(struck)
+        return struck | set(follower.newcomers()).difference(places.listed)
 
     def _pin(self, follower: Follower, entry: Entry, asked: float) -> Entry:
         if self._followers.get(entry.lineage) is not follower:

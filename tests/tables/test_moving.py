@@ -183,7 +183,7 @@ def test_a_job_that_has_published_starts_again_on_the_new_version(
 
     read_anew = [sys.executable, "-c", READ, cluster.url, job.id, str(first.version)]
     assert subprocess.check_output(read_anew, text=True).split() == [first.table_version, "6"]
-    with pytest.raises(foresum.Error, match="its files have gone"):
+    with pytest.raises(foresum.Error, match="its files have gone, or there was an upgrade"):
         job.verify(first.version)
 
 

@@ -36,6 +36,7 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 LONGEST_WAIT, MESSAGE_WAIT = 5.0, 0.5
+_LEFT = "its job has left that version: its files have gone, or there was an upgrade or a purge"
 MOVED = (
     "files have gone, or there was an upgrade or a purge, so from here on it counts its table's "
     "new version, and its earlier bounds are void"
@@ -202,7 +203,7 @@ class Job:
         snapshot, compiled = self.snapshot(version), self.compiled()
         if (moves := len(compiled.job.left) - snapshot.moves) > 0:
             is_rehomed = moves <= compiled.job.rehomed  # which also pins the newest synopsis
-            why = "its job has moved to newer samples" if is_rehomed else "its files have gone"
+            why = "its job has moved to newer samples" if is_rehomed else _LEFT
             raise Error(f"snapshot {snapshot.version} cannot be recomputed, as {why}")
         if compiled.plan is None or snapshot.stages:
             return list(StagedVerification(self._transport, self.compiled).faults(snapshot))

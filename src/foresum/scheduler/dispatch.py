@@ -6,6 +6,7 @@ from itertools import count
 from operator import attrgetter
 from typing import Protocol, TypeVar, cast
 
+from foresum.model.errors import QueryError
 from foresum.model.messages.cells import Delegation
 from foresum.model.messages.custody import CustodyOrder
 from foresum.model.messages.tasks import (
@@ -86,6 +87,8 @@ class Dispatcher:
         self._aside: set[int] = set()
         self.is_behind = False
         """Whether work was put off to keep a step short, so that the next is due at once."""
+        self.fallback: Callable[[QueryError], None] | None = None
+        """While the job has another way to its answer, this hears of each task's refusal."""
         self.blame = Blame(tuning, pool.machines, note)
         self.bars, self.timings = self.blame.bars, Timings()
 
@@ -112,8 +115,22 @@ class Dispatcher:
         self.timings.note_outcome(machine, outcome, now)
         if isinstance(outcome, Failed):
             self.note(f"a task failed on {machine.name} ({outcome.kind}): {outcome.message}")
-        if owner := self.owners.get(outcome.number):
-            owner.hear(outcome, now)
+        try:
+            if owner := self.owners.get(outcome.number):
+                owner.hear(outcome, now)
+        except QueryError as refusal:
+            self.refuse(refusal)
+
+    def refuse(self, refusal: QueryError) -> None:
+        """Fails the job, or recalls all its tasks and turns to its `fallback`."""
+        if self.fallback is None:
+            raise refusal
+        self.stop()
+        self.fallback(refusal)
+
+    def stop(self) -> None:
+        for owner in dict.fromkeys(self.owners.values()):
+            owner.stop()
 
     def lose(self, machine: Machine, now: float) -> None:
         self.blame.lose(machine.name, now)

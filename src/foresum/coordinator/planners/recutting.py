@@ -32,8 +32,7 @@ class RecutExecution(Replanned):
             self._refusal = refusal
         dispatcher, self._running = self._host.dispatcher, None
         dispatcher.note("some rows are far larger than was guessed, so it is planned again")
-        for owner in dict.fromkeys(dispatcher.owners.values()):
-            owner.stop()
+        dispatcher.stop()
         self._host.call("compiling", prepare_warily, self._question, self._go_on)
         return inf
 

@@ -3,7 +3,7 @@
 The first slice is a few ranges of the key's hash, drawn at random. Its estimate tells how many more
 are needed. Unless the query only counts keys, the heavy keys are then counted too, and nothing is
 published before they are in. A series may have its first and last periods counted in full. A
-slice that gives too many groups only ends the early part.
+slice that gives too many groups, or that is refused, only ends the early part.
 """
 
 import random
@@ -211,6 +211,7 @@ class SlicedExecution:
             tier = chance.permutation(np.setdiff1d(np.arange(start, end), [*plan.first])).tolist()
             self._unread += tier if start else arrange(tier)
         del self._unread[int(MOST_LATER * count) :]
+        host.dispatcher.fallback = self._give_up if run_all else None
         is_slight = plan.needs_heavy and plan.heavy_share < first_share
         self._begin(
             replay
@@ -218,7 +219,11 @@ class SlicedExecution:
         )
 
     def step(self, now: float) -> float:
-        return min([inf, *(execution.step(now) for execution in list(self._running.values()))])
+        try:
+            return min([inf, *(execution.step(now) for execution in list(self._running.values()))])
+        except QueryError as refusal:
+            self._host.dispatcher.refuse(refusal)
+            return now
 
     def lose(self, machine: Machine, now: float) -> None:
         for execution in self._running.values():
@@ -241,6 +246,8 @@ class SlicedExecution:
             self._running[each] = self._run_slice(each, partial(self._take, each))
 
     def _take(self, done: Slice, answer: Answer | None) -> None:
+        if done not in self._running:  # edges were being planned when the job gave up
+            return
         del self._running[done]
         if answer is None:
             del self._totals[done]
@@ -276,7 +283,13 @@ class SlicedExecution:
         else:
             self._end("it is ready" if answer.ready else f"no slice would do: {answer.waiting_on}")
 
+    def _give_up(self, refusal: QueryError) -> None:
+        """Slices have their own plan. If the fault is the query's, the exact run meets it too."""
+        self._running.clear()
+        self._end(f"a slice failed: {refusal}")
+
     def _end(self, why: str) -> None:
+        self._host.dispatcher.fallback = None
         if self._run_all:
             self._host.dispatcher.note(f"counting all the keys, as {why}")
             self._running[None] = self._run_all()

@@ -1,13 +1,21 @@
-# Open: another `seed` gives the same estimate from thin shards
+# Another `seed` gave the same estimate from thin shards
 
 **Found by:** An independent test of early answers.
 
 **How it showed:** Tables that were added with two seeds gave the same click rate, with the same bounds.
 
-**Cause:** One hash deals every table, and thin shards keep the ids at its low end.
+**Cause:** One hash deals every table, and thin shards kept the ids at its low end. A first attempt stopped there: a slice of a join
+must have the same ids in each table, and each table draws its own seed.
 
-**Why it is open:** A slice of a join must have the same ids in each table, and each table has its own seed. If the seed chose the
-ids, two tables that each keep one id in 16 would share one in 256, and their shards would no longer meet without an exchange.
-So the ids can follow only something that all the joined tables share. That would be a new setting, and a new format of shards.
+**Fix:** A seed that the user gives now chooses which part of the hash is kept, as `Sharding.prefix`. A seed that was drawn counts
+as 0, so tables with none still keep the same ids, as do all stored tables. The hash itself is unchanged, so whole shards still meet
+without an exchange, and can still serve a slice. A salt would have lost both.
 
-**Test:** `tests/e2e/test_ready_rows.py::test_another_seed_gives_another_estimate_from_thin_shards`, which is expected to fail.
+The prefix is the seed's low bits, reversed. So a thinner table's part lies within a thicker one's, and the seeds from 0 to 15 share
+no id. Thin shards of a sixteenth have only those 16 parts, so seeds that differ by a multiple of 16 may keep the same ids.
+A plan numbers its ranges from its own part, by an xor, so drawing, tiers and a snapshot's basis are as they were.
+
+**Cost:** A join of tables with unlike seeds follows the largest seeded one. It is still early, but each slice scans the others' files,
+unless they have whole shards by that id.
+
+**Tests:** The last two of `tests/e2e/test_ready_rows.py`, and `tests/sharding/test_thin.py::test_a_seed_chooses_their_keys`.

@@ -33,8 +33,9 @@ def mark_of(key):
     return int(dealing.marks(dealing.hashes(pa.array([key])))[0])
 
 
-def update(rig, joined=None, others=None, **tuning):
+def update(rig, joined=None, others=None, seed=0, **tuning):
     old, asked = rig.refresh(), replace(wanted(**tuning), joined=joined, others_keys=others or {})
+    asked = replace(asked, thin_seed=seed)
     rig.synopsis = build_here(rig.engine, rig.source, rig.table, 1, rig.store, SMALL, old, asked)
     return {s.sharding.key.name + " spread" * s.sharding.keeps_spread: s for s in rig.synopsis.thin}
 
@@ -47,7 +48,7 @@ def assert_has_its_slice(rig, shards):
             rows = segments.read(rig.engine, path, span.columns, rig.table.everything)
             held.update(rows["n"].to_pylist())
     everything = rig.engine.query(f"FROM '{rig.data}/*.parquet'")
-    part = KeySlice(own.key.name, own.thin, ChunkSet([0]), own.heavy, own.keeps_spread)
+    part = KeySlice(own.key.name, own.thin, ChunkSet([own.prefix]), own.heavy, own.keeps_spread)
     assert part.is_within(own) and held == Counter(rows_in(part, everything)["n"].to_pylist())
 
 
@@ -84,6 +85,16 @@ def test_another_tables_large_key_is_kept_though_most_files_lack_it(rig):
     spread = update(rig)["n spread"]
     assert spread.chunks == rig.table.everything and 0 < sum(s.rows for s in spread.spans) < 9
     assert_has_its_slice(rig, spread)
+
+
+def test_a_seed_chooses_their_keys(rig):
+    prefixes = set()
+    for seed in 0, 1, 6:
+        thin = update(rig, JOINED[:1], seed=seed)
+        prefixes.add(thin["order_id"].sharding.prefix)
+        for shards in thin.values():
+            assert_has_its_slice(rig, shards)
+    assert len(prefixes) == 3
 
 
 def test_whole_shards_leave_them_room(rig):

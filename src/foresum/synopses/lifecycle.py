@@ -80,6 +80,7 @@ class Wanted(Struct, frozen=True):
     """If this is given, thin shards are chosen again, for joins on these columns."""
     others_keys: dict[str, bytes] = {}
     """They then also keep the rows of these keys, which are large in other tables."""
+    thin_seed: int = 0
 
 
 def build(
@@ -234,7 +235,8 @@ class _Build:
 
         jobs = [demand.footprint for demand in self._wanted.demands if demand.footprint]
         joined, self._joined = self._joined, None
-        thin = ThinShards(executor, self._table, now, choice, joined, self._wanted.others_keys)
+        keys, seed = self._wanted.others_keys, self._wanted.thin_seed
+        thin = ThinShards(executor, self._table, now, choice, joined, keys, seed)
         now = keep_shards(executor, self._table, now, thin.rest, jobs, is_review, publish)
         self._sharded = thin.keep(now, publish)
 

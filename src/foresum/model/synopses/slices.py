@@ -43,6 +43,7 @@ class KeySlice(Struct, frozen=True):
         """Whether it is sure to have each row of that shard, which must be dealt by its key."""
         if (finer := sharding.bits + sharding.thin - self.bits) < 0 or sharding.keeps_spread:
             return False
+        shard ^= sharding.flip(sharding.bits + sharding.thin)
         others = marks_in(self.heavy) - marks_in(sharding.heavy)
         has_heavy = any(mark >> 32 - self.bits - finer == shard for mark in others)
         return shard >> finer in self.ranges and not has_heavy
@@ -61,4 +62,5 @@ class KeySlice(Struct, frozen=True):
         homes = {(n >> coarser << finer) + step for n in self.ranges for step in range(1 << finer)}
         if self.has_heavy:
             homes |= {mark >> 32 - bits for mark in marks_in(self.heavy) - marks_in(sharding.heavy)}
-        return sorted(homes)
+        flip = sharding.flip(bits)
+        return sorted(home ^ flip for home in homes)

@@ -25,6 +25,7 @@ from foresum.model.fragments import FragmentGraph
 from foresum.model.job import Request
 from foresum.model.messages.exchange import ShardRows
 from foresum.model.sql.types import INTEGERS
+from foresum.model.synopses.shards import Sharding
 from foresum.model.synopses.slices import HEAVY_SHARE, KeySlice
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Column, Table
@@ -89,11 +90,25 @@ class SlicePlan(NamedTuple):
     last one up would cost too much."""
     heavy_share: float = HEAVY_SHARE
     """The null and heavy keys have about this share of the rows."""
+    flip: int = 0
+    """The plan numbers the ranges from its thin shards' own, as `Sharding.flip` does."""
 
     def slice_of(self, table: str, ranges: ChunkSet, has_heavy: bool) -> KeySlice:
-        return KeySlice(
-            self.keys[table], self.bits, ranges, self.heavy, has_heavy, self.heavy_share
-        )
+        own = _flipped(ranges, self.flip)
+        return KeySlice(self.keys[table], self.bits, own, self.heavy, has_heavy, self.heavy_share)
+
+
+def _flipped(ranges: ChunkSet, flip: int) -> ChunkSet:
+    return ChunkSet([number ^ flip for number in ranges])
+
+
+def _flip_for(thin: list[Sharding], bits: int) -> int:
+    """Follows the first that a seed has moved, and then any thinner ones that lie within it."""
+    flip = depth = 0
+    for each in thin:
+        if each.prefix and each.thin > depth and not (each.flip(bits) ^ flip) >> bits - depth:
+            flip, depth = each.flip(bits), each.thin
+    return flip
 
 
 def plan_slices(
@@ -173,10 +188,12 @@ def _plan(
     ask: Callable[[str], float],
 ) -> tuple[Tree, SlicePlan]:
     dealt = [each.best.sharding for each in keyed.values() if each.best]
-    thin = [each.thin.sharding for each in keyed.values() if each.thin]
+    rows = {name: tree.tables[name].rows for name in keyed}
+    by_size = [keyed[name] for name in sorted(keyed, key=lambda name: (-rows[name], name))]
+    thin = [each.thin.sharding for each in by_size if each.thin]
     bits = MOST_BITS if thin else min(max(each.bits for each in dealt) + FINER_BITS, MOST_BITS)
     bits = max([bits, *(min(each.thin + each.bits, MOST_THIN_BITS) for each in thin)])
-    first = ChunkSet()
+    first, flip = ChunkSet(), _flip_for(thin, bits)
     if not any(each.thin for each in dealt):  # thin shards would lack most such ranges
         largest = [most_by_range(k.whole.fact("key_rows"), bits) for k in keyed.values() if k.whole]
         first = swollen(largest, int(MOST_FIRST * (1 << bits)))
@@ -191,7 +208,6 @@ def _plan(
     has_heavy = heavy or first or any(each.known.has_nulls(each.key) for each in keyed.values())
     needs_heavy = bool(has_heavy) and not outer.counts_keys
     keys = {name: each.key for name, each in keyed.items()}
-    rows = {name: tree.tables[name].rows for name in keyed}
     heavy_rows = sum(each.heavy_rows(heavy, rows[name]) for name, each in keyed.items())
     is_even = not needs_heavy or heavy_rows <= MOST_UNSPLIT
     try:
@@ -211,16 +227,22 @@ def _plan(
         keys,
         bits,
         heavy,
-        ChunkSet() if outer.counts_keys else first,
+        ChunkSet() if outer.counts_keys else _flipped(first, flip),
         needs_heavy,
         {id: list(keyed[scan.table].thin_rows(scan)) for id, scan in scans.items()},
         ends,
+        flip=flip,
     )
+    # A table of another seed costs the job no early answer. It is read in full, and sliced.
+    ways = [plan._replace(flip=own) for own in {flip, *(each.flip(bits) for each in thin)}]
 
     def is_cheap(ranges: ChunkSet, has_heavy: bool) -> bool:
         read = [rows[scan.table] for scan in scans.values()]
         shares = [
-            keyed[scan.table].share_served(scan, plan.slice_of(scan.table, ranges, has_heavy))
+            max(
+                keyed[scan.table].share_served(scan, way.slice_of(scan.table, ranges, has_heavy))
+                for way in ways
+            )
             for scan in scans.values()
         ]
         return bool(np.dot(read, shares) >= (1 - MOST_UNSHARDED) * sum(read))

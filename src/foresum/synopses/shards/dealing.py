@@ -5,7 +5,7 @@ values of unlike integer types, so tables that share an id can meet without an e
 key is null or heavy is *spread*: it is dealt by its chunk and its place there. So shards are even,
 a light key lies in one shard, and dealing is a pure function of the files.
 
-Thin shards are the first few of many more. A row that they lack is given a number past their last.
+Thin shards are a few of many more. A row that they lack is given a number past their last.
 
 Stored shards depend on every constant here, so none may change.
 """
@@ -74,7 +74,8 @@ def deal(
     if keys is None:
         shards = np.full(len(places), _NO_SHARD)
     else:
-        shards = _top(hashed := hashes(keys.values), sharding.bits + sharding.thin)
+        bits = sharding.bits + sharding.thin
+        shards = _top(hashed := hashes(keys.values), bits) ^ np.uint16(sharding.flip(bits))
         shards[is_heavy(sharding, hashed)] = _NO_SHARD
         if keys.values.null_count:
             shards[keys.values.is_null().to_numpy(zero_copy_only=False)] = _NO_SHARD

@@ -353,6 +353,7 @@ class Upkeep:
         is_new = is_due or is_outgrown or is_news(entry, shared)
         joined = tuple(sorted(ids)) if is_new else None
         wanted = Wanted(entry.seed, entry.rollups, demands, is_due, tuning, joined, shared)
+        wanted = replace(wanted, thin_seed=entry.thin_seed)
         built = replace(entry, reviewed=newest) if wanted.review else entry
         built = built if joined is None else replace(built, joined=joined, others_keys=shared)
         base = Holdings.of([previous] if previous else [])

@@ -36,6 +36,7 @@ from foresum.synopses.samples.weights import names_a_thing
 from foresum.synopses.shards import census
 from foresum.synopses.shards.building import spans
 from foresum.synopses.shards.building.calls import Chosen, Lesson
+from foresum.synopses.shards.building.thin_choice import prefix_for
 from foresum.synopses.shards.building.upkeep import Keeper, ShardExecutor, lesson_sample
 from foresum.synopses.shards.dealing import MOST_BITS
 
@@ -58,6 +59,7 @@ class ThinShards:
         choice: Choice,
         joined: tuple[str, ...] | None,
         others_keys: Mapping[str, bytes] = {},
+        seed: int = 0,
     ) -> None:
         """With `joined`, they are chosen again for those columns. Otherwise they stay the same."""
         self._executor, self._table, self._choice, tuning = executor, table, choice, choice.tuning
@@ -70,7 +72,7 @@ class ThinShards:
             present = Chosen(now.shards.sharding, now.shards.design) if now.shards else None
             lesson = Lesson(*lesson_sample(now), [], present, self._room, joined=joined)
             if (chosen := executor.choose(read, choice, lesson)) and chosen.thin is not None:
-                self._wanted = [_continued(each, now) for each in chosen.thin]
+                self._wanted = [_continued(each, now, seed) for each in chosen.thin]
 
     @property
     def rest(self) -> Choice:
@@ -123,12 +125,13 @@ def _empty(sharding: Sharding) -> Shards:
     return Shards(sharding, (), (), tabulate([Facts()] * sharding.count))
 
 
-def _continued(chosen: Chosen, now: Synopsis) -> Shards:
+def _continued(chosen: Chosen, now: Synopsis, seed: int) -> Shards:
     """A generation stays unless its table has grown fourfold."""
-    new = chosen.sharding
+    new = replace(chosen.sharding, prefix=prefix_for(seed, chosen.sharding))
     for shards in now.thin:
         old = shards.sharding
         is_alike = max(abs(old.thin - new.thin), abs(old.bits - new.bits)) < 2
+        is_alike &= old.prefix == prefix_for(seed, old)
         if is_alike and (old.key, old.keeps_spread) == (new.key, new.keeps_spread):
             return replace(shards, design=chosen.design)
     return replace(_empty(new), design=chosen.design)

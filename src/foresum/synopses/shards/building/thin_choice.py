@@ -1,8 +1,10 @@
 """Which thin shards a table should have: those of a small share of each id that jobs may join on.
 
-They have nearly every column, as they are small. All tables keep the same first part of the hash,
-so the thin shards of two tables have the same keys as far as the thinner one goes. A second
-generation has all the rows of the null and heavy keys, unless those are too many.
+They have nearly every column, as they are small. All tables keep the same part of the hash, unless
+they were given other seeds. So the thin shards of two tables have the same keys as far as the
+thinner one goes.
+
+A second generation has all the rows of the null and heavy keys, unless those are too many.
 """
 
 from collections.abc import Iterator, Mapping
@@ -65,6 +67,12 @@ def choose_thin(
             bits = min(_bits_for(spread), MOST_BITS - MOST_THIN)
             yield Chosen(Sharding(new_name(), key, bits, heavy, MOST_BITS - bits), design)
         room -= rows * design.row_bytes
+
+
+def prefix_for(seed: int, sharding: Sharding) -> int:
+    """The seed's low bits, reversed: so near seeds share no key, and thinner parts are nested."""
+    bits = range(0 if sharding.keeps_spread else sharding.thin)
+    return sum((seed >> n & 1) << sharding.thin - 1 - n for n in bits)
 
 
 def _bits_for(rows: float) -> int:

@@ -15,8 +15,9 @@ from foresum.coordinator.purging import erasing
 from foresum.model.catalog.entry import Places
 from foresum.model.catalog.purge import History, Purge, Removed
 from foresum.model.codec import decode, encode
+from foresum.model.table import Chunk
 from foresum.tables import Findings, Listed
-from foresum.tables.erased import Screen, digests_of, folder_bar
+from foresum.tables.erased import Screen, folder_bar
 from foresum.tables.inspection import Group
 from tests.purge import test_leftovers
 from tests.purge.test_leftovers import ERASED, purge, put
@@ -114,7 +115,7 @@ def test_the_bars_that_0_3_0_stored_hold():
 
 
 async def test_the_files_that_a_purge_finds_of_a_table_that_0_3_0_dropped_are_spared(monkeypatch):
-    found = np.array(digests_of("t/a", "t/a"), np.uint64)
+    found = [Chunk(0, "t/a", "t/a", 1)]
     monkeypatch.setattr(erasing, "_found_at", AsyncMock(return_value=found))
     entries = Mock(put=AsyncMock(side_effect=bytes))
     after = await erasing.after_purge(Histories(entries), None, History(source="workers:t"), None)

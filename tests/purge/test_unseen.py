@@ -98,10 +98,7 @@ def test_a_lakes_deleted_value_leaves_its_files_summary_for_good(cluster, db, tm
     assert files_with(secret, cluster.folder) == []
 
 
-UNREAD = pytest.mark.xfail(strict=True, reason="a dropped table's files are not read whole")
-
-
-@pytest.mark.parametrize("name", ["masked", pytest.param("dropped", marks=UNREAD)])
+@pytest.mark.parametrize("name", ["masked", "dropped"])
 def test_a_large_file_is_known_by_all_its_bytes(db, tmp_path, name):
     filler = ("x" * 999 + ",1\n") * 4500
     path = tmp_path / "t/a.csv"

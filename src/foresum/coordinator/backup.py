@@ -19,6 +19,7 @@ from foresum.coordinator.audit.records import OPEN
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.coordinator.catalog.receipts import FLOOR, MARKS, mark_key
 from foresum.coordinator.catalog.service import ROSTER
+from foresum.coordinator.catalog.sources import deleted
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.changing import record_old_intents
 from foresum.coordinator.jobs.doomed import purge_of
@@ -229,13 +230,16 @@ class Backups:
         erased = [await load(each.erased) for each in both]
         gone = [np.union1d(np.frombuffer(h.recent, DIGEST), await load(h.departed)) for h in both]
         barred = np.concat([np.setdiff1d(*pair) for pair in zip(erased, gone, strict=True)])
+        rows = deleted.Deleted()
+        for blob in filter(None, (own.deleted, loaded.deleted)):
+            rows = deleted.united(rows, deleted.from_bytes(await self._blobs.get(blob)))
         return replace(
             loaded.with_notes(own.places),
             sources=sorted({*own.sources, *loaded.sources}),
             recent=b"",
             departed=await store(np.setdiff1d(np.concat(gone), barred)),
             erased=await store(np.union1d(*erased)),
-            twins=loaded.twins or own.twins,
+            deleted=await self._blobs.put(deleted.to_bytes(rows), OWNER) if rows else None,
         )
 
     async def _end(self, attempt: str) -> None:

@@ -1,6 +1,6 @@
 """Knows the files that a purge has erased, wherever they turn up again.
 
-A file has a 64-bit *digest* of its fingerprint. If it lies in `key=value` folders it has a second,
+A file has a 64-bit *digest* of all its bytes. If it lies in `key=value` folders it has a second,
 which covers their values too, as those are part of its rows. A purge records the digests of the
 files that have left the table and are nowhere to be found. A `Screen` then keeps such files out.
 
@@ -8,8 +8,8 @@ A worker that was forgotten may also return with files that the table never had.
 those that are older than the purge which could not look at them. Its key is the worker's name.
 0.3.0 also barred single folders, by a name and a digest of the folder's path, and those bars hold.
 
-A large file's fingerprint leaves out its middle, so a corrected file may be the *twin* of the one
-that was erased. A purge hashes all its bytes, and only a file with those passes for it afterwards.
+A file that 0.4.0 erased, or that left before an upgrade had read it, has digests only of its
+fingerprint. Those keep out each file with that fingerprint whose bytes are not known to count.
 """
 
 from collections.abc import Collection, Iterable, Mapping
@@ -18,20 +18,19 @@ from dataclasses import dataclass, field
 from functools import cache
 from hashlib import blake2b
 from pathlib import Path
+from typing import Protocol
 
 import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
 from msgspec import Struct
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from foresum.model.errors import ChunkError
 from foresum.model.table import Chunk, Column, Shape, Table
-from foresum.tables.inspection import Findings, content_of
-from foresum.tables.parquet.footers import Wanted
+from foresum.tables.inspection import Findings, identify
 from foresum.tables.sources.mounts import folder_of, with_parents
-from foresum.tables.stores import s3, storage
-from foresum.tables.stores.downloads import GAP_BYTES, Copy
 
 Digests = npt.NDArray[np.uint64]
 DIGEST = np.dtype("<u8")
@@ -39,26 +38,41 @@ NONE: Digests = np.empty(0, DIGEST)
 ERASED, BARRED = "has rows that were purged", "is old enough to hold rows that were purged"
 
 
-class TakeDigests(Struct, frozen=True):
-    """Asks a worker for the digests of those of these files that it can read, as a list."""
+class Known(Protocol):
+    """A chunk, or the label of its replica."""
+
+    @property
+    def path(self) -> str: ...
+    @property
+    def fingerprint(self) -> str: ...
+    @property
+    def content(self) -> str: ...
+
+
+class Identify(Struct, frozen=True):
+    """Asks a worker to read these files whole. The reply has a `Chunk` for each that it can."""
 
     paths: list[str]
 
 
-def take_digests(order: TakeDigests, folder: Path) -> list[int]:
+def identify_all(order: Identify, folder: Path) -> list[Chunk]:
     found = []
     for path in order.paths:
-        with suppress(ChunkError), storage.blame(path):
-            if not s3.is_url(path):
-                found += digests_of(path, storage.fingerprint(folder / path))
-                continue
-            found += digests_of(path, (version := s3.current(path)).etag)
-            if (is_parquet := path.endswith(".parquet")) or version.size <= GAP_BYTES:
-                with Copy(path, version) as copy:
-                    copy.start(Wanted(()) if is_parquet else None)
-                    copy.wait()
-                    found += digests_of(path, content_of(Path(copy.path), is_parquet))
+        with suppress(ChunkError):
+            found.append(identify(path, folder))
     return found
+
+
+def recorded(file: Known) -> list[int]:
+    """The digests that are recorded when it leaves a table."""
+    return digests_of(file.path, file.content or file.fingerprint)
+
+
+def matching(files: Iterable[Known]) -> Digests:
+    """Those that any release may have recorded of these."""
+    return np.array(
+        [d for f in files for d in digests_of(f.path, f.fingerprint, f.content)], DIGEST
+    )
 
 
 def digests_of(path: str, *fingerprints: str) -> list[int]:
@@ -71,22 +85,11 @@ def digest(text: str) -> int:
     return int.from_bytes(blake2b(text.encode(), digest_size=8).digest())
 
 
-def farewell(chunk: Chunk, with_its_table: bool) -> int:
-    """Tells how a large file left. If it only went with its table, this very file has no twin."""
-    return digest(f"{chunk.fingerprint} {chunk.stamps if with_its_table else 'left'}")
-
-
-def large_in(table: Table) -> list[Chunk]:
-    return [chunk for chunk in table.chunks if not storage.is_conclusive(chunk.path, chunk.size)]
-
-
 def digests_in(table: Table, ids: Iterable[int] | None = None) -> Digests:
     """Of these chunks, or of all. A file with no rows has nothing to erase, and many are alike."""
     places = np.arange(len(table.ids)) if ids is None else np.searchsorted(table.ids, list(ids))
     chunks = (table.chunks[n] for n in places[table.summaries["rows"].to_numpy()[places] > 0])
-    return np.array(
-        [d for c in chunks for d in digests_of(c.path, c.fingerprint, c.content)], DIGEST
-    )
+    return np.array([d for chunk in chunks for d in recorded(chunk)], DIGEST)
 
 
 def without(findings: Findings, holder: str, denied: Collection[tuple[str, str]]) -> Findings:
@@ -138,8 +141,8 @@ class Screen:
     """Each with the Unix time of its purge."""
     table: Table | None = None
     """The version before, whose own files may be anywhere."""
-    twins: Digests = field(default_factory=NONE.copy)
-    """In pairs: the digest of a fingerprint, and that of a hash of the bytes that it may have."""
+    deleted: Mapping[int, BitMap] = field(default_factory=dict)
+    """The rows that a lake had deleted when it was purged. See `sources.deleted`."""
     is_purged: bool = False
 
     def denials(self, findings: Iterable[tuple[str, Findings]]) -> dict[tuple[str, str], str]:
@@ -164,25 +167,25 @@ class Screen:
         def among(digests: Digests) -> set[int]:
             return set(asked[np.isin(asked, digests)].tolist())
 
-        departed = among(self.departed)
-        erased, suspects, known = among(self.erased) - departed, [], set[int]()
-        for (holder, file, (fingerprint, content)), digests in zip(files, own, strict=True):
-            if content and departed.issuperset(digests_of(file.path, fingerprint)):
-                known |= digests  # a purge has found this very object, and may not have read it
-                continue
-            purged = 0.0 if digests <= departed else in_folder(holder, folder_of(file.path))
+        departed, is_doubted = among(self.departed), bool(self.bars or among(self.erased))
+        present = among(digests_in(self.table)) if self.table and is_doubted else set()
+        counted = departed | present
+        erased, suspects, known = among(self.erased) - departed, [], set(present)
+        for (holder, file, (fingerprint, content)), every in zip(files, own, strict=True):
+            whole = set(digests_of(file.path, content or fingerprint))
+            digests = whole if whole <= counted else every
+            is_found = departed.issuperset(digests_of(file.path, fingerprint))
+            purged = 0.0 if is_found else in_folder(holder, folder_of(file.path))
             is_barred = file.stamp < max(purged, self.bars.get(holder, 0.0)) * 1e9
             if is_barred or digests & erased:
-                suspects.append((holder, file.path, digests, is_barred))
+                suspects.append((holder, file.path, digests, whole, is_barred))
             else:
-                known |= digests
-        if suspects and self.table:
-            known |= among(digests_in(self.table))
+                known |= whole
         erased -= known
         return {
             (holder, path): ERASED if digests & erased else BARRED
-            for holder, path, digests, is_barred in suspects
-            if digests & erased or (is_barred and not digests <= known)
+            for holder, path, digests, whole, is_barred in suspects
+            if digests & erased or (is_barred and not whole <= known)
         }
 
     def _in_folder(self, holder: str, folder: str) -> float:

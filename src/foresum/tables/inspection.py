@@ -1,10 +1,9 @@
 """What a worker finds out about a batch of files: fingerprints, shapes and summaries.
 
-A Parquet file costs one footer, and a text file one reading. A file that cannot be read is
+A cluster has every byte hashed, so that a purge knows the file. One that cannot be read is
 reported, and does not stop the batch, as another worker may hold a sound copy.
 """
 
-import hashlib
 import time
 from collections.abc import Container, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
@@ -40,7 +39,7 @@ from foresum.tables.schema import stated_types
 from foresum.tables.sources import unfinished
 from foresum.tables.sources.listing import SIDE_FOLDERS, Listed, kind_of, of_object, of_status
 from foresum.tables.stores import s3, storage
-from foresum.tables.stores.downloads import GAP_BYTES, Copy, SmallThreads
+from foresum.tables.stores.downloads import Copy, SmallThreads
 from foresum.tables.text import delimited, jsonl
 from foresum.tables.text.dialect import compression_of, verify_archive
 from foresum.tables.text.rotation import was_copied
@@ -72,6 +71,8 @@ class Inspect(Struct, frozen=True):
     """Whether the table has no samples, whose build would hold large files' footers to the rows."""
     emptied: list[Chunk] = []
     """What some of the files were, before they were cut to no bytes."""
+    is_hashed: bool = False
+    """Whether to find `Chunk.content`. If not, a Parquet file costs one footer."""
 
 
 class HashWhole(Struct, frozen=True):
@@ -141,8 +142,8 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
                         else jsonl.examine(*facts)
                     )
                     _refuse_error_records(path, shape, stated)
-                if s3.is_url(path):
-                    contents[path] = content_of(local, form == "parquet")
+                if order.is_hashed and needs_content(path, file.size):
+                    contents[path] = content_of(local)
         except ChunkError as error:
             problems[path] = str(error)
             if isinstance(error.__cause__, Flawed):
@@ -182,14 +183,22 @@ def _refuse_error_records(path: str, shape: Shape, stated: Container[str]) -> No
         )
 
 
-def content_of(copy: Path, is_parquet: bool) -> str:
-    """Of an object. It is as a local file's fingerprint, unless only the footer was fetched."""
-    if not is_parquet or (size := copy.stat().st_size) <= GAP_BYTES:
-        return storage.fingerprint(copy)
-    with copy.open("rb") as file:
-        file.seek(size - 8)
-        file.seek(size - 8 - int.from_bytes(file.read(4), "little"))
-        return hashlib.sha256(str(size).encode() + file.read()).hexdigest()[:24]
+def needs_content(path: str, size: int) -> bool:
+    """Whether its fingerprint is anything but a hash of all its bytes."""
+    return size > storage.HASHED_WHOLE or s3.is_url(path)
+
+
+def content_of(path: Path) -> str:
+    """A hash of every byte. A small file's is its fingerprint."""
+    is_small = path.stat().st_size <= storage.HASHED_WHOLE
+    return storage.fingerprint(path) if is_small else storage.digest_whole(path)
+
+
+def identify(path: str, folder: Path) -> Chunk:
+    """What a file is known by, as a chunk of no table."""
+    with storage.blame(path), _held_still(path, folder) as (local, file, fingerprint):
+        content = content_of(local) if needs_content(path, file.size) else ""
+        return Chunk(0, path, fingerprint, file.size, stamps=(file.stamp,), content=content)
 
 
 def hash_whole(path: str, folder: Path) -> Hashed:
@@ -203,7 +212,7 @@ def _each_held(order: Inspect, folder: Path) -> Iterator[tuple[str, AbstractCont
     def hold(path: str) -> AbstractContextManager[Held]:
         is_parquet = kind_of(path, order.reader.format)[0] == "parquet"
         if is_parquet or s3.is_url(path) or path not in order.listed:
-            return _held_still(path, folder, is_parquet=is_parquet)
+            return _held_still(path, folder, only_footer=is_parquet and not order.is_hashed)
         return _held_finished(order.listed[path], folder, order)
 
     @contextmanager
@@ -221,13 +230,13 @@ def _each_held(order: Inspect, folder: Path) -> Iterator[tuple[str, AbstractCont
 
 @contextmanager
 def _held_still(
-    path: str, folder: Path, whole: bool = False, is_parquet: bool = False
+    path: str, folder: Path, whole: bool = False, only_footer: bool = False
 ) -> Iterator[Held]:
     """Raises if it changes."""
     file = _describe(path, folder)
     if s3.is_url(path):
         with Copy(path) as copy:
-            copy.start(footers.Wanted(()) if is_parquet else None)
+            copy.start(footers.Wanted(()) if only_footer else None)
             etag = copy.wait()
             yield Path(copy.path), replace(file, inode=number_of(etag)), etag
     else:
@@ -297,7 +306,7 @@ def _read_footer(
     columns = described[schema]
     stored = footers.stored_columns(footer)
     quirks = find_quirks(old_fields, path, footer, stored, columns)
-    if not s3.is_url(listed):  # of an object, only the footer has been fetched
+    if not s3.is_url(listed):  # of an object, only the footer may have been fetched
         is_small = order.is_only_proof or proving.is_proved(str(path), path.stat().st_size)
         quirks += tuple(proving.disproved(path, footer, stored, columns, is_small))
     quirks += tuple(maps.with_repeats(listed, path, footer, stored, columns))

@@ -52,6 +52,7 @@ class Label(Struct, frozen=True, array_like=True):
     """Whether its table has had another file at its path, while it was set aside."""
     written: int = 0
     """The earliest stamp of an original, if that is known. It outlasts the `homes`."""
+    content: str = ""
 
 
 class Replica(Struct, frozen=True, array_like=True):
@@ -184,7 +185,7 @@ def label_of(chunk: Chunk, places: Places) -> Label:
         if holder != POOL
     }
     facts = chunk.path, chunk.fingerprint, chunk.size, homes, wanted(chunk)
-    return Label(*facts, written=min(chunk.stamps, default=0))
+    return Label(*facts, written=min(chunk.stamps, default=0), content=chunk.content)
 
 
 def family_of(table: str) -> str:

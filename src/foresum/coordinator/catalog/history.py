@@ -14,6 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.catalog.sources import deleted
 from foresum.model.catalog.entry import FENCE, Entry, Places
 from foresum.model.catalog.purge import History, Purge, history_key, purge_key
 from foresum.model.codec import ChunkSet, decode, encode
@@ -26,9 +27,7 @@ from foresum.tables.erased import (
     Digests,
     Screen,
     digests_in,
-    digests_of,
-    farewell,
-    large_in,
+    recorded,
 )
 from foresum.tables.replicas import Label, label_of, orphans
 from foresum.tables.sources.listing import WILDCARD
@@ -56,8 +55,8 @@ class Histories:
             return Screen()
         history = await self.read(name)
         bars = purge.barred if may_share_files(purge.source, source) else {}
-        erased, twins = await self.load(history.erased), await self.load(history.twins)
-        return Screen(erased, await self.departed(history), bars, table, twins, is_purged=True)
+        erased, rows = await self.load(history.erased), await self.deleted_rows(history)
+        return Screen(erased, await self.departed(history), bars, table, rows, is_purged=True)
 
     async def after_refresh(self, name: str, before: Table, after: Table) -> dict[str, bytes]:
         """The record to write with the new version, if that has lost any file."""
@@ -98,6 +97,14 @@ class Histories:
         data = await self._entries.blobs.get(history.labels) if history.labels else encode({})
         return decode(data, dict[str, Label])
 
+    async def deleted_rows(self, history: History) -> deleted.Deleted:
+        blob = history.deleted
+        return deleted.from_bytes(await self._entries.blobs.get(blob)) if blob else {}
+
+    async def with_deleted(self, history: History, rows: deleted.Deleted) -> History:
+        blob = await self._entries.put(deleted.to_bytes(rows)) if any(rows.values()) else None
+        return replace(history, deleted=blob)
+
     async def departed(self, history: History) -> Digests:
         return np.union1d(np.frombuffer(history.recent, DIGEST), await self.load(history.departed))
 
@@ -130,20 +137,13 @@ class Histories:
                 raise Unavailable(f"the list of the erased files of {name} has changed meanwhile")
 
     async def _added(self, old: History, table: Table, ids: ChunkSet | None = None) -> History:
-        return await self.with_departed(old, await asyncio.to_thread(departure, table, ids))
+        return await self.with_departed(old, await asyncio.to_thread(digests_in, table, ids))
 
     async def with_departed(self, old: History, digests: Digests) -> History:
         new = replace(old, recent=old.recent + digests.tobytes())
         if len(new.recent) <= RECENT_BYTES:
             return new
         return replace(new, recent=b"", departed=await self.store(await self.departed(new)))
-
-
-def departure(table: Table, ids: ChunkSet | None) -> Digests:
-    """What is recorded when these chunks leave, or the whole table."""
-    large = (chunk for chunk in large_in(table) if ids is None or chunk.id in ids)
-    farewells = np.array([farewell(chunk, ids is None) for chunk in large], DIGEST)
-    return np.concatenate([digests_in(table, ids), farewells])
 
 
 def _labels_in(table: Table, places: Places) -> dict[str, Label]:
@@ -154,7 +154,7 @@ def _by_holders(table: Table) -> Held:
     groups = defaultdict[frozenset[str], list[int]](list)
     for chunk in table.chunks:
         holders = frozenset(holder for holder, *_ in chunk.copies)
-        groups[holders] += digests_of(chunk.path, chunk.fingerprint)
+        groups[holders] += recorded(chunk)
     return {holders: np.array(digests, DIGEST) for holders, digests in groups.items()}
 
 

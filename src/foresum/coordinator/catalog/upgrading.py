@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.access import is_given
 from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.catalog.sources import hashing
 from foresum.coordinator.catalog.sources.refreshing import Refresher
 from foresum.coordinator.catalog.sources.surveying import await_workers, inspect_chunks
 from foresum.coordinator.catalog.uploads import retyping
@@ -34,6 +35,8 @@ from foresum.tables import misreading
 from foresum.tables.parquet import durations
 
 RETRY_SECONDS = 30.0
+HASHING_SECONDS = 2.0
+"""How long an upgrade waits for `hashing.fill_in`, so that a small table changes only once."""
 UNASKED_AT_ONCE = 4
 """Of tables that no job waits for. Or else a job would wait behind them all."""
 
@@ -47,6 +50,7 @@ class Upgrades:
         Each has the blobs that its upgrade replaced, as a job may have read its entry before that.
         """
         self._tried: dict[str, float] = {}
+        self._hashing: set[str] = set()
         self._under_way: dict[str, asyncio.Task[None]] = {}
         self._background, self._turns = (
             Background(is_vital=False),
@@ -115,6 +119,7 @@ class Upgrades:
             if outdated - table.beyond(self._workers.live):
                 await self._refresher.inspect_again(entry.name)
                 table, outdated = await self._outdated(entry.name)
+            await self._hash(entry)
             if outdated:
                 raise _awaiting(entry.name, table.by_id[outdated.min()])
             if await self._learn_units(entry.name, table) and are_all_near:
@@ -127,6 +132,13 @@ class Upgrades:
             ) from error
         finally:
             del self._under_way[entry.lineage]
+
+    async def _hash(self, entry: Entry) -> None:
+        if entry.lineage not in self._hashing:
+            self._hashing.add(entry.lineage)
+            task = self._background.start(hashing.fill_in(self._entries, self._refresher, entry))
+            task.add_done_callback(lambda _: self._hashing.discard(entry.lineage))
+            await asyncio.wait([task], timeout=HASHING_SECONDS)
 
     async def _outdate_suspects(self, name: str) -> bool:
         """Only those that can be inspected now, as an outdated file holds up every job.

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import chain
 
+import numpy as np
 from msgspec.structs import replace
 
 from foresum.coordinator import reach
@@ -16,7 +17,6 @@ from foresum.coordinator.access import Access
 from foresum.coordinator.audit.archive import Archive
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.catalog.history import departure
 from foresum.coordinator.catalog.receipts import mark_key
 from foresum.coordinator.catalog.sources.refreshing import Refresher
 from foresum.coordinator.catalog.sources.surveying import expected, in_brief
@@ -28,7 +28,7 @@ from foresum.coordinator.purging.rewriting import rewritten
 from foresum.coordinator.purging.strays import stray_folders
 from foresum.coordinator.restoring import RESTORED
 from foresum.coordinator.workers import NAMES
-from foresum.ledger import Change
+from foresum.ledger import Change, revision_of
 from foresum.model.catalog.entry import FENCE, Entry, Places
 from foresum.model.catalog.purge import (
     PURGE_BEGUN,
@@ -39,14 +39,14 @@ from foresum.model.catalog.purge import (
     purge_key,
 )
 from foresum.model.codec import ChunkSet, encode
-from foresum.model.errors import NotFound, TableError
+from foresum.model.errors import NotFound, TableError, Unavailable
 from foresum.model.job import Job
 from foresum.model.sql.lexing import statements
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Chunk, Table
 from foresum.synopses.census import census
 from foresum.tables import SHARED, ambiguity
-from foresum.tables.erased import without_deleted_values
+from foresum.tables.erased import NONE, digests_in, without_deleted_values
 
 MOST_NAMED, JUST_REMOVED = 100, "(files that have just left the table)"
 
@@ -109,17 +109,24 @@ class Beginning:
         old, _ = await self.entries.read(name)
         if old and old.source and old.lineage == purge.successor and has_returned:
             await self.refresher.refresh(name)
+        histories, looker = self.refresher.histories, self.refresher.looker
+        read = {k: revision_of(self.store.mirror.records, k) for k in (history_key(name), FENCE)}
         old, revision = await self.entries.read(name)
         if old and old.source and old.lineage == purge.successor:
             table, places = await self._taken(old)
             if purge.unseen <= table.everything:
                 emptyhanded = forgotten - table.holders
                 listed = purge.unlisted - (_absent(old, table, places) - emptyhanded)
-                return listed, purge.unseen & _without_originals(table, places)
+                unseen = purge.unseen & _without_originals(table, places)
+                if listed == purge.unlisted:
+                    await self._erase_undecided(old, revision, table, unseen)
+                return listed, unseen
             jobs = await self.jobs_on(name)
             new, again, left = await self._prepare(name, purge.user, old, jobs, is_repeat=True)
-        elif purge.unseen:
-            new, again, left = None, await self._of_successor(purge, forgotten), {}
+        elif purge.unseen or (await histories.read(name)).unseen:
+            history = await erasing.after_drop(histories, looker, await histories.read(name))
+            new, again = None, await self._of_successor(purge, forgotten)
+            left = {history_key(name): encode(history)}
         else:
             return purge.unlisted, purge.unseen
         view = self.store.mirror.records
@@ -127,7 +134,9 @@ class Beginning:
             again = replace(again, removed=purge.removed, asked=purge.asked or purge.began)
             change = Change({key: view[key].revision}, _records(again) | left)
             if new is None:
-                await self.entries.ledger.commit(*change)
+                for blob in history.blobs:
+                    await self.entries.write_out(blob)
+                await self.entries.ledger.commit({**change.expect, **read}, change.put)
             else:
                 await self.entries.write(new, revision, *change)
         return set(), purge.unseen
@@ -147,6 +156,21 @@ class Beginning:
             return not wanted.isdisjoint(map(str.lower, names))
 
         return list(filter(is_on, jobs))
+
+    async def _erase_undecided(
+        self, entry: Entry, revision: int, table: Table, unseen: ChunkSet
+    ) -> None:
+        """Now that it has seen every disk to which they may have been moved."""
+        histories, looker = self.refresher.histories, self.refresher.looker
+        old = new = await histories.read(entry.name)
+        if len(await erasing.undecided(histories, old)):
+            new = await erasing.after_repeat(histories, looker, old, table)
+        rest = await histories.store(await asyncio.to_thread(digests_in, table, unseen))
+        if old.unseen and (new := replace(new, unseen=rest)) != old:
+            put = {history_key(entry.name): encode(new)}
+            entry = replace(entry, surveys=entry.surveys + 1)
+            if not await self.entries.write(entry, revision, put=put):
+                raise Unavailable(f"{entry.name} has changed meanwhile")
 
     async def _prepare(
         self, name: str, user: str, old: Entry | None, jobs: list[Job], is_repeat: bool = False
@@ -169,13 +193,15 @@ class Beginning:
         purge = replace(purge, made=made.at_first(view, purge, jobs, last, unknown))
         if RESTORED in view:
             purge = replace(purge, strays=await stray_folders(looker.workers, view, self.outputs))
-        erase = erasing.after_repeat if is_repeat else erasing.after_purge
-        history = await erase(histories, looker, history, table)
+        erase, unseen = erasing.after_repeat if is_repeat else erasing.after_purge, NONE
+        if is_repeat and history.unseen and old and table and _absent(old, table, places):
+            unseen = await erasing.undecided(histories, history)  # they may have been moved there
+        else:
+            history = await erase(histories, looker, history, table)
         if old and table is not None:
             old, purge = await self._afresh(old, purge)
-            if purge.unseen:
-                unseen = await asyncio.to_thread(departure, table, purge.unseen)
-                history = replace(history, unseen=await histories.store(unseen))
+            unseen = np.union1d(unseen, await asyncio.to_thread(digests_in, table, purge.unseen))
+            history = replace(history, unseen=await histories.store(unseen))
         elif old and old.lookup:
             data = await asyncio.to_thread(rewritten, await self.entries.blobs.get(old.lookup))
             old = replace(old, lookup=await self.entries.put(data))

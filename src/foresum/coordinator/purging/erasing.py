@@ -13,30 +13,18 @@ import numpy as np
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.history import Histories
-from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
+from foresum.coordinator.catalog.sources.deleted import deleted_in, united
+from foresum.coordinator.catalog.sources.hashing import identified
 from foresum.coordinator.catalog.sources.looking import Looker, copy_of
-from foresum.coordinator.catalog.sources.reclaiming import covers
-from foresum.coordinator.catalog.sources.screening import hash_whole
+from foresum.coordinator.catalog.sources.reclaiming import covers, trace
 from foresum.model.catalog.entry import Places
 from foresum.model.catalog.purge import History, Purge
-from foresum.model.errors import ChunkError, TableError, Unavailable
-from foresum.model.table import Table
-from foresum.tables import ON_WORKERS, SHARED
-from foresum.tables.erased import (
-    DIGEST,
-    NONE,
-    Digests,
-    TakeDigests,
-    digest,
-    digests_in,
-    digests_of,
-    farewell,
-    folder_bar,
-    large_in,
-)
+from foresum.model.errors import Unavailable
+from foresum.model.table import Chunk, Table
+from foresum.tables import ON_WORKERS
+from foresum.tables.erased import NONE, Digests, digests_in, folder_bar, matching
 
 LIST_SECONDS = 60.0
-BATCH_FILES = 64
 
 
 async def after_purge(
@@ -45,25 +33,26 @@ async def after_purge(
     """An erased file that has been put back stays erased, unless an operator has accepted it."""
     departed = await histories.departed(history)
     present = await asyncio.to_thread(digests_in, table) if table else NONE
-    sources, elsewhere = [], NONE
+    sources, elsewhere, seen = [], NONE, list[Chunk]()
     for source in history.sources if len(missing := np.setdiff1d(departed, present)) else ():
         kept = await histories.left_to_replicas(looker.workers.live)
-        others = [
-            d for c in kept if covers(source, c.path) for d in digests_of(c.path, c.fingerprint)
-        ]
-        there = np.union1d(await _found_at(looker, source, table), np.array(others, DIGEST))
+        seen += (files := await _found_at(looker, source, table))
+        there = matching([*files, *(chunk for chunk in kept if covers(source, chunk.path))])
         if len(found := np.intersect1d(missing, there)):
             sources.append(source)
             elsewhere = np.union1d(elsewhere, found)
-    if history.source and len(found := await _found_at(looker, history.source, table)):
+    if history.source and len(found := matching(await _found_at(looker, history.source, table))):
         sources.append(history.source)  # 0.3.0 dropped it, so its folders are barred but for these
         elsewhere = np.union1d(elsewhere, found)
     erased = np.union1d(await histories.load(history.erased), departed)
     erased = np.setdiff1d(erased, np.union1d(present, elsewhere))
     blobs = await histories.store(elsewhere), await histories.store(erased)
-    after = History(sources, b"", *blobs, twins=history.twins)
-    if table:
-        after = await _with_twins(histories, looker, after, table, departed, erased)
+    after = History(sources, b"", *blobs, deleted=history.deleted)
+    own = table.chunks if table else []
+    if history.deleted or any(chunk.logged and chunk.logged.deletes for chunk in (*own, *seen)):
+        rows = await histories.deleted_rows(history) | await deleted_in(looker.workers, own)
+        rows = united(rows, await deleted_in(looker.workers, [*own, *seen]) if seen else {})
+        after = await histories.with_deleted(after, rows)
     if history.held and not (table and table.is_local):  # which has seen those disks since
         live, held = looker.workers.live.keys(), await histories.held(history)
         held = {h: np.intersect1d(own, erased) for h, own in held.items() if live.isdisjoint(h)}
@@ -78,11 +67,32 @@ async def after_repeat(
     """Nobody has asked to erase the other files that have left since the purge began."""
     if not history.unseen:  # an earlier release began it
         return await after_purge(histories, looker, history, table)
-    departed, unseen = await histories.departed(history), await histories.load(history.unseen)
-    own = replace(history, recent=np.intersect1d(departed, unseen).tobytes(), departed=None)
+    return await _among(histories, looker, history, table, await undecided(histories, history))
+
+
+async def after_drop(histories: Histories, looker: Looker, history: History) -> History:
+    """As `after_repeat`, once the table has ended. Files that may live only as replicas stay."""
+    labels = await histories.labels(history)
+    fates = await trace(looker.workers, labels)
+    kept = matching(label for id, label in labels.items() if fates[id] == "unknown")
+    if not len(due := np.setdiff1d(await undecided(histories, history), kept)):
+        return history
+    return replace(await _among(histories, looker, history, None, due), labels=history.labels)
+
+
+async def undecided(histories: Histories, history: History) -> Digests:
+    """The files that the last purge could not see, and that have left the table since."""
+    return np.intersect1d(await histories.departed(history), await histories.load(history.unseen))
+
+
+async def _among(
+    histories: Histories, looker: Looker, history: History, table: Table | None, due: Digests
+) -> History:
+    departed = await histories.departed(history)
+    own = replace(history, recent=due.tobytes(), departed=None)
     after = await after_purge(histories, looker, own, table)
     after = replace(after, sources=sorted({*after.sources, *history.sources}))
-    return await histories.with_departed(after, np.setdiff1d(departed, unseen))
+    return await histories.with_departed(after, np.setdiff1d(departed, due))
 
 
 async def spare(histories: Histories, looker: Looker, name: str, back: Set[str]) -> None:
@@ -94,7 +104,7 @@ async def spare(histories: Histories, looker: Looker, name: str, back: Set[str])
         if not (holders := back & set().union(*held) - set(purge.barred if purge else ())):
             return history
         for holder in holders:
-            found = [await _found_at(looker, source, None, holder) for source in sources]
+            found = [matching(await _found_at(looker, source, None, holder)) for source in sources]
             for group in [group for group in held if holder in group]:
                 own, rest = (
                     np.intersect1d(held.pop(group), np.concat([NONE, *found])),
@@ -105,35 +115,6 @@ async def spare(histories: Histories, looker: Looker, name: str, back: Set[str])
         return replace(history, held=await histories.store_held(held))
 
     await histories.amend(name, change)
-
-
-async def _with_twins(
-    histories: Histories,
-    looker: Looker,
-    history: History,
-    table: Table,
-    departed: Digests,
-    erased: Digests,
-) -> History:
-    """With a hash of each large file that has the fingerprint of one that has left."""
-    gone, ever, live = set(departed.tolist()), set(erased.tolist()), {SHARED, *looker.workers.live}
-    copies, marks = [], []
-    for chunk in large_in(table) if gone else ():
-        is_itself = farewell(chunk, True) in ever and farewell(chunk, False) not in gone
-        holders = live.intersection(holder for holder, *_ in chunk.copies)
-        if (mark := digest(chunk.fingerprint)) in gone and not is_itself and holders:
-            copies.append((min(holders), chunk.path, chunk.size))
-            marks.append(mark)
-    if not copies:
-        return history
-    try:
-        hashes = [digest(each.digest) for each in await hash_whole(looker.workers, copies)]
-    except ChunkError as error:
-        raise TableError(f"cannot purge {table.name}: {error}") from error
-    old = (await histories.load(history.twins)).reshape(-1, 2)
-    new = np.array([marks, hashes], DIGEST).T
-    pairs = np.concat([old[~np.isin(old[:, 0], new[:, 0])], new])
-    return replace(history, twins=await histories.store(pairs.ravel()))
 
 
 def with_bars(
@@ -152,22 +133,19 @@ def with_bars(
     return replace(purge, barred=barred | new, source=source)
 
 
-async def _found_at(looker: Looker, source: str, table: Table | None, on: str = "") -> Digests:
-    """Of the files there that are not the table's. What cannot be looked at is not found."""
+async def _found_at(looker: Looker, source: str, table: Table | None, on: str = "") -> list[Chunk]:
+    """The files there that are not the table's. What cannot be looked at is not found."""
     holders = [on] if on else looker.holders(source)
     looks = await looker.look(source, Places(), holders, 0, LIST_SECONDS, True)
     if on and isinstance(error := looks.failed.get(on), Unavailable):
         raise error
-    found: list[int] = []
+    found: list[Chunk] = []
 
     async def ask(holder: str) -> None:
         files, only = looks.seen[holder].files, [holder] if holder else []
-        paths = [f.path for f in files if not (table and copy_of(table, holder, f.path) == f)]
-        starts = range(0, len(paths), BATCH_FILES)
-        orders = [(TakeDigests(paths[at : at + BATCH_FILES]), only, CALL_SECONDS) for at in starts]
+        files = [f for f in files if not (table and copy_of(table, holder, f.path) == f)]
         with suppress(Unavailable):
-            for digests in await ask_each(looker.workers, orders, list[int]):
-                found.extend(digests)
+            found.extend(await identified(looker.workers, files, only))
 
     await asyncio.gather(*map(ask, looks.seen))
-    return np.array(found, DIGEST)
+    return found

@@ -13,7 +13,7 @@ from foresum.coordinator.catalog.history import Histories
 from foresum.coordinator.catalog.sources.reclaiming import trace
 from foresum.coordinator.workers import Workers
 from foresum.model.catalog.purge import Purge
-from foresum.tables.erased import DIGEST, digests_of
+from foresum.tables.erased import DIGEST, recorded
 from foresum.tables.replicas import Label, Replica, family_of
 
 
@@ -23,9 +23,11 @@ async def spared(
     histories, found = Histories(entries), set[str]()
     for purge in (p for p in purges if p.workers and (p.successor or p.is_of_lineage)):
         if labels := await untraced(workers, purge.table, replicas):
-            own = {id: digests_of(label.path, label.fingerprint) for id, label in labels.items()}
+            history = await histories.read(purge.table)
+            last = await histories.labels(history)  # one on a disk may lack the content
+            own = {id: recorded(last.get(id, label)) for id, label in labels.items()}
             asked = np.array([digest for each in own.values() for digest in each], DIGEST)
-            departed = await histories.departed(await histories.read(purge.table))
+            departed = await histories.departed(history)
             kept = set(asked[np.isin(asked, departed)].tolist())
             found |= {id for id in labels if kept.issuperset(own[id])}
     return found

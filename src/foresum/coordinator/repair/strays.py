@@ -38,7 +38,7 @@ from foresum.model.catalog.purge import HISTORIES, PURGES, Purge
 from foresum.model.codec import decode
 from foresum.model.table import Chunk, Table
 from foresum.tables import ON_WORKERS
-from foresum.tables.erased import DIGEST, digests_of
+from foresum.tables.erased import DIGEST, recorded
 from foresum.tables.replicas import (
     Label,
     LabelReplicas,
@@ -137,7 +137,8 @@ class Sweeper:
             (entry, _, chunks), old = owners[replica.family], replica.label
             if chunk := chunks.get(replica.id):
                 homes = set(chunk.holders[: len(chunk.stamps)])
-                if old is None or old.is_passed_over or set(old.homes) != homes:
+                is_true = old and (set(old.homes), old.content) == (homes, chunk.content)
+                if old is None or old.is_passed_over or not is_true:
                     blob = entry.places
                     places = await self._entries.load(blob, Places) if blob else Places()
                     labels[name][replica.id] = label_of(chunk, places)
@@ -224,7 +225,7 @@ async def _on_record(
 async def _erased(entries: Entries, purges: list[Purge], replicas: list[Replica]) -> set[str]:
     """By a purge of their table, or of any other that had files at their paths."""
     labels = {replica.id: (replica.family, replica.label) for replica in replicas if replica.label}
-    digests = {id: digests_of(label.path, label.fingerprint) for id, (_, label) in labels.items()}
+    digests = {id: recorded(label) for id, (_, label) in labels.items()}
     asked, found = np.array([d for own in digests.values() for d in own], DIGEST), set[str]()
     for name in (purge.table for purge in purges if labels):
         screen = await (histories := Histories(entries)).screen(name, "", None)

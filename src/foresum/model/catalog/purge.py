@@ -47,8 +47,8 @@ class History(Struct, frozen=True):
     held: str | None = None
     """The blob of the files of its last table on workers' disks to end, grouped by their holders.
     After a purge, of those that it erased only as their holders were absent."""
-    twins: str | None = None
-    """The blob of `Screen.twins`."""
+    deleted: str | None = None
+    """The blob of `Screen.deleted`."""
     unseen: str | None = None
     """The blob of the last purge's unseen files. If it repeats itself, it erases only these."""
     labels: str | None = None
@@ -56,7 +56,7 @@ class History(Struct, frozen=True):
 
     @property
     def blobs(self) -> set[str]:
-        blobs = self.departed, self.erased, self.held, self.twins, self.unseen, self.labels
+        blobs = self.departed, self.erased, self.held, self.deleted, self.unseen, self.labels
         return set(filter(None, blobs))
 
     def with_notes(self, places: Places) -> "History":

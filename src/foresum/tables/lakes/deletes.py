@@ -13,11 +13,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 from cachetools import LRUCache, cached
+from msgspec import Struct
 from pyroaring import BitMap, BitMap64
 
 from foresum.model.table import Deletes
 from foresum.tables.lakes.commit import contents
-from foresum.tables.stores import s3
+from foresum.tables.stores import s3, storage
 
 MAGIC = struct.pack("<i", 1681511377)
 """Delta Lake and Iceberg both begin a vector so, before a 64-bit Roaring bitmap."""
@@ -39,6 +40,17 @@ def positions(deletes: tuple[Deletes, ...]) -> BitMap:
         except FileNotFoundError:
             raise ValueError(f"its deleted rows are in {each.path}, which is missing") from None
     return found
+
+
+class ReadDeletes(Struct, frozen=True):
+    """Asks a worker for the `positions` of each. The reply is a list of serialized bitmaps."""
+
+    files: list[tuple[Deletes, ...]]
+
+
+def read_deletes(order: ReadDeletes) -> list[bytes]:
+    with storage.blame("a lake's deleted rows"):
+        return [positions(deletes).serialize() for deletes in order.files]
 
 
 def is_live(row: str, deleted: BitMap) -> str:

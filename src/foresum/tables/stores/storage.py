@@ -125,7 +125,7 @@ def fingerprint(path: Path, whole: bool = False) -> str:
 
 
 def digest_whole(path: Path) -> str:
-    """Gives a hash of every byte, by which copies are compared. It is never stored.
+    """Gives a hash of every byte, by which copies are compared and erased files are known.
 
     GMAC under a fixed key tells accidental differences as well as SHA-256, in a tenth of the time.
     """

@@ -24,7 +24,8 @@ from foresum.model.errors import Crashed, OutOfMemory
 from foresum.model.unload import CloseStaging, OpenStaging, PlaceFiles, PrepareFiles
 from foresum.scan.source import ChunkSource
 from foresum.tables import Findings, Hashed, HashWhole, Inspect, ReadWhole, hash_whole, inspect
-from foresum.tables.erased import TakeDigests, take_digests
+from foresum.tables.erased import Identify, identify_all
+from foresum.tables.lakes.deletes import ReadDeletes, read_deletes
 from foresum.tables.sources.mounts import CheckFolders, FindFilled, check_folders, find_filled
 from foresum.tables.sources.watching import Look
 from foresum.tables.stores import s3, storage
@@ -74,7 +75,8 @@ def handlers(host: WorkerHost) -> Handlers:
         Inspect: lambda _, order: inspect_all(order),
         CheckFolders: lambda _, order: asyncio.to_thread(check_folders, order, host.data),
         FindFilled: lambda _, order: asyncio.to_thread(find_filled, order, host.data),
-        TakeDigests: lambda _, order: run(order.paths[0], _call, take_digests, order, host.data),
+        Identify: lambda _, order: run("", _call, identify_all, order, host.data),
+        ReadDeletes: lambda _, order: run("deletes/", _call, read_deletes, order),
         OpenStaging: lambda _, order: asyncio.to_thread(open_staging, order, host.data),
         PrepareFiles: lambda _, order: asyncio.to_thread(prepare_files, order, host.data),
         PlaceFiles: lambda _, order: asyncio.to_thread(place_files, order),

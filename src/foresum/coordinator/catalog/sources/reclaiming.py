@@ -208,7 +208,9 @@ async def _inspect(
     for name, held in own.items():
         for start in range(0, len(held), surveying.BATCH_FILES):
             some = held[start : start + surveying.BATCH_FILES]
-            order = Inspect([aside.label.path for aside in some], source, table.reader)
+            order = Inspect(
+                [aside.label.path for aside in some], source, table.reader, is_hashed=True
+            )
             seconds = CALL_SECONDS + sum(a.label.size for a in some) / surveying.SLOWEST_BYTES_S
             orders.append((InspectReplicas(order, [aside.id for aside in some]), [name], seconds))
     replies = await ask_each(workers, orders, Findings)

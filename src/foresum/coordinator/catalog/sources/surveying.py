@@ -381,12 +381,12 @@ async def _inspect(
 ) -> tuple[Survey, Table, list[str]]:
     """Surveys the listings, as if they lacked the files that the screen denies. Says which."""
     found = await asyncio.to_thread(begin, listings)
-    is_whole, orders = proves or found.format != "parquet", []
+    orders = []
     for holder, files in found.wanted.items():
         sharers = max(1, len(_only(holder) or workers.live))
-        for batch in _batches(files, math.ceil(len(files) / sharers), is_whole):
-            reading = sum(file.size for file in batch) / SLOWEST_BYTES_S if is_whole else 0
-            order = replace(found.order(batch), is_only_proof=proves)
+        for batch in batches(files, math.ceil(len(files) / sharers)):
+            reading = sum(file.size for file in batch) / SLOWEST_BYTES_S
+            order = replace(found.order(batch), is_only_proof=proves, is_hashed=True)
             orders.append((order, _only(holder), CALL_SECONDS + reading))
     senders = [only[0] if only else SHARED for _, only, _ in orders]
     findings = list(zip(senders, await ask_each(workers, orders, Findings), strict=True))
@@ -443,9 +443,9 @@ async def read_whole(workers: Workers, table: Table, most_bytes: int) -> pa.Tabl
     if not table.chunks:
         nulls = (f"NULL::{c.type} AS {quote(c.name)}" for c in table.layout.columns)
         return await asyncio.to_thread(lambda: Engine().query(f"SELECT {', '.join(nulls)} LIMIT 0"))
-    batches, parts = _by_holders(table.chunks), list[pa.Table]()
-    for start in range(0, len(batches), READS_AT_ONCE):
-        room, some = most_bytes - sum(p.nbytes for p in parts), batches[start:][:READS_AT_ONCE]
+    groups, parts = _by_holders(table.chunks), list[pa.Table]()
+    for start in range(0, len(groups), READS_AT_ONCE):
+        room, some = most_bytes - sum(p.nbytes for p in parts), groups[start:][:READS_AT_ONCE]
         orders = [(ReadWhole(table.layout, own, room), only, CALL_SECONDS) for own, only in some]
         parts += await ask_each(workers, orders, pa.Table)
         if not all(part.num_columns for part in parts):
@@ -490,11 +490,11 @@ async def await_workers(
     return absent
 
 
-def _batches(files: list[Listed], fair_share: int, is_whole: bool) -> Iterator[list[Listed]]:
+def batches(files: list[Listed], fair_share: int) -> Iterator[list[Listed]]:
     batch: list[Listed] = []
     for file in files:
         batch.append(file)
-        is_heavy = is_whole and sum(member.size for member in batch) >= BATCH_TEXT_BYTES
+        is_heavy = sum(member.size for member in batch) >= BATCH_TEXT_BYTES
         if is_heavy or len(batch) >= min(fair_share, BATCH_FILES):
             yield batch
             batch = []

@@ -10,6 +10,7 @@ import signal
 import sys
 from collections.abc import AsyncIterator, Awaitable, Coroutine, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
+from copy import copy
 from datetime import UTC, datetime
 from math import ceil
 from pathlib import Path
@@ -17,6 +18,8 @@ from typing import TYPE_CHECKING, Any, NoReturn, TypeVar
 from uuid import uuid4
 
 import psutil
+
+from foresum.unquoting import stack_of, unquoted
 
 if TYPE_CHECKING:
     from multiprocessing.context import SpawnContext
@@ -250,6 +253,11 @@ class JsonLines(logging.Formatter):
         self._node = node
 
     def format(self, record: logging.LogRecord) -> str:
+        record = copy(record)
+        if isinstance(record.args, tuple):
+            record.args = tuple(map(unquoted, record.args))
+        if record.name == "asyncio" and not record.args:  # the rest shows arguments or a result
+            record.msg = str(record.msg).partition("\n")[0].partition("(")[0]
         line = {
             "time": datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds"),
             "level": record.levelname.lower(),
@@ -259,7 +267,7 @@ class JsonLines(logging.Formatter):
         }
         line |= {key: value for key, value in vars(record).items() if key not in self._standard}
         if record.exc_info:
-            line["error"] = self.formatException(record.exc_info)
+            line["error"] = stack_of(record.exc_info[1])
         return json.dumps(line, default=str)
 
 
@@ -269,3 +277,4 @@ def log_as_json(name: str) -> None:
     handler = logging.StreamHandler()
     handler.setFormatter(JsonLines(name))
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+    sys.excepthook = lambda _, error, __: sys.stderr.write(stack_of(error))

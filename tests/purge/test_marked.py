@@ -1,8 +1,10 @@
 """One marked value goes through every feature, a restore and a purge with a worker away."""
 
+import shutil
 import sqlite3
 from contextlib import closing, suppress
 
+import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -14,7 +16,7 @@ from foresum.coordinator import prefixes
 from foresum.model.catalog import information, system
 from foresum.worker import folder
 from tests.access.conftest import Secured
-from tests.purge.test_leftovers import purge, stop
+from tests.purge.test_leftovers import is_over, purge, stop
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*(may differ from its files|is waiting)")
@@ -46,18 +48,35 @@ def replies(secured, token, jobs):
     ends = "", "/plan", "/log", "/snapshots/newest", "/snapshots/newest/rows?format=json"
     paths += [f"jobs/{job}{end}" for job in jobs for end in ends]
     said = [secured.http(token, "GET", f"/v1/{path}").data for path in paths]
-    tables = ["people", "wide", "made", "system.audit", *(f"system.{n}" for n in system.SCHEMAS)]
+    tables = [
+        "people",
+        "wide",
+        "made",
+        "asked",
+        "system.audit",
+        *(f"system.{n}" for n in system.SCHEMAS),
+    ]
     with secured.connect(token) as db:
         for table in *tables, *(f"information_schema.{name}" for name in information.COLUMNS):
-            with suppress(foresum.Denied, foresum.NotFound, foresum.QueryError):
-                said.append(db.submit(f"FROM {table}", allow_stale=True).result(60).to_pylist())
+            try:
+                said.append(db.submit(f"FROM {table}", allow_stale=True).result(60).to_pydict())
+            except (foresum.Denied, foresum.NotFound, foresum.QueryError) as error:
+                said.append(error)
+    with secured.pg(token) as pg:
+        for table in *tables, "pg_attribute", "pg_class", "pg_views":
+            try:
+                said.append(pg.execute(f"SELECT * FROM {table}").fetchall())
+            except psycopg.Error as error:
+                said.append(error)
+                pg.rollback()
     return str(said)
 
 
 def test_no_other_user_gets_it_and_a_clean_purge_leaves_it_nowhere(tmp_path):
     certificates.make(secrets := tmp_path / "secrets", ["127.0.0.1"], days=1)
     options = {"planners": 1, "gateways": 1, "certificates": secrets / "127.0.0.1"}
-    with foresum.LocalCluster(None, 1, 2, **options) as cluster:
+    (out := tmp_path / "out").mkdir()
+    with foresum.LocalCluster(None, 1, 2, outputs=[str(out)], **options) as cluster:
         secured, (coordinator, away, other) = Secured(cluster, secrets), cluster.nodes
         root, eve = secured.root, secured.token("eve")
         write(away, MARK, "ann"), write(other, "bob")
@@ -67,6 +86,13 @@ def test_no_other_user_gets_it_and_a_clean_purge_leaves_it_nowhere(tmp_path):
         for sql in USES:
             with suppress(*[foresum.Error] * ("::INT" in sql)):
                 root.submit(sql).result(60)
+        root.submit(f"COPY (FROM people) TO '{out}/all' (PARTITION_BY (who))").result(60)
+        with pytest.raises(foresum.Error, match=MARK):
+            root.submit(
+                f"COPY (SELECT IF(who > 'z', who, '1')::INT AS n FROM people) TO '{out}/none'"
+            ).result(60)
+        root.upload("asked", {"who": [MARK]}, private=True)
+        root.submit("FROM people JOIN asked USING (who)").result(60)
         with secured.pg(secured.root_token) as pg, pg.transaction(force_rollback=True):
             pg.execute("CREATE TABLE draft AS SELECT who FROM people")
             assert (MARK,) in pg.execute("SELECT who FROM draft").fetchall()
@@ -83,14 +109,17 @@ def test_no_other_user_gets_it_and_a_clean_purge_leaves_it_nowhere(tmp_path):
 
         stop(root, away)
         write(away, "ann")
-        assert purge(root, "people").made_tables == ("made",)
-        root.table("made").drop()
-        purge(root, "made")
+        info = purge(root, "people")
+        assert info.made_tables == ("made",) and f"{out}/all" in info.written_results
+        shutil.rmtree(out / "all")
+        for name in "made", "asked":
+            root.table(name).drop()
+            purge(root, name)
         away.start()
-        eventually(lambda: not (info := root.last_purge("people")).working + info.absent)
+        eventually(lambda: all(is_over(root, name) for name in ("people", "made", "asked")))
         assert root.last_purge("people").is_clean
         assert MARK not in replies(secured, secured.root_token, jobs)
-        assert files_with(MARK, cluster.folder) == []
+        assert files_with(MARK, cluster.folder) == [] and list(out.iterdir()) == []
         operate.backup(cluster.config, backup)
         assert not holds(backup.read_bytes(), MARK.encode())
 

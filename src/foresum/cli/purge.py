@@ -51,4 +51,6 @@ def purge(address: Address, name: str, status: bool, yes: bool) -> None:
         say("Delete each .foresum folder there that no other cluster is writing.")
     if info.is_clean:
         say("Every node's disk is clean.")
+    if info.written_results:
+        say(f"A COPY may have left its old rows in {', '.join(info.written_results)}.")
     say("Earlier backups, and the nodes' logs, are yours to delete.")

@@ -17,7 +17,6 @@ import signal
 import sys
 import threading
 import time
-import traceback
 from contextlib import suppress
 from importlib import import_module
 from pathlib import Path
@@ -30,6 +29,7 @@ from foresum.cluster.launch import run_coordinator, run_worker
 from foresum.cluster.processes import LOG, Launch, Session, kill
 from foresum.model.errors import Error
 from foresum.system import JsonLines, forgo_pandas
+from foresum.unquoting import stack_of
 
 WORKER_NICENESS = 7
 """Of each worker's session. A coordinator, or the user's own program, then outweighs five."""
@@ -100,8 +100,8 @@ def _become(launch: Launch, lifeline: tuple[int, int]) -> NoReturn:
             run_worker(launch.config, launch.name, folder, launch.machine)
     except Error as error:
         print(error, file=sys.stderr)
-    except BaseException:
-        traceback.print_exc()
+    except BaseException as error:
+        sys.stderr.write(stack_of(error))
     finally:
         with suppress(OSError):
             sys.stderr.flush()

@@ -312,7 +312,7 @@ class Ownership:
             last, progress = None, self._store.status(id).progress
             tenure.carried = progress.cost or 0.0
             if self.unloads and tenure.job.unloads:
-                decided = await self._persist(tenure, partial(self.unloads.decided, tenure.job))
+                decided = await self._persist(tenure, partial(self.unloads.resume, tenure.job))
                 if decided:
                     await self.publish(Publish(tenure.epoch, decided))
                     return

@@ -118,6 +118,12 @@ class Unloads:
             raise
         return destination
 
+    async def resume(self, job: Job) -> Manifest | None:
+        """As `decided`. A restored job must not run, as its folder may be another cluster's."""
+        await self._store.mirror.sync()
+        self._staging(job)
+        return await self.decided(job)
+
     async def decided(self, job: Job) -> Manifest | None:
         """The snapshot that is to end a job whose output has been decided on."""
         staging = rules.decision(self._records, job)
@@ -167,10 +173,7 @@ class Unloads:
         running = self._store.running.get(job.id)
         if running is None or running.progress.epoch != epoch:
             raise Fenced(f"job {job.id} is not running in epoch {epoch}")
-        if (staging := rules.staging_of(self._records, job)) is None:
-            raise TableError(
-                "a COPY does not go on after a restore. Unless its output is there, submit it again"
-            )
+        staging = self._staging(job)
         if manifest.stale and not job.request.allow_stale:
             raise Stale.of(manifest.stale, "run the statement with allow_stale")
         pages = [table_from_bytes(await self._blobs.get(p.blob)) for p in manifest.answer.pages]
@@ -190,6 +193,13 @@ class Unloads:
 
         await self._store.mirror.sync()
         await self._store.settle(rule)
+
+    def _staging(self, job: Job) -> Staging:
+        if (staging := rules.staging_of(self._records, job)) is None:
+            raise TableError(
+                "a COPY does not go on after a restore. Unless its output is there, submit it again"
+            )
+        return staging
 
     async def _place(self, staging: Staging) -> None:
         """Raises `Refused` or `NotFound` only if the output will never be whole.

@@ -191,6 +191,9 @@ class Beginning:
         purge = erasing.with_bars(purge, last, source, forgotten, history.places)
         unknown = await self._of_unknown_origin()
         purge = replace(purge, made=made.at_first(view, purge, jobs, last, unknown))
+        written = {job.unloads.path for job in jobs if job.unloads}
+        written.update(last.written if last and is_repeat else ())
+        purge = replace(purge, written=tuple(sorted(written)[:MOST_NAMED]))
         if RESTORED in view:
             purge = replace(purge, strays=await stray_folders(looker.workers, view, self.outputs))
         erase, unseen = erasing.after_repeat if is_repeat else erasing.after_purge, NONE
@@ -215,6 +218,7 @@ class Beginning:
         nodes = self.coordinators, frozenset(await self.enrol())
         again = Purge(purge.table, purge.user, purge.began, Removed(), *nodes, purge.successor)
         again = replace(again, made=purge.made, noted=purge.noted, strays=purge.strays)
+        again = replace(again, written=purge.written)
         return replace(again, is_of_lineage=True, barred=purge.bars(forgotten), source=purge.source)
 
     async def _taken(self, old: Entry) -> tuple[Table, Places]:

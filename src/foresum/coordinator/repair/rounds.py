@@ -81,8 +81,10 @@ class Rounds(ABC):
                 try:
                     busy |= await self.repair(entry)
                 except Exception as error:  # one table must not stop the others' repair
-                    why, is_bug = f"{entry.name}: {error}", not isinstance(error, Error)
-                    log.warning("cannot repair the synopses of %s", why, exc_info=is_bug)
+                    name, is_bug = entry.name, not isinstance(error, Error)
+                    log.warning(
+                        "cannot repair the synopses of %s: %s", name, error, exc_info=is_bug
+                    )
             for name in leaving.keys() - busy:
                 leaving[name].set()
             with suppress(TimeoutError):

@@ -46,7 +46,8 @@ class PurgeAnswers:
         tables = made.remaining(pool.store.mirror.records, purge)
         files = await self.cleaner.beginning.unseen_files(purge)
         strays = await stray_folders(pool.workers, pool.store.mirror.records, purge.strays)
-        return PurgeInfo(*facts, working, absent, tuple(sorted(waits)), tables, files, strays)
+        left = tables, files, strays, purge.written
+        return PurgeInfo(*facts, working, absent, tuple(sorted(waits)), *left)
 
 
 def _require_operator(caller: Caller) -> None:

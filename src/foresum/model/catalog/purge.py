@@ -116,6 +116,8 @@ class Purge(Struct, frozen=True):
     """Some files of which it has left replicas, as their table ended before it saw them."""
     asked: float | None = None
     """When a user asked for it, if it has since repeated itself."""
+    written: tuple[str, ...] = ()
+    """As `PurgeInfo.written_results`."""
 
     def bars(self, forgotten: Set[str]) -> dict[str, float]:
         """With those that are now forgotten, and have not been back since it began."""
@@ -140,6 +142,8 @@ class PurgeInfo(Struct, frozen=True):
     Put each back, corrected, or give it up. If the table has ended since, purge its name again."""
     stray_folders: tuple[str, ...] = ()
     """The hidden folders of COPYs that a restore has forgotten. Delete each."""
+    written_results: tuple[str, ...] = ()
+    """Where the COPYs among its jobs wrote. Like downloads, those files are their users' own."""
 
     @property
     def is_clean(self) -> bool:

@@ -1,0 +1,95 @@
+"""What lies beyond a purge: logs, the audit log, the files of a COPY, and files it never had."""
+
+import gzip
+import logging
+import sys
+from pathlib import Path
+
+import pytest
+
+import foresum
+from foresum.cluster import operate
+from foresum.model.errors import ChunkError, Unavailable
+from foresum.system import JsonLines
+from tests.durability.test_restoring import patient, started
+from tests.purge.test_leftovers import purge, put
+from tests.waiting import eventually
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*(may differ from its files|is waiting)")
+
+
+@pytest.fixture(scope="module")
+def out(tmp_path_factory):
+    return tmp_path_factory.mktemp("out")
+
+
+@pytest.fixture(scope="module")
+def cluster(out):
+    with started(workers=1, outputs=[str(out)]) as (cluster, _):
+        yield cluster
+
+
+@pytest.fixture
+def db(cluster):
+    with patient(cluster) as db:
+        yield db
+
+
+def test_a_log_quotes_no_value():
+    value = "zoe"
+    try:
+        try:
+            int(value)
+        except ValueError as cause:
+            raise ChunkError(f"cannot read a.csv: {cause}") from cause
+    except ChunkError as error:
+        args = f"t/who={value} b/a.csv", error, Unavailable("w1 is down")
+        fields = {"msg": "%s: %r, %s", "args": args, "exc_info": sys.exc_info()}
+        unheard = {"name": "asyncio", "msg": f"never retrieved\nfuture: {error!r}"}
+    records = (logging.makeLogRecord(each | {"levelname": "E"}) for each in (fields, unheard))
+    text = "".join(map(JsonLines("c0").format, records))
+    assert value not in text
+    assert all(word in text for word in ("who=?/a.csv", "ValueError", "int(value)", "w1 is down"))
+
+
+def test_the_audit_log_has_what_a_refresh_waived(db, tmp_path):
+    table = db.add_table("waived", put(tmp_path / "a.parquet", ["a"]), accept_erased=True)
+    table.refresh(forget_absent=True, accept_erased=True)
+    sql = "SELECT detail FROM system.audit WHERE tables = ['waived'] ORDER BY time"
+    added, refreshed = db.submit(sql).result(60)["detail"].to_pylist()
+    assert '"accept_erased":true' in added
+    assert refreshed == '{"forget_absent":true,"accept_erased":true}'
+
+
+@pytest.mark.xfail(strict=True, reason="a purge is not told which rows were erased")
+def test_an_erased_file_comes_back_compressed(db, tmp_path):
+    (tmp_path / "a.csv").write_bytes(old := b"email,n\nzoe,1\nann,2\n")
+    db.add_table("packed", tmp_path, samples=False).drop()
+    (tmp_path / "a.csv").write_text("email,n\nann,2\n")
+    purge(db, "packed")
+    (tmp_path / "b.csv.gz").write_bytes(gzip.compress(old))
+    assert db.add_table("packed", tmp_path, samples=False).info.rows == 1
+
+
+@pytest.mark.xfail(strict=True, reason="only the audit log knows where a deleted job wrote")
+def test_the_files_of_a_deleted_copy_are_named(db, tmp_path, out):
+    db.add_table("copied", put(tmp_path / "a.parquet", ["zoe"]), samples=False)
+    (job := db.submit(f"COPY (FROM copied) TO '{out}/copied'")).result(60)
+    job.delete()
+    assert purge(db, "copied").written_results == (f"{out}/copied",)
+
+
+def test_a_restored_copy_writes_nothing(cluster, db, tmp_path, out):
+    worker = cluster.nodes[-1]
+    put(worker.folder / "chunks/held/a.parquet", ["zoe"])
+    db.add_table("held", "workers:held", samples=False)
+    cluster.add_worker(), worker.kill()
+    eventually(lambda: [each.name != worker.name for each in db.pool().workers] == [True])
+    job = db.submit(f"COPY (SELECT max(email) AS m FROM held) TO '{out}/held'", allow_stale=True)
+    operate.backup(cluster.config, tmp_path / "backup.tar")
+    assert job.refresh().state == "running"
+    with started(workers=1, outputs=[str(out)]) as (second, _), patient(second) as other:
+        operate.restore(second.config, tmp_path / "backup.tar")
+        with pytest.raises(foresum.Error, match="does not go on after a restore"):
+            other.job(job.id).result(30)
+    assert not list(Path(out).glob(".foresum-*/**/*.parquet"))

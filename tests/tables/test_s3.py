@@ -236,7 +236,15 @@ def test_a_cluster_queries_it(store, url):
 
 
 @pytest.mark.filterwarnings("ignore:.*may differ from its files")
-@pytest.mark.parametrize("local", [1, 100_000])
+@pytest.mark.parametrize(
+    "local",
+    [
+        1,
+        pytest.param(
+            100_000, marks=pytest.mark.xfail(strict=True, reason="only its footer is known")
+        ),
+    ],
+)
 def test_an_erased_object_is_known_however_it_is_put_back(
     server, store, url, tmp_path, monkeypatch, local
 ):

@@ -60,12 +60,21 @@ def test_an_open_distinct_count_is_verified_like_any_other_column(db, monkeypatc
     assert job.verify(early.version) == ["the values of n differ"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="thin shards keep the same ids under every seed"
-)
 def test_another_seed_gives_another_estimate_from_thin_shards(db):
     jobs = [db.submit(USERS.replace("events", name), **OPTIONS) for name in ("events", "again")]
     one, other = (job.wait_ready(timeout=120) for job in jobs)
     if one.exact or other.exact:
         pytest.fail("they were not estimated")
     assert one.values != other.values
+    assert not jobs[0].verify(one.version) and not jobs[1].verify(other.version)
+
+
+def test_tables_of_unlike_seeds_are_still_joined_early(db):
+    sql = """SELECT count(*) AS n FROM events JOIN again USING (user_id)
+        WHERE events.price > 50 AND again.price > 60"""
+    job = db.submit(sql, **OPTIONS)
+    ready, (exact,) = job.wait_ready(timeout=120), job.result(120).to_pylist()
+    (row,) = ready.to_arrow().to_pylist()
+    assert not ready.exact and row["n_low"] <= exact["n"] <= row["n_high"]
+    assert any("ranges of the key" in each.text for each in job.log())
+    assert not job.verify(ready.version)

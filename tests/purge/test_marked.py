@@ -96,6 +96,11 @@ def test_no_other_user_gets_it_and_a_clean_purge_leaves_it_nowhere(tmp_path):
         with secured.pg(secured.root_token) as pg, pg.transaction(force_rollback=True):
             pg.execute("CREATE TABLE draft AS SELECT who FROM people")
             assert (MARK,) in pg.execute("SELECT who FROM draft").fetchall()
+        root.submit("FROM asked").result(60)
+        with secured.pg(secured.root_token) as pg, pg.transaction():
+            pg.execute("DROP TABLE asked")
+            pg.execute("CREATE TABLE asked AS SELECT 'nobody' AS who")
+        root.grant("asked", "eve")
         jobs = [job.id for job in root.jobs()]
         assert MARK not in replies(secured, eve, jobs)
 

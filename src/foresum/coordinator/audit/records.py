@@ -27,6 +27,7 @@ from foresum.model.catalog.versions import ROOT
 from foresum.model.codec import encode
 from foresum.model.job import Job
 from foresum.model.messages import service
+from foresum.model.messages.api import Waiver
 from foresum.model.messages.outlook import GetOutlook
 from foresum.model.messages.tokens import CheckToken, RevokeToken
 from foresum.model.sql.lexing import statements
@@ -221,6 +222,13 @@ def _detail(ask: service.UsersAsk[Any]) -> str:
             said: object = grant
         case service.AddTable(table=table):
             said = {"source": table.source, "private": table.private}
+            said = said | {"accept_erased": True} if table.accept_erased else said
+        case service.RefreshTable():
+            said = {
+                name: value for name in Waiver.__struct_fields__ if (value := getattr(ask, name))
+            }
+            if not said:
+                return ""
         case service.AlterTable(options=options):
             said = options
         case service.UploadTable(rows=rows, private=private):

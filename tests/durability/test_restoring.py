@@ -181,3 +181,9 @@ def test_an_unfinished_restore_serves_nobody_and_gives_way_to_another(saved, tmp
         operate.restore(cluster.config, saved / "earlier.tar")
         db = patient(cluster)
         assert ([table.name for table in db.tables()], db.jobs()) == (["monday"], [])
+
+
+def test_a_backup_has_a_format_that_the_last_release_refuses(saved):
+    """0.4.0 restores formats up to 5."""
+    with tarfile.open(saved / "later.tar") as backup:
+        assert decode(backup.extractfile(operate.LEDGER).read(), dict)["format"] > 5

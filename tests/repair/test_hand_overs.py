@@ -67,7 +67,8 @@ async def test_a_half_restored_cluster_does_not_vouch_for_a_drain(records):
         Mock(access=Mock(tables=lambda _: [])),
         Mock(records=records, sync=AsyncMock()),
     )
-    repair = FileRepair(catalog, None, mirror, Mock(live={"w": Mock()}), lambda: True)
+    worker = Mock(link=Mock(call=AsyncMock(return_value=[])))
+    repair = FileRepair(catalog, None, mirror, Mock(live={"w": worker}), lambda: True)
     repair._muster()
     repair._members["w"].stock = []
     assert await repair.hand_over(HandOverFiles("w", 0.01)) == ("", not records)

@@ -25,6 +25,7 @@ from foresum.coordinator.catalog.builds.assigning import speed
 from foresum.coordinator.catalog.builds.holding import ask_all
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.catalog.sources.asking import CALL_SECONDS
 from foresum.coordinator.catalog.sources.losses import joined
 from foresum.coordinator.catalog.sources.surveying import in_brief, still_drained
 from foresum.coordinator.repair import draining
@@ -33,11 +34,12 @@ from foresum.coordinator.repair.placement import Copy, Need, plan
 from foresum.coordinator.repair.reckoning import Pool, Reckoning, Short, reckon
 from foresum.coordinator.repair.strays import Sweeper
 from foresum.coordinator.repair.surplus import Surplus
-from foresum.coordinator.restoring import CLOSED
+from foresum.coordinator.restoring import CLOSED, RESTORED
 from foresum.coordinator.workers import Workers
 from foresum.ledger import Mirror
 from foresum.model.catalog.access import Caller
-from foresum.model.catalog.entry import Entry, Places
+from foresum.model.catalog.entry import TABLES, Entry, Places
+from foresum.model.catalog.purge import HISTORIES
 from foresum.model.errors import ChunkError, DiskFull, Error, NotFound, Unavailable
 from foresum.model.synopses.placement import Site, host_of
 from foresum.model.table import Chunk
@@ -53,6 +55,7 @@ from foresum.tables.replicas import (
     label_of,
     with_chunks,
 )
+from foresum.tables.sources.mounts import FindFilled
 
 ROUND_SECONDS, LEAST_GAP = 0.5, 0.5
 GRACE_SECONDS = 5.0
@@ -113,7 +116,7 @@ class FileRepair:
             await self._mirror.sync()
             may_have_tables = self._tables() or CLOSED in self._mirror.records
             if not (may_have_tables or member.stock is None or member.stock):
-                return "", True
+                return in_brief(await self._unclaimed(member)), True
             for entry in self._tables():
                 await self._catalog.refresher.note_drained(entry.name, name, is_so=False)
             self._restock(self._members)
@@ -124,7 +127,7 @@ class FileRepair:
                 awaited, stuck = standing.left[name]
                 if not awaited:
                     new = await draining.untaken(self._catalog, name, standing.tables)
-                    awaited, stuck = new.awaited, stuck + new.stuck
+                    awaited, stuck = new.awaited, stuck + new.stuck + await self._unclaimed(member)
                 unknown = (r.title for r in self._sweeper.aside.get(name, ()) if not r.label)
                 told = in_brief({*awaited, *stuck, *unknown}, most=MOST_NAMED)
                 is_alone = all(other.is_leaving for other in self._members.values())
@@ -137,6 +140,14 @@ class FileRepair:
             with suppress(TimeoutError):
                 await wait_for(judged.wait(), max(deadline - time.monotonic(), 0.0))
         return told, False
+
+    async def _unclaimed(self, member: Member) -> list[str]:
+        """A ledger that has never had a table may stand in for a lost one, until a restore."""
+        if any(key.startswith((TABLES, HISTORIES, RESTORED)) for key in self._mirror.records):
+            return []
+        filled = await member.worker.link.call(FindFilled(["."]), list[str], CALL_SECONDS)
+        why = "the cluster has never had a table, and no backup has been restored"
+        return [f"the files in its data folder, as {why}"] if filled else []
 
     async def is_holder(self, name: str) -> bool:
         tables = [await self._catalog.refresher.table(entry) for entry in self._tables()]

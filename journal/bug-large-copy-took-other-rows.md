@@ -17,5 +17,4 @@ and by place in the chunk, which does not turn on how chunks are shared among ta
 
 **Test:** `tests/e2e/test_routes.py`, and `test_an_unordered_limit_...` in `tests/sql/test_routes.py`.
 
-**Still open:** After an outer join to a lookup, or one with several matches, a stage has DuckDB's order of the joined
-rows, and fragments have the files'. So such a `LIMIT` may keep other rows once it outgrows its stage.
+A join to a lookup needed [one more fix](bug-joined-limit-took-other-rows.md).

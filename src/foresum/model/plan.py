@@ -84,6 +84,9 @@ class Listing(Struct, frozen=True):
     """Only so many of the first rows are needed."""
     is_by_place: bool = False
     """Whether the rows' places decide which are in the answer, as under a LIMIT with no order."""
+    has_items: bool = False
+    """Whether what is joined to one row has an order of its own, as an unnested list has.
+    Otherwise one row's matches take their places by their values."""
 
 
 class Plan(Struct, frozen=True):

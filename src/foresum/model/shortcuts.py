@@ -110,7 +110,7 @@ _AGGREGATION = (
     | features("Aggregate.function=", "count_distinct quantile_cont quantile_disc")
 )
 _JOINS = features("Plan.", "joins lookups fanout lookup_ranges")
-_LISTING = features("Plan.", "listing") | features("Listing.", "order most is_by_place")
+_LISTING = features("Plan.", "listing") | features("Listing.", "order most is_by_place has_items")
 _LISTING |= features("Aggregate.", "function=holistic formula finish")
 """The state lists rows, or values of any type."""
 

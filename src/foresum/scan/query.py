@@ -13,7 +13,8 @@ from collections.abc import Iterator
 import pyarrow as pa
 
 from foresum.engine import Engine
-from foresum.model.plan import Aggregate, Plan
+from foresum.model.plan import PLACE_BITS, Aggregate, Plan
+from foresum.model.rows import Rows
 from foresum.model.sql.types import FLOATS
 from foresum.model.table import Chunk, Layout
 from foresum.scan.columns import (
@@ -23,6 +24,7 @@ from foresum.scan.columns import (
     extreme_types,
     filtered,
     first_rows_sql,
+    from_state,
     is_inexact,
     key_types,
     to_state,
@@ -33,6 +35,9 @@ from foresum.scan.source import ChunkSource
 from foresum.sql.pruning.listing import cut_off
 
 _COLUMN = re.compile(r'\w+\."[^"]*"')
+_NUMBERED = "(SELECT *, row_number() OVER () AS _weight FROM {})"
+"""No table has a column of that name."""
+_FEW_MATCHES = 2**20
 
 
 def aggregate(
@@ -50,7 +55,23 @@ def aggregate(
         return pa.concat_tables(parts).sort_by("k0")[: plan.listing.most]
     with source.open(engine, layout, chunks, plan.columns) as rows:
         plan = cut_off(engine, plan, rows, lookups)
-        return engine.query(raw_sql(plan, rows.sql), **rows.tables, **lookups)
+        relation = _needed(engine, plan, rows, lookups)
+        return engine.query(raw_sql(plan, relation), **rows.tables, **lookups)
+
+
+def _needed(engine: Engine, plan: Plan, rows: Rows, lookups: dict[str, pa.Table]) -> str:
+    """The rows or, for a join under an unordered LIMIT, enough of the first of them to fill it."""
+    if not (plan.joins and plan.listing and plan.listing.is_by_place and plan.listing.most):
+        return rows.sql
+    most, enough, tried = plan.listing.most, "", rows.sql
+    while True:
+        some = f"SELECT t._weight {plan.rows(_NUMBERED.format(tried))} LIMIT {most}"
+        sql = f"SELECT count(*), coalesce(max(_weight), 0) FROM ({some})"
+        count, last = (c[0].as_py() for c in engine.query(sql, **rows.tables, **lookups).columns)
+        if count == most or not enough:
+            enough, tried = (f"(FROM {rows.sql} LIMIT {n})" for n in (last, last // 2))
+        if count < most or last * plan.fanout <= _FEW_MATCHES:
+            return enough
 
 
 def aggregate_table(
@@ -84,12 +105,26 @@ def stream_rows(
 
 def _rows_sql(plan: Plan, relation: str) -> str:
     """A listing with no order takes a chunk's first rows, and so stops reading at its limit."""
+    if plan.joins and plan.listing and plan.listing.is_by_place:
+        return _joined_in_place(plan, relation)
     sql = f"SELECT {_row_sql(plan)} {plan.rows(relation)}"
     if plan.listing is None or plan.listing.most is None:
         return sql
     if plan.listing.order:
         return f"SELECT * FROM ({sql}) {first_rows_sql(plan)}"
     return f"{sql} LIMIT {plan.listing.most}"
+
+
+def _joined_in_place(plan: Plan, relation: str) -> str:
+    """DuckDB's joins do not keep the order of the rows, so their places are given after a sort."""
+    assert plan.listing
+    values = [from_state(name, kind) for name, kind in key_types(plan).items()][1:]
+    order = ", ".join(["_weight", *([] if plan.listing.has_items else values), "k0"])
+    rows = f"SELECT {_row_sql(plan)}, t._weight {plan.rows(_NUMBERED.format(relation))}"
+    if plan.listing.most is not None:
+        rows = f"FROM ({rows}) ORDER BY {order} LIMIT {plan.listing.most}"
+    place = f"(k0 >> {PLACE_BITS} << {PLACE_BITS}) + row_number() OVER (ORDER BY {order})"
+    return f"FROM (SELECT * EXCLUDE (_weight) REPLACE ({place} AS k0) FROM ({rows})) ORDER BY k0"
 
 
 def _row_sql(plan: Plan) -> str:

@@ -64,8 +64,10 @@ class Block:
         order = [sort._replace(value=cut.key(sort.value)) for sort in sorts]
         terms = tuple(Order(s.value.sql, s.descending, s.nulls_first) for s in order)
         most = None if self.limit is None else min(self.limit + self.offset, MOST_ROWS)
-        cut.listing = Listing(terms, most, is_by_place=self.is_limited and not order)
-        if cut.listing.is_by_place:
+        is_by_place = self.is_limited and not order
+        has_items = is_by_place and any(join.lookup.source.args for join in self.joins)
+        cut.listing = Listing(terms, most, is_by_place, has_items)
+        if is_by_place:
             order = [Sort(cut.key(PLACE), descending=False, nulls_first=False)]
         columns = {column: cut.key(value) for column, value in self.columns.items()}
         return replace(self, cut=cut, columns=columns, order=order)

@@ -12,4 +12,5 @@
 
 **Test:** `test_a_pivot_of_a_top_runs_no_column_that_it_does_not_read`, in `tests/sql/test_copies.py`.
 
-**Still open:** The column is tried only if it is made just beneath the sort, and not in fragments.
+**Still open:** The column is tried only if it is made just beneath the sort, and not in fragments. Nor is it
+tried if it [reads a window or a subquery](bug-pivot-of-a-share-failed.md).

@@ -186,8 +186,6 @@ def _judge(duck, ask: Ask, case: Case, truth: pa.Table) -> tuple[str, str]:
     try:
         one, other = (ask(case.sql, params=case.params, time_zone=case.time_zone) for _ in "12")
     except Exception as error:
-        if "Conversion Error" in str(error) and nested.fails_alike(duck, case.sql, error):
-            return "fails as in DuckDB", ""
         what, is_refused, _ = str(error).partition(" is not supported")
         return (f"refused: {what}", "") if is_refused else ("wrong", repr(error))
     if bits(one) != bits(other):

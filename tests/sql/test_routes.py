@@ -10,6 +10,7 @@ import pytest
 
 from foresum.fold.ordering import in_order
 from foresum.model.errors import QueryError
+from foresum.model.sql.statements import read_statement
 from foresum.sql.syntax.views import spell_out
 from tests.differential.joined import bits
 from tests.plan.runner import Runner
@@ -278,3 +279,54 @@ def test_groups_that_are_sorted_in_ranges_go_by_the_instants_of_zoned_times(rout
     groups = pa.table({"k0": pa.array(range(7), "int32"), "_rows": [1] * 7})
     found, _ = in_order(desk.engine, desk._plan(sql, "bids", {}), groups)
     assert found["k0"].to_pylist() == [slot for (slot,) in routes.duck.sql(sql).fetchall()]
+
+
+def check_pivot(routes, route, top):
+    sql = f"PIVOT ({top} LIMIT 9) ON slot USING sum(x) GROUP BY buyer"
+    found = getattr(routes, route).answer(read_statement(sql).query)
+    assert not difference(found, routes.duck.sql(sql).to_arrow_table(), False)
+
+
+@pytest.mark.parametrize("route", ["usual", "whole"])
+@pytest.mark.parametrize(
+    "rest",
+    [
+        "price / (SELECT max(buyer) FROM notes) AS x FROM bids ORDER BY id",
+        "price + (slot IN (SELECT buyer FROM notes))::INT AS x FROM bids ORDER BY id",
+        "sum(price) / sum(sum(price)) OVER () AS x FROM bids GROUP BY 1, 2 ORDER BY x",
+        "sum(price / (SELECT max(buyer) FROM notes)) + 1 AS x FROM bids GROUP BY 1, 2 ORDER BY x",
+    ],
+)
+def test_a_pivoted_top_may_compute_with_a_subquery_or_a_window(routes, route, rest):
+    check_pivot(routes, route, f"SELECT slot, buyer, {rest}")
+
+
+@pytest.mark.xfail(raises=QueryError, strict=True, reason="it is tried only just beneath the sort")
+def test_an_unread_column_beneath_a_join_does_not_fail_a_pivoted_top(routes):
+    rows = "(SELECT *, price::TINYINT AS idle FROM bids) JOIN notes USING (buyer)"
+    check_pivot(routes, "usual", f"SELECT slot, buyer, id AS x, idle FROM {rows} ORDER BY id")
+
+
+@pytest.mark.xfail(raises=QueryError, strict=True, reason="it is refused as not a SELECT")
+def test_a_pivot_may_list_its_values_by_a_subquery(routes):
+    sql = "PIVOT bids ON slot IN (SELECT 1 UNION SELECT 2 ORDER BY 1) USING max(id) GROUP BY buyer"
+    truth = routes.duck.sql(sql).to_arrow_table()
+    assert not difference(routes.usual.answer(read_statement(sql).query), truth, False)
+
+
+@pytest.mark.xfail(raises=QueryError, strict=True, reason="a stage's state passes through Arrow")
+def test_a_union_with_a_null_member_may_be_a_key(routes):
+    rows = "SELECT union_value(n := tier) AS u FROM bids"
+    routes.check("usual", f"SELECT u::TEXT, count(*) FROM ({rows}) GROUP BY u")
+
+
+UNGUARDED = pytest.mark.xfail(raises=QueryError, strict=True, reason="DuckDB merges the filters")
+
+
+@pytest.mark.parametrize("route", ["usual", pytest.param("whole", marks=UNGUARDED), "fragments"])
+def test_a_subquerys_filter_guards_its_casts_from_a_filter_above(routes, route):
+    texts = "SELECT if(slot = 1, '1', 'a') AS s FROM bids"
+    rows = f"SELECT s::INT AS n FROM ({texts}) WHERE ascii(s) - 49 IN (0, 1)"
+    sql = f"SELECT row_number() OVER (ORDER BY n) FROM ({rows}) WHERE n IS NOT NULL"
+    truth = routes.duck.sql("FROM bids WHERE slot = 1").to_arrow_table()
+    assert len(getattr(routes, route).answer(sql)) == len(truth)

@@ -147,25 +147,33 @@ def with_ties_fixed(tree: Tree) -> Tree:
     """
     parts = (part for rel in tree.walk() for x in rel.reads for part in x.walk())
     risky = tree.resting_on(x for x in parts if x.name == "cast" and x.args[0].type == "VARCHAR")
+    # A leaf writes a subquery or a window in place of its column, and TRY takes neither.
+    barred = tree.resting_on(
+        column
+        for rel in tree.walk()
+        if isinstance(rel, Subquery | Window)
+        for column in ([rel.column] if isinstance(rel, Subquery) else rel.calls)
+    )
 
     def rule(rel: Rel) -> Rel:
         if not isinstance(rel, Sort | Window):
             return rel
-        below, tried = _with_tries(rel.inputs[0], tree.fresh)
+        below, tried = _with_tries(rel.inputs[0], tree.fresh, barred)
         fixed = with_ties_broken(rel.over(below), tree.fresh, {*risky, *tried})
         return showing(fixed, rel.columns) if tried else fixed
 
     return tree.rewritten(rule)
 
 
-def _with_tries(rel: Rel, fresh: Namer) -> tuple[Rel, dict[Expr, Expr]]:
+def _with_tries(rel: Rel, fresh: Namer, barred: set[Expr]) -> tuple[Rel, dict[Expr, Expr]]:
     """Each column that a projection may fail to make is followed by one that is null there."""
     if not isinstance(rel, Project):
         return rel, {}
-    (below, known), items, tried = _with_tries(rel.inputs[0], fresh), {}, {}
+    (below, known), items, tried = _with_tries(rel.inputs[0], fresh, barred), {}, {}
     for column, x in rel.items.items():
         items[column], safe = x, x.given(known)
-        if (safe != x or may_fail(x)) and not any(part.name == "error" for part in x.walk()):
+        can_try = not any(part.name == "error" or part in barred for part in x.walk())
+        if can_try and (safe != x or may_fail(x)):
             tried[column] = fresh(column.type)
             items[tried[column]] = Expr("TRY({})", x.type, (safe,), "TRY")
     return Project([below], items), tried

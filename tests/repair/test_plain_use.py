@@ -41,6 +41,21 @@ def test_a_folder_that_is_cleared_between_a_drop_and_an_add_stays_clear(pool, fo
     assert pool.total() == 10
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a cleared folder looks the same")
+def test_a_folder_that_is_moved_away_between_a_drop_and_an_add_is_lost(pool):
+    pool.put([0], "current/a.parquet", x=[1])
+    pool.put([1], "b.parquet", x=[10])
+    table = pool.add(copies=2)
+    pool.heal()
+    pool.lose(0, with_disk=False)
+    table.drop()
+    pool.path(0, "current").rename(pool.workers[0].folder / "away")
+    pool.path(0, "current").mkdir()
+    pool.start_all()
+    pool.add()
+    assert pool.total() == 11
+
+
 @pytest.mark.parametrize("how", ["copied and cut", "moved and compressed"])
 def test_a_rotated_log_may_stay_empty(pool, how):
     log = put_text(pool, 0, "a.jsonl", rows := b'{"x":1}\n' * 100)

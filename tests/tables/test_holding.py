@@ -1,11 +1,15 @@
 """A file that a worker holds can be read once it has gone, and only as it was."""
 
+from unittest.mock import Mock
+
 import pytest
 
+from foresum.model.catalog.purge import DropDrafts
 from foresum.model.errors import ChunkError
 from foresum.scan.source import ChunkSource
 from foresum.tables.stores import holding, storage
 from foresum.tables.stores.holding import HoldFiles, Holdings, key_of
+from foresum.worker.storage import inventory
 from tests.tables.rig import add, write
 
 
@@ -53,3 +57,17 @@ def test_files_on_a_network_mount_are_copied_while_there_is_room(engine, tmp_pat
     assert hold(table, tmp_path, may_copy=True).loan is None
     path.write_bytes(b"")
     assert total(engine, table, tmp_path, loan) == 3
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+async def test_a_purge_leaves_no_erased_file_held(engine, tmp_path, monkeypatch, is_copy):
+    table = add(engine, path := write(tmp_path / "a.parquet", {"x": [1, 2]}))
+    monkeypatch.setattr(storage, "is_remote", lambda _: is_copy)
+    order = HoldFiles(list(map(key_of, table.chunks)), is_copy)
+    assert holding.HOLDINGS.hold(order, tmp_path, tmp_path)
+    loan, pieces = holding.HOLDINGS.loan, Mock(store=Mock(folder=tmp_path))
+    path.unlink()
+    await inventory.handlers(Mock(), pieces)[DropDrafts](None, DropDrafts())
+    assert not holding.HOLDINGS.hold(order, tmp_path, tmp_path)
+    with pytest.raises(ChunkError):
+        total(engine, table, tmp_path, loan)

@@ -35,6 +35,14 @@ def test_a_spreadsheets_empty_rows_are_refused_until_a_type_is_stated(engine, tm
     assert len(contents(engine, add(engine, tmp_path / "a.csv", types={"k": "VARCHAR"}))) == 4
 
 
+def test_a_line_break_in_a_header_does_not_say_whose_empty_rows_they_are(engine, tmp_path):
+    (path := tmp_path / "a.csv").write_bytes(b'k,"unit\nprice"\r\na,1\r\n,\r\nb,2\r\n')
+    with pytest.raises(TableError, match="spreadsheet's empty rows"):
+        add(engine, path)
+    path.write_bytes(b'k,"unit\r\nprice"\na,1\n,\nb,2\n')
+    assert len(contents(engine, add(engine, path))) == 3
+
+
 def test_a_file_with_no_last_line_end_is_read_and_named_only_if_others_have_one(engine, tmp_path):
     table = table_of(engine, tmp_path, PRICES + "7,123456", PRICES + "7,12")
     assert (len(contents(engine, table)), note(table)) == (122, "")

@@ -10,7 +10,7 @@ import resource
 import shutil
 import tempfile
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
@@ -87,7 +87,7 @@ class Loan(NamedTuple):
 
 
 class Holdings:
-    """`hold` blocks, and is for one thread at a time. A `loan` may be taken meanwhile."""
+    """`hold` blocks, and is for one thread at a time. The rest may be used meanwhile."""
 
     def __init__(self) -> None:
         self._held: dict[Key, _Held] = {}
@@ -102,11 +102,9 @@ class Holdings:
         now = time.monotonic()
         recent = {key: at for key, at in self._wanted_at.items() if at > now - UNUSED_SECONDS}
         self._wanted_at = recent | dict.fromkeys(order.files, now)
-        for key in self._held.keys() - self._wanted_at.keys():
-            with suppress(OSError):
-                os.close(self._held.pop(key).descriptor)
+        self.let_go(but=self._wanted_at)
         most = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4
-        room = MOST_COPIED_BYTES - sum(key.size for key, held in self._held.items() if held.is_copy)
+        room = MOST_COPIED_BYTES - sum(k.size for k, h in self._held.copy().items() if h.is_copy)
         is_far = cache(lambda folder: s3.is_url(folder) or storage.is_remote(str(base / folder)))
         for key in order.files:
             if key in self._held or len(self._held) >= most:
@@ -121,6 +119,11 @@ class Holdings:
                         self._keep(key, copy, is_copy=True)
                     room -= key.size
         return len(self._held)
+
+    def let_go(self, but: Iterable[Key] = ()) -> None:
+        for key in set(self._held.copy()).difference(but):
+            with suppress(OSError, KeyError):  # another thread may come first
+                os.close(self._held.pop(key).descriptor)
 
     def _keep(self, key: Key, file: IO[bytes], is_copy: bool) -> None:
         status = os.fstat(file.fileno())

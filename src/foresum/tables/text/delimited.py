@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from itertools import islice
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -81,7 +82,9 @@ def _count_empty(file: TextFile, summary: Summary) -> int:
 def _refuse_spacers(path: Path, shape: Shape, summary: Summary, empty: int) -> None:
     """Empty rows are in doubt if lines end as a spreadsheet's, and a column has no other gap."""
     with records.open_lines(path, shape.dialect) as lines:
-        is_from_sheet = next(lines, "").endswith(("\r\n", "\r"))
+        first = records.Records(islice(lines, shape.dialect.skip, None), shape.dialect)
+        next(first.read(False), None)  # a cell may have line breaks of another kind
+    is_from_sheet = first.text.endswith(("\r\n", "\r"))
     for i, column in enumerate(shape.columns if is_from_sheet else ()):
         if summary[f"nulls{i}"] == empty < summary["rows"]:
             raise ValueError(

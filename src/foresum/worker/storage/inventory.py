@@ -14,6 +14,7 @@ from foresum.model.catalog.purge import DropDrafts, FindStagings, Inventory, Tak
 from foresum.model.pieces import Lease
 from foresum.pieces import PieceStore
 from foresum.system import DRAFT, files_under
+from foresum.tables.stores.holding import HOLDINGS
 from foresum.unload.finding import find_stagings
 from foresum.wire import Handlers
 from foresum.worker.storage.pieces import WorkerPieces
@@ -43,5 +44,6 @@ def _inventory(store: PieceStore) -> Inventory:
 
 
 def _drop_drafts(folder: Path) -> None:
+    HOLDINGS.let_go()  # those that still exist are held again, if they are wanted
     for draft in folder.glob(f"packs/*{DRAFT}"):
         draft.unlink(missing_ok=True)

@@ -117,6 +117,8 @@ def histories(events: Sequence[Event]) -> Iterator[tuple[str, list[Event]]]:
 
 
 def _as_of(events: Sequence[Event], backup: Backup) -> Iterator[Event]:
+    """A restore puts no file back, so a table follows what its folder has gained since."""
+    abandoned = set()  # the tables whose writers have left the folders that the backup may name
     for event in events:
         if isinstance(event, Edition):
             yield event
@@ -130,6 +132,11 @@ def _as_of(events: Sequence[Event], backup: Backup) -> Iterator[Event]:
             elif is_write and not isinstance(event, Witnessed) and event.sent < backup.received:
                 unanswered = {"state": "", "version": None} if isinstance(event, Call) else {}
                 yield replace(event, error="Silence", **unanswered)
+            elif is_write and isinstance(event, TableCall):
+                if event.op != "refresh":
+                    abandoned.add(event.table)
+                elif event.rows and event.table not in abandoned:
+                    yield replace(event, error="Silence")
 
 
 def judge(events: Sequence[Event]) -> Iterator[Finding]:

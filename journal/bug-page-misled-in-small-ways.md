@@ -13,6 +13,4 @@
 | "0,000%" | The label ran off the plot. | The margin is wider. |
 | Two early downloads had one name. | It had only the grade. | It has the version too. This one has no test. |
 
-The countdown is still rough, and the pool's panel still does not name an absent worker.
-
 **Tests.** The last four of `tests/web/test_candour.py`, and the last two of `test_statements.py`.

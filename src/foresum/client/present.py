@@ -106,6 +106,7 @@ def cost(amount: float) -> str:
 def outlook(now: Outlook) -> str:
     parts = [f"{now.elapsed:,.0f} s so far"]
     parts += [] if now.left is None else [f"about {math.ceil(now.left):,} s left"]
+    parts += ["taking longer than expected"] * now.is_late
     parts += [cost(now.cost)]
     parts += [f"behind {now.behind:,} job{'s' * (now.behind > 1)}"] if now.behind else []
     return ", ".join(parts)

@@ -40,6 +40,7 @@ from foresum.model.job import STAGE_MARK, Progress, Request
 from foresum.model.messages.api import Outline
 from foresum.model.messages.control import PutPage, Story
 from foresum.model.messages.service import Evaluate, Sent, Stowed, Translate, Translation
+from foresum.model.table import Table
 from foresum.wire import WHILE_ALIVE
 
 __all__ = ["Jobs", "Status"]
@@ -144,6 +145,13 @@ class Jobs:
         """That one, or the newest."""
         newest = (await self.status(id)).progress.version
         return self._manifests.stowed(id, newest if version is None else version)
+
+    async def manifest(self, id: str, version: int) -> bytes:
+        """An encoded `Manifest`."""
+        return await self._manifests.get(id, version)
+
+    async def count_chunks(self, versions: list[str]) -> int:
+        return sum([len((await self._blobs.versions.load(v, Table)).ids) for v in versions])
 
     async def next(self, id: str, after: int, timeout: float) -> tuple[Stowed | None, Progress]:
         """The first ready snapshot if it is past `after`, or else the newest past it.

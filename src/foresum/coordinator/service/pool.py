@@ -10,6 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from foresum.coordinator.access import Access
+from foresum.coordinator.catalog.service import ROSTER
 from foresum.coordinator.jobs.detector import FailureDetector
 from foresum.coordinator.jobs.service import Jobs
 from foresum.coordinator.jobs.store import JobStore
@@ -18,6 +19,7 @@ from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.workers import Workers
 from foresum.ledger import Ledger, Mirror
 from foresum.ledger.base import retried
+from foresum.model.codec import decode
 from foresum.model.config import Config
 from foresum.model.errors import NotFound, Unavailable
 from foresum.model.messages import service
@@ -109,6 +111,8 @@ class PoolAnswers:
         ]
         busy = [worker for worker in workers if worker.early_backlog or worker.sweep_backlog]
         running = [status.progress for status in self.store.running.values()]
+        roster = self.store.mirror.records.get(ROSTER)
+        seen = decode(roster.value, set[str]) if roster else set()
         return PoolInfo(
             coordinators={m.name: m.name in self.detector.fit for m in self.config.coordinators},
             workers=workers,
@@ -117,6 +121,7 @@ class PoolAnswers:
             busy_price=sum(worker.machine.price for worker in busy),
             running_jobs=len(running),
             ready_jobs=sum(progress.first_ready is not None for progress in running),
+            absent=tuple(sorted(seen - self.workers.live.keys())),
         )
 
     async def _require_quorum(self, _: Visit, ask: service.RequireQuorum) -> None:

@@ -15,7 +15,7 @@ from itertools import starmap
 import pyarrow as pa
 
 from foresum.coordinator.catalog.health import Censuses, build_state, freshness
-from foresum.coordinator.catalog.service import ROSTER, Catalog
+from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs.store import Status
 from foresum.coordinator.reach import names_of
 from foresum.coordinator.service.dispatch import Answers, Visit
@@ -25,7 +25,6 @@ from foresum.model.catalog.access import NO_SOURCE, WITHHELD, Caller
 from foresum.model.catalog.entry import Entry
 from foresum.model.catalog.purge import Purge
 from foresum.model.catalog.system import PREFIX, SCHEMAS, GetSystemTable
-from foresum.model.codec import decode
 from foresum.model.errors import NotFound
 from foresum.synopses.census import KindTotals
 
@@ -120,11 +119,9 @@ class SystemTables:
         return rows
 
     async def _workers(self, _: Caller) -> list[Row]:
-        rows: dict[str, Row] = {}
-        if roster := self.pool.store.mirror.records.get(ROSTER):
-            blank = [None] * (len(SCHEMAS["workers"]) - 2)
-            rows = {name: (name, "absent", *blank) for name in decode(roster.value, set[str])}
-        for each in (await self.pool.pool()).workers:
+        pool, blank = await self.pool.pool(), [None] * (len(SCHEMAS["workers"]) - 2)
+        rows: dict[str, Row] = {name: (name, "absent", *blank) for name in pool.absent}
+        for each in pool.workers:
             stock = (worker := self.pool.workers.live.get(each.name)) and worker.stock
             state = "draining" if each.draining else "connected"
             machine = each.machine.name, each.machine.price, each.address

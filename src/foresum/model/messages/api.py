@@ -201,6 +201,8 @@ class PoolInfo(Struct, frozen=True):
     running_jobs: int
     ready_jobs: int
     """Of those that are running."""
+    absent: tuple[str, ...] = ()
+    """The workers that have been seen and not forgotten, and are not connected."""
 
 
 class Health(Struct, frozen=True):

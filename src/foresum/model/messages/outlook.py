@@ -15,6 +15,8 @@ class Outlook(Struct, frozen=True):
     """About how many seconds remain until the exact answer, if that can be told."""
     behind: int = 0
     """How many jobs are ahead of it, if the workers have queues."""
+    is_late: bool = False
+    """Whether it should have ended by now. `left` is then unknown."""
 
 
 class GetOutlook(AboutJob[Outlook], frozen=True):

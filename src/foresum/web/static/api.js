@@ -26,8 +26,12 @@ async function request(path, options = {}) {
   const reply = await fetch(`v1/${path}`, { ...options, headers, signal }).catch(unreachable);
   if (reply.ok) return reply;
   const error = failure(await reply.json().catch(() => UNREACHABLE)); // a proxy may answer
-  if (reply.status !== 403 || options.method) throw error; // anyone who is known may read
-  await signIn(token ? error.message : "");
+  if (reply.status !== 403 || options.method) throw error;
+  const hasNewToken = () => token !== sessionStorage.getItem("token");
+  if (path !== "tables") {
+    await request("tables"); // anyone who is known may list them
+    if (!hasNewToken()) throw error;
+  } else if (!hasNewToken()) await signIn(token ? error.message : "");
   return request(path, options);
 }
 

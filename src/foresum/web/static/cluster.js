@@ -10,6 +10,7 @@ import { classColour } from "./map.js";
 
 const EVERY_MS = 2000;
 const PATIENCE_MS = 10_000;
+const MOST_NAMED = 5;
 const SAMPLES = { stored: "sampled", building: "sampling…", none: "no samples" };
 
 const opened = new Map(); // the columns of each open table, which stays open as it grows
@@ -71,12 +72,16 @@ function showPool(pool) {
   );
   const longest = Math.max(0, ...pool.workers.map(backlog));
   const down = Object.keys(pool.coordinators).filter((name) => !pool.coordinators[name]);
+  const absent = pool.absent ?? [];
+  const more = absent.length > MOST_NAMED ? " and more" : "";
+  const names = visible(absent.slice(0, MOST_NAMED).join(", ")) + more;
   $("pool").replaceChildren(
     html("p", {}, `${count(pool.busy_workers)} of ${plural(pool.workers.length, "worker")} busy`),
     ...classes,
     quiet(`Credits an hour: ${digits(pool.busy_price, 4)} of ${digits(pool.price, 4)}`),
     quiet(`${plural(pool.running_jobs, "job")} running`, longest && `${seconds(longest)} queued`),
     problem(down.length ? `Not fit: ${down.join(", ")}` : ""),
+    problem(names && `${plural(absent.length, "worker")} absent: ${names}`),
   );
 }
 

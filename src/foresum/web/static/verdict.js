@@ -42,8 +42,10 @@ export function showVerdict({ request, progress, now }, snapshot, ready, isBroke
   say($("facts"), facts.filter(Boolean).join(" · "));
 }
 
-function clock({ elapsed, left, cost }) {
-  const about = left && `about ${count(Math.ceil(left))} s left`;
+function clock({ elapsed, left, cost, is_late }) {
+  const about = is_late
+    ? "taking longer than expected"
+    : left && `about ${count(Math.ceil(left))} s left`;
   return [`${count(Math.round(elapsed))} s so far`, about, credits(cost)].filter(Boolean).join(" · ");
 }
 

@@ -11,4 +11,4 @@ job that cost more than predicted.
 jobs ahead is added. A job that should have ended says that it is taking longer than expected. In one run behind three
 jobs, the countdown stayed within 1.1 s of the truth over its last 7 s. Behind more than eight jobs there is none.
 
-**Tests.** `tests/stages/test_outlook.py` and `tests/web/test_users.py`.
+**Tests.** `tests/stages/test_outlook.py` and `tests/web/test_candour.py`.

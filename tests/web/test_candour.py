@@ -25,6 +25,8 @@ def test_the_clock_runs_between_snapshots_and_a_queue_is_not_blamed_on_bounds(pa
     now |= {"elapsed": 9, "left": None, "behind": 0}
     page.expect("#clock", "9 s so far · 0.25 credits")
     page.expect("#waiting", "the bounds of spend")
+    now |= {"is_late": True}
+    page.expect("#clock", "9 s so far · taking longer than expected")
 
 
 def test_a_one_sided_bound_is_no_margin(page, coordinator):

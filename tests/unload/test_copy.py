@@ -241,6 +241,11 @@ def test_the_next_owner_only_finishes_an_output_that_has_begun_to_appear(cluster
         ("'NULL', 'NA', '', '7', NULL, '__DEFAULT_PARTITION__'", True),
         ("'02134', '10001'", True),
         ("-5, 12, NULL", True),
+        ("'01', '09', '10'", True),
+        ("'07', '12', 'NA'", True),
+        ("'0x1F', '1_000', '-05'", True),
+        ("'epoch', '2026-1-2', 'null', '__HIVE_DEFAULT_PARTITION__'", True),
+        ("DATE 'infinity'", True),
         ("DATE '2026-01-02', NULL", True),
         ("TIMESTAMP '2026-01-02', TIMESTAMP '2026-01-02 03:04:05.678'", True),
     ],
@@ -262,11 +267,7 @@ def test_what_is_written_reads_back(db, root, values, is_key):
         ("INTERVAL '1300 hours'", False),
         ("[INTERVAL '1 day']", False),
         ("{'at': TIMETZ '01:00:00+02'}", False),
-        ("2.50", True),
-        ("true", True),
-        ("'07', '12', 'NA'", True),
-        ("'2026-01-02'", True),
-        ("DATE 'infinity'", True),
+        ("{'a': 1}", True),
     ],
 )
 def test_what_would_not_read_back_is_not_written(db, root, values, is_key):
@@ -308,7 +309,6 @@ def test_no_output_goes_where_a_tables_link_leads(db, root):
         db.submit(f"COPY (SELECT 2 AS id) TO '{root}/archive/more'")
 
 
-@pytest.mark.xfail(strict=True, reason="DuckDB takes names and types from folders still escaped")
 @pytest.mark.parametrize(
     ("key", "kind", "value"), [("k", "TIMESTAMP", "epoch"), ("é", "BIGINT", 1)]
 )
@@ -317,3 +317,58 @@ def test_duckdb_reads_a_partitions_name_and_type(db, root, key, kind, value):
     db.query(f"""COPY ({query}) TO '{out}' (PARTITION_BY "{key}")""")
     described = duckdb.connect(config={"threads": 1}).execute(f"DESCRIBE '{out}/**/*.parquet'")
     assert described.fetchall()[1][:2] == (key, kind)
+
+
+KEYS = {
+    "flag": "true, false, NULL",
+    "floor": "2.50, 9.00, 10.00",
+    "share": "0.1::DOUBLE, 'nan', 1e300",
+    "month": "'10', '11', '9'",
+    "day": "'2026-01-02', '2026-01-03', 'NA'",
+    "instant": "TIMESTAMPTZ '2026-10-25 00:30:00+00', '2026-10-25 01:30:00+00', NULL",
+    "moment": "TIMESTAMP '2026-01-02 03:04:05.678', '2026-01-02', NULL",
+    "fine": "TIMESTAMP_NS '2026-01-02 03:04:05.123456789', NULL, NULL",
+    "hour": "TIME '03:00:00', '23:59:59.5', NULL",
+    "gap": "INTERVAL '1 month', '30 days', '1 microsecond'",
+    "hash": "18446744073709551615::UBIGINT, 1, 2",
+    "uuid": "UUID '00000000-0000-0000-0000-000000000001', NULL, NULL",
+    "bytes": "BLOB 'a\\xFF', '7', NULL",
+    "tags": "['a, b', 'NULL', NULL], [], NULL",
+    ".g": "1::BIGINT, 2, 3",
+    "é /=%": "'a', 'b', 'c'",
+}
+
+
+def test_a_partition_keeps_its_type(db, place):
+    keys = ", ".join(f'unnest([{values}]) AS "{key}"' for key, values in KEYS.items())
+    query, names = f"SELECT unnest([1, 2, 3]) AS rowid, {keys}", '"' + '", "'.join(KEYS) + '"'
+    db.query(f"COPY ({query}) TO '{place.url}' (PARTITION_BY ({names}))", time_zone="Europe/Paris")
+    db.add_table("back", place.url, replace=True).wait()
+    for sql in (
+        f"SELECT typeof(COLUMNS(*)), COLUMNS(*)::VARCHAR FROM (SELECT rowid, {names} FROM {{}})",
+        "SELECT rowid FROM {} WHERE floor > 9 OR (flag AND month < '9')",
+        "SELECT max(floor), min(instant), max(month), count(day) FROM {}",
+    ):
+        got, due = (db.submit(sql.format(t) + " ORDER BY 1") for t in ("back", f"({query})"))
+        assert got.result().columns == due.result().columns
+
+
+def test_another_writers_folder_keeps_the_type_if_it_fits(db, root):
+    db.query(f"COPY (SELECT 2.50 AS k, 1 AS n) TO '{root}/joined' (PARTITION_BY k)")
+    table = db.add_table("back", root / "joined", samples=False, replace=True)
+    (root / "joined/k=3.75").mkdir()
+    pq.write_table(pa.table({"n": [2]}), root / "joined/k=3.75/a.parquet")
+    assert table.refresh().columns()["k"] == "DECIMAL(3,2)"
+
+
+@pytest.mark.xfail(strict=True, reason="DuckDB only guesses at a folder's type")
+def test_duckdb_reads_a_decimal_partition_as_one(db, root):
+    test_duckdb_reads_a_partitions_name_and_type(db, root, "k", "DECIMAL(3,2)", 2.5)
+
+
+def test_the_rows_of_many_partitions_keep_their_order(db, root):
+    query = "SELECT id, (hash(id) % 300)::INT AS k FROM t WHERE id < 5000 ORDER BY id DESC"
+    db.query(f"COPY ({query}) TO '{root}/many' (PARTITION_BY k)")
+    files = [pq.ParquetFile(f).read()["id"].to_pylist() for f in root.glob("many/*/*.parquet")]
+    assert sorted(id for ids in files for id in ids) == list(range(5000))
+    assert all(ids == sorted(ids, reverse=True) for ids in files)

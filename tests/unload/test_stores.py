@@ -111,3 +111,14 @@ def test_a_plan_that_was_refused_is_never_carried_out(tmp_path):
     with pytest.raises(NotFound):
         place_files(PlaceFiles(destination, plan))
     assert not list(tmp_path.iterdir())
+
+
+def test_a_disk_that_fills_as_the_staging_is_made_keeps_no_folder(tmp_path, monkeypatch):
+    def fail(_):
+        raise OSError(28, "No space left on device")
+
+    monkeypatch.setattr("pathlib.Path.touch", fail)
+    order = OpenStaging(Destination(f"{tmp_path}/a/b", token="t"), Allowance([str(tmp_path)], []))
+    with pytest.raises(QueryError, match="No space"):
+        open_staging(order, tmp_path)
+    assert not list(tmp_path.iterdir())

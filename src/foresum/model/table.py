@@ -232,6 +232,8 @@ class Shape(Struct, frozen=True, array_like=True):
     """Whether a log has deleted some of the files' rows."""
     has_checked_maps: bool = False
     """Of Parquet: whether it has maps, and they are known to have been searched for repeats."""
+    key_types: tuple[Column, ...] = ()
+    """Of Parquet that COPY wrote: the types that its footer gives to `partitions`."""
 
     def quirks_of(self, column: str) -> set[Quirk]:
         return {quirk for name, quirk in self.quirks or () if name == column}

@@ -6,6 +6,7 @@ decides. Before it, no row is in the destination, and a job that ends only has i
 After it, the job cannot be cancelled, stopped or moved, and any owner only carries out the plan.
 """
 
+import re
 from collections.abc import Sequence
 from typing import Literal
 
@@ -21,20 +22,30 @@ Compression = Literal["snappy", "zstd", "gzip", "uncompressed"]
 STAGINGS = "staging/"
 _CHANGED_BY_PARQUET = {"TIME WITH TIME ZONE", "BIT", "BIGNUM", "UNION", "INTERVAL"}
 """Of a column that is just an INTERVAL, each value is checked instead."""
-_KEY_TYPES = {
-    **dict.fromkeys(INTEGERS, "BIGINT"),
-    **dict.fromkeys(("TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS"), "TIMESTAMP"),
-    **dict.fromkeys(("VARCHAR", "ENUM"), "VARCHAR"),
-    "DATE": "DATE",
+KEY_TYPES = "foresum.partitions"
+"""In a file's footer: a JSON object with the `key_type` of each folder that it was written in."""
+KEY_TYPE = re.compile(
+    r"(BOOLEAN|U?(TINYINT|SMALLINT|INTEGER|BIGINT)|FLOAT|DOUBLE|DECIMAL\(\d\d?,\d\d?\)|VARCHAR|BLOB"
+    r"|UUID|DATE|TIME|INTERVAL|TIMESTAMP(_NS| WITH TIME ZONE)?)(\[\])*"
+)
+"""Those whose values come back whole from their text."""
+_READ_AS = {
+    **dict.fromkeys(INTEGERS - {"UBIGINT"}, "BIGINT"),
+    **dict.fromkeys(("HUGEINT", "UHUGEINT"), "DECIMAL(38,0)"),
+    **dict.fromkeys(("TIMESTAMP_S", "TIMESTAMP_MS"), "TIMESTAMP"),
+    **dict.fromkeys(("JSON", "ENUM"), "VARCHAR"),
 }
 
 
 def key_type(column: Column) -> str:
     """The type with which a partition's column is read from folders' names."""
-    if column.type.endswith("]") or not (kind := _KEY_TYPES.get(column.type.partition("(")[0])):
+    kind = column.type
+    if not kind.endswith("]"):
+        kind = _READ_AS.get(kind.partition("(")[0], kind)
+    if not KEY_TYPE.fullmatch(kind):
         raise QueryError(
             f"PARTITION_BY of a {column.type} is not supported, as {column.name} would be read "
-            "back as text. Cast it to VARCHAR, BIGINT, DATE or TIMESTAMP."
+            "back as text. Cast it to VARCHAR."
         )
     return kind
 
@@ -92,8 +103,6 @@ class StagedFile(Struct, frozen=True, array_like=True):
     """Its `key=value/` folders in the destination."""
     rows: int
     size: int
-    kinds: Sequence[str] = ()
-    """The `key_type` of each of those folders."""
 
 
 class Receipt(Struct, frozen=True):

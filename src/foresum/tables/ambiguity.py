@@ -135,7 +135,9 @@ def refuse_rounding(
         if column.type == "DOUBLE" and has_wholes:
             ends = (summaries[f"{end}{i}"].fill_null(0).to_pylist() for end in ("min", "max"))
             for chunk, low, high in zip(chunks, *ends, strict=True):
-                if max(-low, high) >= DOUBLE_WHOLE and kinds[chunk.shape] not in FLOATS:
+                noted = layout.shapes[chunk.shape].key_types
+                is_float = kinds[chunk.shape] in FLOATS or column in noted
+                if max(-low, high) >= DOUBLE_WHOLE and not is_float:
                     found.append(chunk.path)
         if found:
             floats = [paths[n] for n, kind in enumerate(kinds) if re.search("DOUBLE|FLOAT", kind)]

@@ -33,7 +33,7 @@ from foresum.tables.lakes.deletes import positions
 from foresum.tables.lakes.evolution import given_keys, renamed, require_nested_keys
 from foresum.tables.parquet import footers, maps, proving, splitting
 from foresum.tables.parquet.quirks import OldFields, find_quirks, is_from_spark, with_instants
-from foresum.tables.partitions import partition_keys, quirks_of
+from foresum.tables.partitions import key_types, partition_keys, quirks_of
 from foresum.tables.relation import ROW_NUMBER, hides, reader
 from foresum.tables.schema import stated_types
 from foresum.tables.sources import unfinished
@@ -319,7 +319,7 @@ def _read_footer(
     if hides(columns, ROW_NUMBER):
         row |= {"blocks": 1, "block_rows": row["rows"]}
     if order.declared is None:
-        return shape, row
+        return replace(shape, key_types=key_types(footer.metadata)), row
     if (key := f"{schema} renamed") not in described:
         described[key] = renamed(engine, order.declared, footer.schema.to_arrow_schema(), columns)
     require_nested_keys(order.declared, order.logged[listed], described[key])

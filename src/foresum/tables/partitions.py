@@ -12,11 +12,13 @@ from collections.abc import Collection, Mapping, Sequence
 from urllib.parse import unquote
 
 import pyarrow as pa
+from msgspec import DecodeError, json
 
 from foresum.engine import Engine
 from foresum.model.errors import TableError
 from foresum.model.sql.types import INTEGERS, is_moment
 from foresum.model.table import Chunk, Column, Quirk, Shape
+from foresum.model.unload import KEY_TYPE, KEY_TYPES
 from foresum.tables.conversion import NULL_WORDS, given_column, has_odd_times
 from foresum.tables.schema import UNTYPED, is_instant, stays_typed
 from foresum.tables.sources import asides
@@ -39,6 +41,15 @@ def partition_keys(path: str, stored: Sequence[Column], worded: Collection[str])
     """
     names = {c.name.lower() for c in stored if c.type != UNTYPED or c.name in worded}
     return tuple(key for key in _texts(path) if key.lower() not in names)
+
+
+def key_types(marks: Mapping[bytes, bytes] | None) -> tuple[Column, ...]:
+    """What COPY has noted in a footer."""
+    try:
+        noted = json.decode((marks or {}).get(KEY_TYPES.encode(), b"{}"), type=dict[str, str])
+    except DecodeError:
+        return ()
+    return tuple(Column(key, kind) for key, kind in noted.items() if KEY_TYPE.fullmatch(kind))
 
 
 def quirks_of(path: str, keys: Collection[str]) -> tuple[tuple[str, Quirk], ...]:
@@ -81,7 +92,7 @@ def folder_values(
 ) -> dict[Column, pa.Table]:
     """For each key, by chunk: whether it is `given`, and its `value`. `before` has old types."""
     by_path = [folders(c, shapes[c.shape], as_text) for c in chunks]
-    found = {}
+    found, types = {}, [{key.name: key.type for key in shape.key_types} for shape in shapes]
     for key in dict.fromkeys(key for values in by_path for key in values):
         texts = [values.get(key) for values in by_path]
         nulls = (c for c, values in zip(chunks, by_path, strict=True) if values.get(key, 0) is None)
@@ -94,7 +105,9 @@ def folder_values(
         column = pa.table(
             {"given": [key in values for values in by_path], "value": pa.array(texts, pa.string())}
         )
-        found[Column(key, _folder_type(engine, column, before.get(key.lower())))] = column
+        noted = [types[chunk.shape].get(key) for chunk in chunks]
+        kind = _noted_type(engine, column, noted, old := before.get(key.lower()))
+        found[Column(key, kind or _folder_type(engine, column, old))] = column
     return found
 
 
@@ -155,6 +168,20 @@ def are_codes(texts: set[str]) -> bool:
 def _texts(path: str) -> dict[str, str]:
     pairs = (part.partition("=") for part in path.split("/")[:-1] if "=" in part[1:])
     return {unquote(key): text for key, _, text in pairs}
+
+
+def _noted_type(
+    engine: Engine, column: pa.Table, noted: list[str | None], before: str | None
+) -> str | None:
+    """The type that all the files give. Once a table has it, others' folders may just fit it."""
+    if len(kinds := set(filter(None, noted))) != 1:
+        return None
+    (kind,) = kinds
+    cast = f"TRY_CAST({(value := given_column(kind))} AS {kind})"
+    fits = f"if(noted IS NULL, {before == kind} AND {cast}::VARCHAR = value, {cast} IS NOT NULL)"
+    sql = f"SELECT bool_and({value} IS NULL OR ({fits}) IS TRUE) FROM folders"
+    folders = column.append_column("noted", pa.array(noted, pa.string()))
+    return kind if engine.query(sql, folders=folders)[0][0].as_py() else None
 
 
 def _folder_type(engine: Engine, column: pa.Table, before: str | None) -> str:

@@ -72,7 +72,8 @@ def with_folders(
             f"nulls{i}": f'if({value} IS NULL, "rows", 0)',
             f"bytes{i}": "0",
         }
-        replaced = ", ".join(f"if(given, {new}, {old}) AS {old}" for old, new in changes.items())
+        kept = [name for name in changes if name in summaries.column_names]  # not all have ranges
+        replaced = ", ".join(f"if(given, {changes[old]}, {old}) AS {old}" for old in kept)
         summaries = engine.query(
             f"SELECT s.* REPLACE ({replaced}) FROM s POSITIONAL JOIN f", s=summaries, f=values
         )

@@ -23,7 +23,6 @@ from foresum.model.unload import (
 from foresum.tables.sources.listing import ON_WORKERS
 from foresum.tables.stores import s3
 from foresum.tables.stores.s3_client import NoCredentials, Outage
-from foresum.unload.keys import require_legible
 from foresum.unload.stores import Store, store_of
 
 
@@ -51,7 +50,6 @@ def open_staging(order: OpenStaging, data: Path) -> None:
 
 def prepare_files(order: PrepareFiles, data: Path) -> str:
     _require_allowed(order.destination, order.allowance, data)
-    require_legible(order.files)
     plan = hashlib.sha256(json.encode(order.files)).hexdigest()
     with using(order.destination) as store:
         store.prepare(plan, order.paths, json.encode(order.receipt))

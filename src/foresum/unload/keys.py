@@ -1,49 +1,40 @@
-"""Whether a partition's values can be read back. They are only in folders' names, with no type.
+"""The names of partitions' folders, which have no types.
 
-To store them in the files too would not help: DuckDB prefers the folder, and Arrow then fails.
+Each file's footer gives the types, for Foresum. Other readers guess, so a name is spelled in such a
+way that DuckDB's guess keeps the value. To store the columns in the files too would not help:
+DuckDB prefers the folder, and Arrow then fails.
 """
 
 import re
-from collections import defaultdict
-from collections.abc import Sequence
-from urllib.parse import unquote
+from urllib.parse import quote
 
-from foresum.model.errors import QueryError
-from foresum.model.unload import StagedFile
-from foresum.tables.conversion import NULL_WORDS
-from foresum.tables.partitions import FLINK_NULL, FOLDER_TYPES, HIVE_NULL, are_codes
+from foresum.model.table import Column
+from foresum.tables.partitions import FLINK_NULL, FOLDER_TYPES, HIVE_NULL
 
 _SEEMS_TYPED = re.compile(
-    r"(?i)\s*([-+]?\d[\d_]{0,18}|0x[\da-f]{1,16}|0b[01]+|-?inf(inity)?|epoch"
-    r"|-?\d+([-/\\ ])\d\d?\3\d\d?([ T]\d.*| \(BC\).*)?)\s*"
+    r"(?i)-?\d[\d_]{0,18}|0x[\da-f]{1,16}|0b[01]+|-?inf(inity)?|epoch|-?\d+-\d\d?-\d\d?(T\d.*)?"
 )
-"""All that Foresum or DuckDB may take for a number or a time."""
+"""What DuckDB may take for a number or a time. It takes nothing so that has an escape."""
+_UNFIT_IN_A_KEY = re.compile(r"""^\.|[\x00-\x1f\x7f"#%'*/:<=>?\[\\\]^{|}]""")
 
 
-def text_of(folder: str) -> str | None:
-    text = folder.partition("=")[2]
-    return None if text == HIVE_NULL else unquote(text)
+def folder_name(key: Column, text: str | None) -> str:
+    """DuckDB does not undo the escapes in a key, so that has as few as it can."""
+    name = _UNFIT_IN_A_KEY.sub(lambda found: _escape(found[0]), key.name)
+    if text is None:
+        return f"{name}={HIVE_NULL}"
+    value = quote(text, safe=" :" if key.type == "TIMESTAMP" else "")
+    if key.type == "VARCHAR" and _would_be_changed(value):
+        value = _escape(value[0]) + value[1:]
+    return f"{name}={value}"
 
 
-def escaped(folder: str) -> str:
-    """So that no reader takes a text for null."""
-    key, _, text = folder.partition("=")
-    return f"{key}=%{ord(text[0]):X}{text[1:]}" if text in ("NULL", FLINK_NULL) else folder
+def _would_be_changed(text: str) -> bool:
+    if text.upper() in ("NULL", HIVE_NULL, FLINK_NULL):
+        return True
+    is_plain = any(form.fullmatch(text) for form in FOLDER_TYPES.values())
+    return bool(_SEEMS_TYPED.fullmatch(text)) and not is_plain
 
 
-def require_legible(files: Sequence[StagedFile]) -> None:
-    """A reader goes by all the values of a key, so no one task can tell."""
-    found = defaultdict[tuple[str, str], set[str]](set)
-    for file in files:
-        for folder, kind in zip(file.partition.split("/"), file.kinds, strict=False):
-            if (text := text_of(folder)) is not None and text not in NULL_WORDS:
-                found[unquote(folder.partition("=")[0]), kind].add(text)
-    for (key, kind), texts in found.items():
-        if form := FOLDER_TYPES.get(kind):
-            if odd := [text for text in texts if not form.fullmatch(text)]:
-                raise QueryError(f"The folder {key}={min(odd)} would be read back as text.")
-        elif all(map(_SEEMS_TYPED.fullmatch, texts)) and not are_codes(texts):
-            raise QueryError(
-                f"{key} is text, but folders such as {key}={max(texts)} would be read back as "
-                "numbers or times. Cast it to BIGINT, DATE or TIMESTAMP, or put a letter before it."
-            )
+def _escape(letter: str) -> str:
+    return f"%{ord(letter):02X}"

@@ -75,11 +75,14 @@ class Folder:
                     folder.mkdir()
                     _share(folder, folder.parent.stat())
             self._staging.mkdir(exist_ok=True)
-        except FileNotFoundError:
-            if self._staging.parents[len(missing)].exists():
-                raise
-            return self.open()  # another job's clean-up took an empty folder from above it
-        return (self._staging / f"{MADE}{len(missing)}").touch()
+            return (self._staging / f"{MADE}{len(missing)}").touch()
+        except OSError as error:
+            if error.errno == errno.ENOENT and not self._staging.parents[len(missing)].exists():
+                return self.open()  # another job's clean-up took an empty folder from above it
+            for folder in self._staging, *missing:
+                with suppress(OSError):
+                    folder.rmdir()
+            raise
 
     def stage(self, file: Path, name: str) -> None:
         shutil.move(file, self._staging / name, shutil.copyfile)

@@ -7,27 +7,20 @@ from tempfile import TemporaryDirectory
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+from msgspec import json
 
 from foresum.engine import Batches, Engine, literal, quote
 from foresum.model.errors import QueryError
 from foresum.model.sql.nesting import with_types
 from foresum.model.table import Column
-from foresum.model.unload import Destination, key_type
+from foresum.model.unload import KEY_TYPES, Destination, key_type
 from foresum.unload.committing import using
-from foresum.unload.keys import escaped, text_of
+from foresum.unload.keys import folder_name
 
 FILE_BYTES = 128 << 20
 MOST_PARTITIONS = 2000
 """Among the rows of one task."""
-STAGED = pa.schema(
-    {
-        "name": "string",
-        "partition": "string",
-        "rows": "int64",
-        "size": "int64",
-        "kinds": pa.list_(pa.string()),
-    }
-)
+STAGED = pa.schema({"name": "string", "partition": "string", "rows": "int64", "size": "int64"})
 """The fields of `StagedFile`."""
 _STORED_AS = {"HUGEINT": "DECIMAL(38, 0)", "UHUGEINT": "DECIMAL(38, 0)"}
 """DuckDB would write these as doubles, and so round a sum of integers."""
@@ -43,27 +36,13 @@ def write_files(
     destination: Destination,
 ) -> pa.Table:
     """Gives a `StagedFile` in each row. `columns` name the query's own, by their places."""
-    select = ", ".join(
-        f"{_stored(f'#{n}', column)} AS {quote(column.name)}" for n, column in enumerate(columns, 1)
-    )
-    by_name = {column.name.lower(): column for column in columns}
-    kinds = [key_type(by_name[key.lower()]) for key in destination.partition_by]
-    # DuckDB marks a column as required if it can prove that this task's rows have no null there.
-    # All the files must have one schema, so it is shown a row of nulls that never comes.
-    never = f"SELECT {', '.join(['NULL'] * len(columns))} WHERE random() < 0"
     with TemporaryDirectory() as scratch:
-        folder, staged = Path(scratch, "files"), []
-        places = _copy(
-            engine, f"SELECT {select} FROM ({sql}) UNION ALL {never}", tables, destination, folder
-        )
-        found = filter(Path.is_file, folder.rglob("data_*.parquet"))
-        above = {file: file.relative_to(folder).parts[:-1] for file in found}
-        files = sorted(above, key=lambda f: (places[*map(text_of, above[f])], len(f.name), f))
+        write = _write_partitions if destination.partition_by else _write_whole
+        files, staged = write(engine, sql, tables, columns, destination, Path(scratch)), []
         with using(destination) as store:
-            for file in files:
-                partition = "".join(f"{escaped(name)}/" for name in above[file])
+            for file, partition in files.items():
                 name, rows = secrets.token_hex(12), pq.read_metadata(file).num_rows
-                staged.append((name, partition, rows, file.stat().st_size, kinds))
+                staged.append((name, partition, rows, file.stat().st_size))
                 store.stage(file, name)
     return pa.Table.from_struct_array(pa.array(staged, pa.struct(STAGED)))
 
@@ -80,31 +59,69 @@ def _stored(value: str, column: Column) -> str:
     return f"CASE WHEN {is_changed} THEN error({why}) ELSE {value} END"
 
 
-def _copy(
+def _copy(rows: str, columns: Mapping[int, Column], path: Path, options: str) -> str:
+    """The statement that writes the columns at these places, which count from 1."""
+    select = ", ".join(f"{_stored(f'#{n}', c)} AS {quote(c.name)}" for n, c in columns.items())
+    # DuckDB marks a column as required if it can prove that this task's rows have no null there.
+    # All the files must have one schema, so it is shown a row of nulls that never comes.
+    never = f"SELECT {', '.join(['NULL'] * len(columns))} WHERE random() < 0"
+    to = f"TO {literal(str(path))} (FORMAT parquet, {options})"
+    return f"COPY (SELECT {select} FROM {rows} UNION ALL {never}) {to}"
+
+
+def _write_whole(
     engine: Engine,
     sql: str,
     tables: Mapping[str, pa.Table | Batches],
+    columns: Sequence[Column],
     destination: Destination,
-    folder: Path,
-) -> dict[tuple[str | None, ...], int]:
-    """Gives the place of each partition among the rows, by its values as text."""
-    to = f"TO {literal(str(folder))} (FORMAT parquet, COMPRESSION {destination.compression}"
-    if not (keys := ", ".join(map(quote, destination.partition_by))):
-        engine.execute(f"COPY ({sql}) {to}, FILE_SIZE_BYTES {FILE_BYTES})", **tables)
-        return {(): 0}
+    scratch: Path,
+) -> dict[Path, str]:
+    options = f"COMPRESSION {destination.compression}, FILE_SIZE_BYTES {FILE_BYTES}"
+    folder = scratch / "files"
+    engine.execute(_copy(f"({sql})", dict(enumerate(columns, 1)), folder, options), **tables)
+    return dict.fromkeys(sorted(folder.glob("data_*.parquet"), key=lambda f: (len(f.name), f)), "")
+
+
+def _write_partitions(
+    engine: Engine,
+    sql: str,
+    tables: Mapping[str, pa.Table | Batches],
+    columns: Sequence[Column],
+    destination: Destination,
+    scratch: Path,
+) -> dict[Path, str]:
+    """Gives each file's folders, in the order of their first rows.
+
+    DuckDB's own PARTITION_BY does not keep the order of rows, so each is written by itself.
+    """
+    stored, files = dict(enumerate(columns, 1)), dict[Path, str]()
+    by_name = {column.name.lower(): n for n, column in stored.items()}
+    places = [by_name[key.lower()] for key in destination.partition_by]
+    keys = [Column(column.name, key_type(column)) for column in map(stored.pop, places)]
+    noted = literal(json.encode({key.name: key.type for key in keys}).decode())
+    options = (
+        f"COMPRESSION {destination.compression}, KV_METADATA {{{literal(KEY_TYPES)}: {noted}}}"
+    )
+    values = ", ".join(f"#{n + 1} AS v{n}" for n in range(len(columns)))
+    texts = ", ".join(f"CAST(#{n} AS VARCHAR)" for n in places)
+    rows = f"SELECT {values}, [{texts}] AS texts, row_number() OVER () AS n FROM ({sql})"
     try:
-        engine.execute(f"CREATE OR REPLACE TEMP TABLE {_ROWS} AS {sql}", **tables)
-        texts = ", ".join(f"{quote(key)}::VARCHAR" for key in destination.partition_by)
-        numbered = f"SELECT [{texts}] AS texts, row_number() OVER () AS n FROM {_ROWS}"
-        firsts = f"SELECT texts FROM ({numbered}) GROUP BY texts ORDER BY min(n)"
-        partitions = engine.query(f"{firsts} LIMIT {MOST_PARTITIONS + 1}")[0].to_pylist()
-        if len(partitions) > MOST_PARTITIONS:
+        engine.execute(
+            f"CREATE OR REPLACE TEMP TABLE {_ROWS} AS FROM ({rows}) ORDER BY texts, n", **tables
+        )
+        spans = engine.query(
+            f"SELECT texts, min(rowid) AS low, max(rowid) AS high FROM {_ROWS} "
+            f"GROUP BY texts ORDER BY min(n) LIMIT {MOST_PARTITIONS + 1}"
+        )
+        if len(spans) > MOST_PARTITIONS:
             raise QueryError(
                 f"PARTITION_BY would make over {MOST_PARTITIONS:,} folders, which is the limit"
             )
-        # DuckDB shuffles the rows of many partitions as it parts them, unless they lie together.
-        together = f"FROM {_ROWS} ORDER BY {keys}, row_number() OVER ()"
-        engine.execute(f"COPY ({together}) {to}, PARTITION_BY ({keys}))")
-        return {tuple(values): place for place, values in enumerate(partitions)}
+        for span in spans.to_pylist():
+            own = f"{_ROWS} WHERE rowid BETWEEN {span['low']} AND {span['high']}"
+            engine.execute(_copy(own, stored, file := scratch / f"{len(files)}.parquet", options))
+            files[file] = "".join(f"{name}/" for name in map(folder_name, keys, span["texts"]))
+        return files
     finally:
         engine.execute(f"DROP TABLE IF EXISTS {_ROWS}")

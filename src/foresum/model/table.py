@@ -113,7 +113,8 @@ class Chunk(Struct, frozen=True, array_like=True, omit_defaults=True):
     piece: str = ""
     """The id of its replicas, which are the copies that the pool has made, if it ever made one."""
     content: str = ""
-    """Of an object in S3, a fingerprint of its bytes. Its ETag also depends on how it was put."""
+    """A hash of all the bytes of a large file or an object. The first's fingerprint leaves out its
+    middle, and the second's depends on how it was put. 0.4.0 stored none."""
 
     @property
     def replicas(self) -> tuple[str, ...]:

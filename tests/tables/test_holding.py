@@ -71,3 +71,14 @@ async def test_a_purge_leaves_no_erased_file_held(engine, tmp_path, monkeypatch,
     assert not holding.HOLDINGS.hold(order, tmp_path, tmp_path)
     with pytest.raises(ChunkError):
         total(engine, table, tmp_path, loan)
+
+
+def test_copies_leave_room_on_the_disk_and_give_way_when_it_fills(engine, tmp_path, monkeypatch):
+    for n in range(8):
+        write(tmp_path / f"{n}.parquet", {"x": [n]})
+    order, held = HoldFiles(list(map(key_of, add(engine, tmp_path).chunks)), True), Holdings()
+    monkeypatch.setattr(storage, "is_remote", lambda _: True)
+    for free, copies in (8, 2), (6, 2), (3, 2), (1, 0):
+        usage = Mock(free=free * order.files[0].size)
+        monkeypatch.setattr(holding.shutil, "disk_usage", Mock(return_value=usage))
+        assert held.hold(order, tmp_path, tmp_path) == copies

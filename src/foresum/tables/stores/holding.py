@@ -104,7 +104,7 @@ class Holdings:
         self._wanted_at = recent | dict.fromkeys(order.files, now)
         self.let_go(but=self._wanted_at)
         most = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4
-        room = MOST_COPIED_BYTES - sum(k.size for k, h in self._held.copy().items() if h.is_copy)
+        room = self._make_room(scratch)
         is_far = cache(lambda folder: s3.is_url(folder) or storage.is_remote(str(base / folder)))
         for key in order.files:
             if key in self._held or len(self._held) >= most:
@@ -124,6 +124,19 @@ class Holdings:
         for key in set(self._held.copy()).difference(but):
             with suppress(OSError, KeyError):  # another thread may come first
                 os.close(self._held.pop(key).descriptor)
+
+    def _make_room(self, scratch: Path) -> int:
+        """The bytes left for copies. Jobs need that disk too, even to read a copy.
+
+        So copies take a quarter of what would be free, and all go if they come to be over half.
+        """
+        held, free = self._held.copy(), 0
+        copied = sum(key.size for key in held if held[key].is_copy)
+        with suppress(OSError):
+            free = shutil.disk_usage(scratch).free
+        if copied > free:
+            self.let_go(but=(key for key in held if not held[key].is_copy))
+        return min(MOST_COPIED_BYTES, (free + copied) // 4) - copied
 
     def _keep(self, key: Key, file: IO[bytes], is_copy: bool) -> None:
         status = os.fstat(file.fileno())

@@ -4,11 +4,10 @@
 
 **Cause:** A row of nulls is written in the same way.
 
-**Fix:** The file is refused if its lines end as a spreadsheet's do, and some column is filled in every other row. The
-message names both ways out: delete the rows, or state a type.
+**Tried, and undone:** Refusing a file whose lines end in CRLF, if some column is filled in every other row. Python's
+`csv` module writes rows of nulls with those very bytes, so `test_what_pythons_writer_saves_is_read_back` failed. The
+rule also missed LF files, and those with a line break in the header.
 
-**Cost:** A true row of nulls from Python's `csv` module, which also writes CRLF, may now need `types`.
+**Left open:** The bytes cannot tell the two apart. The rows count, and a warning names the file and the remedy.
 
-**Left:** With plain line ends the rows still count, with a warning, since pandas and DuckDB write rows of nulls so.
-
-**Test:** `test_a_spreadsheets_empty_rows_are_refused_until_a_type_is_stated`, in `tests/tables/test_named_doubts.py`.
+**Test:** `test_a_spreadsheets_empty_rows_are_not_counted`, in `tests/tables/test_named_doubts.py`, still fails.

@@ -6,7 +6,7 @@ from foresum.worker.sources.files import handlers
 
 
 class Host:
-    name, data = "w", Path()
+    name, data, folder = "w", Path(), Path()
 
     def __init__(self):
         self.accounts = []

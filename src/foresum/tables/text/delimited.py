@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
-from itertools import islice
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -54,9 +53,7 @@ def examine(
             if i in quoted_numbers and column.type == "DOUBLE" and is_found:
                 _refuse_quoted_numbers(file, i, column.name, has_bare_numbers)
         ending = unfinished.ending_of(path) if compression == "none" else "line"
-        if (empty := _count_empty(file, summary)) and not stated:
-            _refuse_spacers(path, shape, summary, empty)
-        dialect = replace(shape.dialect, ending=ending, has_empty_rows=bool(empty))
+        dialect = replace(shape.dialect, ending=ending, has_empty_rows=_has_empty(file, summary))
         if reader.header is None and not reader.columns and not stated:
             dialect = replace(dialect, may_lack_header=_is_like_a_row(file, shape))
     return replace(shape, dialect=dialect), summary
@@ -73,24 +70,10 @@ def _is_like_a_row(file: TextFile, shape: Shape) -> bool:
     return bool(file.aggregate(f"least({', '.join(alike)}) IS true", COMPARED_ROWS))
 
 
-def _count_empty(file: TextFile, summary: Summary) -> int:
+def _has_empty(file: TextFile, summary: Summary) -> bool:
     if len(file.fields) < 2 or not all(summary[f"nulls{i}"] for i in range(len(file.fields))):
-        return 0
-    return int(file.aggregate(f"count(*) FILTER (coalesce({', '.join(file.fields)}) IS NULL)"))
-
-
-def _refuse_spacers(path: Path, shape: Shape, summary: Summary, empty: int) -> None:
-    """Empty rows are in doubt if lines end as a spreadsheet's, and a column has no other gap."""
-    with records.open_lines(path, shape.dialect) as lines:
-        first = records.Records(islice(lines, shape.dialect.skip, None), shape.dialect)
-        next(first.read(False), None)  # a cell may have line breaks of another kind
-    is_from_sheet = first.text.endswith(("\r\n", "\r"))
-    for i, column in enumerate(shape.columns if is_from_sheet else ()):
-        if summary[f"nulls{i}"] == empty < summary["rows"]:
-            raise ValueError(
-                "it has rows of only separators, which may be a spreadsheet's empty rows. Delete "
-                f"them. If they are rows of nulls, state the type of {column.name} in `types`"
-            )
+        return False
+    return bool(file.aggregate(f"count(*) FILTER (coalesce({', '.join(file.fields)}) IS NULL)"))
 
 
 @contextmanager

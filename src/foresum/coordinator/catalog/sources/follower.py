@@ -169,7 +169,7 @@ class Follower:
         if is_noted and entry.survey == self.entry.survey:  # a refresh has failed
             self.stir(self._looker.holders(entry.source), is_loss=True)
         is_mended = self.entry.refresh_problem and not entry.refresh_problem
-        had_doubts = self.doubts or self.unchecked or self.absent or is_mended
+        had_doubts = self.doubts or self.unchecked or self.absent or self.unclaimed or is_mended
         if entry.surveys > self.entry.surveys and had_doubts:
             self.stir(list(self.doubts))
             self.doubts, self.relearnt = {}, time.monotonic()
@@ -302,8 +302,11 @@ class Follower:
         new = {holder for holder, link in seen.items() if self._examined.get(holder) is not link}
         if new or not self._keepers.isdisjoint(seen):
             names = new | self._keepers
-            entry, found, self.unclaimed = await self._refresher.reclaim(self.entry, names)
-            self.aside, self._keepers = found.others, found.keepers
+            while True:
+                entry, found, lacking = await self._refresher.reclaim(self.entry, names)
+                if not lacking or entry.surveys >= self.entry.surveys:
+                    break  # else a refresh may have taken them meanwhile
+            self.aside, self._keepers, self.unclaimed = found.others, found.keepers, lacking
             self.learn(entry)
         self._examined |= seen
 

@@ -144,6 +144,9 @@ class Following:
         elif await self._unlisted(follower):
             await follower.await_round(now, ROUND_SECONDS)
         await follower.await_round(follower.loss_round, LOSS_SECONDS)
+        if follower.unclaimed:  # a refresh may have taken them back
+            follower.learn(entry)
+            await follower.await_round(follower.relearnt, ROUND_SECONDS)
         if follower.deletes and not follower.entry.pinned:
             raise TableError(f"{entry.name} would count rows that are deleted: {follower.deletes}")
         if is_joined and (entry.lookup or self._lookups.may_lack_rows(entry)):

@@ -2,7 +2,7 @@
 
 **Found by:** An independent test of the holding of rolling tables' files, on real processes. No release had it.
 
-**How it showed:** A worker had 100 MB free, and objects rolled in S3. Its disk filled, and each job waited on
+**How it showed:** A worker had 450 MB free, and objects rolled in S3. Its disk filled, and each job waited on
 "No space left on device".
 
 **Cause:** A worker copied up to 512 MB, whatever was free. A waiting job kept asking for the copies that held it up.

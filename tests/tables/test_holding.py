@@ -7,7 +7,7 @@ import pytest
 from foresum.model.catalog.purge import DropDrafts
 from foresum.model.errors import ChunkError
 from foresum.scan.source import ChunkSource
-from foresum.tables.stores import holding, storage
+from foresum.tables.stores import downloads, holding, storage
 from foresum.tables.stores.holding import HoldFiles, Holdings, key_of
 from foresum.worker.storage import inventory
 from tests.tables.rig import add, write
@@ -82,3 +82,12 @@ def test_copies_leave_room_on_the_disk_and_give_way_when_it_fills(engine, tmp_pa
         usage = Mock(free=free * order.files[0].size)
         monkeypatch.setattr(holding.shutil, "disk_usage", Mock(return_value=usage))
         assert held.hold(order, tmp_path, tmp_path) == copies
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its bound is a fixed size")
+def test_nothing_is_fetched_ahead_onto_a_full_disk(engine, tmp_path, monkeypatch):
+    table = add(engine, write(tmp_path / "a.parquet", {"x": [1, 2]}))
+    monkeypatch.setattr(holding.shutil, "disk_usage", lambda _: Mock(free=0))
+    monkeypatch.setattr(downloads, "_fetched_ahead", Mock(return_value=(ahead := Mock())))
+    downloads.Window([], table.chunks).start(lambda _: None, 1.0)
+    assert not ahead.start.called

@@ -333,6 +333,7 @@ KEYS = {
     "hash": "18446744073709551615::UBIGINT, 1, 2",
     "uuid": "UUID '00000000-0000-0000-0000-000000000001', NULL, NULL",
     "bytes": "BLOB 'a\\xFF', '7', NULL",
+    "word": "BLOB 'NULL', 'NA', ''",
     "tags": "['a, b', 'NULL', NULL], [], NULL",
     ".g": "1::BIGINT, 2, 3",
     "é /=%": "'a', 'b', 'c'",
@@ -372,3 +373,19 @@ def test_the_rows_of_many_partitions_keep_their_order(db, root):
     files = [pq.ParquetFile(f).read()["id"].to_pylist() for f in root.glob("many/*/*.parquet")]
     assert sorted(id for ids in files for id in ids) == list(range(5000))
     assert all(ids == sorted(ids, reverse=True) for ids in files)
+
+
+@pytest.mark.parametrize(
+    ("value", "folder"),
+    [
+        ("TIMESTAMPTZ '2026-01-02 03:04:05+00'", "k=2026-01-02%2003%3A04%3A05%2B00"),
+        ("TIMESTAMPTZ 'infinity'", "k=infinity"),
+        ("[1, 2]::INT[2]", "k=%5B1%2C%202%5D"),
+        ("NULL", "k=__HIVE_DEFAULT_PARTITION__"),
+    ],
+)
+def test_a_folder_has_the_name_that_0_4_0_gave_it(db, root, value, folder):
+    out = root / uuid.uuid4().hex
+    sql = f"COPY (SELECT 1 AS n, unnest([{value}]) AS k) TO '{out}' (PARTITION_BY k)"
+    db.query(sql, time_zone="Europe/Paris")
+    assert [path.name for path in out.glob("k=*")] == [folder]

@@ -34,12 +34,13 @@ _READ_AS = {
     **dict.fromkeys(("HUGEINT", "UHUGEINT"), "DECIMAL(38,0)"),
     **dict.fromkeys(("TIMESTAMP_S", "TIMESTAMP_MS"), "TIMESTAMP"),
     **dict.fromkeys(("JSON", "ENUM"), "VARCHAR"),
+    '"NULL"': "BIGINT",
 }
 
 
 def key_type(column: Column) -> str:
     """The type with which a partition's column is read from folders' names."""
-    kind = column.type
+    kind = re.sub(r"\[\d+\]", "[]", column.type)
     if not kind.endswith("]"):
         kind = _READ_AS.get(kind.partition("(")[0], kind)
     if not KEY_TYPE.fullmatch(kind):

@@ -18,13 +18,21 @@ _SEEMS_TYPED = re.compile(
 _UNFIT_IN_A_KEY = re.compile(r"""^\.|[\x00-\x1f\x7f"#%'*/:<=>?\[\\\]^{|}]""")
 
 
+def as_text(value: str, key: Column) -> str:
+    """SQL for the text in a folder's name. An instant has one name, whatever the job's zone."""
+    text = f"CAST({value} AS VARCHAR)"
+    if key.type != "TIMESTAMP WITH TIME ZONE":
+        return text
+    return f"if(isfinite({value}), CAST(timezone('UTC', {value}) AS VARCHAR) || '+00', {text})"
+
+
 def folder_name(key: Column, text: str | None) -> str:
     """DuckDB does not undo the escapes in a key, so that has as few as it can."""
     name = _UNFIT_IN_A_KEY.sub(lambda found: _escape(found[0]), key.name)
     if text is None:
         return f"{name}={HIVE_NULL}"
     value = quote(text, safe=" :" if key.type == "TIMESTAMP" else "")
-    if key.type == "VARCHAR" and _would_be_changed(value):
+    if key.type in ("VARCHAR", "BLOB") and _would_be_changed(value):
         value = _escape(value[0]) + value[1:]
     return f"{name}={value}"
 

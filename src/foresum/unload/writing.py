@@ -15,7 +15,7 @@ from foresum.model.sql.nesting import with_types
 from foresum.model.table import Column
 from foresum.model.unload import KEY_TYPES, Destination, key_type
 from foresum.unload.committing import using
-from foresum.unload.keys import folder_name
+from foresum.unload.keys import as_text, folder_name
 
 FILE_BYTES = 128 << 20
 MOST_PARTITIONS = 2000
@@ -104,7 +104,7 @@ def _write_partitions(
         f"COMPRESSION {destination.compression}, KV_METADATA {{{literal(KEY_TYPES)}: {noted}}}"
     )
     values = ", ".join(f"#{n + 1} AS v{n}" for n in range(len(columns)))
-    texts = ", ".join(f"CAST(#{n} AS VARCHAR)" for n in places)
+    texts = ", ".join(as_text(f"#{n}", key) for n, key in zip(places, keys, strict=True))
     rows = f"SELECT {values}, [{texts}] AS texts, row_number() OVER () AS n FROM ({sql})"
     try:
         engine.execute(

@@ -7,6 +7,7 @@ the number of objects, not by their size. Allocators then keep what has been fre
 import asyncio
 import gc
 import os
+from contextlib import suppress
 
 import pyarrow as pa
 
@@ -22,9 +23,10 @@ class Tidier:
 
     async def tidy(self) -> None:
         """Only once it has grown, as a collection stops the loop for a moment."""
-        if (size := anonymous_bytes(os.getpid())) > 1.25 * self._needed + SLACK_BYTES:
-            gc.collect()
-            if malloc_trim:
-                await asyncio.to_thread(malloc_trim, 0)
-            self._needed = anonymous_bytes(os.getpid())
-        self._needed = min(self._needed, size)
+        with suppress(OSError):  # to read its size takes a descriptor, and none may be free
+            if (size := anonymous_bytes(os.getpid())) > 1.25 * self._needed + SLACK_BYTES:
+                gc.collect()
+                if malloc_trim:
+                    await asyncio.to_thread(malloc_trim, 0)
+                self._needed = anonymous_bytes(os.getpid())
+            self._needed = min(self._needed, size)

@@ -149,14 +149,15 @@ class Memory:
     async def _follow_neighbours(self) -> None:
         gap = COUNT_GAP / 16  # workers tend to start together
         while True:
-            on_machine, in_cgroup = self._neighbours.count()
-            each = self._machine / on_machine
-            each = min(each, self._cgroup.limit / in_cgroup) if self._cgroup else each
-            self.share = int(each * WORKERS_PART) - AT_REST
-            fitting = int(self.share * TASK_PART / MB) // 128 * 128
-            self.task_mb = min(self._most_task_mb, max(fitting, LEAST_TASK_MB))
-            await self._trim()
-            self._make_room()
+            with suppress(OSError):  # to read a size takes a descriptor, and none may be free
+                on_machine, in_cgroup = self._neighbours.count()
+                each = self._machine / on_machine
+                each = min(each, self._cgroup.limit / in_cgroup) if self._cgroup else each
+                self.share = int(each * WORKERS_PART) - AT_REST
+                fitting = int(self.share * TASK_PART / MB) // 128 * 128
+                self.task_mb = min(self._most_task_mb, max(fitting, LEAST_TASK_MB))
+                await self._trim()
+                self._make_room()
             await asyncio.sleep(gap := min(2 * gap, COUNT_GAP))
 
     async def _guard(self) -> None:
@@ -167,8 +168,9 @@ class Memory:
             if (
                 self._executors.has_calls() or self._room < 0
             ):  # a check costs more than a short call
-                gap = min(self._make_room() / FASTEST_GROWTH, CHECK_GAPS[1])
-                await asyncio.sleep(gap - CHECK_GAPS[0])
+                with suppress(OSError):
+                    gap = min(self._make_room() / FASTEST_GROWTH, CHECK_GAPS[1])
+                    await asyncio.sleep(gap - CHECK_GAPS[0])
                 self._room = 0
 
     async def _trim(self) -> None:

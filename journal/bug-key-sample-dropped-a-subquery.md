@@ -6,6 +6,7 @@
 
 **Cause:** `by_keys` read the filter with a reader that blanks subqueries, and then printed it.
 
-**Fix:** A filter with a subquery is left as it is.
+**Fix:** At first a filter with a subquery was left as it was. An aggregate's `CASE` and `nullif` had the same fault, so the reader
+now [keeps subqueries](bug-unlike-subqueries-passed-for-one.md).
 
 **Test:** `tests/estimate/test_key_filters.py`.

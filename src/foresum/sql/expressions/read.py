@@ -3,13 +3,14 @@
 import re
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from functools import partial
 
 from foresum.engine import Engine, literal, quote
 from foresum.model.plan import Order
 from foresum.sql.expressions.expression import BETWEEN, TRUE, Expr, Kind, operator, verbatim
 from foresum.sql.syntax.functions import AGGREGATES, OPERATORS
 from foresum.sql.syntax.mistake import unsupported
-from foresum.sql.syntax.parse import Node, parse, place, table_key
+from foresum.sql.syntax.parse import Node, parse, place, table_key, unparse
 
 _SYMBOLS = {
     "COMPARE_EQUAL": "=",
@@ -41,11 +42,11 @@ _remembered: dict[str, Expr] = {}
 
 
 def read_expressions(engine: Engine, texts: Sequence[str]) -> list[Expr]:
-    """The trees of some of a plan's SQL. The text of subqueries is not kept."""
+    """The trees of some of a plan's SQL. A subquery is kept as text, which has no parts."""
     trees = {text: _remembered.get(text) for text in texts}
     if new := [text for text, tree in trees.items() if tree is None]:
-        query = parse(engine, f"SELECT {', '.join(new)}")
-        read = dict(zip(new, Reader(lambda _: "").read_all(query["select_list"]), strict=True))
+        query, reader = parse(engine, f"SELECT {', '.join(new)}"), Reader(partial(unparse, engine))
+        read = dict(zip(new, reader.read_all(query["select_list"]), strict=True))
         if len(_remembered) > MOST_REMEMBERED:
             _remembered.clear()
         _remembered.update(item for item in read.items() if len(item[0]) <= LONGEST_REMEMBERED)

@@ -100,7 +100,7 @@ def by_keys(engine: Engine, where: str, name: str, kind: str, key: Callable[[str
 
     A key sample stores no ids, and jobs often leave out a placeholder, as in `user_id <> 0`.
     """
-    if _sql(name) not in where or "SELECT " in where:  # the reader would drop a subquery
+    if _sql(name) not in where:
         return where
 
     def is_constant(x: Expr) -> bool:

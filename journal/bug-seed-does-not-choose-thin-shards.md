@@ -15,6 +15,9 @@ The prefix is the seed's low bits, reversed. So a thinner table's part lies with
 no id. Thin shards of a sixteenth have only those 16 parts, so seeds that differ by a multiple of 16 may keep the same ids.
 A plan numbers its ranges from its own part, by an xor, so drawing, tiers and a snapshot's basis are as they were.
 
+**Still open:** The manual promises this of any other seed, and 1 and 17 keep the same ids. A strict expected failure shows it:
+`tests/sharding/test_thin.py::test_seeds_that_are_16_apart_choose_other_keys`.
+
 **Cost:** A join of tables with unlike seeds follows the largest seeded one. It is still early, but each slice scans the others' files,
 unless they have whole shards by that id.
 

@@ -97,6 +97,14 @@ def test_a_seed_chooses_their_keys(rig):
     assert len(prefixes) == 3
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="thin shards may have only 16 parts")
+def test_seeds_that_are_16_apart_choose_other_keys(rig):
+    one, other = (
+        update(rig, JOINED[:1], seed=seed, total_budget=9)["order_id"].sharding for seed in (1, 17)
+    )
+    assert replace(one, name="") != replace(other, name="")
+
+
 def test_whole_shards_leave_them_room(rig):
     update(rig, total_budget=2.5)
     assert update(rig, JOINED[:1], total_budget=2.5)

@@ -10,7 +10,7 @@ as erased. Once it was accepted, the first counted again.
 **Fix:** Every byte of a file is hashed as a cluster inspects it, and only that hash is recorded when it leaves. The
 list of twins is gone. A later hash cannot serve: the file may be corrected first.
 
-**Cost:** An add or refresh reads each new large Parquet file whole, where it read the footer. So does a change of a
-lake's schema, for all its files. A purge of a dropped table reads the files at its old source.
+**Cost:** An add or refresh reads each new large Parquet file whole, where it read the footer.
+A purge of a dropped table reads the files at its old source.
 
 **Test:** `tests/purge/test_all_bytes.py`, and the dropped table of `tests/purge/test_unseen.py`.

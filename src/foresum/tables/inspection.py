@@ -7,6 +7,7 @@ reported, and does not stop the batch, as another worker may hold a sound copy.
 import time
 from collections.abc import Container, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
+from math import inf
 from pathlib import Path
 from typing import Any
 
@@ -39,7 +40,7 @@ from foresum.tables.schema import stated_types
 from foresum.tables.sources import unfinished
 from foresum.tables.sources.listing import SIDE_FOLDERS, Listed, kind_of, of_object, of_status
 from foresum.tables.stores import s3, storage
-from foresum.tables.stores.downloads import Copy, SmallThreads
+from foresum.tables.stores.downloads import Copy, SmallThreads, pieces
 from foresum.tables.text import delimited, jsonl
 from foresum.tables.text.dialect import compression_of, verify_archive
 from foresum.tables.text.rotation import was_copied
@@ -73,6 +74,8 @@ class Inspect(Struct, frozen=True):
     """What some of the files were, before they were cut to no bytes."""
     is_hashed: bool = False
     """Whether to find `Chunk.content`. If not, a Parquet file costs one footer."""
+    hashed: dict[str, Chunk] = {}
+    """What a lake's files were, as a new schema or deleted rows leave their bytes alone."""
 
 
 class HashWhole(Struct, frozen=True):
@@ -143,7 +146,7 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
                     )
                     _refuse_error_records(path, shape, stated)
                 if order.is_hashed and needs_content(path, file.size):
-                    contents[path] = content_of(local)
+                    contents[path] = _content(order, path, (local, file, fingerprint))
         except ChunkError as error:
             problems[path] = str(error)
             if isinstance(error.__cause__, Flawed):
@@ -194,8 +197,38 @@ def content_of(path: Path) -> str:
     return storage.fingerprint(path) if is_small else storage.digest_whole(path)
 
 
+def _content(order: Inspect, path: str, held: Held) -> str:
+    (local, file, fingerprint), old = held, order.hashed.get(path)
+    if old and old.fingerprint == fingerprint and (s3.is_url(path) or file.stamp in old.stamps):
+        return old.content
+    if s3.is_url(path) and file.size > _most_fetched(order, path):
+        return _object_content(s3.Version(path, fingerprint, local.stat().st_size))
+    return content_of(local)
+
+
+def _object_content(version: s3.Version) -> str:
+    """As `content_of`. A large one may not fit on the worker's disk."""
+    if version.size > storage.HASHED_WHOLE:
+        return storage.digest_of(pieces(version))
+    with Copy(version.url, version) as copy:
+        copy.start(None)
+        copy.wait()
+        return content_of(Path(copy.path))
+
+
+def _most_fetched(order: Inspect, path: str) -> float:
+    """If the object has more bytes, its local copy has only the footer."""
+    if kind_of(path, order.reader.format)[0] != "parquet":
+        return inf
+    return storage.HASHED_WHOLE if order.is_hashed and path not in order.hashed else 0
+
+
 def identify(path: str, folder: Path) -> Chunk:
     """What a file is known by, as a chunk of no table."""
+    if s3.is_url(path):
+        with storage.blame(path):
+            version = s3.current(path)
+            return Chunk(0, path, version.etag, version.size, content=_object_content(version))
     with storage.blame(path), _held_still(path, folder) as (local, file, fingerprint):
         content = content_of(local) if needs_content(path, file.size) else ""
         return Chunk(0, path, fingerprint, file.size, stamps=(file.stamp,), content=content)
@@ -212,7 +245,7 @@ def _each_held(order: Inspect, folder: Path) -> Iterator[tuple[str, AbstractCont
     def hold(path: str) -> AbstractContextManager[Held]:
         is_parquet = kind_of(path, order.reader.format)[0] == "parquet"
         if is_parquet or s3.is_url(path) or path not in order.listed:
-            return _held_still(path, folder, only_footer=is_parquet and not order.is_hashed)
+            return _held_still(path, folder, most_fetched=_most_fetched(order, path))
         return _held_finished(order.listed[path], folder, order)
 
     @contextmanager
@@ -230,13 +263,13 @@ def _each_held(order: Inspect, folder: Path) -> Iterator[tuple[str, AbstractCont
 
 @contextmanager
 def _held_still(
-    path: str, folder: Path, whole: bool = False, only_footer: bool = False
+    path: str, folder: Path, whole: bool = False, most_fetched: float = inf
 ) -> Iterator[Held]:
     """Raises if it changes."""
     file = _describe(path, folder)
     if s3.is_url(path):
         with Copy(path) as copy:
-            copy.start(footers.Wanted(()) if only_footer else None)
+            copy.start(footers.Wanted(()) if file.size > most_fetched else None)
             etag = copy.wait()
             yield Path(copy.path), replace(file, inode=number_of(etag)), etag
     else:

@@ -13,7 +13,8 @@ import struct
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from functools import cache
@@ -39,6 +40,7 @@ GAP_BYTES = 256 << 10
 """Fetching so much that is not wanted costs about as much CPU as one more request."""
 REQUEST_BYTES = 2 << 20
 """Each thread holds at most this in memory."""
+PIECES_AT_ONCE = 24
 TAIL_BYTES = 64 << 10
 """Most footers fit in this. A longer one takes a second request."""
 FOOTER_CACHE_BYTES = 32 << 20
@@ -162,6 +164,20 @@ class Window:
         if (key := _version(chunk)) not in self._copies:
             self._copies[key] = _fetched_ahead().take(chunk) or Copy(key.url, key)
         return self._copies[key]
+
+
+def pieces(version: Version) -> Iterator[bytes]:
+    """All of an object, in order, with no copy on disk."""
+    threads, asked = _threads(False)[1], deque[Future[bytes]]()
+    try:
+        for span in requests([(0, version.size)]):
+            asked.append(threads.submit(s3.read, version, *span))
+            if len(asked) == PIECES_AT_ONCE:
+                yield asked.popleft().result()
+        while asked:
+            yield asked.popleft().result()
+    finally:
+        wait([piece for piece in asked if not piece.cancel()])
 
 
 def requests(spans: Iterable[Span]) -> list[Span]:

@@ -16,7 +16,7 @@ import hashlib
 import os
 import re
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import lru_cache
@@ -125,19 +125,29 @@ def fingerprint(path: Path, whole: bool = False) -> str:
 
 
 def digest_whole(path: Path) -> str:
+    return digest_of(_pieces(path))
+
+
+def digest_of(pieces: Iterable[bytes | memoryview]) -> str:
     """Gives a hash of every byte, by which copies are compared and erased files are known.
 
     GMAC under a fixed key tells accidental differences as well as SHA-256, in a tenth of the time.
     """
     mac = Cipher(algorithms.AES(bytes(16)), modes.GCM(bytes(12))).encryptor()
+    for piece in pieces:
+        mac.authenticate_additional_data(piece)
+    mac.finalize()
+    return mac.tag.hex()
+
+
+def _pieces(path: Path) -> Iterator[memoryview]:
+    """Each overwrites the last."""
     piece = memoryview(bytearray(2**18))
     with path.open("rb", buffering=0) as file:
         left = os.fstat(file.fileno()).st_size
         while size := file.readinto(piece[:left]):
-            mac.authenticate_additional_data(piece[:size])
+            yield piece[:size]
             left -= size
-    mac.finalize()
-    return mac.tag.hex()
 
 
 def is_conclusive(path: str, size: int) -> bool:

@@ -84,8 +84,9 @@ def _within(condition: Node, shapes: set[bytes]) -> Iterator[Node]:
 
 def put_keys_first(reading: Reading) -> bool:
     """To Postgres, the `*` of a join by USING or NATURAL begins with its keys."""
-    is_changed = False
-    for select in reversed([node for node in walk(reading.query) if "select_list" in node]):
+    is_changed, nodes = False, list(walk(reading.query))
+    unread = {id(x["subquery"]["node"]) for x in nodes if x.get("subquery_type") == "EXISTS"}
+    for select in reversed([x for x in nodes if "select_list" in x and id(x) not in unread]):
         stars = [x for x in select["select_list"] if x["class"] == "STAR" and _is_plain(x)]
         if not stars or select["from_table"]["type"] != "JOIN":
             continue
@@ -103,7 +104,7 @@ def put_keys_first(reading: Reading) -> bool:
             at = list(map(id, select["select_list"])).index(id(star))
             names = [reading.write(quote(reading.origins.spelling(select, key))) for key in keys]
             rest = [reading.write(f"* EXCLUDE ({', '.join(map(quote, keys))})")]
-            select["select_list"][at : at + 1] = names + rest * (len(given) != len(keys))
+            select["select_list"][at : at + 1] = names + rest * (sorted(given) != sorted(keys))
             reading.note_new_items()
             is_changed = True
     return is_changed

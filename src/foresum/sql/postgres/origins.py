@@ -101,6 +101,8 @@ class Origins:
 
     def joined(self, source: Node, are_keys_first: bool = False) -> Columns:
         """All that a FROM gives. A key of USING or NATURAL stands once."""
+        if source["type"] == "TABLE_FUNCTION" and not source.get("column_name_alias"):
+            return [(leaf_name(source), [])]  # its alias names its column too
         if source["type"] != "JOIN":
             return next(self._of([source], []))
         left, right = (self.joined(source[side], are_keys_first) for side in ("left", "right"))

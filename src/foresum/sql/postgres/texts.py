@@ -57,8 +57,11 @@ def _regular(reading: Reading, node: Node) -> Node | None:
         raise unsupported("Over Postgres, a flag for lines", place(parts[count]), hint)
     if (pattern is None or "." in pattern) and re.fullmatch("[gic]*", str(flags)):
         slots[count : count + 1] = [f"'{flags}s'"]
-    if pattern and name != "regexp_matches" and (ordered := _longest_first(pattern)) != pattern:
-        slots[1] = literal("".join(ordered))
+    if pattern and name != "regexp_matches":
+        put = reading.text(parts[2]) if count == 3 else ""
+        reads_groups = put is None or bool(re.search(r"\\\d", put))
+        if (ordered := _longest_first(pattern, reads_groups)) != pattern:
+            slots[1] = literal("".join(ordered))
     if count == 3 and "\\&" in (new := reading.text(parts[2]) or ""):
         slots[2] = literal(re.sub(r"\\.", lambda x: x[0].replace("&", "0"), new))
     if name == "regexp_split_to_array":
@@ -78,8 +81,13 @@ def _parts(reading: Reading, pattern: Node) -> list[str] | None:
     return parts
 
 
-def _longest_first(pattern: list[str]) -> list[str]:
-    """Of `http|https`, Postgres takes the longer match and DuckDB the first."""
+def _longest_first(pattern: list[str], reads_groups: bool) -> list[str]:
+    """Of `http|https`, Postgres takes the longer match and DuckDB the first.
+
+    Groups that are read keep their order, which gives them their numbers.
+    """
+    if pattern and re.fullmatch(r"\(\?\w+\)", pattern[0]):
+        return [pattern[0], *_longest_first(pattern[1:], reads_groups)]
     parts = iter(pattern)
 
     def group() -> list[str]:
@@ -94,7 +102,9 @@ def _longest_first(pattern: list[str]) -> list[str]:
         ordered: list[list[str]] = []
         for branch in branches:
             begun = (n for n, each in enumerate(ordered) if branch[: len(each)] == each)
-            ordered.insert(next(begun, len(ordered)), branch)
+            is_read = reads_groups and "(" in branch
+            free = (n for n in begun if not (is_read and any("(" in x for x in ordered[n:])))
+            ordered.insert(next(free, len(ordered)), branch)
         return [part for branch in ordered for part in ("|", *branch)][1:]
 
     is_lazy = any(a in "*+?}" and b == "?" for a, b in pairwise(pattern))
@@ -111,7 +121,7 @@ def _substring(reading: Reading, node: Node) -> Node | None:
     is_pattern = is_quoted or (reading.text(start) is not None and reading.whole(start) is None)
     if is_pattern and form_of(node) == "substring" and len(parts) == 2:
         pattern = _parts(reading, start) or []
-        sought = literal("".join(_longest_first(pattern)))
+        sought = literal("".join(_longest_first(pattern, reads_groups=True)))
         found = f"regexp_extract(_0, {sought}, {int('(' in pattern)}, 's')"
         return reading.write(f"CASE WHEN regexp_matches(_0, _1, 's') THEN {found} END", *parts)
     if (reading.whole(start) or 0) > 0:

@@ -1,4 +1,4 @@
-# What the fixes after 0.4.0 cost a drill-down
+# What the fixes after 0.4.0 cost
 
 `python benchmarks/fixed_cost.py FOLDER --jobs 100 --crowd 300`, on an idle machine of 32 cores, with b381b0fb and 1acadeb4 in turn. Each cell has three runs, in ms.
 
@@ -11,3 +11,23 @@
 | Crowd, planners' CPU for a job | 21.8, 23.2, 22.5 | 24.2, 25.2, 25.1 |
 
 A lone job shows no change. A crowd is ready about 9% later. The likely causes are the further parse and the checks of each plan. They were not timed apart.
+
+## Later fixes
+
+The same machine and method, with 6347fc7d. The other rows are timed from Python, on a local cluster of four workers and 25.6 million generated rows.
+
+| | b381b0fb | 6347fc7d |
+| --- | --- | --- |
+| Alone, median to ready | 35, 39, 38 | 43, 38, 38 |
+| Crowd, median to ready | 762, 787, 787 | 879, 829, 802 |
+| Crowd, p95 to ready | 1,107, 1,085, 1,121 | 1,254, 1,111, 1,096 |
+| Adding 24 files of 64 MB, from the page cache | 201, 178, 137 | 255, 246, 239 |
+| Uploading 64 MB | 475, 392, 430 | 928, 943, 962 |
+| A `COPY` into 365 partitions | 3,712, 3,366, 3,483 | 4,479, 4,793, 4,425 |
+| A self-join | 836, 874, 1,037 | 870, 961, 885 |
+| Ten rewritten Postgres queries | 739, 759, 806 | 996, 1,099, 981 |
+
+An add now hashes every byte, so from a cold disk or S3 it takes as long as reading the table. That was not timed.
+
+Before these, another rewritten query had gone from 108, 100 and 100 ms to 226, 187 and 182, and an add with `samples=False` from 693, 458 and 448 to 787, 737 and 725.
+On a busy machine, a `COPY` of 2 million rows into 2,000 partitions took 13 to 14 s, against 5.4.

@@ -137,3 +137,9 @@ def test_an_analyst_revokes_only_their_own(secured, name):
         with pytest.raises(foresum.Denied, match="another user"):
             secured.connect(secured.token("ann")).revoke_token(token)
     secured.connect(made.output).tables()
+
+
+@pytest.mark.xfail(raises=foresum.Error, strict=True, reason="a header may have only 8 KB")
+def test_a_token_with_many_groups_is_taken(secured):
+    with secured.connect(secured.token("ann", *(f"{n:036}" for n in range(200)))) as db:
+        assert db.submit("SELECT 1 AS n").result().to_pylist() == [{"n": 1}]

@@ -143,7 +143,8 @@ async def pool(lab, tmp_path, monkeypatch):
         await host.die()
 
 
-async def test_a_pool_builds_what_one_process_does_and_every_holder_is_warm(pool):
+async def test_a_pool_builds_what_one_process_does_and_every_holder_is_warm(pool, monkeypatch):
+    monkeypatch.setattr(holding, "TIMEOUT", holding.LATEST)  # a build leaves a slow holder behind
     synopsis = await pool.build()
     pool.assert_sound(synopsis)
     assert synopsis.summaries == pool.lab.build().summaries
@@ -192,7 +193,11 @@ async def test_each_part_is_committed_when_it_exists_newest_chunks_first(pool, w
     assert len(pool.served(calls.ReadChunk)) <= 16 + 4 + 2  # the pilot, and any late ones again
 
 
-async def test_a_build_that_is_cut_short_keeps_what_it_committed_and_is_finished(pool, waves):
+async def test_a_build_that_is_cut_short_keeps_what_it_committed_and_is_finished(
+    pool, waves, monkeypatch
+):
+    monkeypatch.setattr(assigning, "MOST_COPIES", 1)  # a read that is only late is sent twice
+
     async def commit(synopsis):
         shown.append(synopsis)
         if synopsis.recipe:

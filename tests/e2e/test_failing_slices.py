@@ -27,7 +27,7 @@ def test_a_key_that_is_too_large_for_a_slice_fails_no_job(tmp_path):
         foresum.LocalCluster(workers=2, tuning=TUNING, limits=Limits(lookup_mb=1)) as cluster,
         foresum.connect(cluster.url) as db,
     ):
-        db.add_table("events", str(tmp_path)).wait()
+        db.add_table("events", str(tmp_path), seed=1).wait()  # its sample chooses what is sharded
         job = db.submit(sql := HISTOGRAM.format("true"), error=0.3)
         rows = [tuple(row.values()) for row in job.result(120).to_pylist()]
         assert rows == duck.sql(sql).fetchall()

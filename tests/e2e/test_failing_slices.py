@@ -20,14 +20,14 @@ HISTOGRAM = """SELECT least(n, 3) AS k, count(*) AS users, sum(spend) AS spend
 def test_a_key_that_is_too_large_for_a_slice_fails_no_job(tmp_path):
     duck = duckdb.connect()
     duck.sql("""CREATE TABLE events AS SELECT i, (hash(i) % 1000000000)::BIGINT AS price,
-        CASE WHEN i % 2 = 0 THEN i // 3 END AS user_id FROM range(400000) r(i)""")
+        CASE WHEN i % 2 = 0 THEN i // 10 END AS user_id FROM range(400000) r(i)""")
     for n in range(4):
         duck.sql(f"COPY (FROM events WHERE i // 100000 = {n}) TO '{tmp_path}/{n}.parquet'")
     with (
         foresum.LocalCluster(workers=2, tuning=TUNING, limits=Limits(lookup_mb=1)) as cluster,
         foresum.connect(cluster.url) as db,
     ):
-        db.add_table("events", str(tmp_path), seed=1).wait()  # its sample chooses what is sharded
+        db.add_table("events", str(tmp_path)).wait()
         job = db.submit(sql := HISTOGRAM.format("true"), error=0.3)
         rows = [tuple(row.values()) for row in job.result(120).to_pylist()]
         assert rows == duck.sql(sql).fetchall()

@@ -1,6 +1,7 @@
 """Thin shards: which a table gets, what they hold, and what they know of other keys."""
 
 from collections import Counter
+from itertools import combinations
 
 import numpy as np
 import pyarrow as pa
@@ -8,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
+from foresum.model.synopses.numbering import ranges_of
 from foresum.model.synopses.shards import Sharding, heavy_list, marks_in
 from foresum.model.synopses.slices import KeySlice
 from foresum.model.table import Column
@@ -33,7 +35,7 @@ def mark_of(key):
     return int(dealing.marks(dealing.hashes(pa.array([key])))[0])
 
 
-def update(rig, joined=None, others=None, seed=0, **tuning):
+def update(rig, joined=None, others=None, seed=None, **tuning):
     old, asked = rig.refresh(), replace(wanted(**tuning), joined=joined, others_keys=others or {})
     asked = replace(asked, thin_seed=seed)
     rig.synopsis = build_here(rig.engine, rig.source, rig.table, 1, rig.store, SMALL, old, asked)
@@ -48,7 +50,8 @@ def assert_has_its_slice(rig, shards):
             rows = segments.read(rig.engine, path, span.columns, rig.table.everything)
             held.update(rows["n"].to_pylist())
     everything = rig.engine.query(f"FROM '{rig.data}/*.parquet'")
-    part = KeySlice(own.key.name, own.thin, ChunkSet([own.prefix]), own.heavy, own.keeps_spread)
+    ranges = ChunkSet(ranges_of(own.seed, bits := own.thin + own.bits)[: own.count].tolist())
+    part = KeySlice(own.key.name, bits, ranges, own.heavy, own.keeps_spread)
     assert part.is_within(own) and held == Counter(rows_in(part, everything)["n"].to_pylist())
 
 
@@ -87,22 +90,21 @@ def test_another_tables_large_key_is_kept_though_most_files_lack_it(rig):
     assert_has_its_slice(rig, spread)
 
 
-def test_a_seed_chooses_their_keys(rig):
-    prefixes = set()
-    for seed in 0, 1, 6:
-        thin = update(rig, JOINED[:1], seed=seed)
-        prefixes.add(thin["order_id"].sharding.prefix)
+def keys_in(rig, shards):
+    own, (span,) = shards.sharding, shards.spans
+    paths = (rig.store.path(own.segment_id(span.name, shard)) for shard in range(own.count))
+    read = (segments.read(rig.engine, path, span.columns, rig.table.everything) for path in paths)
+    return {key for rows in read for key in rows["order_id"].to_pylist()}
+
+
+def test_any_two_seeds_share_keys_only_by_chance(rig):
+    kept = []
+    for seed in None, 0, 1, 16, 17, 257:
+        thin = update(rig, JOINED[:1], seed=seed, total_budget=9)
         for shards in thin.values():
             assert_has_its_slice(rig, shards)
-    assert len(prefixes) == 3
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="thin shards may have only 16 parts")
-def test_seeds_that_are_16_apart_choose_other_keys(rig):
-    one, other = (
-        update(rig, JOINED[:1], seed=seed, total_budget=9)["order_id"].sharding for seed in (1, 17)
-    )
-    assert replace(one, name="") != replace(other, name="")
+        kept.append(keys_in(rig, thin["order_id"]))
+    assert all(len(one & other) < len(one) / 3 for one, other in combinations(kept, 2))
 
 
 def test_whole_shards_leave_them_room(rig):

@@ -80,7 +80,7 @@ class Wanted(Struct, frozen=True):
     """If this is given, thin shards are chosen again, for joins on these columns."""
     others_keys: dict[str, bytes] = {}
     """They then also keep the rows of these keys, which are large in other tables."""
-    thin_seed: int = 0
+    thin_seed: int | None = None
 
 
 def build(

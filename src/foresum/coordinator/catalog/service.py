@@ -129,7 +129,7 @@ class Catalog:
             samples=asked.samples,
             rollups=asked.rollups,
             seed=secrets.randbits(63) if asked.seed is None else asked.seed,
-            thin_seed=asked.seed or 0,
+            thin_seed=asked.seed,
             refresh_every=asked.refresh_every,
             pinned=asked.pinned,
             lineage=secrets.token_hex(8),

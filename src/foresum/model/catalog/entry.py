@@ -105,7 +105,7 @@ class Entry(Struct, frozen=True, kw_only=True):
     samples: bool = False
     """Whether samples are wanted."""
     seed: int = 0
-    thin_seed: int = 0
+    thin_seed: int | None = None
     """The seed, if the user gave it. Tables that were given none keep thin shards of like ids."""
     refresh_every: float | None = None
     """In seconds."""

@@ -36,21 +36,18 @@ class Sharding(Struct, frozen=True):
     heavy: bytes = b""
     """The top 32 bits of each heavy key's hash, as rising uint32. The catalog so holds no id."""
     thin: int = 0
-    """The shards have only the light keys whose hashes begin with `prefix`, of so many bits."""
+    """The shards have only the light keys in the first `2**-thin` of the hash."""
     keeps_spread: bool = True
     """Whether they have all the rows of null and heavy keys. Thin shards that are a sample have
     none, and those that are kept for these rows have next to no others."""
     is_census: bool = False
     """Whether rows are dealt only to be counted, so that each segment is empty."""
-    prefix: int = 0
+    seed: int | None = None
+    """It says which ranges of the hash are first. See `numbering`."""
 
     @property
     def count(self) -> int:
         return 1 << self.bits
-
-    def flip(self, bits: int) -> int:
-        """An xor with this renumbers the hash's `2**bits` ranges, so that its own come first."""
-        return self.prefix << bits >> self.thin
 
     def has_keys_of(self, other: "Sharding") -> bool:
         """Whether the two have the same light keys."""

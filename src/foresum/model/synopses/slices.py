@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from foresum.model.codec import ChunkSet
+from foresum.model.synopses.numbering import places_of, ranges_of
 from foresum.model.synopses.shards import Sharding, marks_in
 
 HEAVY_SHARE = 0.2
@@ -43,7 +44,7 @@ class KeySlice(Struct, frozen=True):
         """Whether it is sure to have each row of that shard, which must be dealt by its key."""
         if (finer := sharding.bits + sharding.thin - self.bits) < 0 or sharding.keeps_spread:
             return False
-        shard ^= sharding.flip(sharding.bits + sharding.thin)
+        shard = int(ranges_of(sharding.seed, sharding.bits + sharding.thin)[shard])
         others = marks_in(self.heavy) - marks_in(sharding.heavy)
         has_heavy = any(mark >> 32 - self.bits - finer == shard for mark in others)
         return shard >> finer in self.ranges and not has_heavy
@@ -62,5 +63,4 @@ class KeySlice(Struct, frozen=True):
         homes = {(n >> coarser << finer) + step for n in self.ranges for step in range(1 << finer)}
         if self.has_heavy:
             homes |= {mark >> 32 - bits for mark in marks_in(self.heavy) - marks_in(sharding.heavy)}
-        flip = sharding.flip(bits)
-        return sorted(home ^ flip for home in homes)
+        return sorted(places_of(sharding.seed, bits)[list(homes)].tolist())

@@ -25,7 +25,7 @@ from foresum.model.fragments import FragmentGraph
 from foresum.model.job import Request
 from foresum.model.messages.exchange import ShardRows
 from foresum.model.sql.types import INTEGERS
-from foresum.model.synopses.shards import Sharding
+from foresum.model.synopses.numbering import places_of, ranges_of
 from foresum.model.synopses.slices import HEAVY_SHARE, KeySlice
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Column, Table
@@ -90,25 +90,12 @@ class SlicePlan(NamedTuple):
     last one up would cost too much."""
     heavy_share: float = HEAVY_SHARE
     """The null and heavy keys have about this share of the rows."""
-    flip: int = 0
-    """The plan numbers the ranges from its thin shards' own, as `Sharding.flip` does."""
+    seed: int | None = None
+    """The plan numbers the ranges in this seed's order, so that its thin shards' own are first."""
 
     def slice_of(self, table: str, ranges: ChunkSet, has_heavy: bool) -> KeySlice:
-        own = _flipped(ranges, self.flip)
+        own = ChunkSet(ranges_of(self.seed, self.bits)[ranges.to_array()].tolist())
         return KeySlice(self.keys[table], self.bits, own, self.heavy, has_heavy, self.heavy_share)
-
-
-def _flipped(ranges: ChunkSet, flip: int) -> ChunkSet:
-    return ChunkSet([number ^ flip for number in ranges])
-
-
-def _flip_for(thin: list[Sharding], bits: int) -> int:
-    """Follows the first that a seed has moved, and then any thinner ones that lie within it."""
-    flip = depth = 0
-    for each in thin:
-        if each.prefix and each.thin > depth and not (each.flip(bits) ^ flip) >> bits - depth:
-            flip, depth = each.flip(bits), each.thin
-    return flip
 
 
 def plan_slices(
@@ -193,7 +180,7 @@ def _plan(
     thin = [each.thin.sharding for each in by_size if each.thin]
     bits = MOST_BITS if thin else min(max(each.bits for each in dealt) + FINER_BITS, MOST_BITS)
     bits = max([bits, *(min(each.thin + each.bits, MOST_THIN_BITS) for each in thin)])
-    first, flip = ChunkSet(), _flip_for(thin, bits)
+    first, seed = ChunkSet(), next((each.seed for each in thin if each.seed is not None), None)
     if not any(each.thin for each in dealt):  # thin shards would lack most such ranges
         largest = [most_by_range(k.whole.fact("key_rows"), bits) for k in keyed.values() if k.whole]
         first = swollen(largest, int(MOST_FIRST * (1 << bits)))
@@ -227,14 +214,14 @@ def _plan(
         keys,
         bits,
         heavy,
-        ChunkSet() if outer.counts_keys else _flipped(first, flip),
+        ChunkSet([] if outer.counts_keys else places_of(seed, bits)[first.to_array()].tolist()),
         needs_heavy,
         {id: list(keyed[scan.table].thin_rows(scan)) for id, scan in scans.items()},
         ends,
-        flip=flip,
+        seed=seed,
     )
     # A table of another seed costs the job no early answer. It is read in full, and sliced.
-    ways = [plan._replace(flip=own) for own in {flip, *(each.flip(bits) for each in thin)}]
+    ways = [plan._replace(seed=own) for own in {seed, *(each.seed for each in thin)}]
 
     def is_cheap(ranges: ChunkSet, has_heavy: bool) -> bool:
         read = [rows[scan.table] for scan in scans.values()]

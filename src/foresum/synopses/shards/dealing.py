@@ -18,6 +18,7 @@ import numpy.typing as npt
 import pyarrow as pa
 
 from foresum.fold import texts
+from foresum.model.synopses.numbering import places_of
 from foresum.model.synopses.shards import Sharding
 from foresum.model.table import Chunk
 from foresum.scan.pieces import Entries, Piece
@@ -75,7 +76,9 @@ def deal(
         shards = np.full(len(places), _NO_SHARD)
     else:
         bits = sharding.bits + sharding.thin
-        shards = _top(hashed := hashes(keys.values), bits) ^ np.uint16(sharding.flip(bits))
+        shards = _top(hashed := hashes(keys.values), bits)
+        if sharding.seed is not None:
+            shards = places_of(sharding.seed, bits).astype(np.uint16).take(shards)
         shards[is_heavy(sharding, hashed)] = _NO_SHARD
         if keys.values.null_count:
             shards[keys.values.is_null().to_numpy(zero_copy_only=False)] = _NO_SHARD

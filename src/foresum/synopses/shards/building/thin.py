@@ -36,7 +36,6 @@ from foresum.synopses.samples.weights import names_a_thing
 from foresum.synopses.shards import census
 from foresum.synopses.shards.building import spans
 from foresum.synopses.shards.building.calls import Chosen, Lesson
-from foresum.synopses.shards.building.thin_choice import prefix_for
 from foresum.synopses.shards.building.upkeep import Keeper, ShardExecutor, lesson_sample
 from foresum.synopses.shards.dealing import MOST_BITS
 
@@ -59,7 +58,7 @@ class ThinShards:
         choice: Choice,
         joined: tuple[str, ...] | None,
         others_keys: Mapping[str, bytes] = {},
-        seed: int = 0,
+        seed: int | None = None,
     ) -> None:
         """With `joined`, they are chosen again for those columns. Otherwise they stay the same."""
         self._executor, self._table, self._choice, tuning = executor, table, choice, choice.tuning
@@ -125,13 +124,13 @@ def _empty(sharding: Sharding) -> Shards:
     return Shards(sharding, (), (), tabulate([Facts()] * sharding.count))
 
 
-def _continued(chosen: Chosen, now: Synopsis, seed: int) -> Shards:
+def _continued(chosen: Chosen, now: Synopsis, seed: int | None) -> Shards:
     """A generation stays unless its table has grown fourfold."""
-    new = replace(chosen.sharding, prefix=prefix_for(seed, chosen.sharding))
+    new = replace(chosen.sharding, seed=None if chosen.sharding.keeps_spread else seed)
     for shards in now.thin:
         old = shards.sharding
         is_alike = max(abs(old.thin - new.thin), abs(old.bits - new.bits)) < 2
-        is_alike &= old.prefix == prefix_for(seed, old)
+        is_alike &= old.seed == new.seed
         if is_alike and (old.key, old.keeps_spread) == (new.key, new.keeps_spread):
             return replace(shards, design=chosen.design)
     return replace(_empty(new), design=chosen.design)

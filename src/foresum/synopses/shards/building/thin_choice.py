@@ -11,6 +11,7 @@ from collections.abc import Iterator, Mapping
 from math import ceil, log2
 from typing import NamedTuple
 
+from foresum.model.synopses.numbering import PART_BITS
 from foresum.model.synopses.placement import COPIES
 from foresum.model.synopses.shards import Design, Sharding
 from foresum.model.synopses.synopsis import Choice
@@ -21,7 +22,7 @@ from foresum.synopses.shards.dealing import MOST_BITS
 
 MOST_ROWS = 128_000_000
 """So many rows give a rate of 2% to within 2% of itself, for a group with a fortieth of them."""
-LEAST_THIN, KEY_THIN, MOST_THIN = 4, 5, 8
+LEAST_THIN, KEY_THIN, MOST_THIN = 4, 5, PART_BITS
 """Thin shards have at most one key in 2⁴. Those of the table's own key have one in 2⁵, as a job
 that needs more can go on to the whole shards."""
 SHARD_ROWS, LEAST_BITS = 400_000, 4
@@ -67,12 +68,6 @@ def choose_thin(
             bits = min(_bits_for(spread), MOST_BITS - MOST_THIN)
             yield Chosen(Sharding(new_name(), key, bits, heavy, MOST_BITS - bits), design)
         room -= rows * design.row_bytes
-
-
-def prefix_for(seed: int, sharding: Sharding) -> int:
-    """The seed's low bits, reversed: so near seeds share no key, and thinner parts are nested."""
-    bits = range(0 if sharding.keeps_spread else sharding.thin)
-    return sum((seed >> n & 1) << sharding.thin - 1 - n for n in bits)
 
 
 def _bits_for(rows: float) -> int:

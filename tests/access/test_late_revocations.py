@@ -51,6 +51,7 @@ async def test_a_write_is_denied_only_before_it_is_done(ask, was_unheard):
         ([Unavailable("no reply")], Denied.of_token("revoked"), True),
         ([None], Denied.of_token("revoked"), True),
         ([None], Denied("t is private"), False),
+        ([Unavailable("no reply")], Denied("t is private"), True),
     ],
 )
 def test_python_says_that_a_bad_token_settles_no_earlier_attempt(

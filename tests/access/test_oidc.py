@@ -81,6 +81,24 @@ async def test_an_outage_is_waited_out_and_a_new_key_is_found(tmp_path):
         assert (await checker.identify(second.log_in("cy"))).user == "cy"
 
 
+@pytest.mark.parametrize("published", [{}, {"kid": "same"}])
+@pytest.mark.parametrize("header", [{}, {"kid": "same"}])
+async def test_a_new_key_needs_no_new_name(provider, monkeypatch, published, header):
+    def signed(key):
+        return jwt.encode(claims, jwt.Key.load(key, "RS256"), "RS256", header)
+
+    monkeypatch.setattr(oidc, "FETCH_GAP_SECONDS", 0)
+    claims = jwt.decode(provider.log_in("ann"), options={"verify_signature": False})
+    checker = oidc.Provider(Oidc(provider.issuer, "foresum"))
+    *keys, strangers = (rsa.generate_private_key(65537, 2048) for _ in range(3))
+    for key in keys:
+        public = jwt.algorithms.RSAAlgorithm.to_jwk(key.public_key(), as_dict=True) | published
+        monkeypatch.setattr(jwt.PyJWKClient, "fetch_data", lambda _, p=public: {"keys": [p]})
+        assert (await checker.identify(signed(key))).user == "ann"
+    with pytest.raises(foresum.Denied, match="signing key"):
+        await checker.identify(signed(strangers))
+
+
 def test_a_provider_needs_certificates_and_https(secured):
     with pytest.raises(foresum.Error, match="needs certificates"):
         foresum.LocalCluster(oidc=Oidc("https://id.invalid", "foresum"))

@@ -139,7 +139,17 @@ def test_an_analyst_revokes_only_their_own(secured, name):
     secured.connect(made.output).tables()
 
 
-@pytest.mark.xfail(raises=foresum.Error, strict=True, reason="a header may have only 8 KB")
-def test_a_token_with_many_groups_is_taken(secured):
-    with secured.connect(secured.token("ann", *(f"{n:036}" for n in range(200)))) as db:
+@pytest.mark.parametrize("groups", [200, 620])
+def test_a_token_with_many_groups_is_taken(secured, name, groups):
+    token = secured.token(name, *(f"{n:036}" for n in range(groups)))
+    with secured.connect(token) as db, secured.pg(token) as pg:
         assert db.submit("SELECT 1 AS n").result().to_pylist() == [{"n": 1}]
+        pg.execute(f"CREATE TABLE {name} AS SELECT 2")
+        assert pg.execute(f"FROM {name}").fetchall() == [(2,)]
+
+
+def test_a_token_past_the_limit_is_neither_made_nor_sent(secured):
+    with pytest.raises(foresum.Denied, match="over 32 KB"):
+        secured.token("ann", *(f"{n:036}" for n in range(700)))
+    with pytest.raises(foresum.Denied, match="over 32 KB"):
+        secured.connect("x" * 40_000)

@@ -58,7 +58,8 @@ class Commands(click.Group):
         try:
             with _keeping_interrupts():
                 return super().invoke(ctx)
-        except KeyboardInterrupt:
+        except KeyboardInterrupt as interrupt:
+            query.tell_notes(interrupt)
             ctx.exit(query.INTERRUPTED)
         except Error as error:
             from foresum.client.present import harmless

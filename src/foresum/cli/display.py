@@ -23,6 +23,7 @@ from rich.text import Text
 
 from foresum.cli.options import Output
 from foresum.client import Job, Snapshot, present
+from foresum.client.job import TOO_LATE, is_too_late, telling_outcome
 from foresum.client.transport import ahead
 from foresum.model.arrow.export import AT_ONCE, Exporter, Format
 from foresum.model.errors import Error
@@ -208,9 +209,13 @@ def run(job: Job, output: Output, cancel: bool) -> bool:
         whole = False
         if cancel:
             job.cancel()
+            if is_too_late(job):
+                say(TOO_LATE.format(job.id))
+                return run(job, output, cancel=False)
             follower.best = job.snapshot() if job.progress.version else None
     if follower.best is not None:
-        write(job, follower.best, output)
+        with telling_outcome(job):
+            write(job, follower.best, output)
     if job.progress.state == "running":
         say(f"job {job.id} carries on")
     elif whole and not (follower.best and _as_asked(job, follower.best)):

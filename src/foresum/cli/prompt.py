@@ -16,6 +16,7 @@ from prompt_toolkit.history import FileHistory
 from foresum.cli import display, listings
 from foresum.cli.completion import Names
 from foresum.cli.options import SHARE, Output
+from foresum.cli.query import tell_notes
 from foresum.cli.session import Session
 from foresum.model.errors import Error
 from foresum.model.sql.lexing import statements
@@ -59,9 +60,10 @@ class Shell:
                 return
             try:
                 self._obey(entry)
-            except KeyboardInterrupt:
+            except KeyboardInterrupt as interrupt:
                 if not interactive:
                     raise
+                tell_notes(interrupt)
             except Error as error:
                 if not interactive:
                     raise

@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from foresum.client.job import Job, is_change
+from foresum.client.job import TOO_LATE, Job, is_change, is_too_late
 from foresum.client.present import harmless
 from foresum.client.snapshot import Snapshot, Store
 from foresum.client.transport import Reply, Transport, route
@@ -120,7 +120,8 @@ class Table:
         return f"<Table {self.name!r}: {self.info.rows:,} rows>"
 
     def _update(self, reply: Reply) -> Self:
-        self.info = reply.json(TableInfo)
+        if reply.body:  # a caller who lost the table during a refresh is told nothing of it
+            self.info = reply.json(TableInfo)
         return self
 
 
@@ -314,8 +315,10 @@ class Connection:
             is_early = job.request.stop_when_ready and not is_change(sql)
             last = job.wait_ready() if is_early else job.wait_exact()
             last = last if last.exact or last.manifest.is_enough else job.wait_exact()
-        except KeyboardInterrupt:
+        except KeyboardInterrupt as interrupt:
             job.cancel()
+            if is_too_late(job):
+                interrupt.add_note(TOO_LATE.format(job.id))
             raise
         job.require_fresh(last)
         return last

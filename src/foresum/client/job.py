@@ -9,7 +9,7 @@ import threading
 import time
 import warnings
 from collections.abc import Callable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from math import inf
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from foresum.client.present import harmless
 from foresum.client.snapshot import Snapshot, Store
-from foresum.client.transport import Reply, route
+from foresum.client.transport import Reply, noting_interrupts, route
 from foresum.model.codec import decode
 from foresum.model.errors import Error, JobStopped, QueryError, Stale, Unavailable
 from foresum.model.job import Progress, Request
@@ -28,7 +28,7 @@ from foresum.model.messages.control import Event
 from foresum.model.messages.outlook import Outlook
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Manifest
-from foresum.model.sql.statements import read_statement
+from foresum.model.sql.statements import opens_a_write, read_statement
 
 if TYPE_CHECKING:
     import pandas
@@ -41,6 +41,7 @@ MOVED = (
     "files have gone, or there was an upgrade or a purge, so from here on it counts its table's "
     "new version, and its earlier bounds are void"
 )
+TOO_LATE = "it is too late to cancel job {}, so its write takes effect"
 
 
 def is_change(sql: str) -> bool:
@@ -48,6 +49,24 @@ def is_change(sql: str) -> bool:
     with suppress(QueryError):
         return read_statement(sql).change is not None
     return False
+
+
+def is_too_late(job: "Job") -> bool:
+    """Whether it is a write that a cancel has just failed to stop."""
+    return job.progress.state in ("running", "exact") and opens_a_write(job.request.sql)
+
+
+@contextmanager
+def telling_outcome(job: "Job") -> Iterator[None]:
+    """To lose sight of a job does not undo its write, though an error would seem to say so."""
+    try:
+        yield
+    except Error as error:
+        if is_too_late(job):
+            is_done = job.progress.state == "exact"
+            outcome = "has taken effect" if is_done else "may have taken effect, or may yet"
+            error.args = (f"{error}. Even so, the write of job {job.id} {outcome}",)
+        raise
 
 
 class Job:
@@ -66,6 +85,9 @@ class Job:
         path = route("jobs", secrets.token_hex(8))
         if is_change(request.sql):
             reply = store.transport.write("PUT", path, request)
+        elif opens_a_write(request.sql):
+            with noting_interrupts(path):
+                reply = store.transport.call("PUT", path, request, is_urgent=True, is_copy=True)
         else:
             reply = store.transport.call("PUT", path, request, is_urgent=True)
         return cls(store, reply.json(JobInfo), reply.coordinator)
@@ -119,7 +141,8 @@ class Job:
             if update.manifest is not None and update.manifest.version > after:
                 after = update.manifest.version
                 if update.is_whole and update.manifest.job == self.id:
-                    self._store.paths(update.manifest, self._near, is_whole=True)
+                    with telling_outcome(self):
+                        self._store.paths(update.manifest, self._near, is_whole=True)
                 yield self._accept(update.manifest)
                 if update.manifest.exact:
                     return
@@ -224,7 +247,8 @@ class Job:
 
     def _call(self, method: str, tail: str = "", until: float = inf) -> Reply:
         path = route("jobs", self.id) + tail
-        reply = self._transport.call(method, path, near=self._near, until=until)
+        with telling_outcome(self):
+            reply = self._transport.call(method, path, near=self._near, until=until)
         self._near = reply.coordinator
         return reply
 
@@ -246,7 +270,8 @@ class Job:
         for sentence in [MOVED] * is_void + [*manifest.warnings] * (is_first or has_moved):
             # It names the job, as Python shows each text only once.
             warnings.warn(harmless(f"job {self.id}: {sentence}"), stacklevel=2)
-        self._store.paths(manifest, self._near)  # from a coordinator that has just answered
+        with telling_outcome(self):
+            self._store.paths(manifest, self._near)  # from a coordinator that has just answered
         return self._view(manifest)
 
     def _view(self, manifest: Manifest) -> Snapshot:

@@ -20,7 +20,7 @@ import uuid
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import lru_cache, partial
 from itertools import count, zip_longest
 from math import inf
@@ -51,6 +51,7 @@ from foresum.model.messages.api import (
     SINCE_HEADER,
     USER_HEADER,
     Failure,
+    checked_token,
 )
 from foresum.wire.tls import is_loopback
 
@@ -128,7 +129,7 @@ class Transport:
         if token is not None:
             if scheme == "http" and not all(is_loopback(host) for host, _ in addresses):
                 raise Denied("a token is never sent in the clear: use an https:// URL")
-            self._headers["Authorization"] = f"Bearer {token.strip()}"
+            self._headers["Authorization"] = f"Bearer {checked_token(token.strip())}"
         tls = _trusting(ca) if scheme == "https" else None
         self._addresses, self._tls = addresses, tls
         self._pid, self._own_pools = os.getpid(), [_pool(*each, tls) for each in addresses]
@@ -158,7 +159,7 @@ class Transport:
         while True:
             now = self.call("GET", route("revision"))
             headers = {KEY_HEADER: key, SINCE_HEADER: str(now.json(int))}
-            with suppress(Fenced):  # another client's write came in between
+            with noting_interrupts(path), suppress(Fenced):  # another client's write came between
                 return self.call(method, path, body, now.coordinator, headers=headers)
 
     def call(
@@ -171,11 +172,13 @@ class Transport:
         is_urgent: bool = False,
         headers: dict[str, str] | None = None,
         until: float = inf,
+        is_copy: bool = False,
     ) -> Reply:
         """`body` goes as JSON unless it is bytes. The coordinator `near` is tried first.
 
         An urgent call leaves a silent coordinator as soon as another is seen to answer. Nothing is
-        tried again once the monotonic clock has passed `until`.
+        tried again once the monotonic clock has passed `until`. The refusal of a COPY leaves no
+        receipt, and so settles no earlier attempt.
         """
         headers = {**self._headers, KEY_HEADER: uuid.uuid4().hex, **(headers or {})}
         if body is not None and not isinstance(body, bytes):
@@ -210,13 +213,9 @@ class Transport:
                     raise
                 time.sleep(error.retry_after)
             except Denied as error:
-                may_land = bool(is_in_doubt or taken_at) and (is_submit or SINCE_HEADER in headers)
-                may_land &= error.bad_token
+                may_land = is_in_doubt or bool(taken_at and error.bad_token)
+                may_land &= is_submit or SINCE_HEADER in headers
                 raise (Denied(str(_doubt(path, error))) if may_land else error) from error.__cause__
-            except Refused as error:  # as by the limit on running jobs
-                if is_in_doubt and is_submit:
-                    raise _doubt(path, error) from error
-                raise
             except Unavailable as error:
                 is_in_doubt |= not isinstance(
                     error.__cause__, urllib3.exceptions.NewConnectionError
@@ -235,6 +234,11 @@ class Transport:
                     self._check_patience(inf if now > until else now - failing_since, told)
                     silence = min(max(SILENCE, now - failing_since), LONGEST_SILENCE)
                     time.sleep(random.uniform(0.05, 0.25))
+            except Error as error:
+                is_unsettled = is_copy or (is_submit and isinstance(error, Refused))  # by a limit
+                if is_in_doubt and is_unsettled:
+                    raise _doubt(path, error) from error
+                raise
         raise Error("the connection is closed")
 
     def _check_patience(self, failing_for: float, error: Unavailable) -> None:
@@ -298,6 +302,15 @@ class Transport:
         if response.status >= 300:
             raise _failure(response)
         return None if response.status == 202 else response.data
+
+
+@contextmanager
+def noting_interrupts(path: str) -> Iterator[None]:
+    try:
+        yield
+    except KeyboardInterrupt as interrupt:
+        interrupt.add_note(f"the write to {path} has been sent, and may yet take effect")
+        raise
 
 
 def _doubt(path: str, refusal: Error) -> Unavailable:

@@ -9,6 +9,7 @@ import math
 import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from typing import Any
 
 import aiohttp
@@ -25,6 +26,7 @@ from foresum.wire.tls import is_private_url
 ALGORITHMS = [f"{kind}{bits}" for kind in ("RS", "PS", "ES") for bits in (256, 384, 512)] + [
     "EdDSA"
 ]
+UNNAMED = "unnamed"
 SECONDS = 5.0
 CHECKED_SECONDS = 300.0
 """After so long a token is checked again, in case its key has been withdrawn."""
@@ -37,6 +39,23 @@ LEEWAY_SECONDS = 60.0
 class Discovery(Struct):
     issuer: str
     jwks_uri: str
+
+
+class _Keys(jwt.PyJWKClient):
+    def fetch_data(self) -> Any:
+        """PyJWT passes over a key with no name, which a provider with one key need not give."""
+        data = super().fetch_data()
+        with suppress(AttributeError, KeyError, TypeError):  # PyJWT says what is wrong with it
+            for key in data["keys"]:
+                key.setdefault("kid", UNNAMED)
+        return data
+
+
+def _has_signed(key: jwt.PyJWK, token: str) -> bool:
+    with suppress(jwt.PyJWTError):
+        jwt.api_jws.decode_complete(token, key, ALGORITHMS)
+        return True
+    return False
 
 
 class Provider:
@@ -57,7 +76,7 @@ class Provider:
         try:
             if jwt.decode(token, options={"verify_signature": False}).get("iss") != settings.issuer:
                 raise jwt.InvalidIssuerError("it is not from this cluster's provider")
-            key = await self._key(jwt.get_unverified_header(token).get("kid", ""))
+            key = await self._signer(token)
             claims = jwt.decode(
                 token,
                 key,
@@ -71,11 +90,15 @@ class Provider:
             raise Denied.of_token(error, isinstance(error, jwt.ExpiredSignatureError)) from error
         return self._caller(token, claims)
 
-    async def _key(self, name: str) -> jwt.PyJWK:
-        """A key is unknown only if a fetch that began after this call lacks it."""
-        asked = time.monotonic()
+    async def _signer(self, token: str) -> jwt.PyJWK:
+        """A key is unknown only if a fetch that began after this call lacks it.
+
+        Its name proves nothing, as a provider may give a new key the old one's name, or none.
+        """
+        asked, name = time.monotonic(), jwt.get_unverified_header(token).get("kid")
         while True:
-            key = jwt.PyJWKClient.match_kid(self._keys, name)
+            named = (key for key in self._keys if not name or key.key_id in (name, UNNAMED))
+            key = next((key for key in named if _has_signed(key, token)), None)
             if key and self._fetched > asked - CHECKED_SECONDS:
                 return key
             if self._fetched >= asked:
@@ -121,4 +144,4 @@ class Provider:
             raise Unavailable(f"cannot get {url}: {str(error) or 'timed out'}") from error
         if found.issuer != issuer or not is_private_url(found.jwks_uri):
             raise Unavailable(f"{url} must name the issuer {issuer}, and keys behind HTTPS")
-        return jwt.PyJWKClient(found.jwks_uri, timeout=SECONDS, ssl_context=self._tls)
+        return _Keys(found.jwks_uri, timeout=SECONDS, ssl_context=self._tls)

@@ -17,6 +17,7 @@ import jwt
 
 from foresum.model.catalog.access import Caller, Token
 from foresum.model.errors import Denied, Error, Refused
+from foresum.model.messages.api import checked_token
 from foresum.wire.accounts import is_ours
 
 KEY = "tokens.key"
@@ -35,9 +36,8 @@ def read_key(certificates: str | Path) -> jwt.Key:
 
 def issue(key: jwt.Key, user: str, operator: bool, days: float, groups: Sequence[str] = ()) -> str:
     claims = {"sub": user, "operator": operator, "exp": int(time.time() + days * 86400)}
-    return jwt.encode(
-        claims | {"groups": list(groups), "jti": secrets.token_hex(8)}, key, ALGORITHM
-    )
+    claims |= {"groups": list(groups), "jti": secrets.token_hex(8)}
+    return checked_token(jwt.encode(claims, key, ALGORITHM))
 
 
 def checked_name(user: str) -> str:
@@ -79,7 +79,7 @@ def caller_of(
     return Caller(user, operator, operator, groups=frozenset(groups), token=said)
 
 
-@lru_cache(maxsize=4096)
+@lru_cache(maxsize=1024)
 def is_own(token: str) -> bool:
     """Whether it claims to be. No provider's is signed in this way."""
     try:

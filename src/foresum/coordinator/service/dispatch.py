@@ -54,8 +54,8 @@ from foresum.model.messages.service import (
 )
 from foresum.model.messages.tokens import CheckToken, RevokeToken
 from foresum.model.messages.transactions import CommitTable
-from foresum.model.sql.lexing import SHORT, first_word
-from foresum.model.sql.statements import opens_a_change
+from foresum.model.sql.lexing import SHORT
+from foresum.model.sql.statements import opens_a_write
 from foresum.wire import WHILE_ALIVE, Handlers, Link
 
 MOST_SEARCHED = 1 << 16
@@ -231,5 +231,5 @@ class Door:
 
 def _is_write(ask: UsersAsk[Any]) -> bool:
     if isinstance(ask, Submit):
-        return opens_a_change(ask.request.sql) or first_word(ask.request.sql) == "copy"
+        return opens_a_write(ask.request.sql)
     return isinstance(ask, WRITES)

@@ -22,6 +22,7 @@ from foresum.model.messages import service
 from foresum.model.messages.api import JobInfo
 from foresum.model.messages.control import Story
 from foresum.model.messages.transactions import CommitTable
+from foresum.model.sql.statements import opens_a_write
 
 log = logging.getLogger(__name__)
 
@@ -36,7 +37,7 @@ class JobAnswers:
             service.DescribeQuery: lambda _, ask: jobs.describe(ask.caller, ask.request),
             service.Evaluate: lambda _, ask: jobs.evaluate(ask),
             service.Translate: lambda _, ask: jobs.translate(ask),
-            service.CancelByKey: lambda _, ask: jobs.cancel_all(service.label_of(ask.key)),
+            service.CancelByKey: self._cancel_by_key,
             service.ListJobs: self._list,
             service.GetJob: self._get,
             service.CancelJob: self._cancel,
@@ -54,9 +55,17 @@ class JobAnswers:
         recorded = status.job.written or status.job.request
         if status.job.user != caller.user or not _is_same(recorded, ask.request):
             raise Denied(f"another job has the id {id}")
-        self._access.require_job(caller, status.job, "read")
+        is_shut_out = not self._access.may_read_job(caller, job := status.job)
+        if is_shut_out and opens_a_write(ask.request.sql):  # a refusal would disown what is done
+            return JobInfo(
+                id, job.user, job.submitted, recorded, replace(status.progress, message="")
+            )
+        self._access.require_job(caller, job, "read")
         log.info("job submitted", extra={"job": id, "user": caller.user})
         return self._info(caller, status)
+
+    async def _cancel_by_key(self, _: Visit, ask: service.CancelByKey) -> None:
+        await self._jobs.cancel_all(service.label_of(ask.key) + ask.rest)
 
     async def _commit(self, visit: Visit, ask: CommitTable) -> None:
         await self._jobs.commit(ask.caller, ask.since, partial(visit.require_caller, ask.ticket))

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.audit import records
 from foresum.coordinator.catalog.attempts import Attempt
-from foresum.coordinator.catalog.receipts import Call
+from foresum.coordinator.catalog.receipts import RECEIPTS, Call
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.restoring import era, own_revision
 from foresum.coordinator.service.dispatch import Answers, Visit
@@ -17,6 +17,7 @@ from foresum.ledger import Mirror
 from foresum.model.catalog.access import NO_SOURCE, WITHHELD, Caller
 from foresum.model.catalog.entry import Entry
 from foresum.model.catalog.purge import PurgeTable
+from foresum.model.errors import Denied
 from foresum.model.messages import service
 from foresum.model.messages.api import TableInfo, Waiver
 
@@ -79,12 +80,16 @@ class TableAnswers:
 
     async def _refresh(self, visit: Visit, ask: service.RefreshTable) -> TableInfo | None:
         await self._mirror.sync()
-        self._access.require_table(ask.caller, self._access.table(ask.caller, ask.name), "refresh")
+        if RECEIPTS + ask.call not in self._mirror.records:
+            old = self._access.table(ask.caller, ask.name)
+            self._access.require_table(ask.caller, old, "refresh")
         waiver = Waiver(ask.forget_absent, ask.accept_erased, ask.remove)
         entry = await self._catalog.refresh(self.attempt(visit, ask), ask.name, waiver)
-        if entry:  # it may have been replaced meanwhile
-            self._access.require_table(ask.caller, entry, "read")
-        return self._info(ask.caller, entry) if entry else None
+        if entry:
+            with suppress(Denied):  # it may have been closed meanwhile, but the refresh is done
+                self._access.require_table(ask.caller, entry, "read")
+                return self._info(ask.caller, entry)
+        return None
 
     async def _upload(self, visit: Visit, ask: service.UploadTable) -> TableInfo | None:
         rows = await self._catalog.read_upload(ask.caller.user, ask.name, memoryview(ask.stream))

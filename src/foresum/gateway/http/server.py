@@ -19,7 +19,7 @@ from foresum.gateway.http.uploads import InFlight
 from foresum.gateway.identity import Identities
 from foresum.model.config import Config
 from foresum.model.errors import Error, NotFound, Refused
-from foresum.model.messages.api import CROWDED_HEADER
+from foresum.model.messages.api import CROWDED_HEADER, TOKEN_BYTES
 from foresum.system import vital
 from foresum.web import routes as page
 
@@ -39,7 +39,9 @@ async def serve(
 ) -> AsyncIterator[web.Server]:
     """Gives the maker of each connection's protocol."""
     app = application(config, name, front, identities)
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5)
+    runner = web.AppRunner(
+        app, access_log=None, shutdown_timeout=0.5, max_field_size=TOKEN_BYTES + 1024
+    )
     await runner.setup()
     counting = asyncio.create_task(vital(app[pool.REPLIES].run()))
     try:

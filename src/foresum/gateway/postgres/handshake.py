@@ -15,7 +15,6 @@ from typing import NamedTuple
 from foresum.gateway import tokens
 from foresum.gateway.identity import Identities
 from foresum.gateway.postgres.messages import (
-    OPENING_BYTES,
     UNSUPPORTED,
     VIOLATION,
     Fields,
@@ -26,6 +25,7 @@ from foresum.gateway.postgres.messages import (
 )
 from foresum.model.catalog.access import Caller
 from foresum.model.errors import Denied, Unavailable
+from foresum.model.messages.api import TOKEN_BYTES
 from foresum.model.messages.tokens import CheckToken
 
 TLS, GSS, CANCEL = 80877103, 80877104, 80877102
@@ -70,7 +70,7 @@ async def open_connection(
         if TLS not in asked:
             raise Denied("this cluster needs TLS, and a token as the password")
         writer.write(message(b"R", struct.pack("!I", 3)))
-        letter, fields = await read_message(reader, OPENING_BYTES)
+        letter, fields = await read_message(reader, TOKEN_BYTES + 1024)
         token = fields.text().strip() if letter == b"p" else ""
         caller = await identities.admit(token, writer.transport)
         with suppress(Unavailable):  # each statement is checked too, and waits for the coordinator

@@ -123,7 +123,7 @@ class Outcomes:
         """Nobody waits for it any more."""
         with suppress(Error):
             if self.is_cancelled:
-                await session.front.ask(CancelByKey(self._key))
+                await session.front.ask(CancelByKey(self._key, id.removeprefix(self._label)))
             else:
                 await QuerySession(session.front, session.caller, lambda: True).cancel(id)
 

@@ -68,6 +68,8 @@ class Transaction:
 
     def commits(self, tokens: list[Token]) -> bool:
         words = _words(tokens)
+        if words[0] in ENDINGS and words[-2:] == ["and", "chain"] and not self.is_block:
+            raise SqlError("25P01", "AND CHAIN can only be used in transaction blocks")
         return words[0] in ("commit", "end") and "prepared" not in words and not self._has_failed
 
     def fail(self) -> None:

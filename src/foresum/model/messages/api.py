@@ -6,7 +6,7 @@ import pyarrow as pa
 from msgspec import Meta, Struct
 
 from foresum.model.catalog.access import Grant
-from foresum.model.errors import NoBlob, NotFound, facts_of, kind_of
+from foresum.model.errors import Denied, NoBlob, NotFound, facts_of, kind_of
 from foresum.model.forecast import Forecast
 from foresum.model.fragments import FragmentGraph
 from foresum.model.job import Job, Positive, Progress, Request, Seed
@@ -23,7 +23,14 @@ CROWDED_HEADER = "Foresum-Crowded"
 USER_HEADER = "Foresum-User"
 KEY_HEADER = "Idempotency-Key"
 SINCE_HEADER = "Foresum-Since"
+TOKEN_BYTES = 32 << 10
 Copies = Annotated[int, Meta(ge=1, le=16)]
+
+
+def checked_token(token: str) -> str:
+    if len(token) > TOKEN_BYTES:
+        raise Denied.of_token(f"it has over {TOKEN_BYTES >> 10} KB, so give it fewer groups")
+    return token
 
 
 class Failure(Struct, frozen=True, omit_defaults=True):

@@ -138,6 +138,8 @@ class CancelByKey(Ask[None], frozen=True):
     """Cancel the jobs whose ids begin with this secret's label. To know it is the permission."""
 
     key: bytes
+    rest: str = ""
+    """What follows the label in one job's id, if the connection's later jobs are to be spared."""
 
 
 def label_of(key: bytes) -> str:

@@ -100,6 +100,10 @@ def opens_a_change(sql: str) -> bool:
     return first_word(sql) in ("create", "drop")
 
 
+def opens_a_write(sql: str) -> bool:
+    return opens_a_change(sql) or first_word(sql) == "copy"
+
+
 def place_of_destination(tokens: list[Token]) -> int | None:
     """Which token is the path, if they are a `COPY ... TO 'path'`."""
     pairs = enumerate(pairwise(tokens), 1) if tokens and tokens[0].text.lower() == "copy" else ()

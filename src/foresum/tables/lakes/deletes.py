@@ -25,7 +25,7 @@ MAGIC = struct.pack("<i", 1681511377)
 NATIVE = {struct.pack(f"{order}I", 1681511376): order for order in "<>"}
 """Delta Lake's older vectors begin with one of these, which gives their byte order."""
 KEPT_BYTES = 32 << 20
-MOST_ROWS = 2**31 - 2
+MOST_ROWS, STRETCH_ROWS = 2**31 - 2, 2**20
 
 
 def positions(deletes: tuple[Deletes, ...]) -> BitMap:
@@ -54,7 +54,18 @@ def read_deletes(order: ReadDeletes) -> list[bytes]:
 
 
 def is_live(row: str, deleted: BitMap) -> str:
-    """SQL for whether a row's number is not among these. Unlike a join, it keeps rows in order."""
+    """SQL for whether a row's number is not among these. Unlike a join, it keeps rows in order.
+
+    DuckDB copies a constant for each batch of rows, so each stretch of rows has one of its own.
+    """
+    cases = []
+    for end in range(STRETCH_ROWS, deleted.max() + STRETCH_ROWS + 1, STRETCH_ROWS):
+        if own := deleted & BitMap(range(end - STRETCH_ROWS, end)):
+            cases.append(f"WHEN {row} <= {own.max()} THEN {_is_not_among(row, own)}")
+    return f"CASE {' '.join(cases)} ELSE true END"
+
+
+def _is_not_among(row: str, deleted: BitMap) -> str:
     before, after = deleted.min() - 1, deleted.max() + 1
     bits = np.zeros(after - before + 1, np.bool_)
     bits[np.array(deleted.to_array(), np.int64) - before] = True

@@ -84,7 +84,6 @@ def test_copies_leave_room_on_the_disk_and_give_way_when_it_fills(engine, tmp_pa
         assert held.hold(order, tmp_path, tmp_path) == copies
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its bound is a fixed size")
 def test_nothing_is_fetched_ahead_onto_a_full_disk(engine, tmp_path, monkeypatch):
     table = add(engine, write(tmp_path / "a.parquet", {"x": [1, 2]}))
     monkeypatch.setattr(holding.shutil, "disk_usage", lambda _: Mock(free=0))

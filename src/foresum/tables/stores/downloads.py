@@ -9,6 +9,7 @@ Every range is of one version of its object: see `s3.read`.
 """
 
 import os
+import shutil
 import struct
 import tempfile
 import threading
@@ -46,6 +47,8 @@ TAIL_BYTES = 64 << 10
 FOOTER_CACHE_BYTES = 32 << 20
 AHEAD_BYTES = 256 << 20
 """About half a second of scanning. Twice this may wait on disk for slices that have not begun."""
+AHEAD_SHARE = 1 / 32
+"""Of the free disk, if that is less. So a worker's four executors keep at most a quarter of it."""
 AHEAD_SECONDS = 30.0
 """What was fetched ahead is dropped after so long, as its job has ended or it was stolen."""
 STACK_BYTES = 1 << 20
@@ -145,12 +148,13 @@ class Window:
         """Begin on every chunk. What is wanted is about `share` of their bytes."""
         for chunk in self._chunks:
             self._copy(chunk).start(wanted(chunk))
-        room = float(AHEAD_BYTES)
+        most = shutil.disk_usage(tempfile.gettempdir()).free * AHEAD_SHARE if self._ahead else 0
+        room, taken = min(AHEAD_BYTES, most), 0.0
         for chunk in self._ahead:
             size = chunk.size * share + GAP_BYTES
-            _fetched_ahead().start(chunk, wanted(chunk), size)
-            if (room := room - size) <= 0:
+            if taken >= room or (taken := taken + size) > most:
                 break
+            _fetched_ahead().start(chunk, wanted(chunk), size, 2 * room)
 
     def path(self, chunk: Chunk, wanted: Wanted | None, verifies: bool) -> str:
         copy = self._copy(chunk)
@@ -265,10 +269,10 @@ class _FetchedAhead:
         self._waiting: dict[Version, _Waiting] = {}
         threading.Thread(target=self._expire, daemon=True).start()
 
-    def start(self, chunk: Chunk, wanted: Wanted | None, size: float) -> None:
+    def start(self, chunk: Chunk, wanted: Wanted | None, size: float, most: float) -> None:
         with self._lock:
             older = self._waiting.pop(key := _version(chunk), None)
-            while self._waiting and self._size() + size > 2 * AHEAD_BYTES:
+            while self._waiting and self._size() + size > most:
                 self._waiting.pop(next(iter(self._waiting))).copy.close()
             copy = older.copy if older else Copy(key.url, key)
             self._waiting[key] = _Waiting(copy, max(size, older.size if older else 0), time.time())

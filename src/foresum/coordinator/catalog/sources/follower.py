@@ -57,6 +57,9 @@ UNSETTLED_SECONDS = 30.0
 """Files that never hold still are taken as they come after so long, and the table is then stale."""
 JOIN_SECONDS = 3.0
 """A coordinator that has just started waits so long for workers, before it calls them absent."""
+SLOW_LISTING_SECONDS = 2.0
+"""A submit waits for no slower one to confirm that a file has been rewritten. An answer that is
+known to count the replaced rows is stale meanwhile."""
 UPGRADE_GAP = 0.2
 GATHER_SECONDS = 0.02
 """Changes come in bursts."""
@@ -441,14 +444,17 @@ class Follower:
             return None
         table, holders = await self._refresher.table(entry), self._looker.holders(entry.source)
         again = places.pending.keys() - looks.seen.keys() & set(holders)
-        lost = {h: set(differences(table, h, seen).lost) for h, seen in looks.seen.items()}
+        found = {h: differences(table, h, seen) for h, seen in looks.seen.items()}
+        lost = {holder: set(own.lost) for holder, own in found.items()}
         for holder, paths in lost.items() if self.entry.survey == entry.survey else ():
             news = paths.difference(places.pending.get(holder, ()))
             if news := {
                 p for p in news if all(p in lost.get(h, ()) for h in table.by_path[p].holders)
             }:
-                why = _BeingTaken(f"{in_brief(news)} has changed or gone, and is being refreshed")
-                self.doubts.setdefault(holder, why)
+                why, seen = f"{in_brief(news)} has changed or gone", looks.seen[holder]
+                is_rewritten = not (seen.declared or news.isdisjoint(found[holder].changed))
+                kind = str if is_rewritten and seen.took > SLOW_LISTING_SECONDS else _BeingTaken
+                self.doubts.setdefault(holder, kind(f"{why}, and is being refreshed"))
                 self.lost_at, again = time.monotonic(), set(holders)
                 self.loss_round = max(self.loss_round, self.began)
         looks = looks.then(await self._look(places, again - looks.failed.keys()))

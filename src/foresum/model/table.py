@@ -115,6 +115,8 @@ class Chunk(Struct, frozen=True, array_like=True, omit_defaults=True):
     content: str = ""
     """A hash of all the bytes of a large file or an object. The first's fingerprint leaves out its
     middle, and the second's depends on how it was put. 0.4.0 stored none."""
+    outline: str = ""
+    """Until a large Parquet file has been read whole: a hash of its size and its two ends."""
 
     @property
     def replicas(self) -> tuple[str, ...]:

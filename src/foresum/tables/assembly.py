@@ -68,6 +68,7 @@ class _Copy(NamedTuple):
     logged: Logged | None
     inode: int
     content: str = ""
+    outline: str = ""
 
     def at(self, path: str) -> Listed:
         return Listed(path, self.size, self.stamp, self.logged, self.inode)
@@ -131,7 +132,7 @@ class Survey:
 
         known = {
             (holder, c.path): _Copy(
-                c.size, stamp, c.fingerprint, c.shape, None, c.logged, inode, c.content
+                c.size, stamp, c.fingerprint, c.shape, None, c.logged, inode, c.content, c.outline
             )
             for c in self._old.values()
             for holder, stamp, inode in c.copies
@@ -191,6 +192,8 @@ class Survey:
                 copy = _Copy(
                     file.size, file.stamp, fingerprint, shape, row, file.logged, file.inode
                 )._replace(content=group.contents.get(file.path, ""))
+                if not copy.content:
+                    copy = copy._replace(outline=group.outlines.get(file.path, ""))
                 self._copies[file.path][holder] = self._updated(
                     holder, file.path, copy, group.shape
                 )
@@ -407,6 +410,7 @@ class Survey:
             logged=first.logged,
             inodes=inodes if any(inodes) else (),
             content=first.content,
+            outline=first.outline,
         )
         return chunk, None if same else first.row
 

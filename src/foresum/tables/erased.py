@@ -9,7 +9,8 @@ those that are older than the purge which could not look at them. Its key is the
 0.3.0 also barred single folders, by a name and a digest of the folder's path, and those bars hold.
 
 A file that 0.4.0 erased, or that left before an upgrade had read it, has digests only of its
-fingerprint. Those keep out each file with that fingerprint whose bytes are not known to count.
+fingerprint. Those keep out each file with that fingerprint whose bytes are not known to count. So
+do those of the `Chunk.outline` of a large file that left before it had been read whole.
 """
 
 from collections.abc import Collection, Iterable, Mapping
@@ -65,7 +66,13 @@ def identify_all(order: Identify, folder: Path) -> list[Chunk]:
 
 def recorded(file: Known) -> list[int]:
     """The digests that are recorded when it leaves a table."""
-    return digests_of(file.path, file.content or file.fingerprint)
+    outline = file.outline if isinstance(file, Chunk) else ""
+    return digests_of(file.path, file.content or outline or file.fingerprint)
+
+
+def outlined(files: Iterable[Chunk]) -> Digests:
+    """Unlike other digests, these never show that a file is one that was recorded."""
+    return np.array([d for f in files if f.outline for d in digests_of(f.path, f.outline)], DIGEST)
 
 
 def matching(files: Iterable[Known]) -> Digests:
@@ -153,11 +160,11 @@ class Screen:
         if not (len(self.erased) or self.bars):
             return {}
         files = [
-            (holder, file, (fingerprint, group.contents.get(file.path, "")))
+            (holder, file, (mark, *(by.get(file.path, "") for by in (g.contents, g.outlines))))
             for holder, found in findings
-            for group in found.groups
-            for file, fingerprint, rows in zip(
-                group.files, group.fingerprints, group.summaries["rows"].to_pylist(), strict=True
+            for g in found.groups
+            for file, mark, rows in zip(
+                g.files, g.fingerprints, g.summaries["rows"].to_pylist(), strict=True
             )
             if rows != 0
         ]
@@ -167,11 +174,12 @@ class Screen:
         def among(digests: Digests) -> set[int]:
             return set(asked[np.isin(asked, digests)].tolist())
 
-        departed, is_doubted = among(self.departed), bool(self.bars or among(self.erased))
-        present = among(digests_in(self.table)) if self.table and is_doubted else set()
+        wide = {d for _, file, marks in files for d in digests_of(file.path, marks[-1])}
+        departed, is_doubted = among(self.departed) - wide, bool(self.bars or among(self.erased))
+        present = among(digests_in(self.table)) - wide if self.table and is_doubted else set()
         counted = departed | present
         erased, suspects, known = among(self.erased) - departed, [], set(present)
-        for (holder, file, (fingerprint, content)), every in zip(files, own, strict=True):
+        for (holder, file, (fingerprint, content, _)), every in zip(files, own, strict=True):
             whole = set(digests_of(file.path, content or fingerprint))
             digests = whole if whole <= counted else every
             is_found = departed.issuperset(digests_of(file.path, fingerprint))

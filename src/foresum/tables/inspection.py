@@ -1,17 +1,21 @@
 """What a worker finds out about a batch of files: fingerprints, shapes and summaries.
 
-A cluster has every byte hashed, so that a purge knows the file. One that cannot be read is
-reported, and does not stop the batch, as another worker may hold a sound copy.
+A cluster has every byte hashed, so that a purge knows the file, but may put that off for large
+Parquet files. One that cannot be read is reported, and does not stop the batch, as another worker
+may hold a sound copy.
 """
 
+import os
 import time
-from collections.abc import Container, Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
+from collections.abc import Container, Iterator, Sequence
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
+from functools import partial
 from math import inf
 from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -24,6 +28,7 @@ from foresum.model.table import (
     FileFormat,
     Layout,
     Logged,
+    Quirk,
     ReaderOptions,
     Shape,
     number_of,
@@ -45,6 +50,8 @@ from foresum.tables.text import delimited, jsonl
 from foresum.tables.text.dialect import compression_of, verify_archive
 from foresum.tables.text.rotation import was_copied
 
+MOST_COPIED = 16 << 20
+"""A larger Parquet object is read in parts, as the worker's disk may have no room for it."""
 CLOCK_TICK = 0.02
 """Change times advance in ticks. A file is read only once a rewrite would get a later one."""
 OVERTAKEN = f"{unfinished.UNFINISHED}, and counts once it has stopped changing"
@@ -69,13 +76,22 @@ class Inspect(Struct, frozen=True):
     is_patient: bool = True
     """Whether to see that a text file which was written a moment ago lies still."""
     is_only_proof: bool = False
-    """Whether the table has no samples, whose build would hold large files' footers to the rows."""
+    """Whether to hold large files' footers to the rows, and not leave that to the samples."""
     emptied: list[Chunk] = []
     """What some of the files were, before they were cut to no bytes."""
     is_hashed: bool = False
     """Whether to find `Chunk.content`. If not, a Parquet file costs one footer."""
     hashed: dict[str, Chunk] = {}
     """What a lake's files were, as a new schema or deleted rows leave their bytes alone."""
+    may_put_off: bool = False
+    """Whether a large Parquet file may have only its `Chunk.outline` found. A local one that must
+    be proved is still read whole."""
+    is_screened: bool = False
+    """Whether to find outlines in any case, as a purge may know a file by no more."""
+
+    def puts_off(self, path: str, size: int) -> bool:
+        is_wanted = self.is_only_proof and not s3.is_url(path)
+        return self.may_put_off and not is_wanted and is_large(path, size, self.reader)
 
 
 class HashWhole(Struct, frozen=True):
@@ -107,7 +123,8 @@ class Group(Struct, frozen=True):
     summaries: pa.Table
     """A row for each file, with columns numbered as in the shape."""
     contents: dict[str, str] = {}
-    """By path, as `Chunk.content`."""
+    outlines: dict[str, str] = {}
+    """These two are by path, as `Chunk.content` and `Chunk.outline`."""
 
 
 class Findings(Struct, frozen=True):
@@ -126,14 +143,15 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
     described: dict[str, tuple[Column, ...]] = {}
     found: dict[Shape, list[tuple[Listed, str, dict[str, Any]]]] = {}
     problems, contents, flaws = dict[str, str](), dict[str, str](), dict[str, Flaw]()
-    stated = stated_types(engine, order.reader.types)
+    stated, outlines = stated_types(engine, order.reader.types), dict[str, str]()
     old_fields = OldFields(engine, [folder / p for p in order.paths if not s3.is_url(p)])
     for path, held in _each_held(order, folder):
         try:
             form, compression = kind_of(path, order.reader.format)
             with storage.blame(path), _hint(path, form), held as (local, file, fingerprint):
+                own = _Bytes(order, path, (local, file, fingerprint))
                 if form == "parquet":
-                    shape, row = _read_footer(engine, local, described, old_fields, order, path)
+                    shape, row = _read_footer(engine, own, described, old_fields, order, path)
                 else:
                     compression = compression_of(local) if compression == "none" else compression
                     verify_archive(local, compression)
@@ -146,7 +164,7 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
                     )
                     _refuse_error_records(path, shape, stated)
                 if order.is_hashed and needs_content(path, file.size):
-                    contents[path] = _content(order, path, (local, file, fingerprint))
+                    contents[path], outlines[path] = own.content(), own.outline()
         except ChunkError as error:
             problems[path] = str(error)
             if isinstance(error.__cause__, Flawed):
@@ -168,8 +186,10 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
         files, fingerprints, rows = map(list, zip(*results, strict=True))
         names = dict.fromkeys(name for row in rows for name in row)
         summaries = pa.table({name: _array([row.get(name) for row in rows]) for name in names})
-        own = {file.path: contents[file.path] for file in files if file.path in contents}
-        groups.append(Group(shape, files, fingerprints, summaries, own))
+        marks = (
+            {f.path: by[f.path] for f in files if by.get(f.path)} for by in (contents, outlines)
+        )
+        groups.append(Group(shape, files, fingerprints, summaries, *marks))
     local_problems = [path for path in problems if not s3.is_url(path)]
     rowless = [p for p in local_problems if unfinished.lacks_footer(folder / p)]
     copied = [old.path for old in order.emptied if was_copied(old, folder / old.path)]
@@ -197,13 +217,67 @@ def content_of(path: Path) -> str:
     return storage.fingerprint(path) if is_small else storage.digest_whole(path)
 
 
-def _content(order: Inspect, path: str, held: Held) -> str:
-    (local, file, fingerprint), old = held, order.hashed.get(path)
-    if old and old.fingerprint == fingerprint and (s3.is_url(path) or file.stamp in old.stamps):
-        return old.content
-    if s3.is_url(path) and file.size > _most_fetched(order, path):
-        return _object_content(s3.Version(path, fingerprint, local.stat().st_size))
-    return content_of(local)
+def is_large(path: str, size: int, reader: ReaderOptions) -> bool:
+    """Whether it can be counted long before all its bytes have been read."""
+    return size > storage.HASHED_WHOLE and kind_of(path, reader.format)[0] == "parquet"
+
+
+class _Bytes:
+    """What an order has read of a file, beyond its footer."""
+
+    def __init__(self, order: Inspect, path: str, held: Held) -> None:
+        (self.local, file, fingerprint), old = held, order.hashed.get(path)
+        is_object = s3.is_url(path)
+        is_same = old and old.fingerprint == fingerprint and (is_object or file.stamp in old.stamps)
+        self._known = old.content if old and is_same else ""
+        self._is_put_off = order.puts_off(path, file.size)
+        is_wanted = self._is_put_off or order.is_screened
+        self._is_outlined = (
+            is_wanted and not self._known and is_large(path, file.size, order.reader)
+        )
+        self._rest: s3.Version | None = None
+        """The object, if its local copy has only the footer."""
+        if is_object and file.size > _most_fetched(order, path):
+            self._rest = s3.Version(path, fingerprint, self.local.stat().st_size)
+        is_asked = order.is_only_proof and not (self._known or self._is_put_off)
+        is_whole = not self._rest and proving.is_proved(str(self.local), file.size)
+        self._is_proved = is_asked or is_whole
+
+    def content(self) -> str:
+        if self._known or self._is_put_off:
+            return self._known
+        return _object_content(self._rest) if self._rest else content_of(self.local)
+
+    def outline(self) -> str:
+        return _outline_of(self._rest or self.local) if self._is_outlined else ""
+
+    def disproved(
+        self, footer: pq.FileMetaData, stored: list[list[footers.Stored]], columns: Sequence[Column]
+    ) -> list[tuple[str, Quirk]]:
+        @contextmanager
+        def fetched(version: s3.Version, group: int) -> Iterator[pq.ParquetFile]:
+            with Copy(version.url, version) as copy:
+                copy.start(footers.Wanted(range(footer.num_columns), lambda _: [group]))
+                copy.wait()
+                with pq.ParquetFile(copy.path, metadata=footer) as file:
+                    yield file
+
+        facts = footer, stored, columns, self._is_proved
+        with suppress(pa.ArrowException):  # the scans will name the file
+            if not self._rest:
+                with pq.ParquetFile(self.local, metadata=footer) as file:
+                    return proving.disproved(lambda _: nullcontext(file), *facts)
+            if self._is_proved:
+                return proving.disproved(partial(fetched, self._rest), *facts)
+        return []
+
+
+def _outline_of(source: s3.Version | Path) -> str:
+    if not isinstance(source, Path):
+        return storage.outline(source.size, partial(s3.read, source))
+    with source.open("rb") as file:
+        number = file.fileno()
+        return storage.outline(os.fstat(number).st_size, lambda a, b: os.pread(number, b - a, a))
 
 
 def _object_content(version: s3.Version) -> str:
@@ -220,7 +294,9 @@ def _most_fetched(order: Inspect, path: str) -> float:
     """If the object has more bytes, its local copy has only the footer."""
     if kind_of(path, order.reader.format)[0] != "parquet":
         return inf
-    return storage.HASHED_WHOLE if order.is_hashed and path not in order.hashed else 0
+    if not order.is_hashed or path in order.hashed:
+        return 0
+    return MOST_COPIED if order.is_only_proof and not order.may_put_off else storage.HASHED_WHOLE
 
 
 def identify(path: str, folder: Path) -> Chunk:
@@ -228,10 +304,13 @@ def identify(path: str, folder: Path) -> Chunk:
     if s3.is_url(path):
         with storage.blame(path):
             version = s3.current(path)
-            return Chunk(0, path, version.etag, version.size, content=_object_content(version))
+            outline = _outline_of(version) if version.size > storage.HASHED_WHOLE else ""
+            content = _object_content(version)
+            return Chunk(0, path, version.etag, version.size, content=content, outline=outline)
     with storage.blame(path), _held_still(path, folder) as (local, file, fingerprint):
         content = content_of(local) if needs_content(path, file.size) else ""
-        return Chunk(0, path, fingerprint, file.size, stamps=(file.stamp,), content=content)
+        chunk = Chunk(0, path, fingerprint, file.size, stamps=(file.stamp,), content=content)
+        return replace(chunk, outline=content and _outline_of(local))
 
 
 def hash_whole(path: str, folder: Path) -> Hashed:
@@ -321,13 +400,13 @@ def _describe(path: str, folder: Path) -> Listed:
 
 def _read_footer(
     engine: Engine,
-    path: Path,
+    own: _Bytes,
     described: dict[str, tuple[Column, ...]],
     old_fields: OldFields,
     order: Inspect,
     listed: str,
 ) -> tuple[Shape, dict[str, Any]]:
-    footer = footers.read_footer(path)
+    footer = footers.read_footer(path := own.local)
     schema = repr(footer.schema).partition("\n")[2]  # the first line is the object's address
     has_instants = " int96 " in schema and is_from_spark(footer)
     schema += "instants" * has_instants
@@ -339,9 +418,7 @@ def _read_footer(
     columns = described[schema]
     stored = footers.stored_columns(footer)
     quirks = find_quirks(old_fields, path, footer, stored, columns)
-    if not s3.is_url(listed):  # of an object, only the footer may have been fetched
-        is_small = order.is_only_proof or proving.is_proved(str(path), path.stat().st_size)
-        quirks += tuple(proving.disproved(path, footer, stored, columns, is_small))
+    quirks += tuple(own.disproved(footer, stored, columns))
     quirks += tuple(maps.with_repeats(listed, path, footer, stored, columns))
     shape = Shape(columns, quirks=tuple(dict.fromkeys(quirks)), has_units=True)
     shape = replace(shape, has_checked_maps=any("MAP(" in column.type for column in columns))

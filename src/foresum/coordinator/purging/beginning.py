@@ -18,6 +18,7 @@ from foresum.coordinator.audit.archive import Archive
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.receipts import mark_key
+from foresum.coordinator.catalog.sources import hashing
 from foresum.coordinator.catalog.sources.refreshing import Refresher
 from foresum.coordinator.catalog.sources.surveying import expected, in_brief
 from foresum.coordinator.jobs.changing import has_taken_effect
@@ -71,6 +72,7 @@ class Beginning:
             old, revision = await self.entries.read(name)
             if old and old.source and old.lineage != refreshed:
                 await self.refresher.refresh(name)
+                await hashing.fill_in(self.entries, self.refresher, old, is_old=False)
                 refreshed = old.lineage
                 return
             jobs, view = await self.jobs_on(name), self.store.mirror.records

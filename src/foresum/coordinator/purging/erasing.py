@@ -22,7 +22,16 @@ from foresum.model.catalog.purge import History, Purge
 from foresum.model.errors import Unavailable
 from foresum.model.table import Chunk, Table
 from foresum.tables import ON_WORKERS
-from foresum.tables.erased import NONE, Digests, digests_in, folder_bar, matching
+from foresum.tables.erased import (
+    DIGEST,
+    NONE,
+    Digests,
+    digests_in,
+    folder_bar,
+    matching,
+    outlined,
+    recorded,
+)
 
 LIST_SECONDS = 60.0
 
@@ -33,12 +42,17 @@ async def after_purge(
     """An erased file that has been put back stays erased, unless an operator has accepted it."""
     departed = await histories.departed(history)
     present = await asyncio.to_thread(digests_in, table) if table else NONE
+    present = np.setdiff1d(present, outlined(table.chunks if table else ()))
     sources, elsewhere, seen = [], NONE, list[Chunk]()
     for source in history.sources if len(missing := np.setdiff1d(departed, present)) else ():
         kept = await histories.left_to_replicas(looker.workers.live)
         seen += (files := await _found_at(looker, source, table))
         there = matching([*files, *(chunk for chunk in kept if covers(source, chunk.path))])
-        if len(found := np.intersect1d(missing, there)):
+        # A file that was never read whole stays erased, but for the bytes that it has now.
+        unread = set(np.intersect1d(missing, outlined(files)).tolist())
+        like = (f for f in files if not unread.isdisjoint(outlined([f]).tolist()))
+        alike = np.array([digest for file in like for digest in recorded(file)], DIGEST)
+        if len(found := np.union1d(np.intersect1d(missing, there), alike)):
             sources.append(source)
             elsewhere = np.union1d(elsewhere, found)
     if history.source and len(found := matching(await _found_at(looker, history.source, table))):

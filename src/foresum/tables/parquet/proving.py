@@ -1,14 +1,14 @@
 """Holds a Parquet file's statistics to its rows.
 
 A footer is only its writer's word, and only reading a column disproves it. A small file is read
-whole when it is inspected, so its footer is checked then. Any other is checked as its samples
-are built: see `synopses.witness`. A column that fails gets the quirk `statistics`.
+whole when it is inspected, as are a few large ones, so their footers are checked then. Any other is
+checked as its samples are built (see `synopses.witness`) or, with none, as it is hashed. A column
+that fails gets the quirk `statistics`.
 """
 
 from collections import Counter
-from collections.abc import Sequence
-from contextlib import suppress
-from pathlib import Path
+from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager, suppress
 from typing import Any
 
 import numpy as np
@@ -46,25 +46,29 @@ def flat_columns(footer: pq.FileMetaData, columns: Sequence[Column]) -> dict[int
 
 
 def disproved(
-    path: Path,
+    local: Callable[[int], AbstractContextManager[pq.ParquetFile]],
     footer: pq.FileMetaData,
     stored: list[list[Stored]],
     columns: Sequence[Column],
     is_small: bool,
 ) -> list[tuple[str, Quirk]]:
     """Raises `ValueError` if a column that is said to be all null has values, as DuckDB would not
-    read them. Of a large file, only a column that also has a range is read for that."""
+    read them. Of a large file, only a column that also has a range is read for that.
+
+    Given a row group's number, `local` gives a file that has it.
+    """
     flat = flat_columns(footer, columns)
     groups = [n for n in range(footer.num_row_groups) if footer.row_group(n).num_rows]
     found, unread = dict[str, None](), ""
-    # What cannot be decoded here is left to the scans, which name the file.
-    with suppress(OSError, pa.ArrowException), pq.ParquetFile(path, metadata=footer) as file:
-        for place, group in enumerate(groups):
-            claims = {column.name: stored[leaf][place] for leaf, column in flat.items()}
-            claims = {name: one for name, one in claims.items() if _is_tried(one, is_small)}
+    for place, group in enumerate(groups):
+        claims = {column.name: stored[leaf][place] for leaf, column in flat.items()}
+        claims = {name: one for name, one in claims.items() if _is_tried(one, is_small)}
+        if not claims:
+            continue
+        # What cannot be decoded here is left to the scans, which name the file.
+        with local(group) as file, suppress(OSError, pa.ArrowException):
             nulls = dict.fromkeys(claims, 0)
-            batches = file.iter_batches(BATCH_ROWS, [group], list(claims), use_threads=False)
-            for batch in batches if claims else ():
+            for batch in file.iter_batches(BATCH_ROWS, [group], list(claims), use_threads=False):
                 for name, one in claims.items():
                     nulls[name] += batch[name].null_count
                     if exceeds(batch[name], one.statistics):

@@ -16,7 +16,7 @@ import hashlib
 import os
 import re
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import lru_cache
@@ -122,6 +122,12 @@ def fingerprint(path: Path, whole: bool = False) -> str:
         while piece := file.read(min(2**20, size - file.tell())):
             digest.update(piece)
     return digest.hexdigest()[:24]
+
+
+def outline(size: int, read: Callable[[int, int], bytes]) -> str:
+    """What a large file shares with all that have its bytes, wherever they lie."""
+    ends = read(0, END_BYTES), read(size - END_BYTES, size)
+    return f"~{size} {digest_of(ends)}"
 
 
 def digest_whole(path: Path) -> str:

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.lookups import Lookups
+from foresum.coordinator.catalog.sources import hashing
 from foresum.coordinator.catalog.sources.follower import Follower
 from foresum.coordinator.catalog.sources.looking import Differences, Looker, differences
 from foresum.coordinator.catalog.sources.outdating import UNKNOWN_LISTING
@@ -59,8 +60,10 @@ class Following:
         self._upgrades = Upgrades(entries, looker.workers, refresher)
         self._followers: dict[str, Follower] = {}
         self._tasks: dict[str, asyncio.Task[None]] = {}
+        self._hashing: dict[str, tuple[str | None, asyncio.Task[None]]] = {}
+        """The latest reading of files whole, and the version for which it began."""
         self._proved: dict[str, int] = {}
-        """The version whose samples its footers were last held to. These three are by lineage."""
+        """The version whose samples its footers were last held to. These four are by lineage."""
         self._background = Background()
         self.races = Races(entries, looker.workers, self._background)
 
@@ -71,9 +74,17 @@ class Following:
             del self._followers[lineage]
             self._proved.pop(lineage, None)
             self._tasks.pop(lineage).cancel()
+            if reading := self._hashing.pop(lineage, None):
+                reading[1].cancel()
         for entry in followed.values():
             if (follower := self._follower(entry)).newcomers():
                 follower.stir(())
+            version, task = self._hashing.get(entry.lineage, (None, None))
+            is_due = version != entry.table and not entry.source.startswith(ON_WORKERS)
+            if is_due and (task is None or task.done()):
+                delay = 0.0 if self._leads(entry) else hashing.LEADERS_SECONDS
+                work = hashing.fill_in(self._parts[0], self._refresher, entry, False, delay)
+                self._hashing[entry.lineage] = entry.table, self._background.start(work)
 
     def learn(self, entry: Entry) -> None:
         if entry.source.startswith(ON_WORKERS):
@@ -287,10 +298,13 @@ class Following:
         follower = self._followers.get(entry.lineage)
         return bool(entry.pinned and follower and follower.drifted)
 
+    def _leads(self, entry: Entry) -> bool:
+        return zlib.crc32(entry.lineage.encode()) % self._seat[1] == self._seat[0]
+
     def _follower(self, entry: Entry) -> Follower:
         if (follower := self._followers.get(entry.lineage)) is None:
-            is_leader = zlib.crc32(entry.lineage.encode()) % self._seat[1] == self._seat[0]
-            follower = self._followers[entry.lineage] = Follower(entry, is_leader, *self._parts)
+            follower = Follower(entry, self._leads(entry), *self._parts)
+            self._followers[entry.lineage] = follower
             self._tasks[entry.lineage] = self._background.start(follower.run())
         follower.learn(entry)
         return follower

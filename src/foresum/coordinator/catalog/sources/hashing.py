@@ -2,11 +2,13 @@
 
 import asyncio
 import random
+import sys
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from itertools import chain
 
+import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
@@ -16,67 +18,125 @@ from foresum.coordinator.catalog.sources.surveying import SLOWEST_BYTES_S, batch
 from foresum.coordinator.workers import Workers
 from foresum.model.catalog.entry import Entry
 from foresum.model.errors import Error
-from foresum.model.table import Chunk
+from foresum.model.table import Chunk, ReaderOptions, Table
 from foresum.tables import Listed, replicas
 from foresum.tables.erased import Identify
-from foresum.tables.inspection import needs_content
+from foresum.tables.inspection import Findings, Inspect, needs_content
+from foresum.tables.parquet import proving
 from foresum.tables.stores import s3
 
 FILES_A_VERSION, RETRY_SECONDS = 1024, 5.0
+LEADERS_SECONDS = 120.0
+"""For so long, other coordinators leave the reading to the table's leader."""
 
 
 async def identified(workers: Workers, files: list[Listed], holders: Sequence[str]) -> list[Chunk]:
     """Those that can be read. Each has what the log says of it."""
-    orders = [
-        (
-            Identify([file.path for file in some]),
-            holders,
-            CALL_SECONDS + sum(file.size for file in some) / SLOWEST_BYTES_S,
-        )
-        for some in batches(files, len(files))
-    ]
+    orders = _orders(files, holders, Identify)
     found, logged = await ask_each(workers, orders, list[Chunk]), {f.path: f.logged for f in files}
     return [replace(chunk, logged=logged[chunk.path]) for chunk in chain(*found)]
 
 
-async def fill_in(entries: Entries, refresher: Refresher, first: Entry) -> None:
-    """The contents that an older release did not store. It lasts while a holder is absent."""
-    workers, read = refresher.looker.workers, dict[int, str]()
+async def fill_in(
+    entries: Entries, refresher: Refresher, first: Entry, is_old: bool = True, delay: float = 0.0
+) -> None:
+    """The contents that 0.4.0 did not store or, unless `is_old`, those that surveys have put off.
+
+    It lasts while a holder is absent. With no samples, footers are held to the rows too.
+    """
+    workers, read, false = refresher.looker.workers, dict[int, str](), set[int]()
     while True:
         with suppress(Error):
             entry, _ = await entries.read(first.name)
             if entry is None or entry.lineage != first.lineage:
                 return
             table = await refresher.table(entry)
-            lacking = [c for c in table.chunks if not c.content and needs_content(c.path, c.size)]
-            if new := {c.id: replace(c, content=read[c.id]) for c in lacking if read.get(c.id)}:
+            lacking = await asyncio.to_thread(_lacking, table, is_old)
+            if new := [
+                replace(c, content=read[c.id], outline="") for c in lacking if read.get(c.id)
+            ]:
+                table = replicas.with_chunks(table, {chunk.id: chunk for chunk in new})
+                is_false = pa.table({"is_disproved": [c.id in false for c in table.chunks]})
+                corrected = await asyncio.to_thread(proving.corrected, table, is_false)
                 async with refresher.turn(entry.name):
-                    await refresher.amend(entry, replicas.with_chunks(table, new))
+                    await refresher.amend(entry, corrected or table)
                 continue
             if not (due := [chunk for chunk in lacking if chunk.stamps and chunk.id not in read]):
                 return
+            if delay:
+                delay = await asyncio.sleep(delay, 0.0)
+                continue
             near = [c for c in due if not c.holders or workers.live.keys() & _homes(c)]
             if near:  # at random, as each coordinator does this
                 some = random.sample(near, min(len(near), FILES_A_VERSION))
-                read |= await _contents(workers, some)
+                proves = not entry.samples and table.layout.format == "parquet"
+                found = await _read(workers, table, some, proves)
+                read, false = read | found[0], false | found[1]
                 continue
         await asyncio.sleep(RETRY_SECONDS if workers.live else 0.2)
+
+
+def _lacking(table: Table, is_old: bool) -> list[Chunk]:
+    if not is_old:
+        return [chunk for chunk in table.chunks if chunk.outline]
+    unknown = (chunk for chunk in table.chunks if not (chunk.content or chunk.outline))
+    return [chunk for chunk in unknown if needs_content(chunk.path, chunk.size)]
 
 
 def _homes(chunk: Chunk) -> tuple[str, ...]:
     return chunk.holders[: len(chunk.stamps)]
 
 
-async def _contents(workers: Workers, chunks: Iterable[Chunk]) -> dict[int, str]:
-    """Empty for a file that is gone or may have changed."""
+async def _read(
+    workers: Workers, table: Table, chunks: Iterable[Chunk], proves: bool
+) -> tuple[dict[int, str], set[int]]:
+    """Contents, which are empty for a file that is gone or may have changed, and false footers."""
     alike, contents = defaultdict[tuple[str, ...], dict[str, Chunk]](dict), dict[int, str]()
     for chunk in chunks:
         alike[_homes(chunk)][chunk.path], contents[chunk.id] = chunk, ""
+    false = set[int]()
     for holders, own in alike.items():
-        files = [Listed(chunk.path, chunk.size, 0) for chunk in own.values()]
-        for now in await identified(workers, files, holders):
+        files, doubts = [Listed(c.path, c.size, 0) for c in own.values()], dict[str, int]()
+        found, doubts = await _proved(workers, files, holders) if proves else ([], doubts)
+        unread = own.keys() - {now.path for now in found}
+        found += await identified(workers, [f for f in files if f.path in unread], holders)
+        for now in found:
             old = own[now.path]
             is_untouched = s3.is_url(old.path) or now.stamps[0] in old.stamps
             if is_untouched and now.fingerprint == old.fingerprint:
                 contents[old.id] = now.content
-    return contents
+                if doubts.get(old.path, 0) > len(
+                    proving.distrusted(table.layout.shapes[old.shape])
+                ):
+                    false.add(old.id)
+    return contents, false
+
+
+async def _proved(
+    workers: Workers, files: list[Listed], holders: Sequence[str]
+) -> tuple[list[Chunk], dict[str, int]]:
+    """As `identified`, and by path how many columns' statistics are false."""
+    order = Inspect([], reader=ReaderOptions(format="parquet"), is_only_proof=True, is_hashed=True)
+    orders = _orders(files, holders, lambda paths: replace(order, paths=paths))
+    chunks, doubts = list[Chunk](), dict[str, int]()
+    for found in await ask_each(workers, orders, Findings):
+        doubts |= {path: sys.maxsize for path, f in found.flaws.items() if f == "falsely null"}
+        for group in found.groups:
+            for file, mark in zip(group.files, group.fingerprints, strict=True):
+                chunk = Chunk(0, file.path, mark, file.size, stamps=(file.stamp,))
+                chunks.append(replace(chunk, content=group.contents.get(file.path, "")))
+                doubts[file.path] = len(proving.distrusted(group.shape))
+    return chunks, doubts
+
+
+def _orders(
+    files: list[Listed], holders: Sequence[str], kind: Callable[[list[str]], object]
+) -> list[tuple[object, Sequence[str], float]]:
+    return [
+        (
+            kind([file.path for file in some]),
+            holders,
+            CALL_SECONDS + sum(file.size for file in some) / SLOWEST_BYTES_S,
+        )
+        for some in batches(files, len(files))
+    ]

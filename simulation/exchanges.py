@@ -49,6 +49,7 @@ from foresum.scheduler import Dispatcher, Pool
 from foresum.scheduler.fragments import FragmentExecution, TableScan
 
 CHECK_GAP, STEP_GAP, BEAT = 0.25, 0.005, 0.25
+CUT_SECONDS = 25.0
 
 
 @dataclass(eq=False)
@@ -92,6 +93,8 @@ class Play:
         self.workers: dict[str, Worker] = {}
         self.frozen = set[str]()
         """The workers that say nothing. A fetch from one never ends."""
+        self.cut = set[str]()
+        """The workers that reach only the scheduler. A fetch to or from one is slow to fail."""
         for _ in range(workers):
             self.join()
         self._own(is_resumed=False)
@@ -218,6 +221,10 @@ class Play:
             make, seconds = partial(Produced, list(worker.held.values())), 0.0
         elif self.frozen and any(each.holder in self.frozen for each in sources_of(task)):
             return
+        elif far := [s for s in sources_of(task) if self._is_parted(worker.name, s.holder)]:
+            ids, holders = [s.id for s in far], sorted({s.holder for s in far})
+            make = partial(Failed, "missing", "cannot fetch", missing=ids, unreached=holders)
+            seconds = CUT_SECONDS
         elif failure := self._miss(task):
             make, seconds = failure, 0.0
         else:
@@ -226,6 +233,9 @@ class Play:
                 task.cpu * self.random.uniform(0.6, 1.4),
             )
         self.at(self.now + seconds, partial(self._end, worker, order, make))
+
+    def _is_parted(self, one: str, other: str) -> bool:
+        return one != other and not self.cut.isdisjoint((one, other))
 
     def _end(self, worker: Worker, order: Assign, make: Callable[..., Outcome]) -> None:
         if not (worker.queue and worker.queue[0] is order):
@@ -249,7 +259,7 @@ class Play:
 
     def _copy(self, worker: Worker, order: Assign, source: Source) -> None:
         make: Callable[..., Outcome] = partial(Failed, "missing", "cannot fetch")
-        if self.holder(source):
+        if self.holder(source) and not self._is_parted(worker.name, source.holder):
             self.keep_copy(worker, source)
             self.seen["copies"] += 1
             make = partial(Produced, [])

@@ -13,7 +13,7 @@ from foresum.model.fragments import Input
 from foresum.model.messages.exchange import ByHash
 from foresum.model.table import Deletes, Logged
 from foresum.model.tuning import Tuning
-from simulation.exchanges import Play, keep_every_byte, sessions, sources_of
+from simulation.exchanges import CUT_SECONDS, Play, keep_every_byte, sessions, sources_of
 from tests.exchange.graphs import (
     BOT,
     GATHER,
@@ -320,3 +320,27 @@ def test_steady_losses_cost_under_half_more(slowdowns):
 
 def test_steady_losses_do_not_stall_the_scheduler(slowdowns):
     assert max(slowdowns) < 4
+
+
+@pytest.mark.parametrize("is_replicated", [False, True])
+@pytest.mark.parametrize(("workers", "chunks"), [(2, 8), (4, 16), (8, 64)])
+def test_a_worker_cut_off_from_its_peers_costs_one_failed_fetch(workers, chunks, is_replicated):
+    job = sessions(chunks, 64)
+    if is_replicated:
+        files = job.scans[0].chunks
+        files[:] = (
+            replace(c, holders=(f"w{c.id % workers}", f"w{(c.id + 1) % workers}")) for c in files
+        )
+    play = Play(job, workers, keep_every_byte, Tuning())
+    play.cut.add("w0")
+    play.run(seconds=2 * CUT_SECONDS)
+
+
+def test_a_cut_off_worker_that_has_all_the_files_does_the_job_alone():
+    job = sessions(40, 256)
+    files = job.scans[0].chunks
+    files[:] = (replace(chunk, holders=("w0",)) for chunk in files)
+    play = Play(job, 4, keep_every_byte, Tuning())
+    play.cut.add("w0")
+    play.run()
+    assert {worker for worker, task in play.ran if sources_of(task)} == {"w0"}

@@ -34,6 +34,10 @@ class History:
     """When it met each."""
     workers: dict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
     """By kind of failure, the workers that reported one."""
+    excused: str = ""
+    """A worker whose last try failed by another's fault. It goes before those that are barred."""
+    culprits: set[str] = field(default_factory=set)
+    """Each excuses only one try, as the split may be possible only on that very worker."""
 
 
 class Blame:
@@ -52,6 +56,8 @@ class Blame:
         """When the job sent its first task."""
         self._losers: set[str] = set()
         """The workers that have lost an output."""
+        self.cut_off: set[str] = set()
+        """The workers that have been barred for it, until their stage has taken note."""
         self.cramped: set[str] = set()
         """The workers whose disks the job has outgrown."""
         self._awaited_until = -inf
@@ -105,6 +111,7 @@ class Blame:
         """
         self.judge_hindrance(worker, outcome, [holders], now)
         history.failures += 1
+        history.excused = "" if history.excused == worker else history.excused
         (failed := history.workers[outcome.kind]).add(worker)
         if outcome.kind == "chunk":
             history.tried[worker] = now + REREAD_SECONDS
@@ -147,8 +154,16 @@ class Blame:
             self._losers.add(name)
         for name in sorted(self.bars.culprits(caller, set(inputs.values()), lacked & silent, now)):
             self._bar(name, "is cut off from its peers", now)
+            self.cut_off.add(name)
         is_believed = caller not in self.bars.at(now)
         return {id for id in missing if is_believed or inputs[id] not in silent}
+
+    def excuse(self, caller: str, outcome: Failed, history: History, now: float) -> None:
+        """After `judge_fetch`, which says whose fault it was."""
+        barred = self.bars.at(now)
+        if caller not in barred and (new := barred & set(outcome.unreached) - history.culprits):
+            history.excused = caller
+            history.culprits |= new
 
     def _bar(self, name: str, why: str, now: float) -> None:
         if name not in self.bars.at(now):

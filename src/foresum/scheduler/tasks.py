@@ -338,8 +338,13 @@ class TaskSet(ABC):
         """The workers that may take a split now. Once all have failed at it, they take turns."""
         busy = self._busy_with(split)
         able = [n for n in self.holders(split) or machines if n in machines and n not in busy]
-        tried = self._histories[split].tried if split in self._histories else {}
-        if fresh := [name for name in able if name not in tried]:
+        if (history := self._histories.get(split)) is None:
+            return able
+        tried, barred = history.tried, self.dispatcher.bars.at(now)
+        fresh = [name for name in able if name not in tried]
+        if history.excused in able and history.excused not in barred and barred.issuperset(fresh):
+            return [history.excused]
+        if fresh:
             return fresh
         return [name for name in nsmallest(1, able, key=tried.__getitem__) if now >= tried[name]]
 
@@ -556,5 +561,7 @@ class TaskSet(ABC):
                 is_running = split not in self.waiting or bool(self._busy_with(split))
                 blame.judge_split(worker, outcome, history, self.holders(split), is_running, now)
             lost = blame.judge_fetch(worker, inputs, outcome, now)
+            for split in splits:
+                blame.excuse(worker, outcome, self._histories[split], now)
         if lost:
             self.lose_inputs(lost, outcome, now)

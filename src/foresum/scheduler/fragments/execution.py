@@ -67,6 +67,7 @@ class FragmentExecution:
         if now >= self._next_roll_call:
             self._write_off_silent_holders(now)
             self._heed_lost_shards(now)
+        self._write_off_cut_workers()
         self._outputs.effort = 0
         for stage in self._shaper.stages:
             stage.schedule(now)
@@ -97,6 +98,16 @@ class FragmentExecution:
                 lineage.lose(name)
                 for stage in self._shaper.stages:
                     stage.recall_readers(name)
+
+    def _write_off_cut_workers(self) -> None:
+        """Else each task that is queued on one, or reads from one, would wait long to fail."""
+        cut_off = self._dispatcher.blame.cut_off
+        for name in sorted(cut_off):
+            self._outputs.lineage.lose(name)
+            for stage in self._shaper.stages:
+                stage.recall_readers(name)
+                stage.recall_from(name)
+        cut_off.clear()
 
     def _heed_lost_shards(self, now: float) -> None:
         """Without one shard, no chunk is whole. So the job begins again, and reads only files."""

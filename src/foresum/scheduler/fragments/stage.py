@@ -228,6 +228,10 @@ class Stage(TaskSet):
             if holder in asked.values():
                 self._abandon(attempt)
 
+    def recall_from(self, worker: str) -> None:
+        for attempt in [each for each in self.attempts.values() if each.machine.name == worker]:
+            self._abandon(attempt)
+
     def stranded_shard(self, now: float) -> int | None:
         """A shard that a split waits for, whose holders all lack it, or are gone or long silent."""
         machines = self.dispatcher.machines

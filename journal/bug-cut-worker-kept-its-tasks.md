@@ -13,6 +13,9 @@ was next. Meanwhile the bar ran out, and it all began again.
 worker that failed by a barred one's fault may try again before any barred one. Each culprit excuses only one try,
 since a job whose files are all on the cut worker can end only there.
 
+That was not enough on real processes. A task ends at its first failed fetch, so the cut worker accused its peers one by
+one, and three of four were barred. Its accusations now add up, and those barred on its word alone are freed.
+
 **Cost:** If only one link is cut, all the barred worker's outputs are made again, once for each bar.
 
 **Test:** `test_a_worker_cut_off_from_its_peers_costs_one_failed_fetch`, in `tests/exchange/test_execution.py`. Its jobs

@@ -222,8 +222,9 @@ class Play:
         elif self.frozen and any(each.holder in self.frozen for each in sources_of(task)):
             return
         elif far := [s for s in sources_of(task) if self._is_parted(worker.name, s.holder)]:
-            ids, holders = [s.id for s in far], sorted({s.holder for s in far})
-            make = partial(Failed, "missing", "cannot fetch", missing=ids, unreached=holders)
+            first = self.random.choice(far).holder  # a task ends with its first failed fetch
+            ids = [s.id for s in far if s.holder == first]
+            make = partial(Failed, "missing", "cannot fetch", missing=ids, unreached=[first])
             seconds = CUT_SECONDS
         elif failure := self._miss(task):
             make, seconds = failure, 0.0

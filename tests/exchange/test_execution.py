@@ -322,16 +322,19 @@ def test_steady_losses_do_not_stall_the_scheduler(slowdowns):
     assert max(slowdowns) < 4
 
 
+@pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("is_replicated", [False, True])
 @pytest.mark.parametrize(("workers", "chunks"), [(2, 8), (4, 16), (8, 64)])
-def test_a_worker_cut_off_from_its_peers_costs_one_failed_fetch(workers, chunks, is_replicated):
+def test_a_worker_cut_off_from_its_peers_costs_one_failed_fetch(
+    workers, chunks, is_replicated, seed
+):
     job = sessions(chunks, 64)
     if is_replicated:
         files = job.scans[0].chunks
         files[:] = (
             replace(c, holders=(f"w{c.id % workers}", f"w{(c.id + 1) % workers}")) for c in files
         )
-    play = Play(job, workers, keep_every_byte, Tuning())
+    play = Play(job, workers, keep_every_byte, Tuning(), seed)
     play.cut.add("w0")
     play.run(seconds=2 * CUT_SECONDS)
 

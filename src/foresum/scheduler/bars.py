@@ -3,6 +3,9 @@
 A failed fetch has two ends. The caller is blamed if it reached few of its peers, and otherwise
 those peers are. Only a worker that is not barred is believed, so the work ends up on some that can
 reach each other, or at worst on one.
+
+A task ends at its first failed fetch, so a worker that is cut off may accuse its peers one by one.
+Its accusations therefore add up, and once it is barred, those barred on its word alone are freed.
 """
 
 LEAST_SECONDS = 60.0
@@ -11,6 +14,10 @@ LEAST_SECONDS = 60.0
 class Bars:
     def __init__(self) -> None:
         self._until: dict[str, float] = {}
+        self._accusers: dict[str, set[str]] = {}
+        """Of each worker that was barred as others could not reach it."""
+        self._freed = set[str]()
+        """None is freed twice, so that two cannot take turns for ever."""
 
     def __bool__(self) -> bool:
         return bool(self._until)
@@ -30,5 +37,18 @@ class Bars:
         """Who is to be barred, as `caller` could not reach some of the `peers` that it needed."""
         if caller in (barred := self.at(now)):
             return set()
+        self._accusers = {name: by for name, by in self._accusers.items() if name in barred}
+        for name in unreached & self._accusers.keys():
+            self._accusers[name].add(caller)
         fresh, others = unreached - barred - {caller}, peers - barred - {caller}
-        return {caller} if len(fresh) > max(1, len(others) // 2) else fresh
+        earlier = {name for name, by in self._accusers.items() if by == {caller}}
+        if fresh and len(fresh | earlier) > max(1, len(others | earlier) // 2):
+            found = {caller}
+        else:
+            found = fresh
+            self._accusers |= {name: {caller} for name in fresh}
+        for name, by in self._accusers.items():
+            if by <= found and name not in self._freed:
+                self._freed.add(name)
+                self.lift(name)
+        return found

@@ -61,7 +61,7 @@ class Blame:
         self.cramped: set[str] = set()
         """The workers whose disks the job has outgrown."""
         self._awaited_until = -inf
-        """A worker that has left may be back by then, with room."""
+        """A worker that has left may be back by then, with room or with a mount."""
 
     def lose(self, name: str, now: float) -> None:
         if name not in self.cramped:
@@ -76,9 +76,10 @@ class Blame:
         self, worker: str, outcome: Failed, holders: Iterable[Collection[str]], now: float
     ) -> None:
         """Raises if all who could do some task have long failed. `holders` are those of each."""
-        since, _ = self._hindered.pop(worker, (now, now))
+        since, last = self._hindered.pop(worker, (now, now))
         if not outcome.may_recur:
             return
+        since += max(0.0, now - last - HINDERED_SECONDS / 2)  # it was paused, or was not asked
         self._hindered[worker] = since, now
         if now > since + HINDERED_SECONDS:
             lately = now - HINDERED_SECONDS / 2
@@ -116,7 +117,8 @@ class Blame:
         if outcome.kind == "chunk":
             history.tried[worker] = now + REREAD_SECONDS
             is_tried = not holders and len(failed) >= self._tuning.planner.tries
-            if is_tried or failed.issuperset(holders or self._workers):
+            is_awaited = not holders and now < self._awaited_until
+            if is_tried or (failed.issuperset(holders or self._workers) and not is_awaited):
                 raise ChunkError(outcome.message, outcome.chunk)
             return
         pause = min(FIRST_BACKOFF * 2 ** min(history.failures, 16), self._patience / 8)

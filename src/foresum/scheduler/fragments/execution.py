@@ -67,7 +67,7 @@ class FragmentExecution:
         if now >= self._next_roll_call:
             self._write_off_silent_holders(now)
             self._heed_lost_shards(now)
-        self._write_off_cut_workers()
+        self._write_off_cut_workers(now)
         self._outputs.effort = 0
         for stage in self._shaper.stages:
             stage.schedule(now)
@@ -99,11 +99,14 @@ class FragmentExecution:
                 for stage in self._shaper.stages:
                     stage.recall_readers(name)
 
-    def _write_off_cut_workers(self) -> None:
+    def _write_off_cut_workers(self, now: float) -> None:
         """Else each task that is queued on one, or reads from one, would wait long to fail."""
         cut_off = self._dispatcher.blame.cut_off
-        for name in sorted(cut_off):
-            self._outputs.lineage.lose(name)
+        for name in sorted(cut_off.intersection(self._dispatcher.bars.at(now))):
+            chunks = (chunk for scan in self._work.scans.values() for chunk in scan.chunks)
+            if any(chunk.holders == (name,) for chunk in chunks):
+                continue  # the job can end nowhere else
+            self._outputs.lineage.write_off(name)
             for stage in self._shaper.stages:
                 stage.recall_readers(name)
                 stage.recall_from(name)

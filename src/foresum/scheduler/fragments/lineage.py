@@ -158,9 +158,11 @@ class Lineage:
                 self.drop_holder(output, worker)
 
     def lose(self, worker: str) -> None:
-        held = list(self._held[worker])
-        self.lost_holders += bool(held)
+        self.lost_holders += bool(held := self._held[worker])
         self._lost_copies += len(held)
-        for output in held:
+        self.write_off(worker)
+
+    def write_off(self, worker: str) -> None:
+        for output in list(self._held[worker]):
             self.drop_holder(output, worker)
         del self._held[worker]

@@ -240,8 +240,9 @@ class Moves:
             await asyncio.sleep(LOOK_GAP)
 
     def _running(self, id: str) -> Job | None:
+        """One that waits for a worker may do so for days, so no deleted file is held for it."""
         status = self._store.running.get(id)
-        return status.job if status else None
+        return status.job if status and status.progress.awaits not in ("holder", "worker") else None
 
     def _reread(self, job: Job, most: int) -> None:
         """A file that is as it was may only have been away, as when its folder is moved back."""

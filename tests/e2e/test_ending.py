@@ -197,7 +197,6 @@ def test_a_worker_that_dies_is_logged_and_no_verify_waits_for_it(cluster, db, si
     assert job.verify() == []
 
 
-@pytest.mark.xfail(raises=JobStopped, strict=True, reason="one worker finds the mean of times")
 def test_times_too_many_for_one_worker_are_summarized(db, tmp_path):
     rows = "SELECT make_timestamp((hash(i) >> 14)::BIGINT) AS moment FROM range(1500000) r(i)"
     write(tmp_path / "0.parquet", rows)

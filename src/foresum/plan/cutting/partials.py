@@ -25,6 +25,7 @@ from foresum.plan.tree import (
     Project,
     Rel,
     Scan,
+    SetOperation,
     Tree,
     Window,
     adding,
@@ -40,6 +41,9 @@ _BANDED_ROWS = 1 << 16
 """For each column with a quantile. Fewer rows are not worth the fragments that bands take."""
 _COLUMNS_A_SCAN = 32
 """Each that is counted with DISTINCT has a grouping set, and one call can tell only 63 apart."""
+_VALUES_A_TASK = 1 << 26
+"""Columns that go whole to a task are dealt to several, each of which takes about so many."""
+_READ_AGAIN = Scan, Project, Filter, Join, SetOperation
 
 
 class Halves(NamedTuple):
@@ -114,7 +118,7 @@ def with_mergeable_apart(rel: Aggregate, tree: Tree, rows: float) -> Rel | None:
     read other columns are taken in further scans, so that those columns need not go to it.
     Over many `rows`, the quantiles that can be are found by bands."""
     (source,), rest = rel.inputs, [call for call in rel.calls.values() if not is_mergeable(call)]
-    is_plain = all(isinstance(each, Scan | Project | Filter) for each in source.walk())
+    is_plain = all(isinstance(each, _READ_AGAIN) for each in source.walk())
     if rel.keys or rel.sets or not (rest and is_plain and tree.reads_large(rel)):
         return None
     banded: dict[Expr, dict[Expr, Call]] = {}
@@ -124,14 +128,16 @@ def with_mergeable_apart(rel: Aggregate, tree: Tree, rows: float) -> Rel | None:
     banded = banded if rows > _BANDED_ROWS * len(banded) else {}
     left = {c: call for c, call in rel.calls.items() if not (banded and can_band(call))}
     rest = [call for call in left.values() if not is_mergeable(call)]
-    brought = set(columns_in(x for call in rest for x in call.reads))
-    others = [column for column in source.columns if column not in brought]
-    scans = {column: 1 + place // _COLUMNS_A_SCAN for place, column in enumerate(others)}
+    brought = list(dict.fromkeys(columns_in(x for call in rest for x in call.reads)))
+    width = max(1, int(_VALUES_A_TASK / max(1, rows)))
+    scans = {column: place // width for place, column in enumerate(brought)}
+    others, first = [column for column in source.columns if column not in scans], len(brought) + 1
+    scans |= {column: first + place // _COLUMNS_A_SCAN for place, column in enumerate(others)}
     parts: dict[int, dict[Expr, Call]] = {}
     for column, call in left.items():
         scan = max((scans.get(each, 0) for each in columns_in(call.reads)), default=0)
         # Beside a DISTINCT, an extreme would be kept for each value, and a text's cannot spill.
-        parts.setdefault(-scan if call.is_distinct else scan, {})[column] = call
+        parts.setdefault(-scan if call.is_distinct and scan >= first else scan, {})[column] = call
     if len(parts) == 1 and not banded:
         return None
     totals = [by_bands(source, x, calls, tree.fresh) for x, calls in banded.items()]

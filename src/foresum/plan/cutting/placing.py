@@ -6,6 +6,7 @@ from itertools import takewhile
 
 from foresum.plan.cutting.exchanges import Exchange, Exchanges, Wanted
 from foresum.plan.cutting.joins import place_join
+from foresum.plan.cutting.means import with_mergeable_means
 from foresum.plan.cutting.partials import (
     can_split,
     halves,
@@ -104,8 +105,10 @@ class Placer:
         """Partial groups may be few, so they wish for no key that a later operator does not."""
         (source,), exchanges, fresh = rel.inputs, self._exchanges, self._tree.fresh
         rows = self._sizes.rows(source).most
-        if self._sizes.is_wary and (parted := with_mergeable_apart(rel, self._tree, rows)):
-            return self.place(parted, wanted)
+        if self._sizes.is_wary:
+            parted = with_mergeable_means(rel, fresh) or with_mergeable_apart(rel, self._tree, rows)
+            if parted:
+                return self.place(parted, wanted)
         has_distinct = any(call.is_distinct for call in rel.calls.values())
         if has_distinct and can_split(rel) and not self._sizes.is_small(source):
             return self.place(without_distinct(rel, fresh), wanted)

@@ -31,7 +31,6 @@ def test_a_node_outlives_a_lack_of_descriptors(role, tmp_path):
         assert db.submit("SELECT max(x) AS x FROM t").result(PATIENCE).to_pylist() == [{"x": 2}]
 
 
-@pytest.mark.xfail(raises=foresum.Denied, strict=True, reason="it cannot ask whose a socket is")
 def test_nor_does_it_take_its_owner_for_a_stranger():
     with (
         foresum.LocalCluster(workers=0, planners=1, gateways=0) as cluster,

@@ -13,7 +13,8 @@ import pytest
 
 from foresum.coordinator.planners.calls import COMPILING, CallQueue
 from foresum.executors import Executors
-from foresum.model.errors import Crashed, QueryError, Unavailable
+from foresum.model.disks import Hindered
+from foresum.model.errors import Crashed, Error, QueryError, Unavailable
 from foresum.model.tuning import PlannerTuning
 from foresum.planner import Computation
 
@@ -140,6 +141,18 @@ async def test_a_jobs_call_waits_out_a_fault_of_the_machine(tmp_path):
     with closing(Executors(tmp_path / "spill", 512, 128)) as executors:
         queue = CallQueue(executors, PlannerTuning(failure_rest=0.01))
         assert await ask(queue, "ann", spill, tmp_path / "tries") == "sorted"
+
+
+def refuse(_) -> None:
+    raise Hindered("too many open files")
+
+
+async def test_but_not_a_refusal_that_keeps_coming(tmp_path, monkeypatch):
+    monkeypatch.setattr("foresum.coordinator.planners.calls.HINDERED_SECONDS", 0.1, raising=False)
+    with closing(Executors(tmp_path / "spill", 512, 128)) as executors:
+        queue = CallQueue(executors, PlannerTuning(failure_rest=0.01))
+        with pytest.raises(Error, match=r"finishing has failed for .* too many open files"):
+            await asyncio.wait_for(ask(queue, "ann", refuse), 60)
 
 
 def work(_, seconds: float, _table=None) -> int:

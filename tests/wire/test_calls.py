@@ -2,10 +2,12 @@
 
 import asyncio
 from contextlib import asynccontextmanager, closing, nullcontext
+from unittest.mock import Mock
 
 import pytest
 from msgspec import Struct
 
+from foresum.coordinator.planners.sending import publish
 from foresum.executors.pool import CrowdedOut
 from foresum.gateway.http.calls import failure
 from foresum.ledger.sealing import Damaged
@@ -91,3 +93,16 @@ async def test_an_error_arrives_even_if_it_names_a_file_that_is_not_in_utf_8():
     async with link_to({Write: refuse}) as link:
         with pytest.raises(TableError, match="cannot read caf"):
             await link.call(Write(), type(None), 20)
+
+
+async def test_a_planner_outwaits_a_pause_of_its_coordinator(monkeypatch):
+    monkeypatch.setattr("foresum.wire.link.PULSE_SECONDS", 0.01)
+
+    async def store(link, _):
+        monkeypatch.setattr(link, "deliver", lambda *_: None)
+        for _ in range(50):
+            await asyncio.sleep(0.01)
+
+    order = type("Read", (Read,), {"manifest": Mock(exact=False)})()
+    async with link_to({Read: store}) as link:
+        assert await publish(link, order, lambda: True) is None

@@ -89,7 +89,7 @@ class Access:
 
     def is_named_by_rows(self, sql: str, reads: Iterable[str]) -> bool:
         """Whether a query's columns can be found only by reading rows, whose values name them."""
-        return any(map(_finds_values, [sql, *(e.view.sql for e in self.beneath(reads) if e.view)]))
+        return any(map(finds_values, [sql, *(e.view.sql for e in self.beneath(reads) if e.view)]))
 
     def guards_of(self, caller: Caller, names: Iterable[str]) -> dict[str, Guard]:
         """For a job that names these and does not read them. What is not stored is private."""
@@ -264,7 +264,7 @@ def _untraced(owner: str) -> Guard:
 
 
 @cached(LRUCache(1024), key=digest_of)
-def _finds_values(sql: str) -> bool:
+def finds_values(sql: str) -> bool:
     """Whether it has a PIVOT with a name for its list, as `read_statement` gives one with none."""
     with suppress(QueryError):
         tokens = chain(*statements(read_statement(sql).query)) if "pivot" in sql.lower() else ()

@@ -26,7 +26,8 @@ from foresum.engine import Engine
 from foresum.executors.executor import Reply, serve
 from foresum.executors.messages import Message
 from foresum.executors.shared import memory_file
-from foresum.model.errors import Crashed, Unavailable
+from foresum.model.disks import machine_fault
+from foresum.model.errors import Crashed
 from foresum.system import die_with
 
 ORDER = struct.Struct("<QB")
@@ -132,7 +133,7 @@ class _Server:
             stderr = memory_file()
             pid = fork(end, become, stderr.fileno())
         except OSError as error:
-            _send_failure(end, Unavailable(f"cannot start an executor: {error}"))
+            _send_failure(end, machine_fault(error, f"cannot start an executor: {error}"))
         else:
             self._children[number] = _Child(pid, end, stderr, scratch)
             with suppress(OSError):

@@ -23,7 +23,8 @@ from foresum.executors.fork_server import ForkServer, Settings
 from foresum.executors.known import Known
 from foresum.executors.messages import Received, channel
 from foresum.executors.sizes import anonymous_bytes, cpu_seconds
-from foresum.model.errors import Crashed, Error, OutOfMemory, Unavailable
+from foresum.model.disks import Hindered
+from foresum.model.errors import Crashed, Error, OutOfMemory
 from foresum.system import files_under
 
 T = TypeVar("T")
@@ -198,7 +199,7 @@ class Executors:
         """Kill every executor. A later call starts afresh."""
         server, self._server = self._server, None
         for executor in list(self._all):
-            executor.end(Unavailable("the executors' parent has ended"))
+            executor.end(Hindered("the executors' parent has ended"))
         if server is not None:
             if self._is_watched:
                 with suppress(RuntimeError):  # the loop has ended
@@ -385,4 +386,4 @@ def _too_large(detail: str) -> OutOfMemory:
 
 def _unsent(error: BaseException) -> BaseException:
     is_passing = isinstance(error, OSError | MemoryError)
-    return Unavailable(f"cannot reach an executor: {error!r}") if is_passing else error
+    return Hindered(f"cannot reach an executor: {error!r}") if is_passing else error

@@ -146,6 +146,13 @@ class JobStopped(Error):
     """The job ended short of the exact answer."""
 
 
+def sort_shortage(error: Exception) -> Exception:
+    """`Unavailable` in the place of a lack of descriptors, which any call may meet."""
+    if isinstance(error, OSError) and error.errno in (errno.EMFILE, errno.ENFILE):
+        return Unavailable(f"a node is out of open files: {error.strerror}")
+    return error
+
+
 def kind_of(error: BaseException) -> type[BaseException]:
     """The class by whose name another process is told of it."""
     own = (kind for kind in type(error).__mro__ if kind.__module__ == __name__)

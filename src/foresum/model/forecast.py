@@ -39,4 +39,6 @@ class Forecast(Struct, frozen=True):
 class Predict(Struct, frozen=True):
     """Asks a planner about a job. The reply is an `Outline` that has only a `forecast`."""
 
+    is_cancellable = True
+
     job: Job

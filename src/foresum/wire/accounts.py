@@ -17,6 +17,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from foresum.model.errors import Unavailable
+
 Address = tuple[bytes, int]
 
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST = 4, 20, 1
@@ -35,7 +37,10 @@ class Socket(NamedTuple):
 
 
 def is_ours(transport: asyncio.BaseTransport, *, is_dialled: bool = False) -> bool:
-    """Whether the other end is this account's or root's. `is_dialled` if this end called it."""
+    """Whether the other end is this account's or root's. `is_dialled` if this end called it.
+
+    Raises `Unavailable` if this process has no descriptor with which to ask.
+    """
     ends = transport.get_extra_info("peername"), transport.get_extra_info("sockname")
     if None in ends:
         return False
@@ -50,7 +55,10 @@ def is_ours(transport: asyncio.BaseTransport, *, is_dialled: bool = False) -> bo
 
 
 def _find(family: int, local: Address, remote: Address) -> Socket | None:
-    return _ask_netlink(family, local, remote) or _read_proc(local, remote)
+    try:
+        return _ask_netlink(family, local, remote) or _read_proc(local, remote)
+    except OSError as error:
+        raise Unavailable(f"cannot tell whose a connection is: {error.strerror}") from error
 
 
 def _ask_netlink(family: int, local: Address, remote: Address) -> Socket | None:
@@ -73,7 +81,7 @@ def _ask_netlink(family: int, local: Address, remote: Address) -> Socket | None:
 def _read_proc(local: Address, remote: Address) -> Socket | None:
     for table, width in (("tcp", 4), ("tcp6", 16)):
         wanted = [_as_in_proc(address, width) for address in (local, remote)]
-        with suppress(OSError), Path("/proc/net", table).open() as lines:
+        with suppress(FileNotFoundError, PermissionError), Path("/proc/net", table).open() as lines:
             for fields in map(str.split, lines):
                 if fields[1:3] == wanted:
                     return Socket(int(fields[3], 16), int(fields[7]), int(fields[9]))

@@ -25,7 +25,7 @@ from typing import Any, TypeVar, cast
 from msgspec import Struct
 
 from foresum.model.codec import decode, encode
-from foresum.model.errors import Error, Unavailable, facts_of, kind_of, rebuild
+from foresum.model.errors import Error, Unavailable, facts_of, kind_of, rebuild, sort_shortage
 from foresum.system import Background, fair_timeout
 from foresum.wire.accepting import accept
 from foresum.wire.allowance import Hold, rank_of
@@ -306,6 +306,7 @@ class Link(Stream):
         if not (number and isinstance(error, Error)):
             log.error("a handler failed", exc_info=error)
         if number:
+            error = sort_shortage(error)
             text = str(error).encode(errors="backslashreplace").decode()  # it may name any file
             self._reply(call, FAILURE, number, (kind_of(error).__name__, text, facts_of(error)))
         else:

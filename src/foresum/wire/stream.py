@@ -26,6 +26,7 @@ from typing import cast
 from msgspec import Struct
 
 from foresum.model.codec import decode, encode
+from foresum.model.errors import Unavailable
 from foresum.wire.accounts import is_ours
 from foresum.wire.allowance import Hold
 from foresum.wire.flow import DEAD_AFTER, FIRST_SHARE, PIECE, WINDOW, Flow, share_among, this_flow
@@ -140,9 +141,14 @@ class Stream(asyncio.Protocol):
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, DEAD_AFTER // 2)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAD_AFTER * 1000)
-        if transport.get_extra_info("sslcontext") or is_ours(
-            transport, is_dialled=self._is_dialled
-        ):
+        try:
+            is_known = transport.get_extra_info("sslcontext") or is_ours(
+                transport, is_dialled=self._is_dialled
+            )
+        except Unavailable as error:
+            self._refuse(f"must call again, as this one {error}")
+            return
+        if is_known:
             self._gathered += frame(b"Ping", 0, encode(Ping(PROTOCOL)))
             self._top_up()
         else:

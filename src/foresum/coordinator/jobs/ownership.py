@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.attempts import Rule
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.changing import Changes, Settle
+from foresum.coordinator.jobs.changing import Changes, Check, Settle, assume_waiting
 from foresum.coordinator.jobs.detector import FAILOVER_SECONDS, FailureDetector
 from foresum.coordinator.jobs.keeping import Keeping
 from foresum.coordinator.jobs.manifests import Manifests
@@ -28,6 +28,7 @@ from foresum.coordinator.jobs.moving import Moves, resumable
 from foresum.coordinator.jobs.repinning import Told
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.jobs.unloading import Unloads
+from foresum.coordinator.jobs.wanting import while_wanted
 from foresum.coordinator.planners.supervisor import Planner, Planners
 from foresum.ledger import Change, View
 from foresum.model.codec import decode, encode
@@ -137,6 +138,7 @@ class Ownership:
         kept: Keep | None = None,
         beside: Callable[[Job], dict[str, bytes]] = lambda _: {},
         settle: Settle | None = None,
+        require_caller: Check = assume_waiting,
     ) -> None:
         """Start a new job and record it, while its planner works. Bad SQL leaves no record.
 
@@ -150,7 +152,8 @@ class Ownership:
         try:
             async with tenure.turn:
                 if stand_in is None:
-                    reads = await self._start(tenure, None, retry_after)
+                    async with while_wanted(require_caller):
+                        reads = await self._start(tenure, None, retry_after)
                     is_short = len(encode(reads)) <= MOST_READS_BYTES
                     job = tenure.job = replace(job, reads=(is_short and reads) or {})
                 fence, more = await check(), beside(job)
@@ -365,11 +368,12 @@ class Ownership:
             later = {version: newest for version, (newest, _) in tenure.holders.items()}
             order = Start(tenure.job, tenure.epoch, last, retry_after, *past, holders=later)
             reply = planner.link.begin_call(order, ColumnsByTable)
+            tenure.dropped.add_done_callback(lambda _: reply.cancel())
             ends: list[asyncio.Future[Any]] = [reply, tenure.dropped]
             await asyncio.wait(ends, timeout=LONGEST_TURN, return_when=asyncio.FIRST_COMPLETED)
         if not reply.done():
             await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
-        if reply.cancel():
+        if reply.cancel() or reply.cancelled():
             raise Fenced(f"a planner of {self._me} stopped answering")
         return reply.result()
 

@@ -23,9 +23,11 @@ from typing import Any
 
 from foresum.engine import Engine
 from foresum.executors import Call, Executors
+from foresum.model.disks import Hindered, machine_fault
 from foresum.model.errors import Crashed, Error, OutOfMemory, QueryError, Unavailable
 from foresum.model.tuning import PlannerTuning
 from foresum.planner import Computation
+from foresum.scheduler.blame import HINDERED_SECONDS
 
 COMPILING, FINISHING, LEAD = "compiling", "finishing", 1.0
 """Their calls go up to so many seconds ahead of estimates, of which a job may need many. A submit
@@ -55,6 +57,8 @@ class Ticket:
     ends: float = inf
     tries: int = 0
     rests_until: float = 0.0
+    hindered: float = 0.0
+    """The seconds that it has rested after refusals. A pause of this process adds none."""
     is_working: bool = False
     """Whether the present try has had more CPU than a quick call takes."""
     is_slow: bool = False
@@ -184,8 +188,9 @@ class CallQueue:
                 _within, ticket.seconds, wanted.function, *wanted.args, reused=wanted.reused
             )
         except OSError as error:
-            if not self._wait_out(ticket):
-                _fail(ticket, Unavailable(f"cannot start an executor: {error}"))
+            fault = machine_fault(error, f"cannot start an executor: {error}")
+            if not self._wait_out(ticket, fault):
+                _fail(ticket, fault)
             return
         self._running[ticket] = call
         call.result.add_done_callback(lambda _: self._end(ticket, call))
@@ -202,7 +207,7 @@ class CallQueue:
             limit, purpose = f"{ticket.seconds:g} s", ticket.computation.purpose
             _fail(ticket, QueryError(f"the query took over the limit of {limit} while {purpose}"))
         elif isinstance(error, Crashed | OutOfMemory | Unavailable):
-            if not (isinstance(error, Unavailable) and self._wait_out(ticket)):
+            if not (isinstance(error, Unavailable) and self._wait_out(ticket, error)):
                 self._retry(ticket, error)
         elif error is not None:
             _fail(ticket, error)
@@ -210,12 +215,18 @@ class CallQueue:
             ticket.result.set_result(call.result.result())
         self._dispatch()
 
-    def _wait_out(self, ticket: Ticket) -> bool:
-        """A fault of the machine, such as a full disk. False if a caller is waiting to be told."""
-        if is_patient := bool(ticket.computation.job) and ticket.computation.purpose != COMPILING:
-            ticket.rests_until = self._loop.time() + self._tuning.failure_rest
+    def _wait_out(self, ticket: Ticket, fault: Unavailable) -> bool:
+        """False if a caller is waiting to be told. Only an outage, as of a disk, has no limit."""
+        purpose, rest = ticket.computation.purpose, self._tuning.failure_rest
+        if not ticket.computation.job or purpose == COMPILING:
+            return False
+        ticket.hindered += rest if isinstance(fault, Hindered) else 0.0
+        if ticket.hindered > HINDERED_SECONDS:
+            _fail(ticket, Error(f"{purpose} has failed for {HINDERED_SECONDS:g} s: {fault}"))
+        else:
+            ticket.rests_until = self._loop.time() + rest
             self._waiting.append(ticket)
-        return is_patient
+        return True
 
     def _retry(self, ticket: Ticket, error: Error) -> None:
         ticket.tries += 1

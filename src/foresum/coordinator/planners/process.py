@@ -88,7 +88,7 @@ from foresum.sql.syntax.hiding import spell_out_granted
 from foresum.sql.syntax.reads import tables_mentioned
 from foresum.system import Background
 from foresum.tables.replicas import relocated
-from foresum.wire import WHILE_ALIVE, Handlers, Link, dial, listen
+from foresum.wire import Handlers, Link, dial, listen
 from foresum.wire.tls import node_context
 
 T = TypeVar("T")
@@ -409,7 +409,10 @@ class PlannerProcess:
         )
         seconds = limits.compile_seconds if purpose == COMPILING else limits.finish_seconds
         result = self._calls.submit(computation, seconds, meter)
-        await asyncio.wait([result])
+        try:
+            await asyncio.wait([result])
+        finally:
+            result.cancel()  # unless it is done: its caller has gone
         if result.cancelled():
             raise Fenced("the job was stopped")
         return cast(T, result.result())
@@ -470,7 +473,7 @@ class PlannerProcess:
         }
 
     async def fetch(self, blob: str) -> bytes:
-        return await self._coordinator.call(GetBlob(blob), bytes, WHILE_ALIVE)
+        return await self._coordinator.begin_call(GetBlob(blob), bytes)
 
     async def lookup(self, blob: str) -> pa.Table:
         return await self._lookups.get(blob)

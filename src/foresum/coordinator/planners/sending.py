@@ -2,6 +2,8 @@
 
 A manifest is one frame and one blob, and the front process holds several copies of it while it is
 stored. So the rows of a large exact answer go first, a page at a time, as those from workers do.
+
+A planner ends with its coordinator, so it waits for one that is only paused however long that is.
 """
 
 import asyncio
@@ -33,7 +35,7 @@ async def publish(link: Link, order: Publish, is_wanted: Callable[[], bool]) -> 
         none = pa.Table.from_batches([], cells.schema)  # `empty_table` fails for a union
         paged = replace(answer, cells=none, pages=pages + answer.pages)
         order = replace(order, manifest=replace(manifest, answer=paged))
-    await link.call(order, type(None), WHILE_ALIVE)
+    await link.begin_call(order, type(None))
 
 
 async def put_page(link: Link, job: str, rows: pa.Table, is_wanted: Callable[[], bool]) -> Page:

@@ -72,17 +72,23 @@ class Start(Struct, frozen=True):
 class Compile(Struct, frozen=True):
     """The reply is `Compiled`. Nothing is run, and the job need not be recorded."""
 
+    is_cancellable = True
+
     job: Job
 
 
 class Sketch(Struct, frozen=True):
     """As `Compile`, but the reply is the `Outline` of the job's answer."""
 
+    is_cancellable = True
+
     job: Job
 
 
 class NameTables(Struct, frozen=True):
     """The reply lists the stored tables that a query names."""
+
+    is_cancellable = True
 
     user: str
     sql: str
@@ -91,12 +97,16 @@ class NameTables(Struct, frozen=True):
 class MentionTables(Struct, frozen=True):
     """As `NameTables`, but with those that the query names and does not read."""
 
+    is_cancellable = True
+
     user: str
     sql: str
 
 
 class SpellOut(Struct, frozen=True):
     """The reply is the query with these views, which are by name, written into it."""
+
+    is_cancellable = True
 
     user: str
     sql: str

@@ -6,6 +6,8 @@ from msgspec import Struct
 class RunErrand(Struct, frozen=True):
     """The reply is the result. It is encoded, as the arguments are, so a planner reads neither."""
 
+    is_cancellable = True
+
     user: str
     module: str
     name: str

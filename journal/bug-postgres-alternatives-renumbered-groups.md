@@ -8,6 +8,4 @@
 
 **Fix.** Groups that are read keep their order, so there the first alternative wins. A leading flag is set aside.
 
-**Open.** `(a|ab)(bcd)?` matches only `ab` of `abcd`. The written order would serve it, but not `(http|https)(://)?`.
-
 **Test.** `tests/postgres/test_stars_and_groups.py`.

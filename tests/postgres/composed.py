@@ -29,12 +29,14 @@ from tests.postgres.server import real_postgres
 
 LEAVES = {
     "N": "i;j;b;f;r;n;0;1;2;-1;33;0.5;2.5;'1.254';i::float;(id - 3);(n / 0.1)",
-    "S": "s;p;x;'';'a';',';'l+';' a ';'é';'%';'g';'day';'2026-07-01 12:00 BST';(chr(160) || s)",
+    "S": "s;p;x;'';'a';',';'l+';' a ';'é';'%';'g';'day';'2026-07-01 12:00 BST';(chr(160) || s);"
+    "'l|lo';'(e|el)(llo)?';'l*';'(x)?,';'.*?l'",
     "D": "ts;tz;d;e;tm;'2024-01-15';'2024-01-15 1:00 PM';'03/01/24';'2024-07-01 23:00+02'",
     "T": "v;interval '90 min';interval '1 mon';'-1 d';interval '1.5 days';interval '1 mon -1 sec'",
     "B": "o;true;(i > 2)",
     "A": "l;array[1, 2];null::int[];array[3, null];string_to_array(s, ',')",
-    "U": r"""x::bytea;'\x3132';'{"a": 1.5, "0": "é"}'::json;'[1, "a", null]'::json""",
+    "U": r"""x::bytea;'\x3132';'{"a": 1.5, "0": "é"}'::json;'[1, "a", null]'::json;"""
+    """'{"a": [1, 2], "g": 1.50}'::json""",
 }
 """By Postgres's letter for the family of their type."""
 UNITS = "year quarter month week day hour minute second milliseconds microseconds decade century"
@@ -184,6 +186,7 @@ if __name__ == "__main__":
     with real_postgres() as connection:
         trial = Trial(connection)
         for each in range(first, first + seeds):
+            known = len(trial.differences)
             trial.run(each, expressions)
-    print(*trial.differences, dict(trial.counts), sep="\n")
+            print(*trial.differences[known:], f"{each}: {dict(trial.counts)}", sep="\n", flush=True)
     sys.exit(bool(trial.differences))

@@ -8,6 +8,17 @@ insert into t values
 (6,1,null,7,1.005,3,1.00,'x,y,,z',null,'7','2024-02-29 12:00:00.000001','2024-02-29 12:00+00','2024-12-30',null,'0',false,array[2,2],'06:00');
 
 -- These give Postgres's rows. A line is a query, or what is selected from each row.
+r - round(2), sign(1) / r, (floor(r) + r)::text, coalesce(r, extract(epoch from v))::text, greatest(r, exp(0.5))::float8
+r in (n, 0.1, 2), r in (0.1, 0.2, f), r in (j, '0.1'), d in (tz, '2024-01-31 23:00+02'), '2024-01-31 23:00+02' not in (d, tz)
+select d in (tz, '2024-01-31'), count(*) from t group by d in (tz, '2024-01-31') order by 1
+'{"a": [1, 2]}'::json ->> 'a', '{"a": 1.50}'::json ->> 'a', ('{"a": [1, 2]}'::json -> 'a')::text, '{"a": "1.50"}'::json ->> 'a'
+'{"a": {"]": [1e2, "}", {"k" : 1.0}]}}'::json -> 'a' -> ']' ->> (id - 3), '{"_": [1, 2], "l+": 1.50, "": { }}'::json ->> p
+select ('{"a": ' || n || '}')::json ->> 'a', count(*) from t group by ('{"a": ' || n || '}')::json ->> 'a' order by 1
+to_json(n)::text, to_json(array[f, 1])::text, array_to_string(array[r, 1], ','), array_to_string(array[o], ',')
+select avg(v)::text, (avg(age(e, ts)) filter (where id < 4))::text, avg(tz - ts)::text from t
+to_timestamp(tan(i::float))::text, (extract(epoch from ts) / 1.0) % 60
+substring(s from '\d|\w+'), substring(s from '(_)?b|l'), regexp_replace(s, '(l)|(l)(o)', '<\1,\2,\3>', 'g'), substring(s from '^(.*?)l')
+regexp_replace(s, '\s*', '', 'g'), regexp_replace(s, '^\s+|\s+$', '.', 'g'), regexp_replace(s, p || 'b', '')
 nullif(n / 0.1, b), n / 0.1 = any(array[i]), n / 0.1 < i::float, (n / 0.1 - 2.5)::bigint
 25e-1::int, 3 * 1e-1 = 0.3, id * 1e-1 = 0.3, 'x' || .5, 0.25::numeric(2, 2)::text, x::"char"::text
 array_to_string(array[null::int], ','), lag(n, 1, '0.005') over (order by id)
@@ -117,6 +128,13 @@ i::bit(4)
 array[s]::varchar(1)[]
 ts >= '2024-01-15 1:00 PM'
 d >= '03/01/24'
+regexp_replace(s, '(a|ab)(bcd)?', 'X')
+substring(s from '(.*?)_(.*)')
+regexp_replace(s, 'l*', '-', 'g')
+regexp_split_to_array(s, ',?')
+regexp_replace(s, p || '|a', '')
+b % log(33, 1.254)
+array_to_string(array[1, 2.5], ',')
 ts = any('{03/01/24}'::date[])
 coalesce(tz, '2024-07-01 1:00 PST')
 (d::text || ' 12:00 BST')::timestamptz
@@ -149,7 +167,6 @@ l::text
 l[-1]
 (n / 3)::text
 array[d::text || ' 1:00 PM']::timestamp[]
-r in (n, 0.1, 2)
 select id + 1 as id from t full join t u using (id) group by 1 having id + 1 > 6
 select id + 1 as id from (select id from t) group by 1 having id + 1 > 6
 select sum("I") from (select *, i * 10 as "I" from t) z

@@ -188,8 +188,7 @@ NIGHTS = "generate_series('2024-11-02 01:30'::timestamptz, '2024-11-04', interva
 @pytest.mark.parametrize(
     ("item", "value"),
     [
-        ("""'{"a": [1, 2]}'::json ->> 'a'""", "[1, 2]"),
-        ("""'{"a": 1.50}'::json ->> 'a'""", "1.50"),
+        ("""'{"a": 1, "a": 2}'::json ->> 'a'""", "2"),
         ("(b * 100000000 + 1) / 1.0 - b * 100000000", 1),
         (f"(select max(g) = '2024-11-03 06:30+00' from {NIGHTS} z (g))", True),
     ],

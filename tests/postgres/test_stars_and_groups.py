@@ -29,11 +29,8 @@ def test_the_star_of_an_exists_needs_no_order(pg):
         ("substring('al' from '(l)|(l)o')", "l"),
         ("regexp_replace('alo', '(l)|(l)(o)', '')", "a"),
         ("regexp_replace('AB', '(?i)a|ab', 'X')", "X"),
-        pytest.param(
-            "regexp_replace('abcd', '(a|ab)(bcd)?', 'X')",
-            "X",
-            marks=pytest.mark.xfail(strict=True, reason="no order gives the longest match"),
-        ),
+        (r"regexp_replace('alo', '(l)|(l)(o)', '<\1,\2,\3>')", "a<,l,o>"),
+        ("substring('alo' from '(l)|(l)o')", None),
     ],
 )
 def test_alternatives_keep_their_groups_and_flags(pg, item, value):

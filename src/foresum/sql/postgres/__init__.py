@@ -19,10 +19,12 @@ from foresum.model.messages.service import Translation
 from foresum.model.sql.parameters import Parameter
 from foresum.sql.postgres import (
     comparisons,
+    documents,
     functions,
     inexact,
     lists,
     literals,
+    mixed,
     names,
     numbers,
     ordering,
@@ -38,6 +40,8 @@ from foresum.sql.syntax.parse import Node, keep_names, name_items, unparse, walk
 
 _RULES: list[Mapping[str, Rule]] = [
     functions.RULES,
+    documents.RULES,
+    mixed.RULES,
     numbers.RULES,
     texts.RULES,
     times.RULES,
@@ -74,6 +78,7 @@ def translate(
         with _noting(sql, refusals):
             is_renamed |= names.put_keys_first(reading)
             is_renamed |= names.qualify_keys(reading) | names.qualify_outer_columns(reading)
+        is_renamed |= mixed.split_lists(reading)
         layers, changes = reading.layers(), reading.changes
         quoted = list(filter(reading.is_quoted, walk(query)))  # their places give them their types
         for layer in (*(filterfalse(reading.is_quoted, each) for each in layers), quoted):

@@ -1,8 +1,6 @@
-"""Comparisons of rows that hold a null, and operands that Postgres widens where DuckDB narrows."""
+"""Comparisons of rows that hold a null."""
 
 from foresum.model.sql.types import INTEGERS
-from foresum.sql.postgres.binding import is_constant
-from foresum.sql.postgres.kinds import Kind, kind_of
 from foresum.sql.postgres.origins import Stored
 from foresum.sql.postgres.reading import (
     COMPARISONS,
@@ -10,10 +8,8 @@ from foresum.sql.postgres.reading import (
     Rule,
     form_of,
     operands,
-    with_operands,
 )
-from foresum.sql.syntax.mistake import unsupported
-from foresum.sql.syntax.parse import Node, place, unnested
+from foresum.sql.syntax.parse import Node
 
 MOST_WRITTEN_OUT = 500
 """Of the rows in an IN. Only a list that is written out field by field prunes chunks."""
@@ -25,12 +21,6 @@ _SIGNS = {
 }
 _EQUALITIES = "COMPARE_EQUAL", "COMPARE_NOTEQUAL", "COMPARE_IN", "COMPARE_NOT_IN"
 _NULL_TESTS = {"OPERATOR_IS_NULL": "IS NULL", "OPERATOR_IS_NOT_NULL": "IS NOT NULL"}
-
-
-def _compare(reading: Reading, node: Node) -> Node | None:
-    return _rows(reading, node) or (_listed if node["class"] == "OPERATOR" else _widen)(
-        reading, node
-    )
 
 
 def _rows(reading: Reading, node: Node) -> Node | None:
@@ -83,51 +73,4 @@ def _is_filter(reading: Reading, node: Node) -> bool:
     return False
 
 
-def _widen(reading: Reading, node: Node) -> Node | None:
-    """Beside an exact number, Postgres makes a `real` a double. DuckDB makes both `real`."""
-    parts = operands(node)
-    if not reading.may_have_reals:
-        return None
-    reals = [part for part in parts if reading.type_of(part) == "FLOAT"]
-    if not reals or not any(Kind.UNTYPED < kind_of(reading, part) < Kind.FLOAT for part in parts):
-        return None
-    return with_operands(node, {id(x): reading.write("CAST(_0 AS DOUBLE)", x) for x in reals})
-
-
-def _listed(reading: Reading, node: Node) -> Node | None:
-    """Postgres gives two or more constants in an IN one type, and compares the rest one by one."""
-    sought, *items = operands(node)
-    if not (widened := _widen(reading, node)) or (constants := sum(map(is_constant, items))) < 2:
-        return widened
-    if constants < len(items):
-        what = "Over Postgres, an IN that has a real, constants and columns"
-        raise unsupported(what, place(sought), "Write a cast of the real to float8.")
-    return None
-
-
-def widen_sought(reading: Reading, node: Node) -> Node | None:
-    """The same for IN, ANY and ALL. Widening a `real` that is sought among reals does no harm."""
-    if node["subquery_type"] != "ANY" or not reading.may_have_reals:
-        return None
-    value, call = node["child"], unnested(node)
-    if call and any(map(reading.is_quoted, operands(call))):
-        return None
-    if reading.type_of(value) != "FLOAT":
-        if not Kind.UNTYPED < kind_of(reading, value) < Kind.FLOAT:
-            return None
-        among = operands(call) if call else reading.origins.among(node)
-        if {"FLOAT", "FLOAT[]"}.isdisjoint(map(reading.full_type_of, among)):
-            return None
-    return node | {"child": reading.write("CAST(_0 AS DOUBLE)", value)}
-
-
-def _nullif(reading: Reading, node: Node) -> Node | None:
-    """A `real` is widened only to be compared."""
-    if (widened := _widen(reading, node)) and reading.type_of(operands(node)[0]) == "FLOAT":
-        kept = "CASE WHEN CAST(_0 AS DOUBLE) = _1 THEN NULL ELSE _0 END"
-        return reading.write(kept, *operands(node))
-    return widened
-
-
-RULES: dict[str, Rule] = dict.fromkeys(COMPARISONS, _compare) | dict.fromkeys("+-*/", _widen)
-RULES |= dict.fromkeys(_NULL_TESTS, _rows) | {"nullif": _nullif}
+RULES: dict[str, Rule] = dict.fromkeys((*COMPARISONS, *_NULL_TESTS), _rows)

@@ -5,7 +5,7 @@ against a real server's, and tries all of it there.
 """
 
 from foresum.sql.postgres.binding import is_constant
-from foresum.sql.postgres.reading import Reading, Rule, form_of, operands, with_operands
+from foresum.sql.postgres.reading import Reading, Rule, form_of, operands
 from foresum.sql.syntax.mistake import unsupported
 from foresum.sql.syntax.parse import Node, place
 
@@ -37,8 +37,6 @@ _UNLIKE = {
     "string_agg": ("BLOB",),
 }
 """The types of a first argument that DuckDB spells otherwise."""
-_AS_POINTER = """CASE WHEN left(_0, 1) IN ('', '/', '$')
-    THEN '/' || replace(replace(_0, '~', '~0'), '/', '~1') ELSE _0 END"""
 
 
 def _spelling(reading: Reading, node: Node) -> None:
@@ -60,17 +58,6 @@ def _digest(reading: Reading, node: Node) -> Node | None:
     return None
 
 
-def _field(reading: Reading, node: Node) -> Node | None:
-    """DuckDB takes an empty key for the whole document, and some others for paths."""
-    _, key = operands(node)
-    if (reading.text(key) or "").startswith(("/", "$")):
-        hint = "Write json_extract_string, in whose path a key may be quoted."
-        raise unsupported("Over Postgres, a key that begins with / or $", place(key), hint)
-    if reading.text(key) != "" and reading.type_of(key) != "VARCHAR":
-        return None
-    return with_operands(node, {id(key): reading.write(_AS_POINTER, key)})
-
-
 def _tiles(reading: Reading, node: Node) -> None:
     if not all(map(is_constant, operands(node))):
         hint = "Write the number of tiles."
@@ -78,4 +65,4 @@ def _tiles(reading: Reading, node: Node) -> None:
 
 
 RULES: dict[str, Rule] = dict.fromkeys(_UNLIKE, _spelling)
-RULES |= {"sha256": _digest, "ntile": _tiles, "->>": _field}
+RULES |= {"sha256": _digest, "ntile": _tiles}

@@ -6,7 +6,14 @@ Its last bits are noise: `2 / 10.0 + 0.1` is just over 0.3. They must not decide
 from foresum.sql.postgres.binding import is_constant
 from foresum.sql.postgres.kinds import AS_NUMERIC, Kind, kind_of, may_be_inexact
 from foresum.sql.postgres.numbers import LAST_BITS
-from foresum.sql.postgres.reading import COMPARISONS, Reading, Rule, operands, with_operands
+from foresum.sql.postgres.reading import (
+    COMPARISONS,
+    Reading,
+    Rule,
+    operands,
+    refusing,
+    with_operands,
+)
 from foresum.sql.syntax.parse import Node
 
 LARGE = 1e7
@@ -52,8 +59,14 @@ def _remainder(reading: Reading, node: Node) -> Node | None:
     is_whole = f"least(abs({rest}), abs(CAST(_1 AS DOUBLE)) - abs({rest})) <= {_NOISE}"
     size = "abs(CAST(_0 AS DOUBLE))"
     places = f"CAST(14 - floor(log10(greatest({size}, 1e-280))) AS INTEGER)"
-    clean = f"CASE WHEN {size} < {LARGE:e} THEN round({rest}, {places}) ELSE {rest} END"
-    chosen = f"CASE WHEN {is_whole} THEN 0 ELSE {clean} END"
+    clean = f"round({rest}, {places} + CAST({size} >= {LARGE:e} AS INTEGER))"
+    is_lost = f"{size} >= {2**53} OR ({size} >= {LARGE:e} AND CAST(_1 AS DOUBLE) * 1024 % 1 <> 0)"
+    hint = "Write a cast of each operand to numeric(38, 10), or to bigint."
+    refusal = refusing("_0", "A remainder that needs over 15 digits", hint, "DOUBLE")
+    chosen = (
+        f"CASE WHEN {size} < abs(CAST(_1 AS DOUBLE)) - {_NOISE} THEN _0 WHEN {rest} IS NOT NULL "
+    )
+    chosen += f"THEN CASE WHEN {is_lost} THEN {refusal} WHEN {is_whole} THEN 0 ELSE {clean} END END"
     return reading.write(AS_NUMERIC.format(chosen), *parts)
 
 

@@ -1,7 +1,8 @@
 """Arrays, where they are null or empty, or are counted from their end."""
 
-from foresum.sql.postgres.comparisons import widen_sought
+from foresum.sql.postgres.mixed import widen_sought
 from foresum.sql.postgres.reading import Reading, Rule, form_of, operands, with_operands
+from foresum.sql.postgres.texts import spelled_items
 from foresum.sql.postgres.times import of_instants
 from foresum.sql.syntax.mistake import unsupported
 from foresum.sql.syntax.parse import Node, place, unnested
@@ -22,6 +23,8 @@ def _call(reading: Reading, node: Node) -> Node | None:
     parts = operands(node)
     if form_of(node) in ("@>", "<@") and any(map(reading.is_quoted, parts)):
         return None  # it is DuckDB's spelling of a list
+    if form_of(node) == "array_to_string" and parts:
+        parts[0] = spelled_items(reading, parts[0]) or parts[0]
     return reading.write(_OF_TWO[form_of(node)], *parts) if len(parts) == 2 else None
 
 

@@ -9,7 +9,7 @@ from typing import Any
 
 import pyarrow as pa
 
-from foresum.engine import Engine
+from foresum.engine import Engine, literal
 from foresum.model.errors import QueryError
 from foresum.model.sql.parameters import Parameter, Typed
 from foresum.sql.postgres.binding import is_constant, operand_types
@@ -55,6 +55,12 @@ def with_operands(node: Node, new: Mapping[int, Node]) -> Node:
 
     copy: Node = _replaced(node, own_or_new)
     return copy
+
+
+def refusing(value: str, what: str, hint: str, type: str = "VARCHAR") -> str:
+    """SQL that fails on a row, as a query may not call `error`. The value keeps it from folding."""
+    why = literal(f"{what} is not supported over Postgres. {hint}")
+    return f"CAST(CAST({why} || left(CAST({value} AS VARCHAR), 0) AS INTEGER) AS {type})"
 
 
 def _replaced(value: Any, replacement: Callable[[Node], Node | None]) -> Any:

@@ -1,25 +1,28 @@
 """Patterns, substrings, and values that are turned into text."""
 
 import re
-from collections.abc import Sequence
-from itertools import pairwise, takewhile
+from collections.abc import Mapping, Sequence
 
 from foresum.engine import literal
 from foresum.model.sql.types import decimal_scale
+from foresum.sql.postgres.functions import SHARED
 from foresum.sql.postgres.kinds import Kind, kind_of
 from foresum.sql.postgres.numbers import CHOICES, MOST_DIGITS, ROUNDINGS, is_bare, is_in_double
 from foresum.sql.postgres.origins import Source, Stored, named
-from foresum.sql.postgres.reading import Reading, Rule, form_of, operands, with_operands
+from foresum.sql.postgres.patterns import PART, Pattern, agreeing
+from foresum.sql.postgres.reading import Reading, Rule, form_of, operands, refusing, with_operands
 from foresum.sql.syntax.mistake import unsupported
 from foresum.sql.syntax.parse import Node, place, walk
 
 _LIKES = {"~~": "like", "~~*": "ilike", "!~~": "not_like", "!~~*": "not_ilike"}
-_PART = re.compile(r"\\.|\[\^?\]?(?:\[:\w+:\]|\\.|[^]])*\]|\(\?(?::|\w+\))?|.", re.DOTALL)
-"""Of a pattern: an escape, a class in brackets, the start of a group that does not capture, or one
-character."""
 _INTERVAL_TEXT = r"""regexp_replace(regexp_replace(replace(CAST(_0 AS VARCHAR), ' month', ' mon'),
     '(-1 (year|mon|day))( |$)', '\1s\3', 'g'), '(-\d+ [a-z]+ )(\d)', '\1+\2', 'g')"""
+_FLOAT_TEXT = r"""replace(regexp_replace(regexp_replace(CAST(_0 AS VARCHAR), '\.0$', ''),
+    '-?nan', 'NaN'), 'inf', 'Infinity')"""
 _SIMILAR = {"%": ".*", "_": ".", ".": r"\.", "^": r"\^", "$": r"\$"}
+_BY_LINE = r"\(\?\w*m"
+_UNSURE = r"\\[bB]", r"^(\\.|[^\\])*(\||\)[*+?{]|[*+?}]\?)"
+"""What a pattern that is not a constant must not have: for a test, and if its match is used."""
 
 
 def _like(reading: Reading, node: Node) -> Node | None:
@@ -37,7 +40,7 @@ def _similar(reading: Reading, node: Node) -> Node | None:
     if escape or (written := reading.text(pattern)) is None:
         what = "Over Postgres, SIMILAR TO with an escape, or with a pattern that is not a constant,"
         raise unsupported(what, place(node), "Write ~ with a regular expression.")
-    regular = "".join(_SIMILAR.get(part, part) for part in _PART.findall(written))
+    regular = "".join(_SIMILAR.get(part, part) for part in PART.findall(written))
     return reading.write(f"regexp_full_match(_0, {literal(regular)}, 's')", text)
 
 
@@ -55,15 +58,30 @@ def _regular(reading: Reading, node: Node) -> Node | None:
     if not set(flags or "").isdisjoint("nmp"):
         hint = "Start the pattern with (?m) for ^ and $ to match at each line."
         raise unsupported("Over Postgres, a flag for lines", place(parts[count]), hint)
-    if (pattern is None or "." in pattern) and re.fullmatch("[gic]*", str(flags)):
+    is_by_line = bool(re.match(_BY_LINE, "".join(pattern or ())))
+    if (
+        (pattern is None or "." in pattern)
+        and re.fullmatch("[gic]*", str(flags))
+        and not is_by_line
+    ):
         slots[count : count + 1] = [f"'{flags}s'"]
-    if pattern and name != "regexp_matches":
-        put = reading.text(parts[2]) if count == 3 else ""
-        reads_groups = put is None or bool(re.search(r"\\\d", put))
-        if (ordered := _longest_first(pattern, reads_groups)) != pattern:
-            slots[1] = literal("".join(ordered))
-    if count == 3 and "\\&" in (new := reading.text(parts[2]) or ""):
-        slots[2] = literal(re.sub(r"\\.", lambda x: x[0].replace("&", "0"), new))
+    put = reading.text(parts[2]) if count == 3 else ""
+    numbers: Mapping[int, int] = {}
+    if pattern is None and reading.type_of(parts[1]) == "VARCHAR":
+        unsure = literal("|".join(_UNSURE[: 1 if name == "regexp_matches" else 2]))
+        why = "A pattern with choices or \\b that is not a constant", "Write it as one quoted text."
+        slots[1] = f"CASE WHEN regexp_matches(_1, {unsure}) THEN {refusing('_1', *why)} ELSE _1 END"
+    elif pattern and name != "regexp_matches":
+        read = range(1, 10) if put is None else map(int, re.findall(r"\\([1-9])", put))
+        text, numbers, may_trail, _ = _agreeing(reading, parts[1], flags or "", {*read}, put)
+        adds_text = put is None or bool(re.sub(r"\\[1-9&]", "", put))
+        if may_trail and (count == 2 or (adds_text and (flags is None or "g" in flags))):
+            what = "Over Postgres, finding every match of a pattern that may match no text"
+            raise unsupported(what, place(parts[1]), "Write + in place of *.")
+        slots[1] = literal(text) if text != "".join(pattern) else slots[1]
+    escapes = {f"\\{old}": f"\\{new}" for old, new in numbers.items()} | {r"\&": r"\0"}
+    if put and (new := re.sub(r"\\.", lambda x: escapes.get(x[0], x[0]), put)) != put:
+        slots[2] = literal(new)
     if name == "regexp_split_to_array":
         edges = "CASE WHEN _1 IS NULL THEN NULL WHEN _0 = '' THEN ['']"
         return reading.write(f"{edges} ELSE {name}({', '.join(slots)}) END", *parts)
@@ -75,41 +93,23 @@ def _parts(reading: Reading, pattern: Node) -> list[str] | None:
     """Of a regular expression, if it is a constant."""
     if (text := reading.text(pattern)) is None:
         return None
-    if {r"\b", r"\B"} & set(parts := _PART.findall(text)):
+    if {r"\b", r"\B"} & set(parts := PART.findall(text)):
         hint = r"It is not a word's edge there. Write (^|\W) or (\W|$)."
         raise unsupported(r"Over Postgres, \b in a regular expression", place(pattern), hint)
     return parts
 
 
-def _longest_first(pattern: list[str], reads_groups: bool) -> list[str]:
-    """Of `http|https`, Postgres takes the longer match and DuckDB the first.
-
-    Groups that are read keep their order, which gives them their numbers.
-    """
-    if pattern and re.fullmatch(r"\(\?\w+\)", pattern[0]):
-        return [pattern[0], *_longest_first(pattern[1:], reads_groups)]
-    parts = iter(pattern)
-
-    def group() -> list[str]:
-        branches: list[list[str]] = [[]]
-        for part in takewhile(")".__ne__, parts):
-            if part == "|":
-                branches.append([])
-            elif part in ("(", "(?:"):
-                branches[-1] += [part, *group(), ")"]
-            else:
-                branches[-1].append(part)
-        ordered: list[list[str]] = []
-        for branch in branches:
-            begun = (n for n, each in enumerate(ordered) if branch[: len(each)] == each)
-            is_read = reads_groups and "(" in branch
-            free = (n for n in begun if not (is_read and any("(" in x for x in ordered[n:])))
-            ordered.insert(next(free, len(ordered)), branch)
-        return [part for branch in ordered for part in ("|", *branch)][1:]
-
-    is_lazy = any(a in "*+?}" and b == "?" for a, b in pairwise(pattern))
-    is_closed = pattern.count("(") + pattern.count("(?:") == pattern.count(")")
-    return group() if is_closed and not is_lazy else pattern
+def _agreeing(
+    reading: Reading, pattern: Node, flags: str, read: set[int], put: str | None = ""
+) -> Pattern:
+    """Groups get other numbers only if what is `put` in a match's place can be given them too."""
+    if found := agreeing(reading.text(pattern) or "", flags, read):
+        moved = [new for old, new in found.numbers.items() if old in read and old != new]
+        if not moved or (put is not None and max(moved) < 10):
+            return found
+    what = "Over Postgres, a pattern whose first match may not be the one that Postgres takes"
+    hint = "Write alternatives that do not overlap, and [^x]* in place of .*? before an x."
+    raise unsupported(what, place(pattern), hint)
 
 
 def _substring(reading: Reading, node: Node) -> Node | None:
@@ -120,10 +120,15 @@ def _substring(reading: Reading, node: Node) -> Node | None:
     is_quoted = start.get("literal", {}).get("kind") == "STRING"
     is_pattern = is_quoted or (reading.text(start) is not None and reading.whole(start) is None)
     if is_pattern and form_of(node) == "substring" and len(parts) == 2:
-        pattern = _parts(reading, start) or []
-        sought = literal("".join(_longest_first(pattern, reads_groups=True)))
-        found = f"regexp_extract(_0, {sought}, {int('(' in pattern)}, 's')"
-        return reading.write(f"CASE WHEN regexp_matches(_0, _1, 's') THEN {found} END", *parts)
+        group = int("(" in (_parts(reading, start) or ()))
+        sought, numbers, _, optional = _agreeing(reading, start, "", {group} - {0})
+        if optional.get(group):
+            what = "Over Postgres, substring of a group that may be either empty or left out"
+            raise unsupported(what, place(start), "Write + in place of * within the group.")
+        flags = "''" if re.match(_BY_LINE, sought) else "'s'"
+        found = f"regexp_extract(_0, {literal(sought)}, {numbers.get(group, group)}, {flags})"
+        found = f"nullif({found}, '')" if group in optional else found
+        return reading.write(f"CASE WHEN regexp_matches(_0, _1, {flags}) THEN {found} END", *parts)
     if (reading.whole(start) or 0) > 0:
         return None
     if reading.type_of(start) == "VARCHAR":
@@ -198,9 +203,42 @@ def _spelled(reading: Reading, value: Node) -> Node | None:
             raise unsupported("Over Postgres, turning this numeric into text", place(value), hint)
         if re.fullmatch(r"DECIMAL\((\d+),\1\)|-?\.\d+", type or reading.text(value) or ""):
             return reading.write("replace(CAST(_0 AS VARCHAR), '.', '0.')", value)
-    whole = r"regexp_replace(CAST(_0 AS VARCHAR), '\.0$', '')"
-    whole = f"replace(regexp_replace({whole}, '-?nan', 'NaN'), 'inf', 'Infinity')"
-    return reading.write(whole, value) if is_float else None
+    return reading.write(_FLOAT_TEXT, value) if is_float else None
+
+
+def spelled_items(reading: Reading, items: Node) -> Node | None:
+    """An array as one of Postgres's texts, if DuckDB's would differ."""
+    type, origin = reading.full_type_of(items), reading.origin(items)
+    if type.startswith("DECIMAL") and form_of(origin) not in ("COLUMN_REF", "array_agg", "list"):
+        is_listed = form_of(origin) == "ARRAY_CONSTRUCTOR" and not _differ(
+            reading, operands(origin)
+        )
+        if not is_listed and form_of(origin) in (*SHARED, *CHOICES, "ARRAY_CONSTRUCTOR"):
+            hint = "State their places, as in x::numeric(12, 2)[]."
+            raise unsupported("Over Postgres, turning these numerics into text", place(items), hint)
+    text = {"FLOAT[]": _FLOAT_TEXT, "DOUBLE[]": _FLOAT_TEXT, "INTERVAL[]": _INTERVAL_TEXT}
+    text["BOOLEAN[]"] = "left(CAST(_0 AS VARCHAR), 1)"
+    if type not in text:
+        return None
+    each = text[type].replace("_0", "_item")
+    return reading.write(f"list_transform(_0, lambda _item: {each})", items)
+
+
+def _to_json(reading: Reading, node: Node) -> Node | None:
+    """DuckDB would write a `numeric` as a float, without its last zeros."""
+    if len(parts := operands(node)) != 1:
+        return None
+    type = reading.full_type_of(parts[0])
+    if type in ("FLOAT[]", "DOUBLE[]") or re.fullmatch(r"DECIMAL[^[]*\[\]", type):
+        items = spelled_items(reading, parts[0]) or parts[0]
+        text = "CAST(_item AS VARCHAR)"
+        each = f"""coalesce(regexp_replace({text}, '.*[Ny]$', '"\\0"'), 'null')"""
+        joined = f"array_to_string(list_transform(_0, lambda _item: {each}), ',')"
+        return reading.write(f"CAST('[' || {joined} || ']' AS JSON)", items)
+    if kind_of(reading, parts[0]) != Kind.NUMERIC:
+        return None
+    number = _spelled(reading, parts[0]) or parts[0]
+    return reading.write("CAST(CAST(_0 AS VARCHAR) AS JSON)", number)
 
 
 def _mixes_places(reading: Reading, choice: Node) -> bool:
@@ -274,4 +312,5 @@ RULES |= dict.fromkeys(("substring", "substr"), _substring)
 RULES |= dict.fromkeys(("||", "concat", "concat_ws"), _concatenate)
 RULES |= dict.fromkeys(("trim", "ltrim", "rtrim"), _trim) | {"split_part": _split_part}
 RULES |= {"string_agg": _joined, "overlay": _overlay}
+RULES |= dict.fromkeys(("to_json", "array_to_json"), _to_json)
 RULES |= {"regexp_full_match": _similar, "CAST": _cast, "format": _format, "to_hex": _hexadecimal}

@@ -3,7 +3,8 @@
 import re
 
 from foresum.engine import literal
-from foresum.sql.postgres.kinds import AS_NUMERIC, Kind, kind_of
+from foresum.sql.postgres.kinds import AS_NUMERIC, WHOLE, Kind, kind_of
+from foresum.sql.postgres.origins import Source, Stored
 from foresum.sql.postgres.reading import Reading, Rule, form_of, operands, with_operands
 from foresum.sql.syntax.mistake import unsupported
 from foresum.sql.syntax.parse import Node, place
@@ -14,6 +15,10 @@ ZONES = r"[a-z]+/\S*|UTC|GMT|UCT|Z|Zulu|EST|MST|HST|Japan|Egypt|Libya|Cuba|Eire|
 """Those that mean the same to both. To Postgres, CET has no summer time and UTC+3 lies west."""
 _NAME_A_PLACE = "Name a place, such as Europe/Paris, or a fixed zone, such as Etc/GMT-1."
 _CLOCK_UNIT = "(?i:hour|min|sec|millisec|microsec)[a-zA-Z]*"
+_CLOCK = """(date_part('hour', {0}) * 60 + date_part('minute', {0})) * 60000000
+    + date_part('microseconds', {0})"""
+"""The microseconds of an interval, but for its months and days."""
+_YEAR_2000 = 946684800
 _INSTANT = "TIMESTAMP WITH TIME ZONE"
 _NAIVE = "TIMESTAMP", "TIMESTAMP_NS", "TIMESTAMP_MS", "TIMESTAMP_S"
 
@@ -62,8 +67,7 @@ def _shift(reading: Reading, node: Node) -> Node | None:
     if by_type.keys() != {_INSTANT, "INTERVAL"}:
         return None
     sign, span = form_of(node), "CAST(_1 AS INTERVAL)"
-    minutes = f"date_part('hour', {span}) * 60 + date_part('minute', {span})"
-    time = f"to_microseconds(({minutes}) * 60000000 + date_part('microseconds', {span}))"
+    time = f"to_microseconds({_CLOCK.format(span)})"
     days = f"({span} - {time})"
     has_none = f"CAST({days} AS VARCHAR) = '00:00:00'"  # as intervals, a month equals 30 days
     later = f"CAST(CAST(_0 {sign} {days} AS TIMESTAMP) AS TIMESTAMPTZ)"
@@ -142,6 +146,50 @@ def _extreme(reading: Reading, node: Node) -> Node | None:
     return reading.write(f"list_reduce([{slots}], lambda _kept, _next: {choice})", *parts)
 
 
+def _mean(reading: Reading, node: Node) -> Node | None:
+    """Postgres rounds what is left of the months and of the days, where DuckDB cuts it off."""
+    if len(node["arguments"]) != 1 or node.get("distinct"):
+        return None
+    span, is_pivots = operands(node)[0], "pivots" in reading.select_of(node).get("from_table", ())
+    if is_pivots or not _may_be_interval(reading, span) or reading.type_of(span) != "INTERVAL":
+        return None
+    fields = "date_part('year', _0) * 12 + date_part('month', _0)", "date_part('day', _0)"
+    means = (
+        with_operands(node, {id(span): reading.write(field, span)}) | {"alias": ""}
+        for field in (*fields, _CLOCK.format("_0"))
+    )
+    days = "round((_0 - trunc(_0)) * 30, 6)"
+    seconds = f"round((_1 - trunc(_1) + {days} - trunc({days})) * 86400, 6)"
+    return reading.write(
+        f"""to_months(CAST(trunc(_0) AS INTEGER))
+        + to_days(CAST(trunc(_1) + trunc({days}) + trunc({seconds} / 86400) AS INTEGER))
+        + to_microseconds(CAST(_2 + {seconds} % 86400 * 1e6 AS BIGINT))""",
+        *means,
+    )
+
+
+def _may_be_interval(reading: Reading, value: Source) -> bool:
+    """It binds nothing."""
+    if isinstance(value, Stored):
+        return reading.type_of(value) == "INTERVAL"
+    if form_of(value) == "CAST":
+        return bool(value["type_expr"]["type_name"].upper() == "INTERVAL")
+    parts = (*operands(value), *reading.origins.sources(value))
+    is_made = form_of(value) in ("-", "age") or form_of(value).startswith("to_")
+    return is_made or any(_may_be_interval(reading, part) for part in parts)
+
+
+def _of_epoch(reading: Reading, node: Node) -> Node | None:
+    """Postgres counts from the year 2000 before it rounds to microseconds."""
+    if len(parts := operands(node)) != 1 or kind_of(reading, parts[0]) in WHOLE:
+        return None
+    divisor = reading.text(operands(parts[0])[-1]) if form_of(parts[0]) == "/" else None
+    if re.fullmatch(r"1(0{0,6}(\.0*)?|e[0-6])", divisor or ""):  # it still prunes
+        return None
+    whole = f"round_even((CAST(_0 AS DOUBLE) - {_YEAR_2000}) * 1e6, 0)"
+    return reading.write(f"to_timestamp(({whole} + {_YEAR_2000}e6) / 1e6)", *parts)
+
+
 def _cast(reading: Reading, node: Node) -> None:
     if re.match(r"time(stamp)?(tz)?\s*\(\s*[1245]", reading.written(target := node["type_expr"])):
         hint = "Write 0, 3 or 6."
@@ -149,5 +197,5 @@ def _cast(reading: Reading, node: Node) -> None:
 
 
 RULES: dict[str, Rule] = {"date_part": _part, "date_trunc": _truncate, "timezone": _at_time_zone}
-RULES |= {"age": of_instants, "+": _shift}
+RULES |= {"age": of_instants, "+": _shift, "avg": _mean, "to_timestamp": _of_epoch}
 RULES |= {"-": _subtract, "CAST": _cast, "greatest": _extreme, "least": _extreme}

@@ -5,7 +5,6 @@ from secrets import token_hex
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
-import polars
 import psycopg
 import pytest
 from click.testing import CliRunner
@@ -176,10 +175,3 @@ def test_a_chained_transaction_is_a_new_one(shared_cluster, db, name):
             pg.execute(f"CREATE TABLE {name}_5 AS SELECT 5 AS x; COMMIT AND CHAIN")
         assert made() == [f"{name}_1", f"{name}_4"]
         assert pg.info.transaction_status.name == "IDLE"
-
-
-def test_a_list_of_polars_categories_is_uploaded(db, name):
-    lists = [["high", "low"], [], None, [None, "low"]]
-    kind = polars.List(polars.Enum(["low", "high"]))
-    db.upload(name, polars.DataFrame({"n": range(4), "x": polars.Series(lists, dtype=kind)}))
-    assert db.submit(f"SELECT x FROM {name} ORDER BY n").result()["x"].to_pylist() == lists

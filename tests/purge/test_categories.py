@@ -331,3 +331,12 @@ def test_an_earlier_releases_slice_is_renewed_to_what_the_same_upload_would_stor
         writer.write_table(rows)
     assert renewed(old.getvalue().to_pybytes()) == table_to_bytes(rows)
     assert renewed(table_to_bytes(rows)) is None
+
+
+def test_a_purge_takes_a_nested_category_and_keeps_the_order(cluster, db):
+    every = ["low", "x@erased.org", "high"]
+    tiers = pa.DictionaryArray.from_arrays([2, 0], every, ordered=True)
+    db.upload("a", pa.table({"lv": pa.ListArray.from_arrays([0, 2], tiers)}))
+    db.purge("a")
+    assert files_with(every[1], cluster.folder) == []
+    assert ask(db, "SELECT list_sort(lv) FROM a") == [["low", "high"]]

@@ -17,7 +17,12 @@ from typing import NamedTuple
 import msgspec
 import pyarrow as pa
 
-from foresum.coordinator.catalog.uploads.ordering import TEXTS, is_ordered_text
+from foresum.coordinator.catalog.uploads.ordering import (
+    TEXTS,
+    is_ordered_text,
+    nests_ordered_text,
+    type_around,
+)
 from foresum.model.arrow.crossing import STORED
 from foresum.model.arrow.nesting import children
 from foresum.model.arrow.scales import mark
@@ -59,23 +64,24 @@ Changes = list[tuple[int, Spelling]]
 """By the column's place."""
 
 
-def noted(rows: pa.Table, may_refuse: bool = True) -> pa.Table:
+def noted(rows: pa.Table, may_refuse: bool = True, sent: pa.Table | None = None) -> pa.Table:
     """With all the categories, unless very many are unused. Very many in text's order stay text.
 
-    So do too many in another order, if they may not be refused.
+    So do too many in another order, if they may not be refused. The rows as they were `sent`
+    still have the nested dictionaries that have been decoded since.
     """
-    parts, fuller = dict[int, CategoryRanks](), dict[int, CategoryRanks]()
-    for place, field in enumerate(rows.schema):
-        if (
-            is_ordered_text(field.type)
-            and not _spelling(field)
-            and (part := _declared(rows[place]))
-        ):
-            used = parts[place] = part.only(_texts(rows[place]))
-            fuller[place] = used if len(part.ranks) - len(used.ranks) > MOST_UNUSED else part
+    parts, fuller = (dict[tuple[int, int], CategoryRanks]() for _ in range(2))
+    spellings = dict(_declared_types(rows, rows if sent is None else sent, may_refuse))
+    for place, spelling in spellings.items():
+        texts = _texts(rows[place])
+        for at, part in enumerate(spelling):
+            if isinstance(part, CategoryRanks):
+                used = parts[place, at] = part.only(texts)
+                is_sparse = len(part.ranks) - len(used.ranks) > MOST_UNUSED
+                fuller[place, at] = used if is_sparse else part
     earlier = _parts([rows.schema])
     while parts and (listed := _listed([*earlier, *parts.values()])) > MOST_LISTED:
-        place, largest = max(parts.items(), key=lambda item: len(item[1].ranks))
+        (place, _), largest = max(parts.items(), key=lambda item: len(item[1].ranks))
         if may_refuse:
             raise TableError(
                 f"{rows.field(place).name} uses {len(largest.ranks):,} ordered categories. The "
@@ -85,7 +91,13 @@ def noted(rows: pa.Table, may_refuse: bool = True) -> pa.Table:
         parts = {place: part for place, part in parts.items() if part.whole != largest.whole}
     if _listed([*earlier, *(fuller[place] for place in parts)]) <= MOST_LISTED:
         parts = {place: fuller[place] for place in parts}
-    return changed(rows, [(place, [part]) for place, part in parts.items()])
+    for place in {place for place, _ in parts}:
+        own = [
+            each if isinstance(each, str) else parts.get((place, at), "VARCHAR")
+            for at, each in enumerate(spellings[place])
+        ]
+        rows = changed(rows, [(place, own)])
+    return rows
 
 
 def narrowed(rows: pa.Table) -> pa.Table:
@@ -213,6 +225,19 @@ def _listed(parts: list[CategoryRanks]) -> int:
     """How many categories their ENUMs list, in a job that has them all."""
     shared = _shared(parts)
     return sum(len(shared[part.whole].ranks) for part in parts)
+
+
+def _declared_types(
+    rows: pa.Table, sent: pa.Table, may_refuse: bool
+) -> Iterator[tuple[int, Spelling]]:
+    """Of the columns that have ordered texts, and no note of their order yet."""
+    for place, field in enumerate(rows.schema):
+        if is_ordered_text(field.type) and not _spelling(field):
+            yield place, [_declared(rows[place]) or "VARCHAR"]
+        elif nests_ordered_text(sent[place].type) and not any(_spelling_or_type(field)):
+            with suppress(*[] if may_refuse else [TableError]):
+                own = type_around(field.name, sent[place], field.type)
+                yield place, [p if isinstance(p, str) else _declared(p) or "VARCHAR" for p in own]
 
 
 def _declared(column: "pa.ChunkedArray") -> CategoryRanks | None:

@@ -4,19 +4,54 @@ Arrow would list the categories as it first meets them, whatever a later piece s
 """
 
 import heapq
+from collections.abc import Iterator
 from graphlib import CycleError, TopologicalSorter
 from itertools import pairwise
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from foresum.engine import quote
+from foresum.model.arrow.nesting import children
+from foresum.model.arrow.spelling import types_in
+from foresum.model.arrow.taking import taken
 from foresum.model.errors import TableError
+from foresum.sql.syntax.intake import sql_types
 
 TEXTS = pa.string(), pa.large_string(), pa.string_view()
+_NESTING: tuple[type, ...] = pa.StructType, pa.ListType, pa.LargeListType, pa.FixedSizeListType
+_NESTING += pa.MapType, pa.ListViewType, pa.LargeListViewType
 
 
 def is_ordered_text(kind: pa.DataType) -> bool:
     return bool(pa.types.is_dictionary(kind) and kind.ordered and kind.value_type in TEXTS)
+
+
+def nests_ordered_text(kind: pa.DataType) -> bool:
+    return isinstance(kind, _NESTING) and any(map(is_ordered_text, types_in(kind)))
+
+
+def type_around(
+    name: str, column: "pa.ChunkedArray", stored: pa.DataType
+) -> Iterator["str | pa.ChunkedArray"]:
+    """The SQL type of a column that is `stored` so, with its ordered texts in their places."""
+    kind = column.type
+    if is_ordered_text(kind):
+        yield in_one_order(name, column)
+        return
+    if not nests_ordered_text(kind):
+        yield sql_types(pa.schema({"x": stored}))["x"]
+        return
+    pieces = [children(taken(piece)) for piece in column.chunks or [pa.nulls(0, kind)]]
+    if is_map := pa.types.is_map(kind):
+        pieces, stored = [children(entries) for (entries,) in pieces], stored.field(0).type
+    is_list = not pa.types.is_struct(stored)
+    for n, member in enumerate(zip(*pieces, strict=True)):
+        if not is_list:
+            yield ", " if n else "MAP(" if is_map else "STRUCT("
+            yield "" if is_map else f"{quote(stored.field(n).name)} "
+        yield from type_around(name, pa.chunked_array(member), stored.field(n).type)
+    yield f"[{getattr(stored, 'list_size', '')}]" if is_list else ")"
 
 
 def in_one_order(name: str, column: "pa.ChunkedArray") -> "pa.ChunkedArray":

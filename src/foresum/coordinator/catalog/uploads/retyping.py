@@ -44,7 +44,7 @@ def readable(rows: pa.Table) -> pa.Table:
     A dictionary or runs of nested values can break it. It ignores the order of a dictionary, so
     that is noted.
     """
-    return categories.noted(_converted(rows))
+    return categories.noted(_converted(rows), sent=rows)
 
 
 def _converted(rows: pa.Table) -> pa.Table:
@@ -73,7 +73,7 @@ def renewed(data: bytes | memoryview) -> memoryview | None:
             alone = _converted(with_intervals(old.select([place])))
             rows = rows.set_column(place, alone.field(0), alone[0])
     with suppress(pa.ArrowException):
-        rows = categories.noted(rows, may_refuse=False)
+        rows = categories.noted(rows, may_refuse=False, sent=old)
     return None if bytes(new := table_to_bytes(rows)) == bytes(data) else new
 
 

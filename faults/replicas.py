@@ -62,6 +62,9 @@ class Model:
         """By path, the value in every row."""
         self._covered: dict[str, int] = {}
         """Likewise, the files with only replicas at whose paths this step has put another."""
+        self._unwatched: set[str] = set()
+        """Those paths, if that worker could not hear of it: it was down, or lacked the folder."""
+        self._watched: set[Path] = set()
         self._changes = [self.add, self.add, self.rewrite, self.rename, self.delete]
         self._faults = [self.crash, self.pause, self.wipe, self.lose_host, self.drain, self.restart]
         self._faults += [self.cut_original, self.spoil_index, self.drop, self.restore]
@@ -89,8 +92,10 @@ class Model:
 
     def rewrite(self) -> None:
         if not (homes := self._homes(path := self._any_file())):
-            self._covered[path] = self.files[path]
-        self._write(path, next(self._numbers), homes or [self._any_worker()])
+            self._covered[path], homes = self.files[path], [self._any_worker()]
+            if not (homes[0].is_running and _place(homes[0], path).parent in self._watched):
+                self._unwatched.add(path)
+        self._write(path, next(self._numbers), homes)
 
     def rename(self) -> None:
         new = self._new_path()
@@ -183,21 +188,23 @@ class Model:
         self._start_all()
         with suppress(foresum.TableError):  # which makes its answers stale
             self._db.table("t").refresh()
-        self._until(self._is_fresh, "a fresh answer")
-        unseen, self._covered = self._covered.keys() - self.files.keys(), {}
+        if unseen := self._covered.keys() - self.files.keys():
+            self._is_fresh()  # it may be stale, and must not be wrong
         for path in unseen:
             self._db.table("t").refresh(remove=path)
-        self._until(lambda: not unseen or self._is_fresh(), "a fresh answer")
+        self._covered, self._unwatched = {}, set()
+        self._until(self._is_fresh, "a fresh answer")
         self._until(lambda: not self._short(2), "two copies of each file")
+        self._watched = {f for w in self._workers for f in w.folder.glob("chunks/logs/*")}
 
     def _is_fresh(self) -> bool:
-        """A file that was put at a path and taken away within one step may never have been seen.
-        The disks are then as if it had not been there, so the one that it covered may count."""
+        """If a file came and went where no worker could hear of it, the disks are as if it had not
+        been there. Only then may the one that it covered count."""
         if lost := self._short(1) & self._short(1):  # a search may miss a copy that is on its way
             raise Broken(f"no disk has {lost}")
         last = self._db.submit(SQL, reuse=False, allow_stale=True).wait_exact(PATIENCE)
         counts = {row["x"]: row["n"] for row in last.values.to_pylist()}
-        unseen = {(x, ROWS) for path, x in self._covered.items() if path not in self.files}
+        unseen = {(self._covered[path], ROWS) for path in self._unwatched - self.files.keys()}
         counts = dict(counts.items() - unseen)
         if not last.stale and counts != dict.fromkeys(self.files.values(), ROWS):
             raise Broken(f"a fresh answer has {counts}, and the files are {self.files}")

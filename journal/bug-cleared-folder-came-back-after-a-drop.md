@@ -9,6 +9,7 @@ Found by an independent test of the fixes to last copies, on real processes.
 **Fix.** For a replica that no table names, a plain folder that is made again under the same parent has been cleared. A
 mount point, a link or a new disk still counts as lost.
 
-**Cost.** If such a folder was only moved away, its replicas go after a day.
+**Cost.** If such a folder was only moved away, its replicas went after a day: see
+bug-moved-folder-lost-its-replicas.md.
 
 **Test.** `tests/repair/test_plain_use.py`.

@@ -8,7 +8,12 @@ disk, and the worker returned. Fresh answers still had that file. A deletion aft
 **Cause:** Forgetting strikes off the worker's originals, and drops the notes that tell its disk from a new one. So
 nothing shows that the missing file was deleted, and not lost.
 
-**Still open.** No fix has been tried. The table could keep the originals and the notes, as it does for a worker that has
-drained, but purges and the list of absent workers read those too. `refresh(remove=...)` deletes the file.
+**Fix:** The table keeps both apart, in `Places.given_up`, which no purge or list of absent workers reads. When the worker
+returns, its missing originals are named again, and are judged as any others. If none of its files is left on the same
+disk, an operator may only have cleared it for a new start. The replicas then keep the files, and the table is stale
+until the operator decides.
 
-**Test:** `test_a_deletion_counts_when_a_forgotten_worker_returns`, in `tests/repair/test_forgetting.py`, is expected to fail.
+**Cost:** About 25 bytes for each such file, until the worker returns or the file goes. The record ends with its table,
+so after a drop and an add the file still counts.
+
+**Test:** `tests/repair/test_forgetting.py`.

@@ -11,6 +11,7 @@ log whose copy lay outside its table had the opposite fault, and stayed stale.
 (`tables/text/rotation.py`).
 
 **Cost.** That start is copied once to a temporary file. A log that is cut with no such copy cannot be told from damage,
-so its table is stale until its next line.
+so its table is stale until its next line. That stays so. A failed copy over the file, such as `cp` on a full disk, makes
+the same call and leaves the same inode with no bytes, and there the replicas are the only copies of its rows.
 
 **Test.** `tests/repair/test_hand_overs.py`.

@@ -10,7 +10,7 @@ Their replicas were removed.
 **Fix.** To delete or replace a file changes its folder. So if a restarted worker has the same folder, last changed
 before the file came, that file is lost, and an older one at its path is outdated (`tables/sources/rewinding.py`).
 
-**Cost.** It cannot tell if something writes to that folder before the worker is first listed. The replicas then lie in
-`file-copies/removed` for a day.
+**Cost.** It cannot tell if something writes to that folder before the worker is first listed. For that, see
+bug-old-disk-was-written-to.md.
 
 **Test.** `tests/repair/test_old_disks.py`. It stands in for the folders' times, as it mounts nothing.

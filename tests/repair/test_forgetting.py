@@ -5,8 +5,10 @@ import shutil
 import pytest
 
 import foresum
+from faults.inject import paused
 from tests.repair import rig
 from tests.repair.test_last_copies import drain, put_text, retire
+from tests.waiting import eventually
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 cluster, pool = rig.cluster, rig.pool
@@ -24,22 +26,65 @@ def test_an_empty_coordinator_does_not_vouch_for_a_workers_files(tmp_path):
         assert not drain(pool, 1)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its originals were struck off")
-def test_a_deletion_counts_when_a_forgotten_worker_returns(pool):
+def forget_first(pool, with_disk=False, **options):
     pool.put([0], x=[1])
     pool.put([0], "b.parquet", x=[10])
-    table = pool.add(copies=2)
+    pool.put([1], "c.parquet", x=[100])
+    table = pool.add(copies=2, **options)
     pool.heal()
-    pool.lose(0, with_disk=False)
-    table.refresh(forget_absent=True)
+    pool.lose(0, with_disk=with_disk)
+    return table.refresh(forget_absent=True)
+
+
+@pytest.mark.parametrize("pinned", [False, True])
+def test_a_deletion_and_a_rename_count_when_a_forgotten_worker_returns(pool, pinned):
+    table = forget_first(pool, pinned=pinned)
     pool.path(0).unlink()
+    pool.path(0, "b.parquet").rename(pool.path(0, "renamed.parquet"))
     pool.start_all()
     table.refresh()
-    assert pool.total() == 10
+    assert pool.total() == 110
+
+
+def test_a_forgotten_worker_may_return_with_a_new_disk(pool):
+    table = forget_first(pool, with_disk=True)
+    pool.start_all()
+    table.refresh()
+    assert pool.total() == 111
+
+
+def test_an_operator_says_what_a_forgotten_worker_meant_by_clearing_its_folder(pool):
+    table = forget_first(pool)
+    shutil.rmtree(pool.path(0, ""))
+    pool.start_all()
+    assert table.refresh().refresh().info.chunks == 3
+    assert "b.parquet may have been deleted on worker-0" in str(pool.total())
+    table.refresh(remove="*/a.parquet")
+    assert "b.parquet" in (why := str(pool.total())) and "a.parquet" not in why
+    table.refresh(forget_absent=True)
+    assert pool.total() == 110
+
+
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_a_rewrite_that_goes_again_between_two_looks_puts_the_old_file_in_doubt(pool, is_renamed):
+    pool.put([0], x=[1])
+    pool.put([1, 2], "b.parquet", x=[10])
+    table = pool.add()
+    retire(pool, 0)
+    with paused(pool.workers[1].pids):
+        pool.put([1], x=[2])
+        pool.path(1).rename(pool.path(1, "c.parquet" if is_renamed else ".c"))
+    table.refresh()
+    eventually(lambda: "a.parquet may have been deleted on worker-1" in str(pool.total()))
+    if is_renamed:
+        table.refresh(remove="*/a.parquet")
+    else:
+        table.refresh(forget_absent=True).refresh()
+    assert pool.total() == (12 if is_renamed else 11)
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="no disk shows that it was there")
-def test_a_rewrite_that_is_deleted_unseen_takes_the_old_file_with_it(pool):
+def test_a_rewrite_that_is_deleted_on_a_stopped_worker_takes_the_old_file_with_it(pool):
     pool.put([0], x=[1])
     pool.put([1, 2], "b.parquet", x=[10])
     table = pool.add()

@@ -2,8 +2,11 @@
 
 import json
 import os
+import time
 from contextlib import suppress
 from pathlib import Path
+from tempfile import TemporaryDirectory
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -15,6 +18,8 @@ from foresum.tables.replicas import Replica, label_of
 from foresum.tables.sources.mounts import CheckFolders, check_folders
 from foresum.tables.sources.rewinding import FindRewound, find_rewound
 from foresum.worker.folder import claim
+from foresum.worker.sources import sightings
+from foresum.worker.sources.sightings import Sightings
 from simulation.cluster import table_of
 from tests.repair import rig
 from tests.repair.test_last_copies import retire
@@ -164,8 +169,66 @@ def test_the_last_release_refuses_a_workers_folder(tmp_path):
         assert tenancy.folder == "a" and json.loads(mark.read_text())["format"] > 2
 
 
-@pytest.mark.xfail(strict=True, reason="a deletion would have left the folder just the same")
-def test_an_old_folder_is_known_though_it_has_been_written_to_since(tmp_path):
-    stamps, noted = {"lost": tmp_path.stat().st_ctime_ns}, CheckFolders({".": "new"})
-    (tmp_path / "new").touch()
-    assert find_rewound(FindRewound(stamps, check_folders(noted, tmp_path).identities), tmp_path)
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_an_old_disk_is_known_though_it_has_been_written_to_since(pool, is_dropped):
+    """Of the worker's own folder, only its record goes back."""
+    pool.put([0], "old.parquet", x=[1])
+    pool.put([0], "deleted.parquet", x=[1000])
+    table = pool.add(copies=2)
+    snapshot = (record := pool.workers[0].folder / sightings.FILE).read_bytes()
+    pool.put([0], "lost.parquet", x=[10])
+    table.refresh()
+    pool.heal()
+    pool.lose(0, with_disk=False)
+    record.write_bytes(snapshot)
+    pool.path(0, "lost.parquet").unlink(), pool.path(0, "deleted.parquet").unlink()
+    pool.put([0], "since.parquet", x=[100])
+    if is_dropped:
+        table.drop()
+    pool.start_all()
+    pool.add(copies=2) if is_dropped else table.refresh()
+    assert pool.total() == 111
+
+
+def test_the_newest_files_of_a_disk_apart_are_in_doubt_if_they_go_while_it_is_stopped(pool):
+    with TemporaryDirectory(dir="/dev/shm") as disk:
+        pool.path(0, "").parent.mkdir(exist_ok=True)
+        pool.path(0, "").symlink_to(disk)
+        for number, name in enumerate(["deleted", "old", "renamed", "lost"]):
+            time.sleep(0.02)  # for a later stamp
+            pool.put([0], f"{name}.parquet", x=[10**number])
+        table = pool.add(copies=2)
+        pool.heal()
+        pool.lose(0, with_disk=False)
+        lost = pool.path(0, "lost.parquet").read_bytes()
+        pool.path(0, "lost.parquet").unlink(), pool.path(0, "deleted.parquet").unlink()
+        pool.path(0, "renamed.parquet").rename(pool.path(0, "new.parquet"))
+        pool.start_all()
+        assert table.refresh().info.chunks == 3
+        assert "lost.parquet may have been deleted on worker-0" in str(pool.total())
+        pool.path(0, "lost.parquet").write_bytes(lost)
+        eventually(lambda: pool.total() == 1110)
+        pool.path(0, "lost.parquet").unlink()
+        eventually(lambda: pool.total() == 110)
+        pool.path(0, "").unlink()
+
+
+def test_a_record_of_listings_takes_in_every_time_but_not_those_that_it_missed(tmp_path):
+    (first := Sightings(tmp_path)).add([listed := time.time_ns() + 1000])
+    missed = listed + 1
+    while time.time_ns() < missed + 10**7:
+        time.sleep(0.001)
+    meanwhile = range(missed + 10**6, missed + 10**6 + 10 * sightings.MOST_SPANS, 2)
+    Sightings(tmp_path).add([*meanwhile, later := time.time_ns() + 10**9])
+    last = Sightings(tmp_path)
+    assert all(stamp in last for stamp in (1, listed, *meanwhile, later))
+    assert missed not in first and missed not in last and later + 1 not in last
+    assert (tmp_path / sightings.FILE).stat().st_size < 20 * sightings.MOST_SPANS
+
+
+def test_a_record_that_cannot_be_kept_up_shows_no_return_to_a_snapshot(tmp_path, monkeypatch):
+    record = Sightings(tmp_path)
+    with monkeypatch.context() as patch:
+        patch.setattr(sightings, "drafted", Mock(side_effect=OSError("no space")))
+        record.add([stamp := time.time_ns()])
+    assert stamp in Sightings(tmp_path)

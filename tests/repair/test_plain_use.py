@@ -41,8 +41,7 @@ def test_a_folder_that_is_cleared_between_a_drop_and_an_add_stays_clear(pool, fo
     assert pool.total() == 10
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a cleared folder looks the same")
-def test_a_folder_that_is_moved_away_between_a_drop_and_an_add_is_lost(pool):
+def test_a_folder_that_is_moved_away_between_a_drop_and_an_add_keeps_its_replicas(pool):
     pool.put([0], "current/a.parquet", x=[1])
     pool.put([1], "b.parquet", x=[10])
     table = pool.add(copies=2)
@@ -53,7 +52,15 @@ def test_a_folder_that_is_moved_away_between_a_drop_and_an_add_is_lost(pool):
     pool.path(0, "current").mkdir()
     pool.start_all()
     pool.add()
-    assert pool.total() == 11
+    assert pool.total() == 10
+    pool.put([0], "current/c.parquet", x=[100])
+    eventually(lambda: pool.total() == 110)
+    eventually(lambda: "current/a.parquet" in str(pool.db.table(pool.name).info.warnings))
+    pool.db.table(pool.name).drop()
+    eventually(lambda: pool.originals().isdisjoint(pool.replicated()))
+    pool.add()
+    assert pool.total() == 110
+    eventually(lambda: "current/a.parquet" in str(pool.db.table(pool.name).info.warnings))
 
 
 @pytest.mark.parametrize("how", ["copied and cut", "moved and compressed"])

@@ -28,8 +28,9 @@ ID = re.compile(r"[0-9a-f]{16}-[0-9a-f]{24}(\.\w+)?")
 CALL_SECONDS, SLOWEST_BYTES_S = 30.0, 1e6
 
 Reason = Literal["deleted", "replaced", "purged", "surplus"]
-Fate = Literal["there", "deleted", "unknown"]
-"""Of an original. One that is lost, changed or out of reach is unknown."""
+Fate = Literal["there", "deleted", "taken away", "unknown"]
+"""Of an original, the surest first. One that is lost, changed or out of reach is unknown. If its
+folder was taken away, the file counts no more, but nobody is known to have deleted it."""
 
 
 class Home(Struct, frozen=True, array_like=True):
@@ -53,6 +54,11 @@ class Label(Struct, frozen=True, array_like=True):
     written: int = 0
     """The earliest stamp of an original, if that is known. It outlasts the `homes`."""
     content: str = ""
+
+    def shelved(self) -> "Label":
+        """No table takes it back, and no later file in its folder shows that it was deleted."""
+        homes = {name: Home(home.stamp, {}) for name, home in self.homes.items()}
+        return replace(self, homes=homes, is_passed_over=True)
 
 
 class Replica(Struct, frozen=True, array_like=True):

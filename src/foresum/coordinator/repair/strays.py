@@ -26,7 +26,7 @@ from msgspec.structs import replace
 from foresum.coordinator.catalog.builds.holding import ask_all
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.history import Histories
-from foresum.coordinator.catalog.sources.reclaiming import covers, trace
+from foresum.coordinator.catalog.sources.reclaiming import covers, shelve, trace
 from foresum.coordinator.catalog.sources.retiring import Retirements
 from foresum.coordinator.catalog.sources.surveying import in_brief
 from foresum.coordinator.repair.sparing import spared
@@ -111,7 +111,7 @@ class Sweeper:
         for name, replica in rest:
             patience = seconds if replica.family in owners else dropped_seconds
             fate = fates.get(replica.id, "unknown")
-            if fate == "unknown" and not _has_successor(replica, owners, held):
+            if fate not in ("there", "deleted") and not _has_successor(replica, owners, held):
                 aside[name].append(replica)
             elif now < self._unnamed_since[replica.id] + patience:
                 self.is_waiting = True
@@ -126,6 +126,7 @@ class Sweeper:
             if back := await Retirements(entries).among(entry.name, held & chunks.keys()):
                 await Retirements(entries).revoke(entry, back)
         labelled = await self._label(stocks, owners, held)
+        labelled |= await shelve(self._workers, rest, fates)
         return labelled | {name for name in verdicts if verdicts[name]}
 
     async def _label(self, stocks: Stocks, owners: Mapping[str, Owner], held: set[str]) -> set[str]:

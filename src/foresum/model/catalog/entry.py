@@ -51,6 +51,14 @@ class Retired(Struct, frozen=True):
         return {self.earlier} if self.earlier else set()
 
 
+class GivenUp(Struct, frozen=True):
+    """What a worker had when it was forgotten, so that its deletions count if it returns."""
+
+    folders: dict[str, int]
+    originals: dict[int, tuple[int, int]]
+    """By chunk id, the stamp and the inode."""
+
+
 class Places(Struct, frozen=True):
     """Where a table's files were last looked for."""
 
@@ -81,6 +89,11 @@ class Places(Struct, frozen=True):
     """The workers that have handed over their files, each with the process that did."""
     loners: list[str] = []
     """The workers that have had the only original of a file which the table no longer has there."""
+    given_up: dict[str, GivenUp] = {}
+    doubted: dict[int, str] = {}
+    """By id, the chunks that replicas keep though a user may have ended them, and where."""
+    heard: dict[str, int] = {}
+    """By worker, the latest time in its `Seen.left` that has been gone through."""
 
 
 class View(Struct, frozen=True):

@@ -16,6 +16,7 @@ from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
+from typing import Literal
 
 import psutil
 from msgspec import Struct
@@ -33,6 +34,8 @@ LINK = "//>"
 """Likewise it follows the path of a link, and the value names its target and that one's disk."""
 ANY_DISK = 1
 """0.3.0 noted this of every mount point. It proves nothing."""
+Remade = Literal["deleted", "taken away"]
+"""A folder was deleted if its inode has been given out again. Else it may only have been moved."""
 
 
 class CheckFolders(Struct, frozen=True):
@@ -46,14 +49,14 @@ class CheckFolders(Struct, frozen=True):
     """The `identities` of the last reply."""
     tenancy: str = ""
     """The id of the worker's folder, which a new disk does not have."""
-    has_no_table: bool = False
-    """Whether no table counts the files, so that any plain folder may have been cleared."""
 
 
 class Folders(Struct, frozen=True):
     identities: dict[str, int]
     lost: dict[str, str]
     """The emptied folders whose files are lost, each with the top folder of the missing disk."""
+    remade: dict[str, Remade] = {}
+    """Those of them where only a plain folder has given way to an empty one, on the same disk."""
 
 
 class FindFilled(Struct, frozen=True):
@@ -91,17 +94,22 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
             is_alike = is_alike or is_same(folder)
         return None
 
+    def is_in_place(folder: str) -> bool:
+        return is_same(str(Path(folder).parent)) and not (base / folder).is_symlink()
+
     def stand_in(chain: list[str]) -> str | None:
         nearest = next((f for f in chain if os.path.isdir(base / f)), chain[-1])  # noqa: PTH112
-        path, is_plain = Path(nearest), not (nearest == "." or mounted(nearest))
-        is_free = order.has_no_table and is_plain and not lacks_disks(noted)
-        may_clear = (is_free or "=" in path.name) and not (base / nearest).is_symlink()
-        is_cleared = is_same(nearest) or (may_clear and is_same(str(path.parent)))
+        is_cleared = is_same(nearest) or ("=" in Path(nearest).name and is_in_place(nearest))
         return None if is_cleared or has_files(base / nearest) else nearest
 
     chains = {folder: with_parents([folder]) for folder in order.emptied}
     lost = {
         f: top for f, chain in chains.items() if (top := missing_disk(chain) or stand_in(chain))
+    }
+    remade: dict[str, Remade] = {
+        f: "taken away" if (noted.get(top, 0) ^ identity(top)) % (1 << 32) else "deleted"
+        for f, top in (lost.items() if noted and not lacks_disks(noted) else ())
+        if top != "." and not mounted(top) and is_in_place(top) and not missing_disk(chains[f])
     }
     folders = with_parents(order.holding)
     now = {folder: identity(folder) for folder in folders}
@@ -112,7 +120,7 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
         there = (f for f, file in order.holding.items() if os.path.isfile(base / file))  # noqa: PTH113
         left = set(folders).difference(with_parents(there))
         now |= _notes_of(left, noted)
-    return Folders(now, lost)
+    return Folders(now, lost, remade)
 
 
 def lacks_disks(noted: Mapping[str, int]) -> bool:

@@ -1,12 +1,14 @@
 """Tells a disk that was put back from a snapshot from one on which files were deleted or rewritten.
 
 Such a disk has the same folders as before. But whoever deletes or replaces a file changes its
-folder, so a folder that was last changed before a file came has never had that file.
+folder, so a folder that was last changed before a file came has never had that file. Once that
+folder is written to, only the worker's own folder can tell, if it is on that disk.
 """
 
 import os
 from collections.abc import Mapping
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
 from msgspec import Struct
@@ -21,6 +23,23 @@ class FindRewound(Struct, frozen=True):
     """By path."""
     noted: Mapping[str, int]
     """As in `CheckFolders`."""
+
+
+class FindApart(Struct, frozen=True):
+    """Asks a worker which of these paths are not on its own folder's disk. The reply is a list."""
+
+    paths: list[str]
+
+
+def find_apart(order: FindApart, base: Path, own: Path) -> list[str]:
+    @cache
+    def disk(folder: Path) -> int:
+        for each in folder, *folder.parents:
+            with suppress(OSError):
+                return each.stat().st_dev
+        return 0
+
+    return [path for path in order.paths if disk((base / path).parent) != disk(own)]
 
 
 def find_rewound(order: FindRewound, base: Path) -> list[str]:

@@ -56,6 +56,8 @@ class Look(Struct, frozen=True):
     """How many seconds old a listing may be. At 0, it must begin after the call."""
     is_thorough: bool = False
     """Whether that must be a whole listing, which relies on nothing that is kept."""
+    heard: int = 0
+    """The latest time in a `Seen.left` that the caller knows of."""
 
 
 class Seen(Struct, frozen=True):
@@ -84,6 +86,8 @@ class Seen(Struct, frozen=True):
     """For those of the files that were heard to be made, at most how many seconds ago that was."""
     is_disputed: bool = False
     """Whether the doubt is that other workers see files in a `bare` folder."""
+    left: dict[str, int] = {}
+    """On a worker's own disk, the files that were heard to go, if only unlisted, and when."""
 
 
 class Stirred(Struct, frozen=True):
@@ -164,6 +168,7 @@ class Watch:
         """The files that are being written. Only their owner could ask the kernel that."""
         self._created: deque[tuple[str, float]] = deque(maxlen=MOST_CREATED)
         """The latest files and folders to be made, and when. One that was moved here may be old."""
+        self._left: deque[tuple[str, int]] = deque(maxlen=MOST_DELETED)
         self._sure_until = inf
         self._has_new_folder = False
         self._footing: object = None
@@ -242,7 +247,9 @@ class Watch:
         is_shared = not self._source.startswith(listing.ON_WORKERS)
         bare = self._walking.bare if self._walking and is_shared else []
         created = self._ages(files)
-        return Seen(self._digest, files, gone, *facts, self._doubt, deleted, bare, created)
+        seen = Seen(self._digest, files, gone, *facts, self._doubt, deleted, bare, created)
+        left = {path: at for path, at in self._left if at > order.heard and path not in self._files}
+        return seen if is_shared else replace(seen, left=left)
 
     def hear(self, folder: str, name: str, mask: int) -> None:
         walk = self._walking
@@ -262,6 +269,8 @@ class Watch:
             is_folder = mask & flags.ISDIR or path in walk.folders or walk.is_folder(path)
             if is_folder or walk.wants(path):
                 self._heard.append((None if is_folder else path, mask))
+                if mask & DEPARTURES and not is_folder:
+                    self._left.append((path, time.time_ns()))
                 self._stir(path in self._listings.latest or bool(is_folder and not mask & ARRIVALS))
 
     def close(self) -> None:

@@ -23,17 +23,30 @@ from foresum.engine import BATCH_ROWS, Engine, quote
 from foresum.model.errors import Crashed, OutOfMemory
 from foresum.model.unload import CloseStaging, OpenStaging, PlaceFiles, PrepareFiles
 from foresum.scan.source import ChunkSource
-from foresum.tables import Findings, Hashed, HashWhole, Inspect, ReadWhole, hash_whole, inspect
+from foresum.tables import (
+    ON_WORKERS,
+    Findings,
+    Hashed,
+    HashWhole,
+    Inspect,
+    ReadWhole,
+    hash_whole,
+    inspect,
+)
 from foresum.tables.erased import Identify, identify_all
 from foresum.tables.lakes.deletes import ReadDeletes, read_deletes
+from foresum.tables.replicas import Trace
 from foresum.tables.sources.mounts import CheckFolders, FindFilled, check_folders, find_filled
-from foresum.tables.sources.watching import Look
+from foresum.tables.sources.rewinding import FindApart, FindRewound, find_apart, find_rewound
+from foresum.tables.sources.watching import Look, Seen
 from foresum.tables.stores import s3, storage
 from foresum.tables.stores.holding import HOLDINGS, HoldFiles
 from foresum.unload.committing import close_staging, open_staging, place_files, prepare_files
-from foresum.wire import Handlers
+from foresum.wire import Handlers, Link
 from foresum.worker.host import WorkerHost
 from foresum.worker.sources.holder import Holder
+from foresum.worker.sources.sightings import Sightings
+from foresum.worker.sources.tracing import trace
 from foresum.worker.sources.watches import Watches
 
 T = TypeVar("T")
@@ -43,6 +56,18 @@ HASHES = 1 << 14
 
 def handlers(host: WorkerHost) -> Handlers:
     watches, holder = Watches(host.name, host.data), Holder(host.data, host.folder)
+    sightings = Sightings(host.folder)
+
+    async def look(link: Link, order: Look) -> Seen:
+        seen = await watches.look(link, order)
+        if seen.files and order.source.startswith(ON_WORKERS):
+            await asyncio.to_thread(sightings.add, (file.stamp for file in seen.files))
+        return seen
+
+    def rewound(order: FindRewound) -> list[str]:
+        unseen = [path for path, stamp in order.stamps.items() if stamp not in sightings]
+        apart = find_apart(FindApart(unseen), host.data, host.folder)
+        return sorted(set(unseen).difference(apart).union(find_rewound(order, host.data)))
 
     def run(path: str, function: Callable[..., T], *args: object) -> Awaitable[T]:
         return host.background(function, *args, urgent_for=f"files in {path.rpartition('/')[0]}")
@@ -71,10 +96,13 @@ def handlers(host: WorkerHost) -> Handlers:
         return Findings(groups, problems, rowless, copied, flaws)
 
     return {
-        Look: watches.look,
+        Look: look,
         Inspect: lambda _, order: inspect_all(order),
         CheckFolders: lambda _, order: asyncio.to_thread(check_folders, order, host.data),
         FindFilled: lambda _, order: asyncio.to_thread(find_filled, order, host.data),
+        FindRewound: lambda _, order: asyncio.to_thread(rewound, order),
+        FindApart: lambda _, order: asyncio.to_thread(find_apart, order, host.data, host.folder),
+        Trace: lambda _, order: asyncio.to_thread(trace, order, host.name, host.data, rewound),
         Identify: lambda _, order: run("", _call, identify_all, order, host.data),
         ReadDeletes: lambda _, order: run("deletes/", _call, read_deletes, order),
         OpenStaging: lambda _, order: asyncio.to_thread(open_staging, order, host.data),

@@ -7,7 +7,7 @@ offered.
 import asyncio
 import os
 from contextlib import suppress
-from functools import cache, partial
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -22,9 +22,7 @@ from foresum.pieces.serving import PlainPiece
 from foresum.tables import Findings, Inspect, inspect
 from foresum.tables.replicas import (
     LEASE,
-    Fate,
     InspectReplicas,
-    Label,
     LabelReplicas,
     ListReplicas,
     MakeReplica,
@@ -32,11 +30,8 @@ from foresum.tables.replicas import (
     Prove,
     RemoveReplicas,
     Replica,
-    Trace,
     WhenWritten,
 )
-from foresum.tables.sources.mounts import CheckFolders, check_folders, folder_of
-from foresum.tables.sources.rewinding import FindRewound, find_rewound
 from foresum.tables.stores import storage
 from foresum.wire import Handlers, Link
 from foresum.worker.host import WorkerHost
@@ -111,9 +106,7 @@ def handlers(host: WorkerHost, shelf: Shelf) -> Handlers:
         LabelReplicas: lambda _, order: asyncio.to_thread(shelf.label, order.labels),
         RemoveReplicas: remove,
         InspectReplicas: inspect_replicas,
-        FindRewound: lambda _, order: asyncio.to_thread(find_rewound, order, host.data),
         WhenWritten: lambda _, order: asyncio.to_thread(_when_written, order, host.data),
-        Trace: lambda _, order: asyncio.to_thread(_trace, order, host.name, host.data),
     }
 
 
@@ -125,32 +118,6 @@ def _inspect(engine: Engine, order: Inspect, files: dict[str, Path]) -> Findings
             link.symlink_to(replica)
         engine.allow([*files.values(), *(Path(name, path) for path in files)])
         return inspect(engine, replace(order, paths=list(files)), Path(name))
-
-
-def _trace(order: Trace, name: str, data: Path) -> list[Fate]:
-    """No table watched these folders, so one that is made again on its own disk was cleared."""
-
-    @cache
-    def is_lost(folder: str, noted: tuple[tuple[str, int], ...]) -> bool:
-        asked = CheckFolders({}, [folder], dict(noted), order.tenancy, has_no_table=True)
-        return not noted or bool(check_folders(asked, data).lost)
-
-    def fate(label: Label) -> Fate:
-        home = label.homes[name]
-        chunk = Chunk(0, label.path, label.fingerprint, label.size, stamps=(home.stamp,))
-        try:
-            if (data / label.path).stat().st_ctime_ns != home.stamp:
-                storage.check(str(data / label.path), chunk, None)
-        except FileNotFoundError:
-            if find_rewound(FindRewound({label.path: home.stamp}, home.folders), data):
-                return "unknown"
-            noted = tuple(home.folders.items())
-            return "unknown" if is_lost(folder_of(label.path), noted) else "deleted"
-        except (OSError, ValueError):
-            return "unknown"
-        return "there"
-
-    return list(map(fate, order.labels))
 
 
 def _when_written(order: WhenWritten, data: Path) -> list[int]:

@@ -146,7 +146,7 @@ class Looker:
 
         async def ask(holder: str) -> None:
             known = places.digests.get(holder), places.pending.get(holder, [])
-            order = Look(source, *known, within, is_thorough)
+            order = Look(source, *known, within, is_thorough, places.heard.get(holder, 0))
             sent = time.monotonic()
             try:
                 if holder:

@@ -85,17 +85,23 @@ async def check_folders(
     return found
 
 
+def restarted(workers: Workers, table: Table, places: Places, looks: Looks) -> list[str]:
+    """The workers that were seen, and are not the processes that were last gone through."""
+    names = looks.seen.keys() & workers.live.keys() if table.is_local else ()
+    tenancies = {name: workers.live[name].hello.tenancy for name in names}
+    return [n for n, own in tenancies.items() if own and own.process != places.examined.get(n)]
+
+
 async def rewound(workers: Workers, table: Table, places: Places, looks: Looks) -> Lost:
     """The files that are missing or older on workers that have come back with their old disks."""
     orders = {}
-    for name in looks.seen.keys() & workers.live.keys() if table.is_local else ():
-        seen, tenancy = looks.seen[name], workers.live[name].hello.tenancy
-        if tenancy and tenancy.process != places.examined.get(name):
-            now = {file.path: file.stamp for file in seen.files}
-            paths = table.by_path if seen.is_whole else [*seen.gone, *now]
-            held = filter(None, (copy_of(table, name, path) for path in paths))
-            if stamps := {f.path: f.stamp for f in held if now.get(f.path, 0) < f.stamp}:
-                orders[name] = FindRewound(stamps, places.folders.get(name, {}))
+    for name in restarted(workers, table, places, looks):
+        seen = looks.seen[name]
+        now = {file.path: file.stamp for file in seen.files}
+        paths = table.by_path if seen.is_whole else [*seen.gone, *now]
+        held = filter(None, (copy_of(table, name, path) for path in paths))
+        if stamps := {f.path: f.stamp for f in held if now.get(f.path, 0) < f.stamp}:
+            orders[name] = FindRewound(stamps, places.folders.get(name, {}))
     asks = [(order, [name], CALL_SECONDS) for name, order in orders.items()]
     replies = zip(orders, await ask_each(workers, asks, list[str]), strict=True)
     return {name: dict.fromkeys(paths, ".") for name, paths in replies}

@@ -10,7 +10,7 @@ import os
 from collections import defaultdict
 from collections.abc import Collection, Mapping
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, get_args
 
 from msgspec.structs import replace
 
@@ -62,8 +62,20 @@ async def trace(workers: Workers, labels: Mapping[str, Label]) -> dict[str, Fate
     fates: dict[str, Fate] = dict.fromkeys(labels, "unknown")
     for name, told in (await ask_all(workers, orders, list[Fate])).items():
         for id, fate in zip(ids[name], told, strict=True):
-            fates[id] = fates[id] if fate == "unknown" or fates[id] == "there" else fate
+            fates[id] = min(fates[id], fate, key=get_args(Fate).index)
     return fates
+
+
+async def shelve(
+    workers: Workers, held: list[tuple[str, Replica]], fates: Mapping[str, Fate]
+) -> set[str]:
+    """Those whose folders were taken away stay set aside. Gives the workers that have any."""
+    labels = defaultdict[str, dict[str, Label]](dict)
+    for name, replica in held:
+        if replica.label and fates.get(replica.id) == "taken away":
+            labels[name][replica.id] = replica.label.shelved()
+    await ask_all(workers, {n: replicas.LabelReplicas(labels[n]) for n in labels}, type(None))
+    return set(labels)
 
 
 async def search(
@@ -95,8 +107,10 @@ async def search(
     twins = _twins(held, table)
     fates = await trace(workers, labels)
     await _pass_over(workers, held, table, {id for id in fates if fates[id] == "deleted"})
-    held = [(name, r) for name, r in held if fates.get(r.id, "unknown") == "unknown"]
+    await shelve(workers, held, fates)
+    held = [(name, r) for name, r in held if fates.get(r.id) not in ("there", "deleted")]
     passed_over = {r.id for _, r in held if r.label and r.label.is_passed_over}
+    passed_over |= {id for id in fates if fates[id] == "taken away"}
     wanted, others = dict[str, Aside](), []
     for name, replica in held:
         label = None if replica.id in passed_over else labels.get(replica.id)

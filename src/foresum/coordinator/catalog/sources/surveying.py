@@ -19,7 +19,7 @@ from typing import NamedTuple
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.sources import losses, outdating
+from foresum.coordinator.catalog.sources import doubting, losses, outdating
 from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
 from foresum.coordinator.catalog.sources.looking import (
     Looker,
@@ -139,6 +139,9 @@ async def resurvey(
     `listed`. Their files, and those that went with a disk, stay unless the `waiver` forgets them.
     """
     seen, forgets = looks.seen, waiver.forget_absent
+    previous, places, doubted = await asyncio.to_thread(
+        doubting.with_returned, previous, places, looks
+    )
     dropped = expected(source, previous, places) - {*seen, *listed} if forgets else set()
     changes = await asyncio.to_thread(lambda: {h: differences(previous, h, seen[h]) for h in seen})
     paths = {path for found in changes.values() for path in chain(*found)}
@@ -150,6 +153,9 @@ async def resurvey(
             changes[holder].gone.append(file.path)
             changes[holder].new.append(file.path)
             outdated[holder, file.path] = file
+    restarted = losses.restarted(workers, previous, places, looks)
+    newest = await doubting.newest_missing(workers, previous, looks, changes, restarted)
+    doubted, notes = losses.joined(doubted, newest), places
     vanished = {(holder, path) for holder, found in changes.items() for path in found.gone}
     removed = {
         chunk.path
@@ -188,7 +194,8 @@ async def resurvey(
     else:
         checked = await losses.note_folders(workers, looks, places.folders)
     lost = losses.joined(rewound, checked.lost, places.lost)
-    missing = losses.joined(checked.missed, lost, forgotten)
+    missing = losses.joined(doubted, checked.missed, lost, forgotten)
+    doubted = {h: {p: "." for p in doubted[h] if p not in lost.get(h, ())} for h in doubted}
     news = {
         holder: found._replace(new=[path for path in found.new if (holder, path) not in outdated])
         for holder, found in changes.items()
@@ -225,7 +232,16 @@ async def resurvey(
     drained = {n: id for n, id in still_drained(workers, places).items() if n not in dropped}
     places = replace(places, drained=drained, loners=sorted(set(places.loners) - dropped))
     places = _examined(places, workers, seen)
+    departed = await asyncio.to_thread(doubting.given_up, first, table, notes, dropped)
+    doubted = losses.joined(doubted, doubting.passed_by(first, notes, looks))
+    places = doubting.with_doubts(places, first, table, doubted, workers.live)
+    places = replace(places, given_up=departed, doubted={} if forgets else places.doubted)
     left_out, unsure = told_lost(kept) + denied, _doubts(seen)
+    unsure += [
+        f"{in_brief(some)} may have been deleted on {holder}, and counts from its replicas (put it "
+        "back, or refresh with remove to delete it, or with forget_absent to keep it)"
+        for holder, some in doubting.by_holder(places, table).items()
+    ]
     unsure += [
         f"{in_brief(untaken)} on {holder} could not be taken"
         + (" (if it is gone for good, refresh with forget_absent)" * (holder not in workers.live))
@@ -337,6 +353,7 @@ def _placed(places: Places, table: Table, seen: Mapping[str, Seen], first_new: i
     lost = {h: {p: at[p] for p in pending.get(h, ()) if p in at} for h, at in places.lost.items()}
     return replace(
         places,
+        heard=places.heard | doubting.heard(seen),
         digests=places.digests | {holder: reply.digest for holder, reply in seen.items()},
         pending={holder: paths for holder, paths in pending.items() if paths},
         lost=losses.joined(lost),

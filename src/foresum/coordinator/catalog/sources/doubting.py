@@ -1,0 +1,130 @@
+"""Keeps a replicated file where nothing tells whether a user has ended it. The table is then stale.
+
+| What was seen | It was ended, or else |
+| --- | --- |
+| A forgotten worker is back, with none of its files | Its disk was cleared for a new start |
+| A restarted worker lacks just its newest files, on a disk apart | That disk is a snapshot |
+| A file came to the path of one that has only replicas, and went | That copy was given up |
+
+A doubt ends when the file is put back or removed, or when an operator forgets what is absent.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+
+from msgspec.structs import replace
+
+from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
+from foresum.coordinator.catalog.sources.looking import Differences, Looks, copy_of
+from foresum.coordinator.catalog.sources.losses import Lost
+from foresum.coordinator.workers import Workers
+from foresum.model.catalog.entry import GivenUp, Places
+from foresum.model.table import Table
+from foresum.tables import replicas
+from foresum.tables.sources.listing import as_listed
+from foresum.tables.sources.rewinding import FindApart
+from foresum.tables.sources.watching import Seen
+
+
+def with_returned(table: Table, places: Places, looks: Looks) -> tuple[Table, Places, Lost]:
+    """Names again the originals that forgotten workers have come back without, so that they are
+    judged as any others. Also gives those that are in doubt."""
+    doubted = Lost()
+    for holder in places.given_up.keys() & looks.seen.keys():
+        then, files = places.given_up[holder], looks.seen[holder].files
+        paths, inodes = {f.path for f in files}, {(f.size, f.inode) for f in files if f.inode}
+        had = [(table.by_id[id], *copy) for id, copy in then.originals.items() if id in table.by_id]
+        missing = {
+            c.id: replace(c, holders=(holder, *keepers), stamps=(stamp,), inodes=(inode,))
+            for c, stamp, inode in had
+            if not c.stamps and c.path not in paths
+            if (keepers := [name for name in c.replicas if name != holder])
+        }
+        if not any(c.path in paths or (c.size, inode) in inodes for c, _, inode in had):
+            doubted[holder] = {chunk.path: "." for chunk in missing.values()}
+        table = replicas.with_chunks(table, missing)
+        rest = {name: each for name, each in places.given_up.items() if name != holder}
+        places = replace(places, given_up=rest, folders=places.folders | {holder: then.folders})
+    return table, places, doubted
+
+
+def given_up(
+    before: Table, after: Table, places: Places, forgotten: Collection[str]
+) -> dict[str, GivenUp]:
+    """As `Places.given_up` is to be, once these workers too are forgotten."""
+    found = {name: GivenUp(places.folders.get(name, {}), {}) for name in forgotten}
+    for chunk in before.chunks if found else ():
+        for holder, stamp, inode in chunk.copies:
+            if holder in found:
+                found[holder].originals[chunk.id] = stamp, inode
+    found = {
+        name: replace(each, originals={i: c for i, c in each.originals.items() if i in after.by_id})
+        for name, each in (found | places.given_up).items()
+    }
+    return {name: each for name, each in found.items() if each.originals}
+
+
+async def newest_missing(
+    workers: Workers,
+    table: Table,
+    looks: Looks,
+    changes: Mapping[str, Differences],
+    restarted: Collection[str],
+) -> Lost:
+    """A worker's record of its listings does not go back with any disk but its own."""
+
+    def find(holder: str) -> list[str]:
+        ended = set(changes[holder].lost)
+        held = [(c, copy) for c in table.chunks if (copy := as_listed(c).get(holder))]
+        newest = max((f.stamp for _, f in held if f.path not in ended), default=0)
+        files = looks.seen[holder].files
+        paths, inodes = {f.path for f in files}, {(f.size, f.inode) for f in files if f.inode}
+        return [
+            f.path
+            for chunk, f in held
+            if chunk.replicas and f.stamp > newest
+            if f.path not in paths and (f.size, f.inode) not in inodes
+        ]
+
+    names = [name for name in restarted if looks.seen[name].is_whole and changes[name].gone]
+    found = {name: paths for name in names if (paths := await asyncio.to_thread(find, name))}
+    asks = [(FindApart(paths), [name], CALL_SECONDS) for name, paths in found.items()]
+    replies = zip(found, await ask_each(workers, asks, list[str]), strict=True)
+    return {name: dict.fromkeys(paths, ".") for name, paths in replies}
+
+
+def passed_by(table: Table, places: Places, looks: Looks) -> Lost:
+    """The replicated files at whose paths a worker has had another, which no survey saw."""
+    found = Lost()
+    for holder, seen in looks.seen.items():
+        paths = table.by_path.keys() & seen.left.keys() - set(places.pending.get(holder, ()))
+        unseen = (path for path in paths if not copy_of(table, holder, path))
+        found[holder] = {path: "." for path in unseen if table.by_path[path].replicas}
+    return found
+
+
+def heard(seen: Mapping[str, Seen]) -> dict[str, int]:
+    """As `Places.heard`, of those that told of anything."""
+    return {holder: max(reply.left.values()) for holder, reply in seen.items() if reply.left}
+
+
+def with_doubts(
+    places: Places, before: Table, after: Table, doubted: Lost, live: Collection[str]
+) -> Places:
+    new = {before.by_path[path].id: holder for holder in doubted for path in doubted[holder]}
+    return replace(
+        places,
+        doubted={
+            id: holder
+            for id, holder in (places.doubted | new).items()
+            if (chunk := after.by_id.get(id)) and not any(h in live for h, _, _ in chunk.copies)
+        },
+    )
+
+
+def by_holder(places: Places, table: Table) -> dict[str, list[str]]:
+    paths = defaultdict(list)
+    for id, holder in places.doubted.items():
+        paths[holder].append(table.by_id[id].path)
+    return paths

@@ -430,7 +430,7 @@ class Follower:
             return True
         listed = set(places.listed)
         return any(
-            s.is_whole or s.digest != places.digests.get(h) or h not in listed
+            s.is_whole or s.left or s.digest != places.digests.get(h) or h not in listed
             for h, s in looks.seen.items()
         )
 

@@ -5,9 +5,9 @@ Small files are hashed whole. A rewrite in the middle of a large file would slip
 past size and modification time, which programs can set. So each copy also has a stamp, its change
 time, which they cannot. A large file must keep its stamp; a small one may be copied or restored.
 
-Hashes are verified once for each stamp, so a read costs one `stat` before and one after. Page
-checksums are verified at every read, as a disk may damage a file without changing its stamp. For
-objects in S3, see `downloads`.
+A verified hash is trusted for ten minutes, so most reads cost one `stat` before and one after. It
+is not trusted for good, as a disk may damage a file without changing its stamp, nor at all where no
+inode tells two files apart. Page checksums are verified at every read. For S3, see `downloads`.
 """
 
 import csv
@@ -16,15 +16,16 @@ import hashlib
 import os
 import re
 import struct
+import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from functools import lru_cache
 from pathlib import Path
 
 import duckdb
 import psutil
 import pyarrow as pa
+from cachetools import TTLCache, cached
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from foresum.model.errors import ChunkError, QueryError, Unavailable
@@ -50,6 +51,7 @@ MADE_UP_INODES = re.compile(r"cifs|smb3|afs|9p|virtiofs|vfat|exfat|fuse.*")
 _keeps_inodes: dict[int, bool] = {}
 """By device."""
 CHANGED = s3.CHANGED
+TRUSTED_SECONDS = 600.0
 
 
 @contextmanager
@@ -167,8 +169,8 @@ class _Examined:
     """The columns that have no checksums."""
 
 
-@lru_cache(maxsize=2**16)
-def _examine(path: str, stamp: int, inode: int, expected: str) -> _Examined:
+@cached(TTLCache(2**16, TRUSTED_SECONDS), lock=threading.Lock())
+def _examine(path: str, stamp: int, number: int, expected: str) -> _Examined:
     """Only a match is kept. A write sets the stamp as it begins, so a file may yet match."""
     if fingerprint(Path(path), expected.endswith(GROWN)) != expected.removesuffix(GROWN):
         raise ValueError(CHANGED)
@@ -181,7 +183,8 @@ def check(path: str, chunk: Chunk, wanted: Wanted | None) -> int:
     stamp = status.st_ctime_ns
     if stamp not in chunk.stamps and not is_conclusive(chunk.path, status.st_size):
         raise ValueError(CHANGED)
-    examined = _examine(path, stamp, status.st_ino, chunk.fingerprint)
+    examine = _examine if inode(path, status) else _examine.__wrapped__
+    examined = examine(path, stamp, status.st_ino, chunk.fingerprint)
     if wanted and (fresh := set(wanted.columns) - examined.unchecked):
         checked = verify_pages(Path(path), Wanted(fresh, wanted.choose))
         if wanted.choose is None:

@@ -347,7 +347,6 @@ def test_what_is_stated_holds_for_later_files(db, tmp_path):
         db.add_table("parts", tmp_path, heder=False)
 
 
-@pytest.mark.xfail(raises=ChunkError, strict=True, reason="only reading every value finds it")
 def test_a_far_time_with_no_range_is_refused_or_read(engine, tmp_path):
     write(tmp_path / "0.parquet", {"t": FINE})
     write(tmp_path / "1.parquet", {"t": [datetime(9999, 12, 31)]}, write_statistics=False)

@@ -89,6 +89,13 @@ def test_a_firm_named_total_needs_no_option(engine, tmp_path):
     assert len(contents(engine, table_of(engine, tmp_path, "k,n\nAral,1\nEsso,2\nTotal,3\n"))) == 3
 
 
+def test_a_firm_named_total_is_kept_if_all_rows_are_stated_to_be_true(engine, tmp_path):
+    with pytest.raises(TableError, match="state `all_rows`"):
+        table_of(engine, tmp_path, text := "k,n\nAral,1\nEsso,2\nTotal,3\n")
+    table = table_of(engine, tmp_path, text, all_rows=True)
+    assert contents(engine, table) == [("Aral", 1), ("Esso", 2), ("Total", 3)]
+
+
 def test_a_firm_named_total_is_kept_if_its_numbers_are_stated_to_be_text(engine, tmp_path):
     table = table_of(engine, tmp_path, "k,n\nAral,1\nEsso,2\nTotal,3\n", types={"n": "VARCHAR"})
     assert contents(engine, table) == [("Aral", "1"), ("Esso", "2"), ("Total", "3")]

@@ -34,6 +34,15 @@ def test_a_spreadsheets_empty_rows_are_not_counted(engine, tmp_path):
     assert len(contents(engine, add(engine, tmp_path / "a.csv"))) == 2
 
 
+@pytest.mark.parametrize("end", ["\n", "\r\n"])
+def test_empty_rows_below_a_spreadsheets_last_are_refused_unless_stated(engine, tmp_path, end):
+    (path := tmp_path / "a.csv").write_text("k,x,y\na,1,\nb,2,3\n,,\n,,\n", newline=end)
+    with pytest.raises(TableError, match=r"ends in 2 rows of only separators.*`all_rows`"):
+        add(engine, path)
+    table = add(engine, path, all_rows=True)
+    assert (len(contents(engine, table)), note(table)) == (4, "")
+
+
 def test_a_file_with_no_last_line_end_is_read_and_named_only_if_others_have_one(engine, tmp_path):
     table = table_of(engine, tmp_path, PRICES + "7,123456", PRICES + "7,12")
     assert (len(contents(engine, table)), note(table)) == (122, "")

@@ -34,6 +34,7 @@ def tables() -> None:
 @click.option("--date-format", metavar="FORMAT", help="Of dates with a --type, such as %d/%m/%Y.")
 @click.option("--header/--no-header", default=None, help="CSV: whether a line names the columns.")
 @click.option("--columns", metavar="NAME,...", help="CSV: the names of the fields, in order.")
+@click.option("--all-rows", is_flag=True, help="CSV: count rows that look like totals or padding.")
 @click.option("--skip", default=0, metavar="LINES", help="CSV: leave out each file's first lines.")
 @click.option("--separator", metavar="CHARACTER", help="CSV: what stands between fields.")
 @click.option("--quoting", metavar="double|backslash|none", help="CSV: how a quote is escaped.")

@@ -165,6 +165,8 @@ class ReaderOptions(Struct, frozen=True, omit_defaults=True):
     decimal: Literal[".", ","] | None = None
     """The decimal mark. The other one may then part thousands."""
     encoding: Literal["utf-8", "utf-16", "latin-1"] | None = None
+    all_rows: bool = False
+    """Whether rows that look like a spreadsheet's totals, or like its empty rows, are true ones."""
 
 
 class Dialect(Struct, frozen=True, array_like=True):

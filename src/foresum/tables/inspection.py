@@ -242,6 +242,7 @@ class _Bytes:
         is_asked = order.is_only_proof and not (self._known or self._is_put_off)
         is_whole = not self._rest and proving.is_proved(str(self.local), file.size)
         self._is_proved = is_asked or is_whole
+        self.is_read = self._is_proved and not self._rest
 
     def content(self) -> str:
         if self._known or self._is_put_off:
@@ -423,6 +424,7 @@ def _read_footer(
     shape = Shape(columns, quirks=tuple(dict.fromkeys(quirks)), has_units=True)
     shape = replace(shape, has_checked_maps=any("MAP(" in column.type for column in columns))
     far_times = tuple(footers.far_times(footer, stored, shape))
+    far_times += tuple(footers.far_unranged(path, footer, shape) if own.is_read else ())
     is_split = any(map(splitting.is_split, stored))
     shape = replace(shape, dialect=Dialect(is_copied=is_split, far_times=far_times))
     row = footers.summarise(footer, stored, shape)

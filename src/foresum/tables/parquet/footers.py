@@ -6,12 +6,14 @@ believed.
 
 import json
 from collections.abc import Callable, Collection, Iterator, Sequence
+from contextlib import suppress
 from itertools import accumulate
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from foresum.model.sql.types import FLOATS
@@ -25,6 +27,10 @@ Route = tuple[str | None, ...]
 """The keys that lead to a value. None stands for the items of a list, or the values of a map."""
 Span = tuple[int, int]
 """A range of bytes, without its end."""
+
+
+SHORT = {"days": "", "milliseconds": "ms", "microseconds": "us"}
+"""Arrow's names of those units."""
 
 
 class Wanted(NamedTuple):
@@ -112,6 +118,25 @@ def far_times(footer: pq.FileMetaData, stored: list[list[Stored]], shape: Shape)
     return found
 
 
+def far_unranged(path: Path, footer: pq.FileMetaData, shape: Shape) -> list[Route]:
+    """As `far_times`, for top-level columns that have no ranges. It reads them."""
+    found: list[Route] = []
+    for column, (leaf, *_) in zip(shape.columns, leaves(footer), strict=True):
+        stored = footer.schema.column(leaf)
+        unit = json.loads(stored.logical_type.to_json()).get("timeUnit", "days")
+        if stored.path != column.name or stored.logical_type.type not in ("DATE", "TIMESTAMP"):
+            continue
+        parts = (footer.row_group(n).column(leaf) for n in range(footer.num_row_groups))
+        if all(part.is_stats_set and part.statistics.has_min_max for part in parts):
+            continue
+        with suppress(OSError, pa.ArrowException), pq.ParquetFile(path, metadata=footer) as file:
+            values = file.read([column.name], use_threads=False)[0]
+            if unit in NANOSECONDS and SHORT[unit] == getattr(values.type, "unit", ""):
+                ends = pc.min_max(values.cast(f"int{values.type.bit_width}")).as_py().values()
+                found += [(column.name,)] * _reach_far(unit, [end or 0 for end in ends])
+    return found
+
+
 def _routes(kind: pa.DataType) -> Iterator[Route | None]:
     """To each stored column within it. None leads to the keys of a map."""
     kind = getattr(kind, "storage_type", kind)
@@ -127,12 +152,16 @@ def _routes(kind: pa.DataType) -> Iterator[Route | None]:
 
 
 def _is_far(stated: pq.Statistics | None) -> bool:
-    """DuckDB stores infinity as the largest number, and every type has it."""
     if not (stated and stated.has_min_max and stated.logical_type.type in ("DATE", "TIMESTAMP")):
         return False
     unit = json.loads(stated.logical_type.to_json()).get("timeUnit", "days")
-    ends = {abs(stated.min_raw), abs(stated.max_raw)} - {2 ** (31 if unit == "days" else 63) - 1}
-    return unit in NANOSECONDS and any(end * NANOSECONDS[unit] >= 2**63 for end in ends)
+    return unit in NANOSECONDS and _reach_far(unit, [stated.min_raw, stated.max_raw])
+
+
+def _reach_far(unit: str, values: list[int]) -> bool:
+    """DuckDB stores infinity as the largest number, and every type has it."""
+    ends = set(map(abs, values)) - {2 ** (31 if unit == "days" else 63) - 1}
+    return any(end * NANOSECONDS[unit] >= 2**63 for end in ends)
 
 
 def row_starts(path: Path) -> list[int]:

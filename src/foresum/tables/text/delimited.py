@@ -1,5 +1,6 @@
 """The shape and summaries of a CSV file, or the reason why it could be read in two ways."""
 
+from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -44,7 +45,7 @@ def examine(
         is_wrapped = any("\n" in name or "\r" in name for name in names)
         if (summary.pop("spans_lines", False) or is_wrapped) and reader.quoting is None:
             _refuse_bare_quotes(path, shape, summary["rows"])
-        if summary.pop("has_total", False):
+        if summary.pop("has_total", False) and not reader.all_rows:
             shape = replace(shape, dialect=totals.judge(file, shape))
         if dialect.has_header:
             _refuse_names_as_values(file, shape, first, bool(reader.header or reader.columns))
@@ -53,7 +54,9 @@ def examine(
             if i in quoted_numbers and column.type == "DOUBLE" and is_found:
                 _refuse_quoted_numbers(file, i, column.name, has_bare_numbers)
         ending = unfinished.ending_of(path) if compression == "none" else "line"
-        dialect = replace(shape.dialect, ending=ending, has_empty_rows=_has_empty(file, summary))
+        if empty := 0 if reader.all_rows else _count_empty(file, summary):
+            _refuse_padding(path, shape, summary, empty)
+        dialect = replace(shape.dialect, ending=ending, has_empty_rows=bool(empty))
         if reader.header is None and not reader.columns and not stated:
             dialect = replace(dialect, may_lack_header=_is_like_a_row(file, shape))
     return replace(shape, dialect=dialect), summary
@@ -70,10 +73,23 @@ def _is_like_a_row(file: TextFile, shape: Shape) -> bool:
     return bool(file.aggregate(f"least({', '.join(alike)}) IS true", COMPARED_ROWS))
 
 
-def _has_empty(file: TextFile, summary: Summary) -> bool:
+def _count_empty(file: TextFile, summary: Summary) -> int:
     if len(file.fields) < 2 or not all(summary[f"nulls{i}"] for i in range(len(file.fields))):
-        return False
-    return bool(file.aggregate(f"count(*) FILTER (coalesce({', '.join(file.fields)}) IS NULL)"))
+        return 0
+    return file.aggregate(f"count(*) FILTER (coalesce({', '.join(file.fields)}) IS NULL)")
+
+
+def _refuse_padding(path: Path, shape: Shape, summary: Summary, empty: int) -> None:
+    """A spreadsheet saves the rows below its last value, if they were ever used or formatted."""
+    width = len(shape.columns)
+    has_key = any(summary[f"nulls{i}"] == empty for i in range(width))
+    if has_key and 1 < empty < summary["rows"] - 1:
+        last = deque(map(any, records.rows(path, shape.dialect, width)), empty)
+        if not any(last):
+            raise ValueError(
+                f"it ends in {empty} rows of only separators, as a spreadsheet's empty rows are "
+                "saved. Remove them. If they are rows of nulls, state `all_rows`"
+            )
 
 
 @contextmanager

@@ -44,7 +44,7 @@ def judge(file: TextFile, shape: Shape) -> Dialect:
         if counts[-1] != counts[-2] and (found := _summed(file, shape, fields, label)):
             name, verdict = found
             if counts[1] or verdict == Match.SURE:
-                raise ValueError(f"it {counted_twice(name)}")
+                raise ValueError(f"it {counted_twice(name)}. If it is a true row, state `all_rows`")
             doubts = tuple((c, _digest(text), name) for c, text in _labels(file, texts, label))
             dialect = replace(dialect, doubtful_totals=doubts)
     if not dialect.doubtful_totals and _are_small(file, shape, fields):

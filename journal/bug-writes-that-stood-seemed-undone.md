@@ -5,7 +5,8 @@
 **How it showed.**
 - A refresh, or a repeated submit of a statement, was denied after it had taken effect, if its table was revoked between.
 - Python raised a bare `Denied`, `NotFound` or `Unavailable` as it followed a `COPY` or a `CREATE TABLE AS` that went on.
-  It also took the refusal of a second attempt at a `COPY` for the fate of the first.
+  It also took the refusal of a second attempt at a `COPY` for the fate of the first, and a refused connection for
+  proof that nothing was sent, though that coordinator had just answered 202.
 - The command exited with 130 after a Ctrl-C that came too late, and with a bare error if it could not save its report.
 - A Postgres cancel that was held up for over a second also ended the connection's next statement.
 - Outside a block, `COMMIT AND CHAIN` opened one, so later `autocommit` writes were answered but never committed.

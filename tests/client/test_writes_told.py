@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock, Mock
 
 import psycopg
 import pytest
+import urllib3
 from click.testing import CliRunner
 
 import foresum
@@ -88,6 +89,23 @@ def test_the_refusal_of_a_copy_settles_no_earlier_attempt(monkeypatch, sql):
     with pytest.raises(foresum.Error, match="no table") as error:
         Job.submit(store, Request(sql))
     assert ("may yet" in str(error.value)) == (sql != "FROM t")
+
+
+def test_a_coordinator_that_took_a_write_and_then_died_leaves_it_in_doubt(monkeypatch):
+    gone = foresum.Unavailable("connection refused")
+    gone.__cause__ = urllib3.exceptions.NewConnectionError(None, "refused")
+    monkeypatch.setattr(Transport, "_ask", Mock(side_effect=[None, gone]))
+    transport = Transport("http://127.0.0.1:1", None, None, None, 0.0)
+    with pytest.raises(foresum.Unavailable, match="may yet"):
+        transport.call("DELETE", "/v1/tables/t", headers={SINCE_HEADER: "1"})
+
+
+async def test_only_its_job_can_say_that_a_copy_has_failed():
+    session = Mock(submit=AsyncMock(), follow=Mock(side_effect=foresum.Error("a fault")))
+    outcomes = Outcomes(Mock(timeout=None), b"key", Mock(start=lambda chore: chore.close()))
+    with pytest.raises(SqlError) as error:
+        await outcomes.unload(session, None, None)
+    assert error.value.state == "40003"
 
 
 def command(cluster, *words):

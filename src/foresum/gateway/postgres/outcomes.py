@@ -14,7 +14,7 @@ from foresum.gateway.postgres.messages import SqlError
 from foresum.gateway.postgres.settings import SessionSettings
 from foresum.gateway.postgres.writes import Write
 from foresum.gateway.queries import QuerySession
-from foresum.model.errors import Denied, Error, JobStopped, NotFound, Unavailable
+from foresum.model.errors import Error, JobStopped, Unavailable
 from foresum.model.job import Request
 from foresum.model.messages.service import CancelByKey, Sent, label_of
 from foresum.model.snapshot import Manifest
@@ -99,7 +99,9 @@ class Outcomes:
             await _settled(lambda: session.submit(id, request, sent), STATEMENT_UNKNOWN)
             try:
                 return await self._ending(session, id, deadline)
-            except (Unavailable, NotFound, Denied) as error:
+            except (SqlError, JobStopped):
+                raise
+            except Error as error:
                 raise _unknown(STATEMENT_UNKNOWN, error) from error
         except (asyncio.CancelledError, SqlError) as error:
             if not isinstance(error, SqlError) or error.state == STATEMENT_UNKNOWN:

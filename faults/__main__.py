@@ -12,7 +12,7 @@ from pathlib import Path
 
 import click
 
-from faults import bills, builds, changes, overload, peak, phases, sandbox, slow, timing
+from faults import bills, builds, changes, commits, overload, peak, phases, sandbox, slow, timing
 from faults.backups import Backups
 from faults.beside import PATIENCE, beside
 from faults.cluster import TABLES, Cluster, wait_until
@@ -157,7 +157,6 @@ def run(
         raise click.UsageError("There is no fault left to inject.")
     if grants and not sandboxed:
         raise click.UsageError("Without root, the cluster has no tokens for --grants.")
-    path = os.pathsep.join([str(Path(__file__).parent / "plants"), *sys.path])
     cluster = Cluster(
         out,
         coordinators,
@@ -166,7 +165,7 @@ def run(
         settings=f"planners = {1 + seed % 2}\naudit.batch = 100\noutputs = ['{out}/copies']\n"
         + no_lookup(data) * joins
         + tuned(HELD * held + SHARDS * shards + WAVES * waves + CELLS * cells + EXCHANGE * joins),
-        environment={"PYTHONPATH": path, "FORESUM_PLANT": plant} if plant else {},
+        environment=_planting(plant) if plant else {},
     )
     record = Record(out)
     record.begin()
@@ -252,6 +251,38 @@ def in_each_phase(data: Path, out: Path, victim: tuple[str, ...], cells: bool, s
     with cluster.running(record), cluster.access.connect() as db:
         for each in victim or phases.VICTIMS:
             phases.Trial(cluster, record, db, each, seed).run(data)
+    judge(out, data)
+
+
+@main.command("commits")
+@data_option
+@out_option
+@click.option("--only", type=click.Choice(list(commits.BLOWS)), multiple=True, help="Just these.")
+@click.option("--rounds", default=1, show_default=True, help="Of each fault.")
+@click.option("--plant", type=click.Choice(["late_commit"]), help="A bug, to see it caught.")
+@seed_option
+def at_each_step(
+    data: Path, out: Path, only: tuple[str, ...], rounds: int, plant: str | None, seed: int
+) -> None:
+    """Strike transactions and COPY at each step of a commit, and check what clients were told."""
+    sandboxed, wanted = sandbox.enter(), list(only or commits.BLOWS)
+    kinds = [kind for kind in wanted if sandboxed or not commits.BLOWS[kind].needs_root]
+    if left_out := [kind for kind in wanted if kind not in kinds]:
+        click.echo(f"Left out, for want of root or nft: {', '.join(left_out)}.", err=True)
+    settings = f"{commits.SETTINGS}outputs = ['{out}/copies', 's3://{commits.BUCKET}']"
+    with commits.relayed_s3(out, sandboxed) as (store, relay):
+        environment = relay.environment | _planting(plant)
+        environment["FORESUM_WAYPOINTS"] = str(out / "waypoints")
+        cluster = Cluster(
+            out, 3, 2 * ["fast"], sandboxed=sandboxed, settings=settings, environment=environment
+        )
+        record = Record(out)
+        record.begin()
+        played = commits.Rounds(cluster, record, store, relay, seed)
+        with cluster.running(record), cluster.access.connect() as db:
+            for kind in kinds * rounds:
+                played.play(db, kind)
+            played.judge(db)
     judge(out, data)
 
 
@@ -345,6 +376,11 @@ def slow_coordinator(
 def check_again(out: Path, data: Path) -> None:
     """Check the record that an earlier command left in OUT."""
     judge(out, data)
+
+
+def _planting(plant: str | None) -> dict[str, str]:
+    path = os.pathsep.join([str(Path(__file__).parent / "plants"), *sys.path])
+    return {"PYTHONPATH": path, "FORESUM_PLANT": plant or ""}
 
 
 def _read_back(readers: Sequence[Definer | Load]) -> None:

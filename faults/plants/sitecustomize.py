@@ -120,6 +120,26 @@ def early_deletion():
     strays._on_record = with_orphans
 
 
+def late_commit():
+    """A cancel is granted at any step, though the commit or the COPY then goes on."""
+    import asyncio
+
+    from foresum.coordinator.jobs import rules
+    from foresum.gateway.postgres.outcomes import Outcomes
+
+    commit = Outcomes.commit
+
+    async def stoppably(self, *arguments):
+        async with self.stoppable():
+            await asyncio.shield(commit(self, *arguments))
+
+    Outcomes.commit, rules._is_decided = stoppably, lambda view, job: False
+
+
+if os.environ.get("FORESUM_WAYPOINTS"):
+    import waypoints
+
+    waypoints.install()
 if name := os.environ.get("FORESUM_PLANT"):
     plants = double_count, stale_read, early_ack, late_write, departed_rows, blind, early_deletion
-    {plant.__name__: plant for plant in plants}[name]()
+    {plant.__name__: plant for plant in (*plants, late_commit)}[name]()

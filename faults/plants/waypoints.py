@@ -1,0 +1,93 @@
+"""Holds a write up at one step of its commit, as a slow machine might, so a fault can be aimed.
+
+The folder that FORESUM_WAYPOINTS names has a file for each such write, which names the step. The
+write waits there until that file goes, and keeps touching another. None of its rules is changed.
+"""
+
+import asyncio
+import os
+import re
+import time
+from contextlib import suppress
+from pathlib import Path
+
+NAME = re.compile(r"aimed_\d+")
+
+
+def is_held(text, step):
+    with suppress(FileNotFoundError):
+        if found := NAME.search(text):
+            mark = Path(os.environ["FORESUM_WAYPOINTS"], found[0])
+            if mark.read_text() == step:
+                mark.with_suffix(".reached").touch()
+                return True
+    return False
+
+
+def around(owner, method, step_of):
+    """`step_of` gives a text with the write's name and the step, or else None."""
+
+    async def wait(text, step):
+        while is_held(text, step):
+            await asyncio.sleep(0.05)
+
+    async def late(text, step, sending):
+        await wait(text, f"before {step}")
+        result = await sending
+        await wait(text, f"after {step}")
+        return result
+
+    async def held(*arguments, **options):
+        if (found := step_of(*arguments)) is None:
+            return await call(*arguments, **options)
+        text, step = found
+        try:  # A call that is given up on is still on its way, as in a slow network.
+            return await asyncio.shield(late(text, step, call(*arguments, **options)))
+        except asyncio.CancelledError:
+            await wait(text, f"after {step}")
+            raise
+
+    call = getattr(owner, method)
+    setattr(owner, method, held)
+
+
+def before(owner, method, step, text_of):
+    def held(*arguments):
+        while is_held(text_of(*arguments), step):
+            time.sleep(0.05)
+        return call(*arguments)
+
+    call = getattr(owner, method)
+    setattr(owner, method, held)
+
+
+def in_ledger(mirror, change):
+    keys = {key.partition("/")[0]: key for key in change.put}
+    if "job" in keys:
+        return str(change.put[keys["job"]]), "record"
+    if "staging" in keys:
+        return str(change.put[keys["staging"]]), "decide" if "progress" in keys else "note"
+    if "snapshot" in keys and (job := mirror.records.get(f"job/{keys['snapshot'].split('/')[1]}")):
+        return str(job.value), "publish"
+    return None
+
+
+def install():
+    from foresum.coordinator.catalog.entries import Entries
+    from foresum.ledger import Mirror
+    from foresum.model.unload import OpenStaging, PlaceFiles, PrepareFiles
+    from foresum.tables.stores import s3
+    from foresum.unload.stores import Bucket, Folder
+    from foresum.wire import Link
+
+    def on_worker(link, order, *_):
+        return (order.destination.path, orders[type(order)]) if type(order) in orders else None
+
+    orders = {OpenStaging: "open", PrepareFiles: "prepare", PlaceFiles: "place"}
+    around(Mirror, "commit", in_ledger)
+    around(Entries, "write", lambda _, entry, *__: (entry.name, "store"))
+    around(Entries, "remove", lambda _, name, *__: (name, "store"))
+    around(Link, "call", on_worker)
+    for store in Bucket, Folder:
+        before(store, "stage", "before stage", lambda store, *_: str(store._path))
+    before(s3, "copy", "before _SUCCESS", lambda _, url: url * url.endswith("_SUCCESS"))

@@ -1,0 +1,13 @@
+# Faults at each step of a commit
+
+`python -m faults commits` sends 53 writes in a round: one for each step of a Postgres transaction, an `autocommit`
+table, a view, a drop, a job's table, an upload, and a `COPY` to a folder and to S3. A hook in the nodes holds each at its
+step. A write that is not waiting there when the fault strikes fails the run.
+
+**What did not work.**
+- Faults at random moments, as in `tests/faults/test_told.py`, seldom meet a step that lasts a millisecond.
+- At first a hold ended when the product's own timeout cancelled it, so writes moved on before the fault. Now a call that
+  is given up on stays on its way, and arrives late.
+- A staging folder whose job was never recorded stays for two minutes. So leavings are awaited once, and not each round.
+
+**The plant** grants a cancel at any step, while the commit goes on. It is caught for every kind that Postgres sends.

@@ -1,0 +1,25 @@
+"""Faults at each step of a commit. `python -m faults commits` has all the kinds."""
+
+import shutil
+
+import pytest
+
+from faults.told import STEPS
+from tests.faults.harness import run
+
+pytestmark = pytest.mark.skipif(not shutil.which("weed"), reason="SeaweedFS is not installed")
+
+
+def test_no_client_is_told_what_is_not_so(chunks, tmp_path):
+    options = "--only", "cancel", "--only", "kill the coordinator"
+    verdict = run(chunks, tmp_path, *options, command="commits")
+    assert verdict["broken"] == {}
+    answers = (count for what, count in verdict["met"].items() if what.startswith("an answer"))
+    assert sum(answers) == 2 * sum(map(len, STEPS.values()))
+
+
+def test_a_planted_late_commit_is_caught(chunks, tmp_path):
+    options = "--only", "cancel", "--plant", "late_commit"
+    lies = run(chunks, tmp_path, *options, command="commits")["broken"]["exact"]
+    for kind in "a transaction", "a view", "a drop", "a COPY to a folder", "a COPY to S3":
+        assert any(kind in lie and "told failed" in lie and "its rows" in lie for lie in lies), kind

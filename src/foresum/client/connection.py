@@ -164,7 +164,7 @@ class Connection:
         It follows its source, unless it is `pinned` to its files as of each refresh.
         For a `workers:` source, the pool keeps so many live `copies` of each file.
         `reader` states what the files leave in doubt: `format`, `types`, `date_format` and, for
-        CSV, `header`, `columns`, `skip`, `separator`, `quoting`, `decimal` and `encoding`.
+        CSV, `header`, `columns`, `skip`, `separator`, `quoting`, `decimal`, `encoding`, `all_rows`.
         """
         if not (isinstance(name, str) and name):
             raise TableError(f"a table needs a name, not {name!r}")

@@ -39,6 +39,7 @@ from foresum.coordinator.jobs.resolving import Resolver
 from foresum.coordinator.jobs.reuse import Reuse
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.jobs.unloading import outline_of_report
+from foresum.coordinator.jobs.wanting import while_wanted
 from foresum.coordinator.reach import listed
 from foresum.engine import quote
 from foresum.ledger import revision_of
@@ -147,7 +148,7 @@ class Submits:
                 return await self._unload(submission, destination)
             if is_explained:
                 return await self._explain(submission)
-            parse = partial(self._ownership.planners.table_names, caller.user, request.sql)
+            parse = partial(self._table_names, submission)
             guess = self._only_table(request.sql)
             names, failure = guess or await parse(), None
             unread = await self._resolver.unread(caller, request.sql, names)
@@ -161,6 +162,11 @@ class Submits:
             if failure and list(map(key_of, names)) == list(map(key_of, tried)):
                 raise failure
             return await self._record(submission, names)
+
+    async def _table_names(self, submission: Submission) -> list[str]:
+        user, sql = submission.caller.user, submission.request.sql
+        async with while_wanted(submission.require_caller):
+            return await self._ownership.planners.table_names(user, sql)
 
     async def _record(self, submission: Submission, names: list[str]) -> Status:
         for _ in range(TRIES):
@@ -176,7 +182,7 @@ class Submits:
     async def _unload(self, submission: Submission, destination: Destination) -> Status:
         (id, caller, request, *_), unloads = submission, self._ownership.unloads
         assert unloads
-        names = await self._ownership.planners.table_names(caller.user, request.sql)
+        names = await self._table_names(submission)
         unread = tuple(await self._resolver.unread(caller, request.sql, names))
         await self._store.mirror.sync()
         if id in self._store.jobs:
@@ -194,7 +200,8 @@ class Submits:
     async def _explain(self, submission: Submission) -> Status:
         """Its job only gives the forecast, which is made here."""
         _, caller, request, *_ = submission
-        outline = await self._outline(caller, request, is_explained=True)
+        async with while_wanted(submission.require_caller):
+            outline = await self._outline(caller, request, is_explained=True)
         named = list(filter(is_name, outline.tables))
         named += await self._resolver.unread(caller, request.sql, named)
         assert outline.forecast
@@ -320,7 +327,8 @@ class Submits:
             )
         view = None
         if change.verb == "create":
-            outline = await self.describe(caller, Request(request.sql))
+            async with while_wanted(submission.require_caller):
+                outline = await self.describe(caller, Request(request.sql))
             view = await changes.view_of(caller.user, request.sql, reads, unread, outline)
             below = [e.view for e in self._catalog.access.beneath(named) if e.view]
             if any(PIVOT.search(each.sql) for each in (view, *below)):
@@ -432,7 +440,9 @@ class Submits:
         writes = lambda job: records.of_query(caller, listed(job)), submission.settle
         try:
             with self._resolver.discreetly(caller, entries, given.request.sql):
-                await self._ownership.begin(job, stand_in, check, retry_after, kept, *writes)
+                await self._ownership.begin(
+                    job, stand_in, check, retry_after, kept, *writes, require_caller
+                )
         except (Overloaded, QueryError) as error:
             self._admission.withdraw(id)
             if not isinstance(error, NeedsRows):

@@ -9,7 +9,6 @@ is never refused afterwards. The door also tells the audit log of each refusal, 
 a job that shows its rows or ends it.
 """
 
-import asyncio
 import time
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import AbstractAsyncContextManager, nullcontext, suppress
@@ -18,6 +17,7 @@ from typing import Any, NamedTuple
 
 from foresum.coordinator.audit import records
 from foresum.coordinator.audit.recorder import Recorder
+from foresum.coordinator.audit.texts import Texts
 from foresum.coordinator.catalog.columns import censored
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs.overtaking import if_overtaken
@@ -54,12 +54,9 @@ from foresum.model.messages.service import (
 )
 from foresum.model.messages.tokens import CheckToken, RevokeToken
 from foresum.model.messages.transactions import CommitTable
-from foresum.model.sql.lexing import SHORT
 from foresum.model.sql.statements import opens_a_write
 from foresum.wire import WHILE_ALIVE, Handlers, Link
 
-MOST_SEARCHED = 1 << 16
-"""Of a refused query's characters, for the tables that it names."""
 TOKEN_SECONDS = 2.0
 """No token is trusted by a mirror that may be further behind than this."""
 WITHOUT_QUORUM = GetPool, CheckToken
@@ -92,6 +89,7 @@ class Door:
         self._name, self._store = name, store
         self._catalog, self._access = catalog, catalog.access
         self._tokens, self._recorder = tokens, recorder
+        self._texts = Texts(catalog.access, catalog.columns.errands)
         self.is_open = False
         """Whether the coordinator has recovered, and serves clients."""
 
@@ -207,19 +205,16 @@ class Door:
     async def _record_if_read(self, ask: Submit | DescribeQuery) -> None:
         """To compile a PIVOT reads rows. With no job, its columns or its error give values."""
         record = await self._record_with_tables(ask)
-        if record.tables and self._access.is_named_by_rows(ask.request.sql, record.tables):
+        if record.tables and await self._texts.finds_values(ask, record.tables):
             await self._recorder.record(records.of_values_found(record))
 
     async def _record_refusal(self, ask: UsersAsk[Any], why: str) -> None:
         await self._recorder.record(records.refused(await self._record_with_tables(ask), why))
 
     async def _record_with_tables(self, ask: UsersAsk[Any]) -> AuditRecord:
-        """A long text is lexed on a thread, as a refusal must be recorded even with no planner."""
-        if not isinstance(ask, Submit | DescribeQuery):
-            return self._record_of(ask)
-        lex = partial(records.words_for_tables, sql := ask.request.sql[:MOST_SEARCHED])
-        words = await asyncio.to_thread(lex) if len(sql) > SHORT else lex()
-        return records.of_ask(ask, tables=records.tables_among(words, self._access.entry))
+        if isinstance(ask, Submit | DescribeQuery):
+            return await self._texts.record_of(ask)
+        return self._record_of(ask)
 
     def _record_of(self, ask: UsersAsk[Any]) -> AuditRecord:
         status = self._store.jobs.get(ask.id) if isinstance(ask, AboutJob) else None

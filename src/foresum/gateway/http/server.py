@@ -18,7 +18,7 @@ from foresum.gateway.http.calls import CALLER, FRONT, LIMITS, Handler, SlowCalls
 from foresum.gateway.http.uploads import InFlight
 from foresum.gateway.identity import Identities
 from foresum.model.config import Config
-from foresum.model.errors import Error, NotFound, Refused
+from foresum.model.errors import Error, NotFound, Refused, sort_shortage
 from foresum.model.messages.api import CROWDED_HEADER, TOKEN_BYTES
 from foresum.system import vital
 from foresum.web import routes as page
@@ -84,7 +84,10 @@ def application(config: Config, name: str, front: Front, identities: Identities)
             raise
         except Exception as error:
             log.exception("%s %s failed", request.method, request.path)
-            return failure(Error(f"{name} failed: {error!r}"))
+            known = sort_shortage(error)
+            return failure(
+                known if isinstance(known, Error) else Error(f"{name} failed: {error!r}")
+            )
 
     async def finish(_: web.Request, response: web.StreamResponse) -> None:
         response.headers.update(HEADERS)

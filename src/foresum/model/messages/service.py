@@ -88,6 +88,8 @@ class Submit(UsersAsk[JobInfo], frozen=True):
 
 
 class DescribeQuery(UsersAsk[Outline], frozen=True):
+    is_cancellable = True
+
     request: Request
     is_probe: bool = False
     """Whether the gateway wrote it. If it is refused, the caller's own statement is sent next."""
@@ -100,6 +102,8 @@ class Evaluate(UsersAsk[pa.Table], frozen=True):
 
     It has Postgres's meaning. The keys of the reply's metadata are its `Translation.numerics`.
     """
+
+    is_cancellable = True
 
     sql: str
     time_zone: str
@@ -124,6 +128,8 @@ class Translation(Struct, frozen=True):
 
 
 class Translate(UsersAsk[Translation], frozen=True):
+    is_cancellable = True
+
     sql: str
     params: list[Parameter]
     columns: dict[str, dict[str, str]] = {}

@@ -125,6 +125,8 @@ class Translation(Struct, frozen=True):
     """Why it must not be run. A mistake in the query may be the cause, and is to be told first."""
     compared: dict[str, list[str]] = {}
     """By parameter, the type of each thing that it is compared with, if that was asked."""
+    kinds: dict[str, str] = {}
+    """If the query makes a table, its `Entry.kinds`."""
 
 
 class Translate(UsersAsk[Translation], frozen=True):
@@ -138,6 +140,10 @@ class Translate(UsersAsk[Translation], frozen=True):
     """Whether only `Translation.compared` is wanted."""
     views: dict[str, str] = {}
     """The queries of the views that it reads. The coordinator fills these in too."""
+    made: dict[str, dict[str, str]] = {}
+    """And the `Entry.kinds` of its tables."""
+    makes: str = ""
+    """Whether it is to become a "table" or a "view"."""
 
 
 class CancelByKey(Ask[None], frozen=True):

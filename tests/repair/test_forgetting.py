@@ -74,7 +74,6 @@ def test_a_rewrite_that_goes_again_between_two_looks_puts_the_old_file_in_doubt(
     with paused(pool.workers[1].pids):
         pool.put([1], x=[2])
         pool.path(1).rename(pool.path(1, "c.parquet" if is_renamed else ".c"))
-    table.refresh()
     eventually(lambda: "a.parquet may have been deleted on worker-1" in str(pool.total()))
     if is_renamed:
         table.refresh(remove="*/a.parquet")

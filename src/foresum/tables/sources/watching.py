@@ -149,6 +149,7 @@ class Watch:
         """`stir` is told of each change that is heard of, and whether it may be a loss."""
         self._source, self._folder, self._stir = source, folder, stir
         self._notifier = None if s3.is_url(source) else notifier
+        self._is_shared = not source.startswith(listing.ON_WORKERS)
         self._lister = Source(source)
         self._declared: Declared | None = None
         self._doubt = ""
@@ -244,12 +245,11 @@ class Watch:
         age, is_watched = asked - min(self._times.listed, self._sure_until), self._walk is not None
         facts = is_whole, age, self._took, is_watched, time.time(), self._declared
         deleted = list(self._deleted) if gone or is_whole else []
-        is_shared = not self._source.startswith(listing.ON_WORKERS)
-        bare = self._walking.bare if self._walking and is_shared else []
+        bare = self._walking.bare if self._walking and self._is_shared else []
         created = self._ages(files)
-        seen = Seen(self._digest, files, gone, *facts, self._doubt, deleted, bare, created)
         left = {path: at for path, at in self._left if at > order.heard and path not in self._files}
-        return seen if is_shared else replace(seen, left=left)
+        rest = self._doubt, deleted, bare, created
+        return Seen(self._digest, files, gone, *facts, *rest, left=left)
 
     def hear(self, folder: str, name: str, mask: int) -> None:
         walk = self._walking
@@ -269,7 +269,7 @@ class Watch:
             is_folder = mask & flags.ISDIR or path in walk.folders or walk.is_folder(path)
             if is_folder or walk.wants(path):
                 self._heard.append((None if is_folder else path, mask))
-                if mask & DEPARTURES and not is_folder:
+                if mask & DEPARTURES and not (is_folder or self._is_shared):
                     self._left.append((path, time.time_ns()))
                 self._stir(path in self._listings.latest or bool(is_folder and not mask & ARRIVALS))
 

@@ -49,15 +49,19 @@ from foresum.tables import (
     replicas,
 )
 from foresum.tables.erased import Screen
+from foresum.tables.inspection import MOST_COPIED
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.lakes.evolution import declared_columns, field_ids
 from foresum.tables.parquet.proving import remembering
 from foresum.tables.sources.listing import as_listed
 from foresum.tables.sources.watching import Seen
+from foresum.tables.stores import s3, storage
 
 BATCH_FILES, READS_AT_ONCE = 32, 4
 BATCH_TEXT_BYTES = 32 * 2**20
 SLOWEST_BYTES_S = 1e5
+LIGHT_BYTES, LIGHT_OBJECT_BYTES = 64 << 20, MOST_COPIED
+"""If a survey's large Parquet files have more, they count before they have been read whole."""
 WORKER_WAIT_SECONDS = 5.0
 SETTLING_SECONDS, HASTY_SECONDS = 10.0, 0.5
 _idle_engines: deque[Engine] = deque(maxlen=2)
@@ -388,6 +392,12 @@ def _only(holder: str) -> list[str]:
     return [] if holder == SHARED else [holder]
 
 
+def _is_light(found: Survey) -> bool:
+    large = [f for f in chain(*found.wanted.values()) if f.size > storage.HASHED_WHOLE]
+    most = LIGHT_OBJECT_BYTES if large and s3.is_url(large[0].path) else LIGHT_BYTES
+    return sum(file.size for file in large) <= most
+
+
 async def _inspect(
     workers: Workers,
     begin: Callable[[Listings], Survey],
@@ -398,12 +408,18 @@ async def _inspect(
 ) -> tuple[Survey, Table, list[str]]:
     """Surveys the listings, as if they lacked the files that the screen denies. Says which."""
     found = await asyncio.to_thread(begin, listings)
-    orders = []
+    orders, is_light = [], _is_light(found)
     for holder, files in found.wanted.items():
         sharers = max(1, len(_only(holder) or workers.live))
         for batch in batches(files, math.ceil(len(files) / sharers)):
             reading = sum(file.size for file in batch) / SLOWEST_BYTES_S
-            order = replace(found.order(batch), is_only_proof=proves, is_hashed=True)
+            order = replace(
+                found.order(batch),
+                is_only_proof=proves or is_light,
+                is_hashed=True,
+                may_put_off=holder == SHARED and not (is_light or screen.is_purged),
+                is_screened=screen.is_purged,
+            )
             orders.append((order, _only(holder), CALL_SECONDS + reading))
     senders = [only[0] if only else SHARED for _, only, _ in orders]
     findings = list(zip(senders, await ask_each(workers, orders, Findings), strict=True))

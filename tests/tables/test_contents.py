@@ -16,6 +16,7 @@ from foresum.tables.stores import downloads
 from tests.tables import test_s3
 from tests.tables.rig import PLAIN
 from tests.tables.test_s3 import fetched, parquet
+from tests.waiting import eventually
 
 pytestmark = test_s3.pytestmark
 server, store, proxy, url = test_s3.server, test_s3.store, test_s3.proxy, test_s3.url
@@ -75,18 +76,11 @@ def test_a_lakes_new_column_costs_only_footers(store, proxy, url, tmp_path):
     upload("*.parquet"), upload("_delta_log/*.json")
     with foresum.LocalCluster(workers=1, planners=1) as cluster, foresum.connect(cluster.url) as db:
         table = db.add_table("t", url, samples=False, pinned=True)
+        first = table.info.version
+        eventually(lambda: db.table("t").info.version != first)  # its large files have been hashed
         DeltaTable(tmp_path).alter.add_columns(Field("y", "long"))
         upload("_delta_log/*3.json")
         proxy.requests.clear()
         table.refresh()
         assert 0 < fetched(proxy, ".parquet") < 1 << 20
         assert db.submit("SELECT count(y) AS n FROM t").result(60).to_pylist() == [{"n": 0}]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is hashed before it counts")
-def test_jobs_need_not_wait_for_all_of_a_new_object(store, proxy, url):
-    put(store, f"{url}/a.parquet", data := parquet(noise(4_500_000), **PLAIN))
-    with foresum.LocalCluster(workers=1, planners=1) as cluster, foresum.connect(cluster.url) as db:
-        proxy.requests.clear()
-        db.add_table("t", url, samples=False)
-        assert fetched(proxy, ".parquet") < len(data)

@@ -28,6 +28,7 @@ import pyarrow as pa
 from cachetools import TTLCache, cached
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
+from foresum.model.disks import Hindered
 from foresum.model.errors import ChunkError, QueryError, Unavailable
 from foresum.model.table import Chunk
 from foresum.tables.parquet.checksums import verify_pages
@@ -39,10 +40,11 @@ HASHED_WHOLE = 8 * 2**20
 END_BYTES = 64 * 1024
 GROWN = "+"
 """0.3.0 hashed every byte of a text file that it had seen to grow, and ended its fingerprint so."""
+SHORTAGES = errno.EAGAIN, errno.EMFILE, errno.ENFILE
 PASSING = (
     *(errno.ESTALE, errno.ETIMEDOUT, errno.ENOTCONN, errno.ECONNRESET, errno.ECONNABORTED),
     *(errno.EHOSTDOWN, errno.EHOSTUNREACH, errno.ENETUNREACH),
-    *(errno.EAGAIN, errno.EMFILE, errno.ENFILE),
+    *SHORTAGES,
 )
 """A network file system that is away, or a machine that is short of something."""
 REMOTE = re.compile(r"nfs4?|cifs|smb3|ceph|lustre|beegfs|gpfs|afs|9p|virtiofs|fuse(\..*)?")
@@ -68,14 +70,23 @@ def blame(path: str, chunk: int | None = None) -> Iterator[None]:
 def failure(path: str, chunk: int | None, error: Exception) -> ChunkError | Unavailable:
     cause = error.__cause__ if isinstance(error, QueryError) else error
     message = explain(path, error)
-    return Unavailable(message) if is_passing(cause, path) else ChunkError(message, chunk)
+    return unavailable(cause, message) if is_passing(cause, path) else ChunkError(message, chunk)
+
+
+def unavailable(passing: BaseException | None, message: str) -> Unavailable:
+    """A job waits for ever for a mount or a store, but not for a machine that lacks descriptors."""
+    return (Hindered if _number_of(passing) in SHORTAGES else Unavailable)(message)
+
+
+def _number_of(error: BaseException | None) -> int | None:
+    """DuckDB tells only in words. Its other kinds of error may quote the data."""
+    if isinstance(error, duckdb.IOException):
+        return next((n for n in PASSING if str(error).endswith(os.strerror(n))), None)
+    return error.errno if isinstance(error, OSError) else None
 
 
 def is_passing(error: BaseException | None, path: str = "") -> bool:
-    """Whether the way to a file failed, and not the file.
-
-    DuckDB tells only in words. Its other kinds of error may quote the data.
-    """
+    """Whether the way to a file failed, and not the file."""
     if isinstance(error, OSError) and error.errno == errno.EIO:
         return is_remote(str(error.filename or path))
     if isinstance(error, OSError) and error.errno:
@@ -83,7 +94,7 @@ def is_passing(error: BaseException | None, path: str = "") -> bool:
     if isinstance(error, duckdb.IOException):
         if str(error).endswith(os.strerror(errno.EIO)):
             return is_remote(quoted[1] if (quoted := re.search('"(/.*)"', str(error))) else path)
-        return str(error).endswith(tuple(map(os.strerror, PASSING)))
+        return _number_of(error) in PASSING
     return isinstance(error, Outage)
 
 

@@ -6,6 +6,6 @@
 
 **Cause.** DuckDB keeps the offset while it adds days, if it can. Postgres reads the new local time afresh.
 
-**Fix.** The sum passes through a local time, unless the interval has no days or months. `generate_series` steps inside DuckDB, where no rule reaches, and still differs for that one row.
+**Fix.** The sum passes through a local time, unless the interval has no days or months.
 
 **Test.** `tests/postgres/test_meaning.py`.

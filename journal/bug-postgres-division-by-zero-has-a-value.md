@@ -1,13 +1,21 @@
-# `x / 0` is infinite over Postgres, and JSON is spelled anew
+# `x / 0` was infinite over Postgres
 
-**Found by** an independent test of the Postgres port. Both are still open, with expected failures in
-`tests/postgres/test_meaning.py`.
+**Found by** an independent test of the Postgres port.
 
-**Division.** Postgres fails, and DuckDB gives an infinity or a NaN. A rule that made a zero divisor fail was tried. It
-kept early answers. But DuckDB also divides on rows that Postgres passes over, so it failed queries that Postgres
-answers and that are right today: `max(f / j) FILTER (WHERE j <> 0)`, and a `CASE` around a subquery's quotient. It was
-undone.
+**How it showed.** Postgres fails, and DuckDB gives an infinity or a NaN, which a `min` or a `WHERE` then hides.
 
-**JSON.** Postgres's `->>` gives a member's text as written. DuckDB parses the document and writes the member again,
-with no spaces and with `1.5` for `1.50`. Whether that differs turns on each row, so a refusal would have to refuse
-every `->>`.
+**Tried, and undone.** A rule made every zero divisor fail. But DuckDB also divides on rows that Postgres passes over,
+so it failed `max(f / j) FILTER (WHERE j <> 0)`, and a `CASE` around a subquery's quotient. DuckDB's settings and its
+`//` fail on the same rows: `//` failed that `FILTER`, and `WHERE j = 0 OR f // j > 1`. A setting would also hold for a
+whole engine, and so for other clients' views.
+
+**Fix.** `zeros.py` puts a `CASE` around the divisor, which fails only under the `FILTER` and the other terms of an
+`AND` or `OR`. A divisor that is a constant or a `nullif` is left alone.
+
+**Cost.** Ratios keep the same bounds. But while some group's divisor is estimated at zero, there is no early answer. A
+quotient of columns is no longer plain arithmetic to the scan.
+
+**Still open.** In a subquery, a CTE or a view, Postgres works out only the values that the reader comes to, and DuckDB
+all of them. Nor is the order of a join's conditions known. A check there would fail queries that Postgres answers.
+
+**Test.** `tests/postgres/test_meaning.py`, with an expected failure for the subquery.

@@ -6,6 +6,6 @@
 
 **Cause.** A column was traced only into a plain subquery.
 
-**Fix.** `origins.py` traces every column, and a view's text is read as the query's own is. A float that is cast to `numeric` is written with an idle second cast, so a view keeps that fact. A table that `CREATE TABLE AS` made has no text to read, and is still open, with an expected failure.
+**Fix.** `origins.py` traces every column, and a view's text is read as the query's own is. A float that is cast to `numeric` is written with an idle second cast, so a view keeps that fact.
 
 **Tests.** `tests/postgres/test_meaning.py`, and `test_composed.py` beside it.

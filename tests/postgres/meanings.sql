@@ -8,6 +8,20 @@ insert into t values
 (6,1,null,7,1.005,3,1.00,'x,y,,z',null,'7','2024-02-29 12:00:00.000001','2024-02-29 12:00+00','2024-12-30',null,'0',false,array[2,2],'06:00');
 
 -- These give Postgres's rows. A line is a query, or what is selected from each row.
+select g::text from generate_series('2024-11-02 01:30'::timestamptz, '2024-11-04', interval '1 day') z (g)
+select g::text from generate_series('2024-11-02 01:30'::timestamptz, '2024-11-03 01:40-04', '1 day') g
+select generate_series::text from generate_series('2024-11-04 01:30'::timestamptz, '2024-11-01', '-1 day')
+select g::date, count(id) from generate_series('2024-01-30'::date, '2024-02-01'::date, interval '1' day) g left join t on d = g group by 1 order by 1
+select max(f / j) filter (where j <> 0), sum(case when j <> 0 then f / j end), count(nullif(f, f) / j) from t
+select id from t where j = 0 or f / j > 1 order by id
+select id from t where j <> 0 and f / j > 1 order by id
+select case when j <> 0 then q end from (select id, j, f / j as q from t) z order by id
+select f / j, count(*) from t where j <> 0 group by f / j having f / j > 0 and count(*) > 0 order by 1
+select id, sum(f) / sum(j) from t group by id having sum(j) <> 0 order by 2 desc, 1
+select sum(a.f / a.j) from t a join (select id from t where j <> 0) z using (id)
+select f / j from t limit 1
+case when j = 0 then 0 else f / j end, coalesce(j * 0, f / j), j <> 0 and f / j > 1, f / nullif(j, 0)
+select stddev_pop(f * 'infinity'::float8)::text, var_pop(f) from t where id = 1
 r - round(2), sign(1) / r, (floor(r) + r)::text, coalesce(r, extract(epoch from v))::text, greatest(r, exp(0.5))::float8
 r in (n, 0.1, 2), r in (0.1, 0.2, f), r in (j, '0.1'), d in (tz, '2024-01-31 23:00+02'), '2024-01-31 23:00+02' not in (d, tz)
 select d in (tz, '2024-01-31'), count(*) from t group by d in (tz, '2024-01-31') order by 1

@@ -174,14 +174,32 @@ def test_a_query_of_the_catalog_divides_integers_as_postgres_does(pg):
     assert pg.execute(sql).fetchall() == [(1,)]
 
 
-@pytest.mark.xfail(strict=True, reason="DuckDB also divides on rows that Postgres passes over")
-def test_a_division_by_zero_fails(pg):
-    assert run(pg, "select max(f / j) filter (where j <> 0) from t").fetchone() == (1.25,)
+@pytest.mark.parametrize(
+    "line",
+    [
+        "f / j",
+        "n / 0",
+        "(n / 0.1) % j",
+        "select min(f / j) filter (where id > 1) from t",
+        "select count(*) from t where id > 1 and f / j > 1",
+        "select sum(n) / sum(j) from t group by id",
+        "select 1.0 / 0",
+    ],
+)
+def test_a_division_by_zero_fails(pg, line):
     with pytest.raises(psycopg.errors.DivisionByZero):
-        run(pg, "f / j")
+        run(pg, line)
 
 
-NIGHTS = "generate_series('2024-11-02 01:30'::timestamptz, '2024-11-04', interval '1 day')"
+def test_a_parameter_of_zero_may_be_kept_from_dividing(pg):
+    sql = "select max(case when %(by)s <> 0 then f / %(by)s end) from t"
+    assert run(pg, sql, {"by": 0}).fetchall() == [(None,)]
+
+
+@pytest.mark.xfail(strict=True, reason="DuckDB also divides on rows that Postgres passes over")
+def test_so_does_one_in_a_subquery(pg):
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        run(pg, "select q from (select f / j as q from t) z")
 
 
 @pytest.mark.xfail(strict=True, reason="these have DuckDB's meaning")
@@ -190,17 +208,22 @@ NIGHTS = "generate_series('2024-11-02 01:30'::timestamptz, '2024-11-04', interva
     [
         ("""'{"a": 1, "a": 2}'::json ->> 'a'""", "2"),
         ("(b * 100000000 + 1) / 1.0 - b * 100000000", 1),
-        (f"(select max(g) = '2024-11-03 06:30+00' from {NIGHTS} z (g))", True),
     ],
 )
 def test_rarer_forms_have_postgress_values(pg, item, value):
-    pg.execute(f"SET TIME ZONE '{ZONE}'")
     assert run(pg, item).fetchone() == (value,)
 
 
-@pytest.mark.xfail(strict=True, reason="a made table keeps a numeric mean as a float")
-def test_a_made_tables_numerics_round_as_numerics_do(pg):
-    pg.execute("CREATE TABLE pg_mean AS SELECT avg(j) AS mean FROM pg_meant WHERE id < 3")
-    rounded = pg.execute("SELECT round(mean) FROM pg_mean").fetchall()
-    pg.execute("DROP TABLE pg_mean")
-    assert rounded == [(1,)]
+def test_a_made_tables_numbers_keep_their_kinds(pg):
+    items = 'avg(j) AS "Mean", max(f) AS f, sum(j) AS total, sum(b) AS large'
+    rounded = 'SELECT round("Mean"), round(f), large / 8 FROM {}'.format
+    with pg.transaction():
+        pg.execute(f"CREATE TABLE pg_mean AS SELECT {items} FROM pg_meant WHERE id < 3")
+        assert pg.execute(rounded("pg_mean")).fetchall() == [(1, 2, 1249999999.5)]
+    pg.execute("CREATE TABLE pg_copy AS SELECT * FROM pg_mean")
+    pg.execute("CREATE VIEW pg_seen AS SELECT * FROM pg_copy")
+    for name, kind in ("pg_seen", "VIEW"), ("pg_copy", "TABLE"), ("pg_mean", "TABLE"):
+        assert pg.execute(rounded(name)).fetchall() == [(1, 2, 1249999999.5)]
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="between integers"):
+            pg.execute(f"SELECT total / 2 FROM {name}")
+        pg.execute(f"DROP {kind} {name}")

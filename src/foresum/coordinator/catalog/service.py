@@ -263,6 +263,7 @@ class Catalog:
         blob = await asyncio.to_thread(blob_id, data, OWNER)
         entry = Entry(name=name, lookup=blob, rows=rows, size=len(data), uploader=caller.user)
         entry = changed(entry, is_retyped=True, origins=maker.origins if maker else None)
+        entry = changed(entry, kinds=caller.uncommitted.kinds if caller.uncommitted else ())
 
         async def step() -> None:
             old, revision = await self._entries.read(name)

@@ -54,6 +54,7 @@ class Holding:
             uploader=caller.user,
             is_retyped=True,
             origins=job.origins,
+            kinds=held.kinds,
             guard=Guard(job.id, caller.user, private=True, shows=tuple(seen_in(job))),
         )
 

@@ -35,7 +35,14 @@ from foresum.gateway.queries import QuerySession
 from foresum.model.catalog.access import Uncommitted
 from foresum.model.errors import Denied, Fenced, NotFound, QueryError, Stale, Unavailable
 from foresum.model.job import Request
-from foresum.model.messages.service import Evaluate, GetRevision, GetTable, ListColumns, Translate
+from foresum.model.messages.service import (
+    Evaluate,
+    GetRevision,
+    GetTable,
+    ListColumns,
+    Translate,
+    Translation,
+)
 from foresum.model.snapshot import Manifest, bound_names
 from foresum.model.sql.lexing import Token, spell, statements
 from foresum.model.sql.parameters import Parameter, portable
@@ -206,7 +213,7 @@ class StatementRunner:
         written, tokens = tokens, await self._with_user(tokens, params, _query_in)
         if tokens != written and change.tag == "CREATE VIEW":
             raise SqlError(UNSUPPORTED, "a view cannot ask who its user is")
-        request, _ = await self._meant(await self._request(tokens, params))
+        request, meant = await self._meant(await self._request(tokens, params), makes=change.kind)
         sql = request.sql if joined == change else joined.spelled("")
         if held:
             since = held.since
@@ -214,7 +221,8 @@ class StatementRunner:
             since = await patiently(self._revision)
         else:
             since = self.dates.of(change.name)
-        effect = Uncommitted(change.name, bool(held and held.effect.drops))
+        kinds = tuple(meant.kinds.items())
+        effect = Uncommitted(change.name, bool(held and held.effect.drops), kinds=kinds)
         return Write(joined, replace(request, sql=sql, stop_when_ready=False), effect, since)
 
     @asynccontextmanager
@@ -250,13 +258,17 @@ class StatementRunner:
         ask = Translate(self._session.caller, sql, params, is_for_types=True)
         return (await patiently(lambda: front.ask(ask))).compared
 
-    async def _meant(self, request: Request, may_refuse: bool = True) -> tuple[Request, list[str]]:
-        """With Postgres's meaning, and the names of the columns that are to be called `numeric`."""
+    async def _meant(
+        self, request: Request, may_refuse: bool = True, makes: str = ""
+    ) -> tuple[Request, Translation]:
+        """With Postgres's meaning."""
         statement = await _read(request)
         if not (query := statement.query):
-            return request, []
+            return request, Translation("")
         params = request.params if isinstance(request.params, list) else []
-        ask = Translate(self._session.caller, query, cast(list[Parameter], portable(params)))
+        ask = Translate(
+            self._session.caller, query, cast(list[Parameter], portable(params)), makes=makes
+        )
         meant = await patiently(lambda: self._session.front.ask(ask))
         if meant.sql != query:
             request = replace(request, sql=statement.spelled(meant.sql))
@@ -266,12 +278,12 @@ class StatementRunner:
         if meant.refusal and may_refuse:
             await self._check(replace(request, sql=meant.sql))
             raise QueryError(meant.refusal)
-        return request, meant.numerics
+        return request, meant
 
     async def _describe_meant(self, request: Request) -> ResultSet:
         """Its parameters may be only examples, so nothing is refused for their sake."""
-        request, numerics = await self._meant(request, may_refuse=not request.params)
-        return _with_numerics(await self._describe_job(request), numerics)
+        request, meant = await self._meant(request, may_refuse=not request.params)
+        return _with_numerics(await self._describe_job(request), meant.numerics)
 
     async def _check(self, request: Request, session: QuerySession | None = None) -> None:
         """Raises what its submit would, and runs nothing."""
@@ -344,7 +356,7 @@ class StatementRunner:
         return _with_numerics(_small(rows), [name.decode() for name in rows.schema.metadata or ()])
 
     async def _run_job(self, request: Request) -> ResultSet:
-        request, numerics = await self._meant(request)
+        request, meant = await self._meant(request)
         manifest = await self._outcomes.answer(self._session, request)
         if manifest.stale and not request.allow_stale:
             raise Stale.of(manifest.stale, "SET foresum.allow_stale = on")
@@ -358,7 +370,7 @@ class StatementRunner:
 
         headings = _headings(manifest.names, kinds, bounded)
         return _with_numerics(
-            ResultSet(headings, pieces, manifest.warnings, require_access), numerics
+            ResultSet(headings, pieces, manifest.warnings, require_access), meant.numerics
         )
 
 

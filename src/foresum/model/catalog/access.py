@@ -36,6 +36,8 @@ class Uncommitted(Struct, frozen=True):
     """The query of the view that it has created."""
     job: str = ""
     """The job whose exact answer is the table that it has created."""
+    kinds: tuple[tuple[str, str], ...] = ()
+    """Of that table, as in its `Entry`."""
 
     @property
     def has_effect(self) -> bool:

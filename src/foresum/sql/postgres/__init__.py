@@ -30,8 +30,10 @@ from foresum.sql.postgres import (
     ordering,
     texts,
     times,
+    zeros,
 )
-from foresum.sql.postgres.kinds import TRACED
+from foresum.sql.postgres.kinds import TRACED, kinds_of_columns
+from foresum.sql.postgres.origins import output_name
 from foresum.sql.postgres.reading import Reading, Rule, form_of
 from foresum.sql.syntax.check import check
 from foresum.sql.syntax.drafting import become
@@ -63,17 +65,21 @@ def translate(
     also: Set[str] = frozenset(),
     views: Mapping[str, str] = {},
     is_tools: bool = False,
+    made: Mapping[str, Mapping[str, str]] = {},
+    makes: str = "",
 ) -> Translation:
     """`columns` has the types of each table and view that the query may read, by its name.
 
     It may also read the `given` rows, and the engine's own views. `also` is as for `check`.
-    `views` has the queries of those among `columns`.
+    `views` has the queries of those among `columns`, and `made` the kinds of numbers in those that
+    queries made. `makes` is "table" or "view" if this query is to become one.
     """
     with pointing_into(sql):
-        reading = Reading(engine, sql, params, columns, given, _TYPED, views)
+        reading = Reading(engine, sql, params, columns, given, _TYPED, views, made)
         reading.is_tools = is_tools
         check(query := reading.query, also)
         is_renamed = names.uncover_tables(reading) | names.name_sought_items(reading)
+        names.name_series(reading)
         refusals: list[str] = []
         with _noting(sql, refusals):
             is_renamed |= names.put_keys_first(reading)
@@ -84,11 +90,14 @@ def translate(
         for layer in (*(filterfalse(reading.is_quoted, each) for each in layers), quoted):
             found = ((node, _rewritten(reading, node, refusals)) for node in layer)
             reading.change({id(node): new for node, new in found if new})
-        numerics = numbers.numeric_items(reading)
+        numerics, doubt = numbers.numeric_items(reading), reading.doubt
+        numbered = list(kinds_of_columns(reading)) if makes == "table" else []
+        if makes != "view" and not is_tools:
+            changes |= {id(node): new for node, new in zeros.checked(reading)}
     with _noting(sql, refusals):
         for node, new in chain(ordering.nulls_first(reading), names.other_cases(reading)):
             changes[id(node)] = new
-    name_items(engine, numerics)
+    name_items(engine, [*numerics, *(x for _, x, _ in numbered if isinstance(x, dict))])
     keep_names(engine, query, lambda item: any(id(node) in changes for node in walk(item)))
     for node in (node for layer in layers for node in layer if id(node) in changes):
         become(node, changes[id(node)] | {key: node[key] for key in node.keys() & {"alias"}})
@@ -97,7 +106,8 @@ def translate(
         sql=unparse(engine, query) if changes or is_renamed else sql,
         spent=sorted(reading.marks - used),
         numerics=[item["alias"] for item in numerics],
-        refusal=next(iter(refusals), reading.doubt),
+        refusal=next(iter(refusals), doubt),
+        kinds={name or output_name(item): kind.name for name, item, kind in numbered},
     )
 
 

@@ -4,12 +4,13 @@ DuckDB's type does not settle it. `extract` gives an integer there and a `numeri
 a mean or a quotient of exact numbers is a DOUBLE there and a `numeric` in Postgres.
 """
 
+from collections.abc import Iterator
 from enum import IntEnum
 
 from foresum.model.sql.types import INTEGERS
 from foresum.sql.postgres.origins import Source, Stored, named
 from foresum.sql.postgres.reading import FLOATS, Reading, form_of, operands
-from foresum.sql.syntax.parse import Node
+from foresum.sql.syntax.parse import Node, table_key
 
 
 class Kind(IntEnum):
@@ -73,10 +74,19 @@ def kind_of(reading: Reading, node: Source, outer: str = "") -> Kind:
     return _of_type("INTEGER" if type in _WIDE and form in _SHORT else type)
 
 
+def kinds_of_columns(reading: Reading) -> Iterator[tuple[str, Source, Kind]]:
+    """Of the query's own, each that is known to be a number, with its name if any and its item."""
+    for name, sources in reading.origins.columns(reading.query):
+        kind = max((kind_of(reading, source) for source in sources), default=Kind.OTHER)
+        if Kind.UNTYPED < kind < Kind.OTHER:
+            yield name, sources[0], kind
+
+
 def may_be_inexact(reading: Reading, node: Source) -> bool:
     """False unless it may be a `numeric` that was computed in a DOUBLE. It binds nothing."""
     if isinstance(node, Stored):
-        return reading.type_of(node) == "DOUBLE" and reading.view(node.table) is not None
+        is_computed = reading.view(node.table) or _as_made(reading, node) == Kind.NUMERIC
+        return reading.type_of(node) == "DOUBLE" and bool(is_computed)
     if (form := form_of(node)) in _INEXACT:
         return True
     if form == "CAST":
@@ -94,13 +104,19 @@ def _of_type(type: str) -> Kind:
 
 
 def _of_stored(reading: Reading, column: Stored, type: str) -> Kind:
-    if type not in ("DOUBLE", "DECIMAL(38,0)", *_WIDE) or not (view := reading.view(column.table)):
+    if type not in ("DOUBLE", "DECIMAL(38,0)", *_WIDE):
         return _of_type(type)
+    if not (view := reading.view(column.table)):
+        return _as_made(reading, column) or _of_type(type)
     sources = named(view.origins.columns(view.query), column.column) or ()
     kind = max((kind_of(view, source, type) for source in sources), default=_of_type(type))
     if view.doubt and type == "DOUBLE":  # it may quote what the caller is not to know
         reading.doubt = _UNTRACED.format(column.column)
     return kind
+
+
+def _as_made(reading: Reading, column: Stored) -> Kind:
+    return Kind[reading.made.get(column.table, {}).get(table_key(column.column), "UNTYPED")]
 
 
 def _target(node: Node) -> str:

@@ -3,9 +3,9 @@
 from foresum.sql.postgres.mixed import widen_sought
 from foresum.sql.postgres.reading import Reading, Rule, form_of, operands, with_operands
 from foresum.sql.postgres.texts import spelled_items
-from foresum.sql.postgres.times import of_instants
+from foresum.sql.postgres.times import of_instants, stepped
 from foresum.sql.syntax.mistake import unsupported
-from foresum.sql.syntax.parse import Node, place, unnested
+from foresum.sql.syntax.parse import Node, place, unnested, walk
 
 _OF_TWO = {
     "@>": "_0 @> _1 AND (_0 IS NULL OR list_count(_1) = len(_1))",
@@ -84,8 +84,18 @@ def _series(reading: Reading, node: Node) -> Node | None:
     outer = next(reading.above(node))
     is_item = any(node is item for item in outer.get("select_list", ()))
     is_number = is_item or form_of(outer) in ("CAST", *"+-*/")
+    may_be_rows = is_number or (reading.is_table_function(node) and not _is_named(reading))
+    if may_be_rows and (items := stepped(reading, node)):
+        return reading.write("unnest(_0)", items)
     zoned = of_instants(reading, node)
     return reading.write("unnest(_0)", (zoned or node) | {"alias": ""}) if is_number else zoned
+
+
+def _is_named(reading: Reading) -> bool:
+    """Whether a series that has an alias may be read by its function's name, as in DuckDB."""
+    nodes = list(walk(reading.query))
+    is_read = any(x.get("column_names", [""])[-1].lower() == "generate_series" for x in nodes)
+    return is_read and all(x.get("alias") != "generate_series" for x in nodes)
 
 
 def _count(reading: Reading, node: Node) -> Node | None:

@@ -39,6 +39,13 @@ def name_sought_items(reading: Reading) -> bool:
     return is_changed
 
 
+def name_series(reading: Reading) -> None:
+    """Its column keeps its name if a rule gives its rows by another function."""
+    tables = (x for x in walk(reading.query) if x.get("type") == "TABLE_FUNCTION")
+    for table in (x for x in tables if form_of(x["function"]) == "generate_series"):
+        table["alias"] = table["alias"] or "generate_series"
+
+
 def _called(name: str, item: Node) -> Iterator[Node]:
     return (node for node in walk(item) if node.get("column_names") == [name])
 

@@ -26,7 +26,7 @@ def spelled(item: Source) -> str:
     return str(item["alias"] or item.get("column_names", [""])[-1])
 
 
-def output_name(item: Node) -> str:
+def output_name(item: Source) -> str:
     return table_key(spelled(item))
 
 

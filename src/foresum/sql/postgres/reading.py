@@ -81,11 +81,14 @@ class Reading:
         given: Mapping[str, pa.Table],
         typed: Set[str],
         views: Mapping[str, str] = {},
+        made: Mapping[str, Mapping[str, str]] = {},
     ) -> None:
         """`typed` has the forms whose operands' types may be asked for."""
         self._engine, self._text, self._params = engine, sql.encode(), params
         self._tables, self._typed = (columns, given), typed
         self.sql, self.query, self._views = sql, parse(engine, sql), views
+        self.made = made
+        """For each table that a query made over Postgres, the `Kind` of each column of numbers."""
         self.changes: dict[int, Node] = {}
         """By its `id`, the replacement of each node that has been rewritten."""
         self._read_views: dict[str, Reading] = {}
@@ -126,7 +129,7 @@ class Reading:
 
     def view(self, name: str) -> "Reading | None":
         if name in self._views and name not in self._read_views:
-            parts = self._views[name], (), *self._tables, self._typed, self._views
+            parts = self._views[name], (), *self._tables, self._typed, self._views, self.made
             self._read_views[name] = Reading(self._engine, *parts)
         return self._read_views.get(name)
 
@@ -135,6 +138,9 @@ class Reading:
         while id(node) in self._parents:
             if "class" in (node := self._parents[id(node)]) or "cte_map" in node:
                 yield node
+
+    def is_table_function(self, node: Node) -> bool:
+        return self._parents[id(node)].get("function") is node
 
     def select_of(self, node: Node) -> Node:
         return next(each for each in self.above(node) if "cte_map" in each)
@@ -284,7 +290,7 @@ class Reading:
         return {id(x): x for x in asked if not (self._is_untyped(x) or self._is_unmarked(x))}
 
     def _is_unmarked(self, node: Node) -> bool:
-        return self._is_link(node) or self._parents[id(node)].get("function") is node
+        return self._is_link(node) or self.is_table_function(node)
 
     @cached_property
     def _types(self) -> dict[int, str]:

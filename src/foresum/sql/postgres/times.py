@@ -133,6 +133,36 @@ def of_instants(reading: Reading, node: Node) -> Node | None:
     return with_operands(node, new) if new else None
 
 
+def stepped(reading: Reading, series: Node) -> Node | None:
+    """A series of instants as a list, if a step of days may lead to an hour that is shown twice.
+
+    Postgres then takes the later one, and DuckDB the one with the offset that it had.
+    """
+    if len(parts := operands(series)) != 3 or not _is_of_days(reading, parts[2]):
+        return None
+    types = set(map(reading.type_of, parts[:2]))
+    if _INSTANT not in types and not ("DATE" in types and types.isdisjoint(_NAIVE)):
+        return None
+    span, end = "CAST(_2 AS INTERVAL)", "CAST(_1 AS TIMESTAMPTZ)"
+    return reading.write(
+        f"""list_transform([(CAST(_0 AS TIMESTAMPTZ), {end}, {span})], lambda _of: list_filter(
+            list_transform(generate_series(_of[1], _of[2], _of[3]), lambda _at:
+                CASE WHEN _at = _of[1] THEN _at
+                ELSE CAST(CAST(_at AS TIMESTAMP) AS TIMESTAMPTZ) END),
+            lambda _at: _at <= greatest(_of[1], _of[2])))[1]""",
+        *parts,
+    )
+
+
+def _is_of_days(reading: Reading, step: Node) -> bool:
+    """Whether it is written in units of a day or more. Such a series is short enough for a list."""
+    if form_of(step) == "CAST":
+        return _is_of_days(reading, step["child"])
+    unit = "(?i:day|week|mon|quarter|year|[dwy]$)[a-zA-Z]*"
+    is_call = re.fullmatch(f"to_{unit}", form_of(step))
+    return bool(is_call or re.fullmatch(rf"(\s*-?\d+\s*{unit})+", reading.text(step) or ""))
+
+
 def _extreme(reading: Reading, node: Node) -> Node | None:
     """DuckDB's takes a month for longer than any number of days."""
     parts = operands(node)

@@ -19,3 +19,8 @@ So does a comparison in an `IN` list, with `COLUMNS`, of a literal with a minus 
 `test_a_long_fraction_multiplies_a_large_number` is the expected failure.
 
 **Test:** `test_a_long_fraction_is_compared_with_a_large_number` and the next three, in `tests/postgres/test_values.py`.
+
+**Later:** The product of two texts that are cast to `numeric` is now made of factors with 9 places, on each row where
+that loses nothing. `tests/postgres/test_keys.py` shows it. A long fraction times a large number needs over 38 digits.
+A `DOUBLE` would answer with 15 of them, so it stays an error, whose message says to cast to fewer places.
+A product of three such texts still fails, as the query must bind before it is rewritten.

@@ -73,7 +73,7 @@ def keyed(shared_cluster, tmp_path_factory):
     ("key", "item", "expected"),
     [
         *WIDE,
-        pytest.param("word", "{} * {} / 2", "55.125 200", marks=TOO_WIDE),
+        ("word", "{} * {} / 2", "55.125 200"),
         ("single", "{}", "0.1 12.5"),
         ("price", "floor({} * 100)", "29 267"),
         ("price", "round({}, 2)", "0.29 2.68"),

@@ -66,7 +66,7 @@ def _remainder(reading: Reading, node: Node) -> Node | None:
     chosen = (
         f"CASE WHEN {size} < abs(CAST(_1 AS DOUBLE)) - {_NOISE} THEN _0 WHEN {rest} IS NOT NULL "
     )
-    chosen += f"THEN CASE WHEN _1 = 0 THEN 1 // _1 "
+    chosen += "THEN CASE WHEN _1 = 0 THEN 1 // _1 "
     chosen += f"WHEN {is_lost} THEN {refusal} WHEN {is_whole} THEN 0 ELSE {clean} END END"
     return reading.write(AS_NUMERIC.format(chosen), *parts)
 

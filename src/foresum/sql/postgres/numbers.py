@@ -22,6 +22,7 @@ from foresum.sql.postgres.reading import (
     Rule,
     form_of,
     operands,
+    refusing,
     with_operands,
 )
 from foresum.sql.syntax.mistake import unsupported
@@ -87,6 +88,24 @@ def _of_decimals(reading: Reading, *parts: Node) -> Node | None:
         for n, scale in enumerate(scales)
     )
     return reading.write(AS_NUMERIC.format(" / ".join(whole)), *parts)
+
+
+def _multiply(reading: Reading, node: Node) -> Node | None:
+    """Two texts that are cast have 36 places between them, which leaves no room for 10 * 10."""
+    parts, wide = operands(node), f"DECIMAL({MOST_DIGITS},{DIGITS})"
+    if not all(any(map(is_bare, walk(reading.origin(x)))) for x in parts):
+        return None
+    if set(map(reading.type_of, parts)) != {wide}:
+        return None
+    a, b = (f"CAST(_{n} AS DECIMAL({MOST_DIGITS}, {DIGITS // 2}))" for n in range(2))
+    hint = "Write a cast of each factor to float8."
+    refusal = refusing("_0", f"A product with over {DIGITS} places", hint, wide)
+    return reading.write(
+        f"""CASE WHEN {a} = _0 AND {b} = _1 THEN {a} * {b}
+        WHEN abs(_0 * _1) < 0.001 AND round(_0 * _1, {DIGITS}) <> _0 * _1 THEN {refusal}
+        ELSE CAST(_0 * _1 AS {wide}) END""",
+        *parts,
+    )
 
 
 def _scale(reading: Reading, number: Node) -> int:
@@ -331,5 +350,5 @@ RULES |= dict.fromkeys(("corr", "regr_slope"), _statistic)
 RULES |= dict.fromkeys(("stddev_pop", "var_pop"), _spread)
 RULES |= dict.fromkeys(CHOICES, _choice)
 RULES |= dict.fromkeys(("lag", "lead"), _neighbour)
-RULES |= {"/": _divide, ">>": _shift, "<<": _shift, "CAST": _cast}
+RULES |= {"*": _multiply, "/": _divide, ">>": _shift, "<<": _shift, "CAST": _cast}
 RULES |= {"CONSTANT": _exponent, "quantile_cont": _percentile, "median": _percentile}

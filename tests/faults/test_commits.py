@@ -11,7 +11,7 @@ pytestmark = pytest.mark.skipif(not shutil.which("weed"), reason="SeaweedFS is n
 
 
 def test_no_client_is_told_what_is_not_so(chunks, tmp_path):
-    options = "--only", "cancel", "--only", "kill the coordinator"
+    options = "--only", "cancel", "--only", "pause a worker"
     verdict = run(chunks, tmp_path, *options, command="commits")
     assert verdict["broken"] == {}
     answers = (count for what, count in verdict["met"].items() if what.startswith("an answer"))

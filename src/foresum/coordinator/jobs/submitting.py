@@ -255,17 +255,18 @@ class Submits:
 
     async def translate(self, ask: Translate) -> Translation:
         """A table that the caller cannot read is left out, for the query's own submit to refuse."""
-        planners, columns, views = self._ownership.planners, {}, {}
+        planners, columns, views, made = self._ownership.planners, {}, {}, {}
         names = await planners.tables_mentioned(ask.caller.user, ask.sql)
         await self._store.mirror.sync()
         for name in (due := list(set(map(table_key, names)))):
             with suppress(Denied, NotFound, QueryError, TableError):
                 columns[name] = await self._types_in(ask.caller, name)
                 entry = None if is_given(name) else await self._resolver.entry(ask.caller, name)
+                made[name] = dict(entry.kinds if entry else ())
                 if entry and entry.view:
                     views[name] = entry.view.sql
                     due += set(map(table_key, entry.view.reads)).difference(due)
-        ask = replace(ask, columns=columns, views=views)
+        ask = replace(ask, columns=columns, views=views, made=made)
         return await planners.least_busy().link.call(ask, Translation, WHILE_ALIVE)
 
     async def _types_in(self, caller: Caller, name: str) -> dict[str, str]:

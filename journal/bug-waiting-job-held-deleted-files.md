@@ -10,4 +10,4 @@ one that waits for a lost worker may not end for days.
 **Fix:** Nothing is held for a job that waits for a worker. If it then loses a file it moves, and its files are held
 again.
 
-**Test:** `test_nothing_is_held_for_a_job_that_waits_for_a_worker`, in `tests/tables/test_holding.py`.
+**Test:** `test_nothing_is_held_for_a_job_that_waits_for_a_worker`, in `tests/tables/test_holding_for_jobs.py`.

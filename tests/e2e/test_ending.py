@@ -200,5 +200,22 @@ def test_a_worker_that_dies_is_logged_and_no_verify_waits_for_it(cluster, db, si
 def test_times_too_many_for_one_worker_are_summarized(db, tmp_path):
     rows = "SELECT make_timestamp((hash(i) >> 14)::BIGINT) AS moment FROM range(1500000) r(i)"
     write(tmp_path / "0.parquet", rows)
+    (mean,) = duckdb.connect().sql(f"SELECT avg(moment)::TEXT FROM ({rows})").fetchone()
     db.add_table("many_moments", tmp_path, samples=False)
-    assert db.submit("SUMMARIZE many_moments").result()["count"].to_pylist() == [1_500_000]
+    (row,) = db.submit("SUMMARIZE many_moments").result().to_pylist()
+    assert (row["count"], row["avg"]) == (1_500_000, mean)
+
+
+@pytest.mark.parametrize(
+    ("name", "rows"),
+    [
+        ("joined", "SELECT b.h FROM {0} a JOIN {0} b USING (i)"),
+        ("stacked", "SELECT h FROM {0} WHERE i < 9 UNION ALL SELECT h FROM {0} WHERE i >= 9"),
+    ],
+)
+def test_so_are_the_rows_of_a_join_or_a_union(db, tmp_path, name, rows):
+    write(path := tmp_path / "0.parquet", "SELECT i, hash(i) AS h FROM range(1200000) r(i)")
+    db.add_table(name, tmp_path, samples=False)
+    (row,) = db.submit(f"SUMMARIZE {rows.format(name)}").result().to_pylist()
+    wanted = duckdb.connect().sql(f"SELECT count(*), quantile_disc(h, 0.5)::TEXT FROM '{path}'")
+    assert (row["count"], row["q50"]) == wanted.fetchone()

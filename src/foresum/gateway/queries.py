@@ -10,11 +10,11 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 
 import pyarrow as pa
-from async_lru import alru_cache
 from msgspec.structs import replace
 
 from foresum.gateway.front import Front
 from foresum.model.arrow.export import to_json
+from foresum.model.caching import Loader
 from foresum.model.catalog.access import Caller, Uncommitted
 from foresum.model.catalog.versions import pieces_of
 from foresum.model.codec import decode, table_from_bytes
@@ -149,10 +149,12 @@ async def packed_chunk_list(front: Front, shown: service.Shown, known: Collectio
     return await _packed(front, shown, frozenset(keys).intersection(known))
 
 
-@alru_cache(maxsize=16)
-async def _packed(front: Front, shown: service.Shown, known: frozenset[str]) -> bytes:
+async def _pack(front: Front, shown: service.Shown, known: frozenset[str]) -> bytes:
     listed = await chunk_list(front, shown, known)
     return await asyncio.to_thread(gzip.compress, to_json(listed), 1)
+
+
+_packed = Loader(_pack, 32 << 20)
 
 
 def _portable(request: Request) -> Request:

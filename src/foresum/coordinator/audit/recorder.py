@@ -6,6 +6,7 @@ client that follows a job asks every second, so the same record is made only onc
 
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from hashlib import sha256
 
 from cachetools import TTLCache
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 from foresum.coordinator.audit import records
 from foresum.ledger import Mirror
 from foresum.model.catalog.audit import AuditRecord
+from foresum.model.codec import encode
 
 REPEAT_SECONDS = 60.0
 REMEMBERED = 1 << 14
@@ -21,12 +23,13 @@ REMEMBERED = 1 << 14
 class Recorder:
     def __init__(self, mirror: Mirror) -> None:
         self._mirror = mirror
-        self._stored: TTLCache[AuditRecord, None] = TTLCache(REMEMBERED, REPEAT_SECONDS)
+        self._stored: TTLCache[bytes, None] = TTLCache(REMEMBERED, REPEAT_SECONDS)
 
     @asynccontextmanager
     async def recording(self, record: AuditRecord) -> AsyncIterator[None]:
         """Unless the block raises, it ends with the record stored, or else in `Unavailable`."""
-        if (gist := replace(record, id="", time=0.0)) in self._stored:
+        gist = sha256(encode(replace(record, id="", time=0.0))).digest()  # it may hold a long query
+        if gist in self._stored:
             yield
             return
         ((key, value),) = records.as_put(record).items()

@@ -15,12 +15,13 @@ from uuid import uuid4
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from cachetools import LRUCache
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from foresum.coordinator.planners.edges import EdgeExecution
 from foresum.coordinator.planners.pivoting import PivotExecution
 from foresum.coordinator.planners.recutting import RecutExecution
+from foresum.model.caching import SizedCache
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.config import Config
 from foresum.model.digests import digested
@@ -58,7 +59,6 @@ from foresum.planner.composite.slices import (
 from foresum.planner.composite.slicing import UNSTORED, SlicePlan
 from foresum.planner.inputs import Source
 from foresum.planner.packs.rollups import checks_files
-from foresum.planner.planner import ENDED_KEPT
 from foresum.scheduler import Execution, Host
 from foresum.scheduler.fragments import FragmentExecution, ShardedChunks, TableScan
 from foresum.synopses.rollups.layout import demand_key
@@ -157,10 +157,15 @@ def _asking_for_thin(
     return replace(manifest, stages=stages)
 
 
+STORY_BYTES = 8 << 20
+
+
 class GraphJobs:
     def __init__(self, process: Process, planner: Planner) -> None:
         self._process, self._planner = process, planner
-        self._chunks: LRUCache[tuple[str, float], tuple[Table, ChunkStates]] = LRUCache(ENDED_KEPT)
+        self._chunks = SizedCache[tuple[str, float], tuple[NDArray[np.uint32], ChunkStates]](
+            STORY_BYTES, lambda kept: kept[0].nbytes + len(encode(kept[1]))
+        )
         """Of each job's own table, by the job's id and the time of its submit."""
         self._reruns: dict[str, asyncio.Future[pa.Table]] = {}
 
@@ -262,7 +267,7 @@ class GraphJobs:
             return logged
         if (known := self._chunks.get((id, logged.submitted or 0.0))) is None:
             raise NotFound(f"no planner remembers job {id}")
-        ids, (scanned, _, pruned) = known[0].ids, known[1]
+        ids, (scanned, _, pruned) = known
         is_in = [np.isin(ids, chunks.to_array()) for chunks in (scanned, pruned)]
         columns = {
             "id": ids,
@@ -287,7 +292,8 @@ class GraphJobs:
         by_version = {each.version: each.table for each in tables}
         own, key = by_version.get(job.table, NO_TABLE), (job.id, job.submitted)
         wanted = ChunkSet().union(*(s.wanted for s in prepared.scans if s.version == job.table))
-        self._chunks[key] = own, ChunkStates(ChunkSet(), ChunkSet(), own.everything - wanted)
+        ids = own.ids
+        self._chunks[key] = ids, ChunkStates(ChunkSet(), ChunkSet(), own.everything - wanted)
 
         def execution(host: Host) -> Execution:
             def run_list(own: PreparedGraph, then: Callable[[Answer], None]) -> Execution:
@@ -310,7 +316,7 @@ class GraphJobs:
                 if prepared.no_slices == UNSTORED and is_worth_slicing(host.dispatcher, scans):
                     manifest = _asking_for_thin(manifest, prepared, by_version)
                 host.finish(manifest)
-                self._chunks[key] = own, manifest.chunks
+                self._chunks[key] = ids, manifest.chunks
 
             def exact() -> Execution:
                 return FragmentExecution(

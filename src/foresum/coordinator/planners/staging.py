@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.planners.calls import COMPILING
 from foresum.coordinator.planners.staged import Host, StagedJob
+from foresum.model.caching import SizedCache
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.errors import Error, Fenced, NeedsRows, NotFound, QueryError
 from foresum.model.job import STAGE_MARK, ColumnsByTable, Job
@@ -31,7 +32,7 @@ from foresum.planner.partials import Kept
 from foresum.planner.planner import ENDED_KEPT
 from foresum.system import Background, vital
 
-BUNDLES = 32
+BUNDLE_BYTES = 64 << 20
 
 
 class Bulky(NeedsRows):
@@ -46,7 +47,7 @@ class StagedJobs:
         """These two are by id and epoch."""
         self._stages: LRUCache[str, tuple[str, float, dict[str, Job]]] = LRUCache(ENDED_KEPT)
         """By job, with the version of its own table."""
-        self._kept: LRUCache[str, dict[str, bytes]] = LRUCache(BUNDLES)
+        self._kept = SizedCache[str, dict[str, bytes]](BUNDLE_BYTES)
 
     async def start(self, order: Start, refusal: QueryError | None) -> ColumnsByTable:
         """Gives the job's `reads`. `refusal` is why it is not one stage, if that was tried."""

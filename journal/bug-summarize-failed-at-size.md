@@ -1,0 +1,17 @@
+# SUMMARIZE of times, joins or many columns failed at size
+
+**Found by:** An independent test of `SUMMARIZE` on large tables.
+
+**How it showed:** The job failed, as over 2 GB had to go to one worker.
+
+**Cause:** The mean of times had no partial form. Quartiles were found by bands only over a plain scan, and only if the
+rows were many for each column. Otherwise all their columns went to one task.
+
+**Fix:** In the second plan, a mean of times comes from a sum, a count and the extremes, with DuckDB's rounding and its
+rule for infinities. Bands may read a join or a union again. Columns that are not banded are dealt to several tasks. A
+mean of intervals still goes to one worker.
+
+**Cost:** The second plan runs such a join three more times for each column.
+
+**Test:** `test_times_too_many_for_one_worker_are_summarized` and `test_so_are_the_rows_of_a_join_or_a_union`, in
+`tests/e2e/test_ending.py`.

@@ -1,0 +1,26 @@
+"""What a coordinator remembers of past work is bounded in bytes, however large that work was."""
+
+from unittest.mock import AsyncMock, Mock
+
+from msgspec.structs import replace
+
+from foresum.coordinator.audit import records
+from foresum.coordinator.audit.recorder import Recorder
+from foresum.coordinator.planners.staging import StagedJobs
+from foresum.model.caching import bytes_of
+from foresum.model.job import STAGE_MARK
+
+
+async def test_the_audit_log_remembers_a_record_without_its_text():
+    recorder = Recorder(mirror := Mock(deliver=AsyncMock()))
+    for number in [*range(10), 3]:
+        await recorder.record(replace(records.blank("ann", "query"), sql=f"c{number}" * 30_000))
+    assert mirror.deliver.await_count == 10
+    assert bytes_of(list(recorder._stored)) < 10_000
+
+
+async def test_a_planner_keeps_only_so_many_bytes_of_its_stages_runs():
+    jobs, runs = StagedJobs(Mock(), Mock()), bytes(8 << 20)
+    for number in range(20):
+        jobs.bundle(f"{number}{STAGE_MARK}1", runs)
+    assert bytes_of(list(jobs._kept.values())) <= 64 << 20

@@ -13,6 +13,7 @@ SORTERS = {
     "engine.py:_sorted",  # DuckDB
     "engine.py:is_unbound",
     "executors/executor.py:_errnos",  # a system call's error, within DuckDB's
+    "tables/stores/storage.py:_number_of",
     "tables/stores/storage.py:is_passing",
     "executors/executor.py:_is_too_large",  # Arrow
     "ledger/etcd.py:page_at",

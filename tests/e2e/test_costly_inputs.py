@@ -5,6 +5,7 @@ What is measured is CPU, of its main process and of its gateway's loop, so load 
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import psutil
 import psycopg
@@ -13,6 +14,8 @@ import pytest
 import urllib3
 
 import foresum
+from foresum.model.config import Limits
+from tests.waiting import eventually
 
 MOST_SECONDS = 1.5
 
@@ -48,7 +51,7 @@ def many_parameters(cluster, db):
 def many_tokens(cluster, db):
     with psycopg.connect(cluster.postgres_url, autocommit=True) as postgres:
         for _ in range(8):
-            sql = f"CREATE VIEW v AS {'pivot ' * 15}{'1+' * 30_000}"
+            sql = f"CREATE VIEW v AS FROM codes {'pivot ' * 15}{'1+' * 30_000}"
             with pytest.raises(foresum.Error, match="syntax error"):
                 db.submit(sql)
         with pytest.raises(psycopg.Error, match="syntax error"):
@@ -63,16 +66,8 @@ def vast_options(cluster, db):
     assert reply.status == 429 and b"bytes at most" in reply.data
 
 
-AUDITED = pytest.param(
-    many_tokens,
-    marks=pytest.mark.xfail(
-        raises=AssertionError, reason="the main process lexes a refused query for the audit log"
-    ),
-)
-
-
 @pytest.mark.parametrize(
-    "send", [many_batches, many_columns, many_parameters, AUDITED, vast_options]
+    "send", [many_batches, many_columns, many_parameters, many_tokens, vast_options]
 )
 def test_others_are_answered_beside(cluster, send):
     main = psutil.Process(cluster.nodes[0].pids[0])
@@ -94,3 +89,29 @@ def test_others_are_answered_beside(cluster, send):
             time.sleep(0.2)
         sending.result()
     assert seconds() - before < MOST_SECONDS
+
+
+SLOW_TO_COMPILE = "SELECT * FROM codes LIMIT levenshtein(repeat('a', 400000), repeat('b', 400000))"
+
+
+@pytest.mark.parametrize("opening", ["", "EXPLAIN ", "CREATE VIEW slow AS "])
+def test_a_compile_ends_with_its_statement(cluster, opening):
+    main, used = psutil.Process(cluster.nodes[0].pids[0]), {}
+
+    def gains():
+        for each in main.children(recursive=True):
+            with suppress(psutil.NoSuchProcess):
+                now = sum(each.cpu_times()[:2])
+                used[each] = used.get(each, (now,))[0], now
+        return {each: now - first for each, (first, now) in used.items()}
+
+    with psycopg.connect(cluster.postgres_url, autocommit=True) as db, ThreadPoolExecutor(1) as run:
+        gains()
+        running = run.submit(db.execute, opening + SLOW_TO_COMPILE)
+        eventually(lambda: max(gains().values()) > 2)
+        executor = max((gained := gains()), key=gained.get)
+        db.cancel()
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            running.result()
+        eventually(lambda: gains() and not executor.is_running())
+    assert gains()[executor] < Limits().compile_seconds / 2

@@ -200,7 +200,7 @@ def test_a_worker_that_dies_is_logged_and_no_verify_waits_for_it(cluster, db, si
 def test_times_too_many_for_one_worker_are_summarized(db, tmp_path):
     rows = "SELECT make_timestamp((hash(i) >> 14)::BIGINT) AS moment FROM range(1500000) r(i)"
     write(tmp_path / "0.parquet", rows)
-    (mean,) = duckdb.connect().sql(f"SELECT avg(moment)::TEXT FROM ({rows})").fetchone()
+    ((mean,),) = duckdb.connect().sql(f"SELECT avg(moment)::TEXT FROM ({rows})").fetchall()
     db.add_table("many_moments", tmp_path, samples=False)
     (row,) = db.submit("SUMMARIZE many_moments").result().to_pylist()
     assert (row["count"], row["avg"]) == (1_500_000, mean)
@@ -218,4 +218,4 @@ def test_so_are_the_rows_of_a_join_or_a_union(db, tmp_path, name, rows):
     db.add_table(name, tmp_path, samples=False)
     (row,) = db.submit(f"SUMMARIZE {rows.format(name)}").result().to_pylist()
     wanted = duckdb.connect().sql(f"SELECT count(*), quantile_disc(h, 0.5)::TEXT FROM '{path}'")
-    assert (row["count"], row["q50"]) == wanted.fetchone()
+    assert [(row["count"], row["q50"])] == wanted.fetchall()

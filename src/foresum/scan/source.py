@@ -16,7 +16,7 @@ import duckdb
 from msgspec.structs import replace
 
 from foresum.engine import Engine, quote
-from foresum.model.errors import QueryError, Unavailable
+from foresum.model.errors import QueryError
 from foresum.model.pieces import PiecesMissing
 from foresum.model.rows import Rows
 from foresum.model.table import Chunk, Layout
@@ -111,7 +111,7 @@ class ChunkSource:
                 yield Rows(relation(layout, parts, columns), {})
             except QueryError as error:
                 if storage.is_passing(error.__cause__):
-                    raise Unavailable(str(error)) from error
+                    raise storage.unavailable(error.__cause__, str(error)) from error
                 recheck()
                 if not isinstance(error.__cause__, NEVER_THE_FILE):
                     _find_unreadable(engine, layout, parts, columns)

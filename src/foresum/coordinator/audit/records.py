@@ -119,10 +119,8 @@ def tables_among(words: list[str], entry_of: Callable[[str], Entry | None]) -> t
     return tuple(found)
 
 
-def of_ask(
-    ask: service.UsersAsk[Any], job: Job | None = None, tables: tuple[str, ...] = ()
-) -> AuditRecord:
-    """`job` is the one that it is about, if that is known, and `tables` those of its SQL."""
+def of_ask(ask: service.UsersAsk[Any], job: Job | None = None) -> AuditRecord:
+    """`job` is the one that it is about, if that is known. `texts` adds a query's SQL."""
     record = replace(_by(ask.caller, action_of(ask)), detail=_detail(ask))
     if isinstance(ask, service.AboutJob):
         if job and _shows_tables(ask):
@@ -130,8 +128,6 @@ def of_ask(
         return _about(record, job) if job else replace(record, job=ask.id)
     if isinstance(ask, service.AboutTable | service.TableWrite):
         return replace(record, tables=(ask.name[:MOST_TEXT],))
-    if isinstance(ask, service.Submit | service.DescribeQuery):
-        return replace(record, tables=tables, sql=masked(ask.request.sql, tables))
     return record
 
 

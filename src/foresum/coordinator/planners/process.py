@@ -387,7 +387,8 @@ class PlannerProcess:
 
     async def _translate(self, _: Link, ask: Translate) -> Translation:
         args = ask.sql, ask.params, ask.columns
-        function = compared_types if ask.is_for_types else partial(translate, views=ask.views)
+        meant = partial(translate, views=ask.views, made=ask.made, makes=ask.makes)
+        function = compared_types if ask.is_for_types else meant
         return await self.compile("", ask.caller.user, function, args)
 
     async def _name_tables(self, _: Link, order: NameTables) -> list[str]:

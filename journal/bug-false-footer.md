@@ -13,13 +13,17 @@ That uses the values that the build has decoded anyway: summarising a file of 68
 (medians of 7, on a busy machine). Small objects with several row groups are no longer read in bundles. A column that
 is read as another type than it is stored in is checked only by the file's whole range.
 
-**What stays open:** The time before such a file has samples, and tables with none. A range is a claim about every
+Later, small objects came to be proved as they are added, and so did large files that come up to 64 MiB at a time (16 MiB
+in S3). With no samples, the other objects are proved in the background, a row group at a time, which downloads them once
+more. See `tests/tables/test_unread.py`.
+
+**What stays open:** The time until a heavier add's files have been sampled or read. A range is a claim about every
 value, so only reading them all disproves it. Two complete fixes exist, and each gives up something else that is promised:
 
 | Way | Gives up |
 | --- | --- |
 | Read every file when it is added. Tried: that file took 0.36 s of CPU for 0.014 s, and from S3 it is a whole download. | A table that can be queried at once |
-| Believe no footer until then | Pruning, and bounds from footers, on a new table and on any without samples |
+| Believe no footer until then. Tried: a narrow range of a 238 MB file took 0.17 s of CPU for 0.008 s, and one column's sum 0.083 s for 0.049 s (medians of 5, on a busy machine). Nothing yet gives a footer its trust back. | Pruning, and bounds from footers, on a new table and on any without samples |
 
 Page headers and page indexes are no second witness: they come from the same writer, and many files have neither.
 

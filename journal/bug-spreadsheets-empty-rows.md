@@ -8,6 +8,11 @@
 `csv` module writes rows of nulls with those very bytes, so `test_what_pythons_writer_saves_is_read_back` failed. The
 rule also missed LF files, and those with a line break in the header.
 
-**Left open:** The bytes cannot tell the two apart. The rows count, and a warning names the file and the remedy.
+**Fix, in part:** A file is refused if it ends in two or more such rows, has none above, and has some column filled in
+each of its two or more other rows. That is how a sheet with cleared or formatted rows below its data is saved, with any
+line ends. `all_rows` states that they are rows of nulls.
 
-**Test:** `test_a_spreadsheets_empty_rows_are_not_counted`, in `tests/tables/test_named_doubts.py`, still fails.
+**Left open:** One such row, or some among the others, which writers of nulls save too often for a refusal. Those count,
+and a warning names the file and the remedy.
+
+**Test:** `test_empty_rows_below_a_spreadsheets_last_are_refused_unless_stated`. `test_a_spreadsheets_empty_rows_are_not_counted`, in `tests/tables/test_named_doubts.py`, still fails.

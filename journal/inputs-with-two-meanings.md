@@ -1,7 +1,7 @@
 # Inputs that no reader can settle
 
 In each row, two users give Foresum the same input and need different answers. So any rule is wrong for one of them, or
-refuses both, and the second is ordinary. These are arguments, and no code was run for them.
+refuses both, and the second is ordinary.
 
 | What Foresum sees | One user | The other |
 | --- | --- | --- |
@@ -11,6 +11,17 @@ refuses both, and the second is ordinary. These are arguments, and no code was r
 | A file that any fixed number of listings lack | It moved during each. | It was deleted. |
 | An ordered dictionary in the order of its rows | Parquet kept no order, and Arrow made this one up. | That is the order. |
 
-Three more could be fixed, and have not been. Each needs every byte to be read: a false footer before its file is
-sampled (bug-false-footer.md), a page with no checksum that rots, and a swap of two files that share a size and change
-time where there are no inodes.
+Since no rule can read both rightly, only a refusal could end the wrong answers. These were written, and run:
+
+| Tried | Result |
+| --- | --- |
+| Refuse a lone file whose first line is like its rows | `Ann,Paris` is refused, and so are `Name,City`, `Code,Name` and `ISO,Country`. 11 tests of ordinary files failed. |
+| Refuse a JSON file that has only such words under a key of numbers | 10 tests of ordinary files failed, among them a feed that sends `"N/A"` for no reading. |
+| Read those words as null beside numbers in one file too | Not finished, as the reader must then take the key as text. It would also end the manual's rule that a key of mixed kinds is text. |
+| Refuse a CSV file that alone lacks a last line end | It stops the killed writer's `12`. A whole file that ends in 12 has the same bytes and is refused too, though such files must be read. |
+
+Nothing was run for the two rows on listings. A copy that is about to be deleted could be held back, but for under 30 s
+and not through a refresh, since two batches that are alike must count by then. A compaction's new file is like no old
+one. A third listing is dodged by a third move, and makes each deletion wait for it.
+
+For false footers see bug-false-footer.md, and for damage and swaps bug-changes-that-leave-the-stamp.md.

@@ -1,11 +1,13 @@
 """A file that a worker holds can be read once it has gone, and only as it was."""
 
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from foresum.coordinator.catalog.sources.racing import Races
 from foresum.model.catalog.purge import DropDrafts
 from foresum.model.errors import ChunkError
+from foresum.model.table import Chunk
 from foresum.scan.source import ChunkSource
 from foresum.tables.stores import downloads, holding, storage
 from foresum.tables.stores.holding import HoldFiles, Holdings, key_of
@@ -90,3 +92,12 @@ def test_nothing_is_fetched_ahead_onto_a_full_disk(engine, tmp_path, monkeypatch
     monkeypatch.setattr(downloads, "_fetched_ahead", Mock(return_value=(ahead := Mock())))
     downloads.Window([], table.chunks).start(lambda _: None, 1.0)
     assert not ahead.start.called
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="workers hold only so many")
+async def test_a_job_that_keeps_losing_files_has_all_of_them_held():
+    """Or else it starts again for as long as more than those go before it reads them."""
+    chunks = [Chunk(n, f"{n}.parquet", "", 1, stamps=(n,)) for n in range(5000)]
+    entries, worker = Mock(load=AsyncMock(return_value=Mock(chunks=chunks))), AsyncMock()
+    await Races(entries, Mock(live={"w": worker}), Mock())._hold("version", losses=999)
+    assert len(worker.link.call.call_args.args[0].files) == len(chunks)

@@ -54,6 +54,8 @@ class Identify(Struct, frozen=True):
     """Asks a worker to read these files whole. The reply has a `Chunk` for each that it can."""
 
     paths: list[str]
+    gives_way: bool = False
+    """Whether nobody waits for it, so that jobs go first."""
 
 
 def identify_all(order: Identify, folder: Path) -> list[Chunk]:

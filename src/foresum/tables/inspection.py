@@ -88,6 +88,8 @@ class Inspect(Struct, frozen=True):
     be proved is still read whole."""
     is_screened: bool = False
     """Whether to find outlines in any case, as a purge may know a file by no more."""
+    gives_way: bool = False
+    """Whether nobody waits for it, so that jobs go first."""
 
     def puts_off(self, path: str, size: int) -> bool:
         is_wanted = self.is_only_proof and not s3.is_url(path)

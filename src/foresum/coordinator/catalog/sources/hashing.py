@@ -30,19 +30,26 @@ LEADERS_SECONDS = 120.0
 """For so long, other coordinators leave the reading to the table's leader."""
 
 
-async def identified(workers: Workers, files: list[Listed], holders: Sequence[str]) -> list[Chunk]:
+async def identified(
+    workers: Workers, files: list[Listed], holders: Sequence[str], gives_way: bool = False
+) -> list[Chunk]:
     """Those that can be read. Each has what the log says of it."""
-    orders = _orders(files, holders, Identify)
+    orders = _orders(files, holders, lambda paths: Identify(paths, gives_way))
     found, logged = await ask_each(workers, orders, list[Chunk]), {f.path: f.logged for f in files}
     return [replace(chunk, logged=logged[chunk.path]) for chunk in chain(*found)]
 
 
 async def fill_in(
-    entries: Entries, refresher: Refresher, first: Entry, is_old: bool = True, delay: float = 0.0
+    entries: Entries,
+    refresher: Refresher,
+    first: Entry,
+    is_old: bool = True,
+    delay: float | None = None,
 ) -> None:
     """The contents that 0.4.0 did not store or, unless `is_old`, those that surveys have put off.
 
-    It lasts while a holder is absent. With no samples, footers are held to the rows too.
+    It lasts while a holder is absent. With no samples, footers are held to the rows too. Given
+    a `delay`, nobody waits for it: it begins after so long, and gives way to jobs.
     """
     workers, read, false = refresher.looker.workers, dict[int, str](), set[int]()
     while True:
@@ -70,7 +77,7 @@ async def fill_in(
             if near:  # at random, as each coordinator does this
                 some = random.sample(near, min(len(near), FILES_A_VERSION))
                 proves = not entry.samples and table.layout.format == "parquet"
-                found = await _read(workers, table, some, proves)
+                found = await _read(workers, table, some, proves, delay is not None)
                 read, false = read | found[0], false | found[1]
                 continue
         await asyncio.sleep(RETRY_SECONDS if workers.live else 0.2)
@@ -88,7 +95,7 @@ def _homes(chunk: Chunk) -> tuple[str, ...]:
 
 
 async def _read(
-    workers: Workers, table: Table, chunks: Iterable[Chunk], proves: bool
+    workers: Workers, table: Table, chunks: Iterable[Chunk], proves: bool, gives_way: bool
 ) -> tuple[dict[int, str], set[int]]:
     """Contents, which are empty for a file that is gone or may have changed, and false footers."""
     alike, contents = defaultdict[tuple[str, ...], dict[str, Chunk]](dict), dict[int, str]()
@@ -97,9 +104,13 @@ async def _read(
     false = set[int]()
     for holders, own in alike.items():
         files, doubts = [Listed(c.path, c.size, 0) for c in own.values()], dict[str, int]()
-        found, doubts = await _proved(workers, files, holders) if proves else ([], doubts)
+        found, doubts = (
+            await _proved(workers, files, holders, gives_way) if proves else ([], doubts)
+        )
         unread = own.keys() - {now.path for now in found}
-        found += await identified(workers, [f for f in files if f.path in unread], holders)
+        found += await identified(
+            workers, [f for f in files if f.path in unread], holders, gives_way
+        )
         for now in found:
             old = own[now.path]
             is_untouched = s3.is_url(old.path) or now.stamps[0] in old.stamps
@@ -113,11 +124,11 @@ async def _read(
 
 
 async def _proved(
-    workers: Workers, files: list[Listed], holders: Sequence[str]
+    workers: Workers, files: list[Listed], holders: Sequence[str], gives_way: bool
 ) -> tuple[list[Chunk], dict[str, int]]:
     """As `identified`, and by path how many columns' statistics are false."""
     order = Inspect([], reader=ReaderOptions(format="parquet"), is_only_proof=True, is_hashed=True)
-    orders = _orders(files, holders, lambda paths: replace(order, paths=paths))
+    orders = _orders(files, holders, lambda paths: replace(order, paths=paths, gives_way=gives_way))
     chunks, doubts = list[Chunk](), dict[str, int]()
     for found in await ask_each(workers, orders, Findings):
         doubts |= {path: sys.maxsize for path, f in found.flaws.items() if f == "falsely null"}

@@ -12,6 +12,9 @@ keep the hash's own order, as do all stored tables. The hash itself is unchanged
 and can still serve a slice. A salt would have lost both. A thinner table's part lies within a thicker one's, and two seeds share
 keys only as two random samples do. A plan numbers its ranges in the same order, so drawing, tiers and a snapshot's basis are as they were.
 
+The exchange had its own copy of the rule that gives a key its shard, which the shuffle made wrong. Estimates of seeded joins then
+missed by far, and `tests/differential/test_sharded.py` caught it. Both now call `dealing.homes`.
+
 **Tried first:** The seed's low bits chose one run of the hash. Thin shards of a sixteenth have only 16 such runs, so seeds 1 and 17
 kept the same ids, and so did 0 and none.
 

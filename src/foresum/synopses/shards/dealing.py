@@ -68,6 +68,14 @@ def is_heavy(sharding: Sharding, hashed: Hashes) -> Flags:
     return found
 
 
+def homes(sharding: Sharding, hashed: Hashes) -> npt.NDArray[np.uint16]:
+    """Gives the shards of light keys."""
+    ranges = _top(hashed, bits := sharding.bits + sharding.thin)
+    if sharding.seed is None:
+        return ranges
+    return places_of(sharding.seed, bits).astype(np.uint16).take(ranges)
+
+
 def deal(
     sharding: Sharding, keys: Entries | None, chunks: npt.NDArray[np.uint32], places: Hashes
 ) -> Dealt:
@@ -75,10 +83,7 @@ def deal(
     if keys is None:
         shards = np.full(len(places), _NO_SHARD)
     else:
-        bits = sharding.bits + sharding.thin
-        shards = _top(hashed := hashes(keys.values), bits)
-        if sharding.seed is not None:
-            shards = places_of(sharding.seed, bits).astype(np.uint16).take(shards)
+        shards = homes(sharding, hashed := hashes(keys.values))
         shards[is_heavy(sharding, hashed)] = _NO_SHARD
         if keys.values.null_count:
             shards[keys.values.is_null().to_numpy(zero_copy_only=False)] = _NO_SHARD

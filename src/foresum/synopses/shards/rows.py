@@ -41,7 +41,7 @@ class HeldShards:
 
     def homes(self, sharding: Sharding, keys: pa.ChunkedArray) -> npt.NDArray[np.int64]:
         hashed = dealing.hashes(values := keys.combine_chunks())
-        shards = (dealing.marks(hashed).astype(np.int64) << sharding.bits + sharding.thin) >> 32
+        shards = dealing.homes(sharding, hashed).astype(np.int64)
         shards &= sharding.count - 1
         shards[dealing.is_heavy(sharding, hashed)] = -1
         if values.null_count:

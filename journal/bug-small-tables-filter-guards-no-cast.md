@@ -1,15 +1,14 @@
-# Over small tables, a subquery's filter does not guard its cast (open)
+# Over small tables, a subquery's filter did not guard its cast
 
 **Found by:** The differential test, with `--writer forms --routes --seed 15570022`, and then on a cluster.
 
-**How it shows:** `FROM (SELECT s::INT AS n FROM t WHERE ascii(s) - 49 IN (0, 1)) WHERE n IS NULL` fails on an excluded
-row if it is run whole, over small tables. Over a large table it answers. DuckDB with its optimizer fails too.
+**How it showed:** `FROM (SELECT s::INT AS n FROM t WHERE ascii(s) - 49 IN (0, 1)) WHERE n IS NULL` failed on an excluded
+row if it was run whole, over small tables. Over a large table it answered. DuckDB with its optimizer fails too.
 
 **Cause:** A tree that is run as written is printed with no guards. DuckDB merges the filters, and tries the cast first.
 
-**Tried:** Merging the filters in `serial_sql`, only for trees that are printed with guards. This one is not. Guards for
-it would hide its conditions from DuckDB's choice of joins, and were not tried. For a while the differential test let
-such an error pass on every route. That would have hidden the loss of the fragments' guards, so it is strict again.
+**Fix:** `with_filters_guarded` merges the two filters, and puts each upper condition that may fail on usual values in a `CASE` of the
+lower ones. A filter over a join is left alone, as a `CASE` would hide its conditions from DuckDB's choice of joins. There such a
+query may still fail, as it does in DuckDB.
 
-**Test:** `test_a_subquerys_filter_guards_its_casts_from_a_filter_above`, in `tests/sql/test_routes.py`, is expected to
-fail on that route.
+**Test:** `test_a_subquerys_filter_guards_its_casts_from_a_filter_above`, in `tests/sql/test_routes.py`.

@@ -320,10 +320,7 @@ def test_a_union_with_a_null_member_may_be_a_key(routes):
     routes.check("usual", f"SELECT u::TEXT, count(*) FROM ({rows}) GROUP BY u")
 
 
-UNGUARDED = pytest.mark.xfail(raises=QueryError, strict=True, reason="DuckDB merges the filters")
-
-
-@pytest.mark.parametrize("route", ["usual", pytest.param("whole", marks=UNGUARDED), "fragments"])
+@pytest.mark.parametrize("route", ["usual", "whole", "fragments"])
 def test_a_subquerys_filter_guards_its_casts_from_a_filter_above(routes, route):
     texts = "SELECT if(slot = 1, '1', 'a') AS s FROM bids"
     rows = f"SELECT s::INT AS n FROM ({texts}) WHERE ascii(s) - 49 IN (0, 1)"

@@ -1,9 +1,11 @@
 """Rewrites that keep a tree's answer, and give its cutter better choices."""
 
+from collections.abc import Callable
 from dataclasses import replace
+from functools import reduce
 
-from foresum.plan.expressions import Call, Expr, columns_in, constant, not_null, only_if
-from foresum.plan.fallible import may_fail
+from foresum.plan.expressions import Call, Expr, both, columns_in, constant, not_null, only_if
+from foresum.plan.fallible import has_narrow_domain, may_fail
 from foresum.plan.settling.sums import is_rounded_once
 from foresum.plan.settling.windows import is_aggregate
 from foresum.plan.tree import (
@@ -18,6 +20,7 @@ from foresum.plan.tree import (
     Tree,
     Window,
     adding,
+    outer_columns,
 )
 
 MOST_FILTERS = 64
@@ -61,14 +64,35 @@ def with_filters_merged(rel: Rel) -> Rel:
 
     A task's DuckDB would merge the two as well, but might try the upper one first.
     """
+    return _merged(rel, lambda _, upper: upper if any(map(may_fail, upper)) else [])
+
+
+def with_filters_guarded(rel: Rel) -> Rel:
+    """The same for a tree that is printed as written, and so must have the guard in its text.
+
+    Conditions over a join stay as they are, since DuckDB may need to join by them.
+    """
+
+    def guarded(lower: Filter, upper: list[Expr]) -> list[Expr]:
+        if not any(map(has_narrow_domain, upper)) or any(isinstance(r, Join) for r in lower.walk()):
+            return []
+        guard = reduce(both, lower.conditions, None)
+        return [only_if(guard, x) if has_narrow_domain(x) else x for x in upper]
+
+    is_own = isinstance(rel, Filter) and not outer_columns(rel)
+    return _merged(rel, guarded) if is_own else rel
+
+
+def _merged(rel: Rel, taken: Callable[[Filter, list[Expr]], list[Expr]]) -> Rel:
+    """`taken` gives what a lower filter gains for the upper one's conditions, or else nothing."""
     if not isinstance(rel, Filter):
         return rel
     (below,), conditions, projections = rel.inputs, rel.conditions, list[Rel]()
-    while isinstance(below, Project):
+    while isinstance(below, Project) and not any(x.outgrows(below.items) for x in conditions):
         conditions = [x.given(below.items) for x in conditions]
         projections.insert(0, below)
         below = below.inputs[0]
-    if not (isinstance(below, Filter) and any(map(may_fail, conditions))):
+    if not (isinstance(below, Filter) and (conditions := taken(below, conditions))):
         return rel
     merged: Rel = Filter(below.inputs, below.conditions + conditions)
     for projection in projections:

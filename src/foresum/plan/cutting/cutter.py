@@ -102,7 +102,7 @@ class _Writer:
         free, reads = splittable(rel), table_reads(self._tree, rel)
 
         def printed(whole: Rel) -> str:
-            merged = whole.over(whole.inputs[0].rewritten(with_filters_merged))
+            merged = through(self._tree.under(whole), everywhere(with_filters_merged)).root
             return to_sql(merged, lambda table: reads[table].relation)
 
         def thinning(each: Received) -> Thinning | None:

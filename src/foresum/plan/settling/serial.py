@@ -30,7 +30,7 @@ from foresum.plan.settling.order import Keys, sort_key, total
 from foresum.plan.settling.running import without_sorted_frames
 from foresum.plan.settling.sums import ExactSums
 from foresum.plan.settling.windows import NUMBERING, RANKS, over_all_rows
-from foresum.plan.simplifying import with_few_filters
+from foresum.plan.simplifying import with_few_filters, with_filters_guarded
 from foresum.plan.tree import (
     Aggregate,
     Filter,
@@ -68,6 +68,7 @@ def serial_sql(tree: Tree, rel: Rel) -> str:
     ties = partial(with_ties_broken, fresh=tree.fresh)
     frames = partial(without_sorted_frames, fresh=tree.fresh, is_serial=True)
     rules: list[Callable[[Rel], Rel]] = [ties, frames, lists, rule, with_few_filters]
+    rules += [with_filters_guarded] if tree.is_as_written else []
     return tree_sql(through(tree.under(rel), *map(everywhere, rules)))
 
 

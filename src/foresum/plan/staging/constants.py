@@ -6,6 +6,7 @@ joined result of one row its values.
 """
 
 from collections.abc import Callable, Set
+from dataclasses import replace
 
 import pyarrow as pa
 
@@ -29,7 +30,10 @@ class Constants:
         """Of these stages, some are `awaited`. A scalar that needs one is written as null."""
         self._tree, self._run, self._stages, self._awaited = tree, run, stages, awaited
 
-    def rule(self, rel: Rel) -> Rel:
+    def put(self, tree: Tree) -> Tree:
+        return replace(tree, root=tree.root.rewritten(self._rule))
+
+    def _rule(self, rel: Rel) -> Rel:
         if isinstance(rel, Subquery) and self._is_of_results(rel.inputs[1]):
             value = self._scalar(rel) if rel.value else self._list(rel)
             return adding(rel.inputs[0], {rel.column: value}) if value else rel

@@ -111,11 +111,10 @@ def cut_up(
             rest, is_last = cutter.cut(tree)
             stages, sql = cutter.stages, renumbered(serial_sql(rest, rest.root))
             if not tree.lists_values:
-                rough = trim(rest.rewritten(with_plain_sums).rewritten(with_conditions_in_joins))
+                plain, joined = everywhere(with_plain_sums), everywhere(with_conditions_in_joins)
+                rough = through(rest, plain, joined, trim, inlined)
                 final = None if is_last else sql
-                script = Script(
-                    stages, final, tree.columns, tree_sql(inlined(rough)), tree.measures
-                )
+                script = Script(stages, final, tree.columns, tree_sql(rough), tree.measures)
                 minds = _minds_order(tree) or _minds_order(rest)
                 return script._replace(is_eager=_is_correlated(tree), minds_order=minds)
         if cutter.awaited(rest.root):
@@ -281,7 +280,7 @@ class _Cutter:
             raise Mistake(f"The query has more than {MOST_STAGES} aggregations of large tables.")
         tree, table, needs = self._tree, self._large_table(rel), frozenset(self._needs(rel))
         names = names or [f"v{i}" for i in range(len(rel.columns))]
-        own = rel.rewritten(Constants(tree, self.run, needs, self.awaited(rel)).rule)
+        own = through(tree.under(rel), Constants(tree, self.run, needs, self.awaited(rel)).put).root
         keys = next((each.keys for each in rel.walk() if isinstance(each, Aggregate)), [])
         return Stage(
             name=f"{self._prefix}{len(self._stages) + 1}",

@@ -327,3 +327,10 @@ def test_a_subquerys_filter_guards_its_casts_from_a_filter_above(routes, route):
     sql = f"SELECT row_number() OVER (ORDER BY n) FROM ({rows}) WHERE n IS NOT NULL"
     truth = routes.duck.sql("FROM bids WHERE slot = 1").to_arrow_table()
     assert len(getattr(routes, route).answer(sql)) == len(truth)
+
+
+@pytest.mark.xfail(raises=QueryError, strict=True, reason="DuckDB must see a join's conditions")
+def test_a_subquerys_filter_over_a_join_guards_its_casts_too(routes):
+    texts = "SELECT if(slot = 1 AND note IS NULL, '1', 'a') AS s FROM bids JOIN notes USING (buyer)"
+    rows = f"SELECT s::INT AS n FROM ({texts}) WHERE ascii(s) - 49 IN (0, 1)"
+    assert len(routes.whole.answer(f"SELECT n FROM ({rows}) WHERE n IS NOT NULL"))

@@ -1,6 +1,6 @@
 # docs/kubernetes.md says how to make the image and the secrets.
 
-image: foresum:0.4.0
+image: foresum:0.5.0
 imagePullSecrets: []
 
 coordinators:

@@ -197,3 +197,55 @@ flood's 1,746 jobs were refused, and the cluster recovered in 24 s, against a li
 
 [The journal](fault-checks.md) lists every run, failed ones too. It also has the figures of `failover`,
 `straggler` and 80 workers, which are of earlier releases.
+
+## A job's fixed cost
+
+This section and the next are of 0.4.0, by [the manual's method](../docs/benchmarks.md).
+
+```sh
+foresum generate tiny --chunks 200 --rows 600
+python benchmarks/job_cost.py cluster tiny --small-chunks --workers 8 --runs alone alone alone
+```
+
+The same 100 drill-downs run in turn three times, with three coordinators and TLS. The figures are milliseconds of CPU a job,
+in all of the coordinators' processes, less what the idle cluster uses. This script does not check answers.
+
+| Chunks | Jobs that rollups answer | Jobs that use no rollup |
+| --- | --- | --- |
+| 200 | **44, 51, 48** | 58, 53, 53 |
+| 11,088 | **52, 56, 51** | **67, 71, 63** |
+| Aim | 30 | 60 |
+
+On the larger table, etcd takes about 20 ms of each figure, and the planners' executors 14 to 22. Three more runs, of two passes each on a
+busier host, gave **42 to 69** with rollups and **50 to 78** without. A job's commits, requests and binding [take 27 to 31 ms](fixed-cost-floor.md) before any planning.
+
+## Interfaces
+
+```sh
+foresum generate logs --chunks 40 --rows 250000
+python -m benchmarks.interfaces logs
+```
+
+Three coordinators and four workers answer over loopback. The small answer has four rows, and the large one 10 million. Each cell
+has the medians of two runs, in milliseconds. This script does not check answers.
+
+*Added* is the time until the first ready snapshot's first rows are shown, less the time to compute it. It includes the
+snapshot's commit and, for the page, the paint in Chromium with no GPU. The aim is 50.
+
+| Way in | Small: ready | Added | Large: ready | Added |
+| --- | --- | --- | --- | --- |
+| Python | 27, 26 | 8, 8 | 1,098, 1,214 | 39, 32 |
+| HTTP | 26, 25 | 8, 8 | 1,020, 1,103 | **60, 77** |
+| The command, start-up aside | 31, 29 | 12, 12 | 1,524, 1,194 | **53, 61** |
+| The web page | 48, 52 | 26, 30 | 1,251, 1,243 | **106, 106** |
+
+`foresum --help` takes 104 and 127 ms, against an aim of 200.
+
+Downloads of the large answer are in MB/s of its 322 MB in Arrow's form. The aim is 200.
+
+| Way in | Arrow | Parquet | CSV | JSON |
+| --- | --- | --- | --- | --- |
+| Python | 2,093, 2,157 | | | |
+| HTTP | 419, 400 | 312, 249 | 479, 420 | 370, 297 |
+| The command, with start-up | 383, 360 | 270, 255 | 326, 298 | 203, **195** |
+| The web page, to disk | | **194**, 201 | **195**, 210 | |

@@ -1,6 +1,7 @@
 # Benchmarks of earlier releases
 
-These figures were the manual's until 0.4.0. They are of 0.2.0, or of the code that led to it, unless they name another release.
+These figures were once the manual's. They are of 0.2.0, or of the code that led to it, unless they name another release.
+The sections on 0.4.0 have the method that the manual gives.
 [The manual](../docs/benchmarks.md) has the present ones.
 
 Unless a section says otherwise, the machine was a virtual one with 32 AMD EPYC cores and 125 GB, running nothing else. The
@@ -468,3 +469,68 @@ and from 1.9 to 5.5 s with them, with medians of 2.9 and 2.8 s.
 
 On a busy cluster of three, a revoked token's streams and long polls ended within 0.09 s, and its Postgres sessions
 within 1.02 s, in each of ten rounds: `python experiments/revocation_delay.py logs`.
+
+## 0.4.0 on 100 machines
+
+This pool had 2,000 chunks and 3.0 billion rows, and three planners on each coordinator. Each load ran on two unseen seeds of
+traffic, and every job became exact. All 76 exact answers that were checked matched DuckDB's, and 2,822 of 2,942 bounds held.
+[The journal](shards-on-100-machines.md) has the earlier, slower runs, and says what limits it.
+
+| Seconds | One seed | The other | Aim |
+| --- | --- | --- | --- |
+| From the add until samples are stored, and until everything is | **50**, **190** | | 30, 120 |
+| To ready at two jobs a second: p50, p95 | 0.12, 0.66 | 0.12, 0.78 | p95 1 |
+| For 600 at once: p50, p95, and until all are exact | **3.6**, **20**, **64** | **2.8**, 14, 30 | 2, 15, 60 |
+| For 600 plain jobs at once: p95 | **2.9** | **2.6** | 2 |
+
+Another 100 machines, whose coordinators had four cores, held 2.9 billion impressions with their clicks and conversions. Their synopses
+took 13 minutes to build. Each query ran alone three times, and once until it was exact. Those answers matched DuckDB's, and 65 of their 69 bounds held.
+
+| Seconds | A funnel | A retention table | A click rate by country | Aim |
+| --- | --- | --- | --- | --- |
+| To ready at ±2% | 1.1 to 1.7 | 1.3 to 2.2 | 1.5 to 2.0 | 3, and a tenth of the exact time |
+| To exact | 91 | 175 | 61 | |
+
+## 0.4.0 against earlier releases
+
+```sh
+foresum generate logs --chunks 64 --rows 1500000
+python benchmarks/releases.py logs FIRST_VERSION RELEASE_0_3_0 . --seed 812
+```
+
+The three versions took turns, on each of three seeds. Each started three coordinators and 32 workers, learnt from 150
+drill-downs, and then ran 100 others in turn. Each cell has the three seeds' figures.
+
+| | The first working version (`ea04947`) | 0.3.0 | 0.4.0 |
+| --- | --- | --- | --- |
+| To ready, geometric mean, ms | 149, 155, 179 | 63, 55, 59 | 73, 47, 55 |
+| To ready, p95 | 355, 385, 466 | 154, 143, 211 | 145, 101, 166 |
+| To exact, geometric mean | 162, 169, 191 | 64, 56, 64 | 73, 48, 55 |
+| To exact, p95 | 404, 410, 543 | 221, 182, 419 | 157, 101, 166 |
+| The first build, s | 6.8, 8.6, 6.2 | 16.7, 16.5, 13.2 | 32.0, 14.2, 14.6 |
+| Answers that matched DuckDB's | 300 of 300 | 300 | 300 |
+
+On the first seed, 0.4.0 was slower than 0.3.0. In that round the machine's cores waited 111 s for their host, against 15 and 11 in the others.
+
+## What 0.4.0's shards save
+
+```sh
+OLD/.venv/bin/python benchmarks/misses.py run DATA --schema ads --seed 411 > old.jsonl
+python benchmarks/misses.py run DATA --schema ads --seed 411 > new.jsonl
+python benchmarks/misses.py compare old.jsonl new.jsonl
+```
+
+Ten throttled workers play 150 drill-downs in turn, over 32 chunks. Cost is machine time at the classes' prices. The two releases
+took turns on three seeds of traffic for each schema. All 900 answers of each matched DuckDB's.
+
+| Mean (and range of the seeds), as a share of 0.3.0's | Ads | Parcels | Aim |
+| --- | --- | --- | --- |
+| The jobs that 0.3.0's rollups miss, 207 and 255 of 450: cost to be ready | **0.58** (0.52 to 0.61) | **0.35** (0.25 to 0.50) | 0.1 |
+| Their cost to be exact | **0.47** (0.34 to 0.54) | **0.35** (0.24 to 0.47) | 0.25 |
+| The same, for distinct counts alone | 0.33 | 0.16 | |
+| Their time to be exact | 0.47 | 0.41 | |
+| The other jobs: cost to be exact | 0.87 | 1.20 (1.06 to 1.32) | |
+| Their time to be exact | 0.76 | 0.94 | |
+
+The throttle's charge for bytes limits the gain. On one seed, that charge alone was 0.22 and 0.13 of 0.3.0's cost to be exact.
+On parcels, extremes and quantiles cost 1.3 times what they did. [The journal](what-misses-cost.md) breaks the cost down.

@@ -2,6 +2,7 @@
 
 import json
 import re
+from decimal import Decimal
 
 import duckdb
 import psycopg
@@ -47,6 +48,16 @@ def test_parameters_count_as_literals_do(pg):
     assert run(pg, sql, ["a%", r"a\_b", 2.0]).fetchall() == [(1,)]
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="between integers"):
         run(pg, sql, ["a%", r"a\_b", 2])
+
+
+def test_a_decimal_is_not_rounded_to_stand_for_an_integer(pg):
+    sql = "select lag(i, 1, %s) over (order by id) from t order by id"
+    assert run(pg, sql, [Decimal("0.5")]).fetchone() == (0.5,)
+
+
+def test_a_parameter_may_be_nan(pg):
+    sql = "select (i + %(x)s)::text, round(%(x)s)::text from t order by id"
+    assert run(pg, sql, {"x": float("nan")}).fetchone() == ("NaN", "NaN")
 
 
 def test_constants_that_divide_evenly_are_not_refused(pg):

@@ -48,11 +48,13 @@ def operand_types(
     given: Mapping[str, pa.Table],
     changes: Mapping[int, Node] = {},
     quoted: Mapping[int, str] = {},
+    around: Mapping[int, Node] = {},
 ) -> dict[int, str]:
     """By the `id` of each operand, which comes with its SELECT. Raises if the query does not bind.
 
-    Nodes give way to their `changes`, and `quoted` has the text of operands that are literals. An
-    operand that is never evaluated, as in an unused CTE, is left out.
+    Nodes give way to their `changes`, and `quoted` has the text of operands that are literals, and
+    `around` the expression that each of those is in. An operand that is never evaluated, as in an
+    unused CTE, is left out.
     """
     numbers = {id(x): n for n, (x, _) in enumerate(operands)}
     marker = _Marker(parse(engine, _PARTS), numbers, changes, quoted)
@@ -74,12 +76,13 @@ def operand_types(
     text = _NUMBERED.sub(lambda found: b"'".rjust(len(found[0])), text)
     with _standing_in(engine, given):
         rows = engine.query(f"FROM (SELECT json_serialize_plan({literal(text.decode())})::TEXT)")
-    plan = json.loads(rows[0][0].as_py() or "{}")  # msgspec takes no infinity
+    written = (rows[0][0].as_py() or "{}").replace('"value":NAN', '"value":NaN')
+    plan = json.loads(written)  # msgspec takes no infinity
     if plan.get("error", True):
         raise QueryError(plan.get("error_message", "its error is not valid text"))
     found = ((id(operands[places[x[0]]][0]), x[1], x[2]) for x in _found(plan) if x[0] in places)
     types = {x: kind for x, is_cast, kind in found if is_cast == (x in quoted)}
-    _share_among_twins(operands, types)
+    _share_among_twins(operands, around, types)
     return types
 
 
@@ -94,10 +97,20 @@ def _standing_in(engine: Engine, given: Mapping[str, pa.Table]) -> Iterator[None
         yield
 
 
-def _share_among_twins(operands: list[tuple[Node, Node]], types: dict[int, str]) -> None:
-    """An operand takes the type of those written alike, if they agree. Its SELECT's come first."""
+def _share_among_twins(
+    operands: list[tuple[Node, Node]], around: Mapping[int, Node], types: dict[int, str]
+) -> None:
+    """An operand takes the type of those written alike, if they agree. Its SELECT's come first.
+
+    A literal has its type from its place, so what is around it must be alike too.
+    """
     for scope, key in product((id, bool), (shape, loose_shape)):
-        keyed = [(id(x), (scope(own), key(x))) for x, own in operands if len(types) < len(operands)]
+        if len(types) == len(operands):
+            return
+        outer = {at: hash(key(x)) for at, x in {id(x): x for x in around.values()}.items()}
+        keyed = [
+            (id(x), (scope(own), key(x), outer.get(id(around.get(id(x)))))) for x, own in operands
+        ]
         twins = defaultdict[object, set[str]](set)
         for operand, written in keyed:
             twins[written] |= {types[operand]} if operand in types else set()

@@ -323,31 +323,13 @@ def _neighbour(reading: Reading, node: Node) -> Node | None:
     if reading.type_of(value) == reading.type_of(default) != "":
         return None
     widened = reading.write("CASE WHEN true THEN _0 ELSE _1 END", value, default)
-    return _choice(reading, node) or with_operands(node, {id(value): widened})
-
-
-def _statistic(reading: Reading, node: Node) -> Node | None:
-    """Where it is not defined, Postgres gives null and DuckDB gives NaN."""
-    return reading.write("CASE WHEN _0 < 1e308 THEN _0 END", node | {"alias": ""})
-
-
-def _spread(reading: Reading, node: Node) -> Node | None:
-    """Of a single infinity or NaN, Postgres gives NaN and DuckDB gives 0."""
-    if len(parts := operands(node)) != 1 or "pivots" in reading.select_of(node).get(
-        "from_table", ()
-    ):
-        return None
-    if kind_of(reading, parts[0]) != Kind.FLOAT:
-        return None
-    mean = node | {"function_name": "avg", "qualified_name": {"path": ["avg"]}, "alias": ""}
-    return reading.write("_0 + 0 * _1", node | {"alias": ""}, mean)
+    placed = _choice(reading, node) if not reading.type_of(default) else None
+    return placed or with_operands(node, {id(value): widened})
 
 
 CHOICES = "CASE", "OPERATOR_COALESCE", "greatest", "least"
 ROUNDINGS = "round", "trunc", "floor", "ceil", "ceiling"
 RULES: dict[str, Rule] = dict.fromkeys(ROUNDINGS, _round)
-RULES |= dict.fromkeys(("corr", "regr_slope"), _statistic)
-RULES |= dict.fromkeys(("stddev_pop", "var_pop"), _spread)
 RULES |= dict.fromkeys(CHOICES, _choice)
 RULES |= dict.fromkeys(("lag", "lead"), _neighbour)
 RULES |= {"*": _multiply, "/": _divide, ">>": _shift, "<<": _shift, "CAST": _cast}

@@ -142,6 +142,10 @@ class Reading:
     def is_table_function(self, node: Node) -> bool:
         return self._parents[id(node)].get("function") is node
 
+    def is_pivoted(self, aggregate: Node) -> bool:
+        """Whether it may be a PIVOT's, which must stay a single aggregate."""
+        return "pivots" in self.select_of(aggregate).get("from_table", ())
+
     def select_of(self, node: Node) -> Node:
         return next(each for each in self.above(node) if "cte_map" in each)
 
@@ -297,8 +301,9 @@ class Reading:
         texts = [x for x in walk(self.query) if self.is_quoted(x) and id(x) not in self.changes]
         asked = [(x, self.select_of(x)) for x in (*self._asked.values(), *texts)]
         known = *self._tables, self.changes, {id(x): self.text(x) or "" for x in texts}
+        around = {id(x): outer for x in texts if "class" in (outer := next(self.above(x)))}
         try:
-            return operand_types(self._engine, self.query, asked, self._params, *known)
+            return operand_types(self._engine, self.query, asked, self._params, *known, around)
         except QueryError as error:
             self.doubt = f"{_UNBOUND} DuckDB says: {error}"
             return {}

@@ -178,10 +178,10 @@ def _extreme(reading: Reading, node: Node) -> Node | None:
 
 def _mean(reading: Reading, node: Node) -> Node | None:
     """Postgres rounds what is left of the months and of the days, where DuckDB cuts it off."""
-    if len(node["arguments"]) != 1 or node.get("distinct"):
+    if len(node["arguments"]) != 1 or node.get("distinct") or reading.is_pivoted(node):
         return None
-    span, is_pivots = operands(node)[0], "pivots" in reading.select_of(node).get("from_table", ())
-    if is_pivots or not _may_be_interval(reading, span) or reading.type_of(span) != "INTERVAL":
+    span = operands(node)[0]
+    if not _may_be_interval(reading, span) or reading.type_of(span) != "INTERVAL":
         return None
     fields = "date_part('year', _0) * 12 + date_part('month', _0)", "date_part('day', _0)"
     means = (

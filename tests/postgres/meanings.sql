@@ -22,7 +22,7 @@ select sum(a.f / a.j) from t a join (select id from t where j <> 0) z using (id)
 select f / j from t limit 1
 case when j = 0 then 0 else f / j end, coalesce(j * 0, f / j), j <> 0 and f / j > 1, f / nullif(j, 0)
 select stddev_pop(f * 'infinity'::float8)::text, var_pop(f) from t where id = 1
-x::numeric * x::numeric, (x || '')::numeric * (id || '.0000000001')::numeric / 100
+x::numeric * x::numeric, (x || '')::numeric * (id || '.0000000001')::numeric
 select covar_samp(j, cot(j))::text, corr(j, cot(j))::text, regr_intercept(cot(j), j)::text, corr(j, 1) from t where id < 5
 '\x3132' in (x::bytea, '\x3132'), ts > '2024-01-01 10:00+02', '2024-01-01 10:00+02' || s
 r - round(2), sign(1) / r, (floor(r) + r)::text, coalesce(r, extract(epoch from v))::text, greatest(r, exp(0.5))::float8

@@ -56,6 +56,8 @@ class Identify(Struct, frozen=True):
     paths: list[str]
     gives_way: bool = False
     """Whether nobody waits for it, so that jobs go first."""
+    reads: int = 0
+    """The bytes, if it is to have the time that so many may take."""
 
 
 def identify_all(order: Identify, folder: Path) -> list[Chunk]:

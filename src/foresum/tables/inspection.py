@@ -90,6 +90,8 @@ class Inspect(Struct, frozen=True):
     """Whether to find outlines in any case, as a purge may know a file by no more."""
     gives_way: bool = False
     """Whether nobody waits for it, so that jobs go first."""
+    reads: int = 0
+    """The bytes, if it is to have the time that so many may take."""
 
     def puts_off(self, path: str, size: int) -> bool:
         is_wanted = self.is_only_proof and not s3.is_url(path)

@@ -34,7 +34,7 @@ async def identified(
     workers: Workers, files: list[Listed], holders: Sequence[str], gives_way: bool = False
 ) -> list[Chunk]:
     """Those that can be read. Each has what the log says of it."""
-    orders = _orders(files, holders, lambda paths: Identify(paths, gives_way))
+    orders = _orders(files, holders, lambda paths, size: Identify(paths, gives_way, size))
     found, logged = await ask_each(workers, orders, list[Chunk]), {f.path: f.logged for f in files}
     return [replace(chunk, logged=logged[chunk.path]) for chunk in chain(*found)]
 
@@ -128,7 +128,11 @@ async def _proved(
 ) -> tuple[list[Chunk], dict[str, int]]:
     """As `identified`, and by path how many columns' statistics are false."""
     order = Inspect([], reader=ReaderOptions(format="parquet"), is_only_proof=True, is_hashed=True)
-    orders = _orders(files, holders, lambda paths: replace(order, paths=paths, gives_way=gives_way))
+    orders = _orders(
+        files,
+        holders,
+        lambda paths, size: replace(order, paths=paths, gives_way=gives_way, reads=size),
+    )
     chunks, doubts = list[Chunk](), dict[str, int]()
     for found in await ask_each(workers, orders, Findings):
         doubts |= {path: sys.maxsize for path, f in found.flaws.items() if f == "falsely null"}
@@ -141,13 +145,13 @@ async def _proved(
 
 
 def _orders(
-    files: list[Listed], holders: Sequence[str], kind: Callable[[list[str]], object]
+    files: list[Listed], holders: Sequence[str], kind: Callable[[list[str], int], object]
 ) -> list[tuple[object, Sequence[str], float]]:
     return [
         (
-            kind([file.path for file in some]),
+            kind([file.path for file in some], size := sum(file.size for file in some)),
             holders,
-            CALL_SECONDS + sum(file.size for file in some) / SLOWEST_BYTES_S,
+            CALL_SECONDS + size / SLOWEST_BYTES_S,
         )
         for some in batches(files, len(files))
     ]

@@ -52,7 +52,7 @@ def test_an_upgrade_reads_the_files_that_lack_a_hash(tmp_path):
     refresher.table = AsyncMock(side_effect=lambda _: versions[-1])
     refresher.amend = AsyncMock(side_effect=lambda _, table: versions.append(table))
 
-    async def ask_each(_, orders, __):
+    async def ask_each(_, orders, *__):
         return [identify_all(order, tmp_path) for order, *_ in orders]
 
     with patch.object(hashing, "ask_each", ask_each):

@@ -17,9 +17,15 @@ CALL_SECONDS = 60.0
 
 
 async def ask_each(
-    workers: Workers, orders: Sequence[tuple[object, Sequence[str], float]], reply: type[T]
+    workers: Workers,
+    orders: Sequence[tuple[object, Sequence[str], float]],
+    reply: type[T],
+    gives_way: bool = False,
 ) -> list[T]:
-    """The reply to each order: a message, who can answer it (if not just anyone) and how long."""
+    """The reply to each order: a message, who can answer it (if not just anyone) and how long.
+
+    If nobody waits for them, a slow one is not soon put to a second worker too.
+    """
     replies: dict[int, T] = {}
 
     async def run(number: int, worker: Worker) -> None:
@@ -40,6 +46,8 @@ async def ask_each(
     await asyncio.gather(*(work_through(name, numbers) for name, numbers in own.items()))
     left = [number for number in range(len(orders)) if number not in replies]
     tasks = [RemoteTask(partial(run, number), orders[number][1]) for number in left]
+    for number, task in zip(left, tasks, strict=True) if gives_way else ():
+        task.seconds = orders[number][2] / 10
     await assign(tasks, lambda: dict(workers.live))
     for task in tasks:
         if isinstance(task.error, Unavailable):

@@ -35,7 +35,8 @@ async def identified(
 ) -> list[Chunk]:
     """Those that can be read. Each has what the log says of it."""
     orders = _orders(files, holders, lambda paths, size: Identify(paths, gives_way, size))
-    found, logged = await ask_each(workers, orders, list[Chunk]), {f.path: f.logged for f in files}
+    logged = {file.path: file.logged for file in files}
+    found = await ask_each(workers, orders, list[Chunk], gives_way)
     return [replace(chunk, logged=logged[chunk.path]) for chunk in chain(*found)]
 
 
@@ -134,7 +135,7 @@ async def _proved(
         lambda paths, size: replace(order, paths=paths, gives_way=gives_way, reads=size),
     )
     chunks, doubts = list[Chunk](), dict[str, int]()
-    for found in await ask_each(workers, orders, Findings):
+    for found in await ask_each(workers, orders, Findings, gives_way):
         doubts |= {path: sys.maxsize for path, f in found.flaws.items() if f == "falsely null"}
         for group in found.groups:
             for file, mark in zip(group.files, group.fingerprints, strict=True):

@@ -13,5 +13,9 @@ mean of intervals still goes to one worker.
 
 **Cost:** The second plan runs such a join three more times for each column.
 
-**Test:** `test_times_too_many_for_one_worker_are_summarized` and `test_so_are_the_rows_of_a_join_or_a_union`, in
+Under default limits, 80 columns of 4 million rows then took 84 s on a busy machine, of which 4.7 s was compiling 580
+fragments. So several hundred such columns would pass the limit on compiling.
+
+**Test:** `test_no_task_is_dealt_all_the_columns_of_a_wide_summary` in `tests/plan/test_cutting.py`, and
+`test_times_too_many_for_one_worker_are_summarized` and `test_so_are_the_rows_of_a_join_or_a_union`, in
 `tests/e2e/test_ending.py`.

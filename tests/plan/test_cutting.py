@@ -111,3 +111,12 @@ def test_a_key_that_one_side_excludes_leaves_the_other(plan, runner, duck, test,
     assert {"2" in (scan.filter or "") for scan in scans} == {kind not in keeping}
     found = zip(*runner.answer(sql).to_pydict().values(), strict=True)
     assert set(found) == set(duck.sql(sql).fetchall())
+
+
+def test_no_task_is_dealt_all_the_columns_of_a_wide_summary(runner):
+    facts = runner.facts | {"visits": runner.facts["visits"]._replace(rows=4_000_000)}
+    sql = f"SUMMARIZE SELECT {', '.join(f'a + {n} AS c{n}' for n in range(80))} FROM visits"
+    fragments = plan_query(Request(sql), facts, 0.0, small_bytes=0).fragments
+    gathered = (each for each in fragments if each.scan and each.output.kind == "gather")
+    of_rows = [each for each in gathered if "count(" not in each.sql]
+    assert all(len(each.columns) * 4_000_000 * 8 < 2 << 30 for each in of_rows)

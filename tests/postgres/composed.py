@@ -28,7 +28,7 @@ from tests.postgres.meanings import SETUP, ZONE
 from tests.postgres.server import real_postgres
 
 LEAVES = {
-    "N": "i;j;b;f;r;n;0;1;2;-1;33;0.5;2.5;'1.254';i::float;(id - 3);(n / 0.1)",
+    "N": "i;j;b;f;r;n;0;1;2;-1;33;0.5;2.5;'1.254';i::float;(id - 3);(n / 0.1);j::numeric(38)",
     "S": "s;p;x;'';'a';',';'l+';' a ';'é';'%';'g';'day';'2026-07-01 12:00 BST';(chr(160) || s);"
     "'l|lo';'(e|el)(llo)?';'l*';'(x)?,';'.*?l'",
     "D": "ts;tz;d;e;tm;'2024-01-15';'2024-01-15 1:00 PM';'03/01/24';'2024-07-01 23:00+02'",

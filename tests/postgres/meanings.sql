@@ -25,6 +25,23 @@ select stddev_pop(f * 'infinity'::float8)::text, var_pop(f) from t where id = 1
 x::numeric * x::numeric, (x || '')::numeric * (id || '.0000000001')::numeric
 select covar_samp(j, cot(j))::text, corr(j, cot(j))::text, regr_intercept(cot(j), j)::text, corr(j, 1) from t where id < 5
 '\x3132' in (x::bytea, '\x3132'), ts > '2024-01-01 10:00+02', '2024-01-01 10:00+02' || s
+select sum(case when o then i::numeric(38,0) else i::numeric(38,0) * 0.4 end) from t
+select sum(n) from t union all select sum(id)::numeric from t order by 1
+select sum(id)::numeric as "A" from t union all select sum(n) from t union all select 0.125 order by "A"
+select x / 0.5 from (select sum(id)::numeric from t union all select sum(n) from t) z (x) order by 1
+select case when sum(id) > 0 then sum(n) * 0.85 else sum(n) end from t
+select case when sum(id) < 0 then sum(b) when true then 0.125 else 0.5 end from t
+select least(sum(id)::numeric, sum(n)) from t
+select coalesce(nullif(sum(id), 21)::numeric, '0.25') from t
+select * from (values (1::numeric(38,0)), (1.25)) v order by 1
+with a as (select id, i::numeric(38,0) k from t), c as (select id, n from t) select k from (select * from a union select * from c) z order by 1
+select id::numeric(38,0) k, abs(id::numeric(38,0)) from t group by 1 except select n, 1 from t order by 1
+with a as (select n from t) select sum(i)::numeric from t union all (select n from a union all select 0.125) order by 1
+select sum(id)::numeric from t union all select '0.25' order by 1
+i::numeric(38,0) = any(array[7.2]), 7.2 = any(array[i::numeric(38,0)]), i::numeric(38,0) in (select 7.2)
+7.2 in (select i::numeric(38,0) from t), n + 0.2 in (select u.id::numeric(38,0) from t u where u.id <= t.id + 3), (7.2, 1) in (select i::numeric(38,0), id from t)
+array[i::numeric(38,0), n], array_append(array[i::numeric(38,0)], n), array[i::numeric(38,0)] || array[n]
+lag(i::numeric(38,0), 1, n) over (order by id), lag(n, 1, i::numeric(38,0)) over (order by id), count(*) over (order by i::numeric(38,0) range 5.6 preceding)
 r - round(2), sign(1) / r, (floor(r) + r)::text, coalesce(r, extract(epoch from v))::text, greatest(r, exp(0.5))::float8
 r in (n, 0.1, 2), r in (0.1, 0.2, f), r in (j, '0.1'), d in (tz, '2024-01-31 23:00+02'), '2024-01-31 23:00+02' not in (d, tz)
 select d in (tz, '2024-01-31'), count(*) from t group by d in (tz, '2024-01-31') order by 1

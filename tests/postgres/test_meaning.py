@@ -213,11 +213,15 @@ def test_so_does_one_in_a_subquery(pg):
         run(pg, "select q from (select f / j as q from t) z")
 
 
+WIDE = "(select id::numeric(38) k from t) a"
+
+
 @pytest.mark.xfail(strict=True, reason="these have DuckDB's meaning")
 @pytest.mark.parametrize(
     ("item", "value"),
     [
         ("""'{"a": 1, "a": 2}'::json ->> 'a'""", "2"),
+        (f"(select min(k) * 2 from {WIDE} full join (select n k from t) z using (k))", -5),
         ("(b * 100000000 + 1) / 1.0 - b * 100000000", 1),
     ],
 )

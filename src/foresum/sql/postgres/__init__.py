@@ -28,6 +28,7 @@ from foresum.sql.postgres import (
     names,
     numbers,
     ordering,
+    places,
     statistics,
     texts,
     times,
@@ -35,7 +36,7 @@ from foresum.sql.postgres import (
 )
 from foresum.sql.postgres.kinds import TRACED, kinds_of_columns
 from foresum.sql.postgres.origins import output_name
-from foresum.sql.postgres.reading import Reading, Rule, form_of
+from foresum.sql.postgres.reading import Reading, Rule, form_of, with_operands
 from foresum.sql.syntax.check import check
 from foresum.sql.syntax.drafting import become
 from foresum.sql.syntax.mistake import pointing_into
@@ -55,7 +56,7 @@ _RULES: list[Mapping[str, Rule]] = [
     literals.RULES,
     names.RULES,
 ]
-_TYPED = TRACED.union(*_RULES)
+_TYPED = TRACED.union(*_RULES, places.FORMS)
 
 
 def translate(
@@ -118,7 +119,9 @@ def _rewritten(reading: Reading, node: Node, refusals: list[str]) -> Node | None
     if node.get("schema", "") not in ("", "main") and "function_name" in node:
         return None  # DuckDB's `x.trim('a')`, whose first operand is parsed as a schema
     with _noting(reading.sql, refusals):
-        return next(filter(None, (x[form](reading, node) for x in _RULES if form in x)), None)
+        new = next(filter(None, (x[form](reading, node) for x in _RULES if form in x)), None)
+        casts = places.widened(reading, node)
+        return with_operands(new or node, casts) if casts else new
     return None
 
 

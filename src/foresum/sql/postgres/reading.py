@@ -3,6 +3,7 @@
 import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence, Set
+from contextlib import suppress
 from functools import cached_property
 from itertools import islice, takewhile
 from typing import Any
@@ -14,7 +15,7 @@ from foresum.model.errors import QueryError
 from foresum.model.sql.parameters import Parameter, Typed
 from foresum.sql.postgres.binding import is_constant, operand_types
 from foresum.sql.postgres.origins import Origins, Stored
-from foresum.sql.syntax.parse import Node, children, parse, unnested, walk
+from foresum.sql.syntax.parse import Node, children, name_items, parse, unnested, walk
 
 Rule = Callable[["Reading", Node], Node | None]
 """Gives a node's replacement, or None to leave it. It raises `Mistake` to refuse it, and changes
@@ -71,6 +72,11 @@ def _replaced(value: Any, replacement: Callable[[Node], Node | None]) -> Any:
     return replacement(value) or {key: _replaced(item, replacement) for key, item in value.items()}
 
 
+def _unites(query: Node) -> bool:
+    """Whether its columns take their types from several arms or rows."""
+    return "setop_type" in query or "values" in query.get("from_table", ())
+
+
 class Reading:
     def __init__(
         self,
@@ -113,8 +119,11 @@ class Reading:
             if id(node) not in depths:
                 depths[id(node)] = 0
                 sources = [x for x in self.origins.sources(node) if not isinstance(x, Stored)]
+                unions = [x for each in sources for x in self.above(each) if _unites(x)]
+                around = set(map(id, self.above(node) if unions else ()))
+                sources += {id(x): x for x in unions if id(x) not in around}.values()
                 below = max(map(depth, (*children(node), *sources)), default=0)
-                depths[id(node)] = below + ("class" in node)
+                depths[id(node)] = below + ("class" in node or _unites(node))
                 layers[depths[id(node)]].append(node)
             return depths[id(node)]
 
@@ -194,6 +203,21 @@ class Reading:
         if id(operand) not in self._types and not self._may_lack_type(operand):
             self.doubt = self.doubt or f"{_UNBOUND} Spell each copy of an expression alike."
         return self._types.get(id(operand), "")
+
+    def types_apart(self, parts: Sequence[Node], changes: Mapping[int, Node] = {}) -> list[str]:
+        """Full types from a plan of their own, with these changes too. Empty if not found."""
+        asked = [(x, self.query) for x in parts if not self._is_untyped(x)]
+        known, types = (self._params, *self._tables, self.changes | dict(changes)), {}
+        with suppress(QueryError):
+            types = operand_types(self._engine, self.query, asked, *known) if asked else {}
+        return [types.get(id(x), "") for x in parts]
+
+    def name_items(self, query: Node) -> None:
+        """Each item of it that is named by its text gets that name as an alias."""
+        while "setop_type" in query:
+            query = query["children"][0]
+        name_items(self._engine, query["select_list"])
+        self.origins.forget()
 
     def is_quoted(self, node: Node) -> bool:
         """Whether it is a text that takes its type from its place."""

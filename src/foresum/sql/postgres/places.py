@@ -1,0 +1,137 @@
+"""Decimals that must take one type, as the results of a CASE or the arms of a union do.
+
+If they need over 38 digits between them, DuckDB gives up places, and every sum has 38. So the wide
+ones are cast to the most places of any. A value that is too large for that fails its cast.
+"""
+
+import re
+from collections.abc import Iterator, Sequence
+
+from foresum.engine import quote
+from foresum.model.sql.types import INTEGERS
+from foresum.sql.postgres.numbers import CHOICES, MOST_DIGITS
+from foresum.sql.postgres.origins import Source, Stored, spelled
+from foresum.sql.postgres.reading import LITERALS, Reading, form_of, operands, with_operands
+from foresum.sql.syntax.parse import Node, table_key, unnested
+
+_OF_LISTS = "array_append", "array_prepend", "array_position", "array_cat", "||", "@>", "<@", "&&"
+FORMS = frozenset((*CHOICES, *_OF_LISTS, "ARRAY_CONSTRUCTOR"))
+_NUMBER = re.compile(r"\s*[+-]?(\d*)\.?(\d*)\s*")
+
+
+def widened(reading: Reading, node: Node) -> dict[int, Node]:
+    """By its `id`, a cast for each of the node's operands, arms or cells that needs one."""
+    if not reading.may_have_decimals:
+        return {}
+    if "setop_type" in node:
+        return {} if "NAME" in node["setop_type"] else _of_queries(reading, node, node["children"])
+    if node.get("subquery_type") == "ANY" and not unnested(node):
+        sought = operands(node["child"]) if form_of(node["child"]) == "row" else [node["child"]]
+        return _of_queries(reading, node, [node["subquery"]["node"]], sought)
+    new: dict[int, Node] = {}
+    for parts in _alike(node):
+        if len(parts) > 1 and any(_may_have_places(reading, x) for x in parts):
+            if form_of(node) in FORMS:
+                types = list(map(reading.full_type_of, parts))
+            else:
+                types = reading.types_apart(parts)
+            if form_of(node) != "||" or any(type.endswith("[]") for type in types):
+                new |= _cast(reading, parts, types)
+    return new
+
+
+def _alike(node: Node) -> Iterator[Sequence[Node]]:
+    if (form := form_of(node)) in FORMS:
+        yield operands(node)
+    elif form in ("lag", "lead"):
+        yield operands(node)[:3:2]
+    elif call := unnested(node):
+        yield node["child"], *operands(call)
+    if "EXPR" in (ends := f"{node.get('start')} {node.get('end')}") and "RANGE" in ends:
+        offsets = filter(None, (node["start_expr"], node["end_expr"]))
+        yield *(order["expression"] for order in node["orders"]), *offsets
+    yield from zip(*node.get("from_table", {}).get("values", ()), strict=False)
+
+
+def _may_have_places(reading: Reading, number: Source) -> bool:
+    """It binds nothing."""
+    if isinstance(number, Stored):
+        return bool(re.match(r"DECIMAL\(\d+, ?[1-9]", reading.full_type_of(number)))
+    if form_of(number) in LITERALS:
+        return bool(re.search(r"\.\d|\d[eE]-|Decimal", repr(reading.value(number))))
+    if form_of(number) == "CAST":
+        target = number["type_expr"]
+        return any(x.get("type_name") == "DECIMAL" for x in (target, *target["children"]))
+    parts = (*operands(number), *reading.origins.sources(number))
+    return any(_may_have_places(reading, part) for part in parts)
+
+
+def _digits(reading: Reading, part: Node, type: str) -> tuple[int, int] | None:
+    """Before the point and after it, of an exact number or a list of them."""
+    if found := re.fullmatch(r"DECIMAL\((\d+),(\d+)\)(\[\])?", type):
+        return int(found[1]) - int(found[2]), int(found[2])
+    if type.removesuffix("[]") in INTEGERS:
+        return MOST_DIGITS if "HUGE" in type else 20 if "BIG" in type else 10, 0
+    found = _NUMBER.fullmatch(reading.text(part) or "x") if not type else None
+    return (len(found[1]), len(found[2])) if found else None
+
+
+def _cast(reading: Reading, parts: Sequence[Node], types: Sequence[str]) -> dict[int, Node]:
+    digits = [_digits(reading, *each) for each in zip(parts, types, strict=True)]
+    if any(type.startswith(("DOUBLE", "FLOAT")) for type in types):
+        return {}
+    places = max((each[1] for each in digits if each), default=0)
+    return {
+        id(part): reading.write(
+            f"CAST(_0 AS DECIMAL({MOST_DIGITS}, {places}){'[]' * type.endswith('[]')})", part
+        )
+        for part, type, own in zip(parts, types, digits, strict=True)
+        if own and own[1] < places < MOST_DIGITS and own[0] + places > MOST_DIGITS
+    }
+
+
+def _of_queries(
+    reading: Reading, node: Node, queries: list[Node], sought: Sequence[Node] = ()
+) -> dict[int, Node]:
+    """A query's items may be its keys too, so it is its columns that are typed and cast."""
+    columns = [[sources for _, sources in reading.origins.columns(x)] for x in queries]
+    alike = zip(*columns, *([[[x] for x in sought]] if sought else ()), strict=False)
+    wanted = [
+        n
+        for n, sources in enumerate(alike)
+        if any(_may_have_places(reading, x) for each in sources for x in each)
+    ]
+    if not wanted:
+        return {}
+    cells = [{n: reading.write(f"_column{n}") for n in wanted} for _ in queries]
+    probes = {id(x): _around(reading, x, own) for x, own in zip(queries, cells, strict=True)}
+    rows = [*([own[n] for n in wanted] for own in cells), [sought[n] for n in wanted if sought]]
+    asked = [x for row in rows for x in row]
+    types = reading.types_apart(asked, {id(node): with_operands(node, probes)})
+    for at, sources in enumerate(own[n] for own in columns for n in wanted):
+        if len(sources) == 1 and isinstance(text := sources[0], dict) and reading.is_quoted(text):
+            asked[at], types[at] = text, ""  # it is yet to become a number
+    new: dict[int, Node] = {}
+    for n in range(len(wanted)):
+        new |= _cast(reading, asked[n :: len(wanted)], types[n :: len(wanted)])
+    for query, own in zip(queries, cells, strict=True):
+        if casts := {n: new[id(x)] for n, x in own.items() if id(x) in new}:
+            new[id(query)] = _around(reading, query, casts, is_kept=True)
+    return new
+
+
+def _around(reading: Reading, query: Node, new: dict[int, Node], is_kept: bool = False) -> Node:
+    """The query with other values in some places. They read its columns by their numbers."""
+    if is_kept:
+        reading.name_items(query)
+    names = [
+        quote(next((x for x in map(spelled, sources) if x and table_key(x) == key), key or f"c{n}"))
+        for n, (key, sources) in enumerate(reading.origins.columns(query)[: max(new) + 1])
+    ]
+    numbered = ", ".join(f"_column{n}" for n in range(len(names)))
+    replaced = ", ".join(f"_{slot} AS _column{n}" for slot, n in enumerate(new))
+    inner = f"SELECT * REPLACE ({replaced}) FROM (SELECT 1) _arm ({numbered})"
+    written = reading.write(f"(FROM ({inner}) _arm ({', '.join(names)}))", *new.values())
+    outer: Node = written["subquery"]["node"]
+    outer["from_table"]["subquery"]["node"]["from_table"]["subquery"]["node"] = query
+    return outer

@@ -20,6 +20,12 @@ DRIFT = 0.02
 scan only if their tables' layouts are equal."""
 
 
+def needs_no_build(before: Table, after: Table) -> bool:
+    """Whether all that was built for one is whole for the other, as after files were hashed."""
+    is_alike = (before.everything, before.layout) == (after.everything, after.layout)
+    return is_alike and not after.is_local
+
+
 def extract(table: Table, paths: Collection[str]) -> Table:
     """The chunks at these paths, and the witnesses. Or all, if that is no more."""
     shapes = table.layout.shapes

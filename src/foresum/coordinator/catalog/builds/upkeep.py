@@ -52,6 +52,7 @@ from foresum.synopses.rollups.forgetting import quoting
 from foresum.synopses.rollups.layout import demand_key
 from foresum.synopses.shards.building.thin import large_keys
 from foresum.system import Background
+from foresum.tables.amending import needs_no_build
 
 CLAIMS, BEATS = "catalog/claims/", "catalog/beats/"
 BEAT_SECONDS = 1.0
@@ -449,7 +450,8 @@ class Upkeep:
                 blob = await self._entries.store_carried(synopsis, table, newer, entry.synopsis)
             new = replace(entry, synopsis=blob, problem=problem, delay=None)
             if is_final:
-                new = replace(new, sampled=is_current, built=built.version, reviewed=built.reviewed)
+                is_whole = is_current or (needs_no_build(table, newer) and not problem)
+                new = replace(new, sampled=is_whole, built=built.version, reviewed=built.reviewed)
                 new = replace(new, settled_until=built.settled_until, joined=built.joined)
                 new = replace(new, large_keys=built.large_keys, others_keys=built.others_keys)
             purged = self._traffic.cleared

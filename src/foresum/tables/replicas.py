@@ -54,6 +54,8 @@ class Label(Struct, frozen=True, array_like=True):
     written: int = 0
     """The earliest stamp of an original, if that is known. It outlasts the `homes`."""
     content: str = ""
+    doubted_on: str = ""
+    """As in `Places.doubted`, so that a table which takes it back is stale too."""
 
     def shelved(self) -> "Label":
         """No table takes it back, and no later file in its folder shows that it was deleted."""
@@ -191,7 +193,8 @@ def label_of(chunk: Chunk, places: Places) -> Label:
         if holder != POOL
     }
     facts = chunk.path, chunk.fingerprint, chunk.size, homes, wanted(chunk)
-    return Label(*facts, written=min(chunk.stamps, default=0), content=chunk.content)
+    written, doubted_on = min(chunk.stamps, default=0), places.doubted.get(chunk.id, "")
+    return Label(*facts, written=written, content=chunk.content, doubted_on=doubted_on)
 
 
 def family_of(table: str) -> str:

@@ -208,7 +208,7 @@ class FileRepair:
     async def _sweep(self, tables: list[Entry]) -> None:
         stocks = {name: m.stock for name, m in self._members.items() if m.stock is not None}
         is_watched = self._sweeper.aside and time.monotonic() // STOCK_SECONDS
-        state = [entry.table for entry in tables], stocks, is_watched
+        state = [(entry.table, entry.refresh_problem) for entry in tables], stocks, is_watched
         if state != self._swept or self._sweeper.is_waiting:
             changed = await self._sweeper.sweep(stocks, GRACE_SECONDS, SETTLED_SECONDS)
             self._restock(changed)

@@ -131,18 +131,21 @@ class Sweeper:
 
     async def _label(self, stocks: Stocks, owners: Mapping[str, Owner], held: set[str]) -> set[str]:
         labels = defaultdict[str, dict[str, Label]](dict)
+        places = {
+            family: await self._entries.load(entry.places, Places) if entry.places else Places()
+            for family, (entry, _, _) in owners.items()
+        }
         for name, replica in ((n, each) for n in stocks for each in stocks[n]):
             is_full = len(labels.get(name, ())) >= MOST_LABELS
             if is_full or replica.is_removed or replica.family not in owners:
                 continue
-            (entry, _, chunks), old = owners[replica.family], replica.label
+            chunks, old = owners[replica.family][2], replica.label
             if chunk := chunks.get(replica.id):
                 homes = set(chunk.holders[: len(chunk.stamps)])
-                is_true = old and (set(old.homes), old.content) == (homes, chunk.content)
+                facts = homes, chunk.content, places[replica.family].doubted.get(chunk.id, "")
+                is_true = old and (set(old.homes), old.content, old.doubted_on) == facts
                 if old is None or old.is_passed_over or not is_true:
-                    blob = entry.places
-                    places = await self._entries.load(blob, Places) if blob else Places()
-                    labels[name][replica.id] = label_of(chunk, places)
+                    labels[name][replica.id] = label_of(chunk, places[replica.family])
             elif old and not old.is_passed_over and _rival(replica, owners, held):
                 labels[name][replica.id] = replace(old, is_passed_over=True)
         await ask_all(self._workers, {n: LabelReplicas(labels[n]) for n in labels}, type(None))

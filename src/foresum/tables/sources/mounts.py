@@ -6,7 +6,8 @@ that was noted. Otherwise the file is lost, whatever has been written in its pla
 have only numbers, which a new disk gives out again, the disk too must be the one that was noted.
 
 A file is lost too if another, empty folder stands in for the nearest one that is left of its path.
-But an empty `key=value` folder under the same parent is a partition that has been cleared.
+But an empty `key=value` folder under the same parent is a partition that has been cleared. Nor is
+anything lost if the old folder is found elsewhere among the files, or its inode is given out again.
 """
 
 import fcntl
@@ -16,7 +17,6 @@ from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
-from typing import Literal
 
 import psutil
 from msgspec import Struct
@@ -34,8 +34,6 @@ LINK = "//>"
 """Likewise it follows the path of a link, and the value names its target and that one's disk."""
 ANY_DISK = 1
 """0.3.0 noted this of every mount point. It proves nothing."""
-Remade = Literal["deleted", "taken away"]
-"""A folder was deleted if its inode has been given out again. Else it may only have been moved."""
 
 
 class CheckFolders(Struct, frozen=True):
@@ -55,7 +53,7 @@ class Folders(Struct, frozen=True):
     identities: dict[str, int]
     lost: dict[str, str]
     """The emptied folders whose files are lost, each with the top folder of the missing disk."""
-    remade: dict[str, Remade] = {}
+    remade: list[str] = []
     """Those of them where only a plain folder has given way to an empty one, on the same disk."""
 
 
@@ -106,13 +104,17 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
     lost = {
         f: top for f, chain in chains.items() if (top := missing_disk(chain) or stand_in(chain))
     }
-    remade: dict[str, Remade] = {
-        f: "taken away" if (noted.get(top, 0) ^ identity(top)) % (1 << 32) else "deleted"
+    folders = with_parents(order.holding)
+    now = {folder: identity(folder) for folder in folders}
+    remade = {
+        f: noted.get(top, 0)
         for f, top in (lost.items() if noted and not lacks_disks(noted) else ())
         if top != "." and not mounted(top) and is_in_place(top) and not missing_disk(chains[f])
     }
-    folders = with_parents(order.holding)
-    now = {folder: identity(folder) for folder in folders}
+    present = set(now.values())
+    for f, old in list(remade.items()):
+        if old and (old in present or (old ^ identity(lost[f])) % (1 << 32) == 0):
+            del lost[f], remade[f]
     now |= {folder + TOP: disk(folder) for folder in folders if folder == "." or mounted(folder)}
     now |= {folder + LINK: mark for folder in folders if (mark := _behind(base / folder))}
     # A disk may have gone since it was listed, and what is in its place must not be noted.
@@ -120,7 +122,7 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
         there = (f for f, file in order.holding.items() if os.path.isfile(base / file))  # noqa: PTH113
         left = set(folders).difference(with_parents(there))
         now |= _notes_of(left, noted)
-    return Folders(now, lost, remade)
+    return Folders(now, lost, list(remade))
 
 
 def lacks_disks(noted: Mapping[str, int]) -> bool:

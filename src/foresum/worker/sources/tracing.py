@@ -19,7 +19,7 @@ def trace(
         found = check_folders(CheckFolders({}, [folder], dict(noted), order.tenancy), data)
         if noted and not found.lost:
             return "deleted"
-        return found.remade.get(folder, "unknown")
+        return "taken away" if found.remade else "unknown"
 
     def fate(label: Label) -> Fate:
         home = label.homes[name]

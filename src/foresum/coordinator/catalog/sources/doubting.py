@@ -2,6 +2,7 @@
 
 | What was seen | It was ended, or else |
 | --- | --- |
+| Its folder has given way to an empty one | It is to be put back, as a disk would be |
 | A forgotten worker is back, with none of its files | Its disk was cleared for a new start |
 | A restarted worker lacks just its newest files, on a disk apart | That disk is a snapshot |
 | A file came to the path of one that has only replicas, and went | That copy was given up |
@@ -118,7 +119,8 @@ def with_doubts(
         doubted={
             id: holder
             for id, holder in (places.doubted | new).items()
-            if (chunk := after.by_id.get(id)) and not any(h in live for h, _, _ in chunk.copies)
+            if (chunk := after.by_id.get(id)) and (chunk.replicas or id not in new)
+            if not any(name in live for name, _, _ in chunk.copies)
         },
     )
 

@@ -32,6 +32,8 @@ class Checked(NamedTuple):
     lost: Lost
     missed: Lost
     """The files whose folder was away only while it was listed."""
+    remade: Lost = {}  # noqa: RUF012
+    """The lost ones whose folder alone has given way to an empty one, as a user may have meant."""
 
 
 async def note_folders(
@@ -52,7 +54,7 @@ async def check_folders(
     workers: Workers, looks: Looks, held: Listings, now: Listings, places: Places
 ) -> Checked:
     """Asks the worker that made each listing why it lacks some of the files that were `held`."""
-    found = Checked({}, {}, {})
+    found = Checked({}, {}, {}, {})
 
     def missing_from(holder: str) -> tuple[dict[str, str], list[Listed]]:
         """The folders that hold files, and what is missing from those that keep none as it was.
@@ -78,6 +80,8 @@ async def check_folders(
         folders = {file.path: folder_of(file.path) for file in missing}
         found.folders[holder] = noted | reply.identities if back else reply.identities
         found.lost[holder] = {p: reply.lost[f] for p, f in folders.items() if f in reply.lost}
+        remade = set(reply.remade)
+        found.remade[holder] = {path: "." for path, folder in folders.items() if folder in remade}
         found.missed[holder] = {path: folder for path, folder in folders.items() if folder in back}
 
     facts = await asyncio.to_thread(lambda: {holder: missing_from(holder) for holder in looks.seen})

@@ -210,7 +210,9 @@ async def take_back(
         for name in absent.intersection(aside.label.homes):
             folders[name] = aside.label.homes[name].folders | folders.get(name, {})
     after = replicas.with_chunks(after, taken)
-    return after, replace(places, folders=folders), lacking - after.by_path.keys()
+    doubted = {id: at for id, c in taken.items() if (at := chosen[c.path].label.doubted_on)}
+    places = replace(places, folders=folders, doubted=places.doubted | doubted)
+    return after, places, lacking - after.by_path.keys()
 
 
 async def _inspect(

@@ -175,7 +175,7 @@ class Refresher:
     async def strike_lost(self, entry: Entry, looks: Looks) -> bool:
         """Of a pinned table, as holders are no part of what it keeps to. Says if any were lost."""
         before, places = await self.table(entry), await self.places(entry)
-        after = await surveying.without_lost(self._workers, before, places, looks)
+        after, places = await surveying.without_lost(self._workers, before, places, looks)
         if after is not before:
             await self.amend(entry, after, outdating.with_struck(places, before, after, (), {}))
         return after is not before
@@ -216,7 +216,9 @@ class Refresher:
             after, places, lacking = await reclaiming.take_back(
                 self._workers, entry.source, table, places, found.wanted, screen
             )
-            if new := entry if _is_same(table, after) else await self.amend(entry, after, places):
+            told = [*filter(None, [entry.refresh_problem]), *surveying.told_doubted(places, after)]
+            taken = Surveyed(after, places, [], list(set(told)))
+            if new := entry if _is_same(table, after) else await self._commit(entry, taken, None):
                 return new, found, lacking | found.outdated
 
     async def _with_reclaimed(
@@ -233,7 +235,8 @@ class Refresher:
             table, places, _ = await taking
         if not table.chunks:
             raise surveying.no_files(source)
-        return found._replace(table=table, places=places)
+        unsure = dict.fromkeys(found.unsure + surveying.told_doubted(places, table))
+        return found._replace(table=table, places=places, unsure=list(unsure))
 
     async def first_version(self, blank: Entry, screen: Screen) -> Entry:
         found = await surveying.survey(

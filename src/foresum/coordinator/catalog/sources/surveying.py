@@ -237,15 +237,10 @@ async def resurvey(
     places = replace(places, drained=drained, loners=sorted(set(places.loners) - dropped))
     places = _examined(places, workers, seen)
     departed = await asyncio.to_thread(doubting.given_up, first, table, notes, dropped)
-    doubted = losses.joined(doubted, doubting.passed_by(first, notes, looks))
+    doubted = losses.joined(doubted, checked.remade, doubting.passed_by(first, notes, looks))
     places = doubting.with_doubts(places, first, table, doubted, workers.live)
     places = replace(places, given_up=departed, doubted={} if forgets else places.doubted)
-    left_out, unsure = told_lost(kept) + denied, _doubts(seen)
-    unsure += [
-        f"{in_brief(some)} may have been deleted on {holder}, and counts from its replicas (put it "
-        "back, or refresh with remove to delete it, or with forget_absent to keep it)"
-        for holder, some in doubting.by_holder(places, table).items()
-    ]
+    left_out, unsure = told_lost(kept) + denied, _doubts(seen) + told_doubted(places, table)
     unsure += [
         f"{in_brief(untaken)} on {holder} could not be taken"
         + (" (if it is gone for good, refresh with forget_absent)" * (holder not in workers.live))
@@ -261,7 +256,9 @@ async def resurvey(
     return Surveyed(table, places, *problems, is_settling, is_partial, given_up, found.is_overtaken)
 
 
-async def without_lost(workers: Workers, table: Table, places: Places, looks: Looks) -> Table:
+async def without_lost(
+    workers: Workers, table: Table, places: Places, looks: Looks
+) -> tuple[Table, Places]:
     """The same files, without the copies that went with a disk and that they can do without."""
     table = await asyncio.to_thread(outdating.with_regained, table, places, looks)
     held = await asyncio.to_thread(as_listings, table)
@@ -271,9 +268,10 @@ async def without_lost(workers: Workers, table: Table, places: Places, looks: Lo
         + seen.files
         for holder, seen in looks.seen.items()
     }
-    lost = (await losses.check_folders(workers, looks, held, now, places)).lost
-    lost = losses.joined(await losses.rewound(workers, table, places, looks), lost)
-    return (await asyncio.to_thread(losses.sort_out, table, {}, lost, set(), set(workers.live)))[0]
+    checked = await losses.check_folders(workers, looks, held, now, places)
+    lost = losses.joined(await losses.rewound(workers, table, places, looks), checked.lost)
+    after, _ = await asyncio.to_thread(losses.sort_out, table, {}, lost, set(), set(workers.live))
+    return after, doubting.with_doubts(places, table, after, checked.remade, workers.live)
 
 
 def with_stored_digests(table: Table, seen: Seen) -> Seen:
@@ -327,6 +325,14 @@ def told_lost(lost: Lost) -> list[str]:
         "empty, replaced or not mounted (put the files back or, if they are gone for good, refresh "
         "with forget_absent)"
         for holder, paths in lost.items()
+    ]
+
+
+def told_doubted(places: Places, table: Table) -> list[str]:
+    return [
+        f"{in_brief(paths)} may have been deleted on {holder}, and counts from its replicas (put "
+        "it back, or refresh with remove to delete it, or with forget_absent to keep it)"
+        for holder, paths in doubting.by_holder(places, table).items()
     ]
 
 

@@ -46,7 +46,8 @@ def set_aside(aside: Mapping[str, list[Replica]], pool: Pool) -> list[Short]:
         label = replica.label
         assert label
         facts = label.path, label.fingerprint, label.size, tuple(keepers[id])
-        chunk = Chunk(0, *facts, piece=id, wanted=max(label.wanted, ASIDE_COPIES))
+        copies = max(label.wanted, ASIDE_COPIES)
+        chunk = Chunk(0, *facts, piece=id, wanted=copies, content=label.content)
         if safety.lack(chunk, sound := [n for n, r in keepers[id].items() if not r.is_rotten]):
             found.append(Short(chunk, sound, safety, Places(), replica))
     return found

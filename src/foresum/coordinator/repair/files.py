@@ -399,8 +399,7 @@ class FileRepair:
             log.warning("cannot copy %s from %s to %s: %s", chunk.path, name, to, error)
             if isinstance(error, ChunkError | NotFound):
                 self._unsound[chunk.piece, name] = None
-                if name in chunk.replicas:
-                    self._copies.start(self._surplus.prove(source, chunk))
+                self._copies.start(self._surplus.prove(source, chunk))
             elif isinstance(error, DiskFull):
                 target.rests_until = time.monotonic() + REST_SECONDS
             else:

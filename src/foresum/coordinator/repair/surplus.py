@@ -4,6 +4,7 @@ A file's copies are read together, and that proves them for the next round alone
 """
 
 import asyncio
+import logging
 from collections.abc import Mapping
 from math import inf
 
@@ -25,6 +26,7 @@ SPOILT_SECONDS = 600.0
 """An original that has failed its proof is taken to be damaged for so long."""
 MOST_PROOFS = 64
 Witnesses = frozenset[Member]
+log = logging.getLogger(__name__)
 
 
 class Surplus:
@@ -70,6 +72,7 @@ class Surplus:
         except ChunkError:
             member.stocked = -inf
             if name not in chunk.replicas:
+                log.warning("%s on %s is damaged or has changed", chunk.path, name)
                 self.spoilt[chunk.piece, name] = None
         except Error:
             pass  # it is asked again

@@ -14,12 +14,13 @@ from tempfile import TemporaryDirectory
 from msgspec.structs import replace
 
 from foresum.engine import Engine
-from foresum.model.errors import ChunkError, Crashed, Fenced, OutOfMemory
+from foresum.model.errors import ChunkError, Crashed, Fenced, OutOfMemory, Unavailable
 from foresum.model.pieces import Lease, Piece, PiecesMissing, Replicate
 from foresum.model.table import Chunk
 from foresum.pieces import LocalPiece
 from foresum.pieces.serving import PlainPiece
 from foresum.tables import Findings, Inspect, inspect
+from foresum.tables.inspection import content_of, needs_content
 from foresum.tables.replicas import (
     LEASE,
     InspectReplicas,
@@ -130,12 +131,20 @@ def _when_written(order: WhenWritten, data: Path) -> list[int]:
 
 def _read_through(path: Path, chunk: Chunk) -> None:
     """A disk may have failed under a file whose change time is as it was."""
+    if needs_content(chunk.path, chunk.size) and not chunk.content:
+        raise Unavailable(f"{chunk.path} has yet to be hashed, so nothing proves its middle")
     _prove(path, chunk)
     with storage.blame(chunk.path, chunk.id):
-        storage.digest_whole(path)
+        _compare(path, chunk)
         found = storage.fingerprint(path, chunk.fingerprint.endswith(storage.GROWN))
         if not chunk.fingerprint.startswith(found):
             raise ValueError(storage.CHANGED)
+
+
+def _compare(path: Path, chunk: Chunk) -> None:
+    """A large file's fingerprint leaves out its middle."""
+    if chunk.content and content_of(path) != chunk.content:
+        raise ValueError(storage.CHANGED)
 
 
 def _prove(path: Path, chunk: Chunk) -> int:
@@ -160,5 +169,6 @@ def _accept(order: MakeReplica, draft: Path) -> bool:
 def _is_sound(chunk: Chunk, path: Path) -> bool:
     with suppress(ValueError):
         storage.check(str(path), replace(chunk, stamps=(path.stat().st_ctime_ns,)), None)
+        _compare(path, chunk)
         return True
     return False

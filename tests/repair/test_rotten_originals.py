@@ -1,0 +1,59 @@
+"""A byte rots in the middle of a large original, which keeps its stamp and its fingerprint."""
+
+import mmap
+from tempfile import TemporaryDirectory
+
+import numpy as np
+import pytest
+
+from tests.repair import rig
+from tests.repair.test_last_copies import drain
+from tests.waiting import eventually
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+cluster, pool = rig.cluster, rig.pool
+VALUES, MIDDLE = np.arange(1_200_000), 5_000_000
+
+
+@pytest.fixture
+def mapped(pool):
+    """The first worker's file. In memory, a write to a page that is mapped changes no stamp."""
+    with TemporaryDirectory(dir="/dev/shm") as disk:
+        (link := pool.path(0, "")).parent.mkdir(exist_ok=True)
+        link.symlink_to(disk)
+        pool.put([0], x=VALUES)
+        pool.sound = pool.path(0).read_bytes()
+        with pool.path(0).open("r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
+            pages[MIDDLE] = pages[MIDDLE]
+            yield pages
+        link.unlink()
+
+
+def sound_replicas(pool):
+    folders = (f for n in range(4) for f in pool.replicas(n) if not f.name.startswith("."))
+    return [(folder / folder.name).read_bytes() == pool.sound for folder in folders]
+
+
+def was_found(pool):
+    log = (pool.cluster.nodes[0].folder / "node.log").read_text()
+    return f"{pool.name}/a.parquet on worker-0 is damaged" in log
+
+
+def test_it_does_not_make_a_sound_replica_spare(pool, mapped):
+    pool.add()
+    assert not drain(pool, 0)
+    mapped[MIDDLE] ^= 8
+    pool.start_all()
+    eventually(lambda: was_found(pool) or not pool.keepers())
+    assert sound_replicas(pool) == [True]
+
+
+def test_no_replica_is_made_of_it(pool, mapped):
+    pool.put([1], x=VALUES)
+    pool.add()
+    mapped[MIDDLE] ^= 8
+    pool.lose(1, with_disk=False)
+    eventually(lambda: was_found(pool) or sound_replicas(pool))
+    assert not sound_replicas(pool)
+    pool.start_all()
+    eventually(lambda: sound_replicas(pool) == [True])

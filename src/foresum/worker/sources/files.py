@@ -1,6 +1,6 @@
 """A worker's share in adding or refreshing a table: it lists, inspects and reads files.
 
-Someone is waiting for each of these, so they are urgent. Each folder's work has an account of its
+Someone is waiting for most of these, so they are urgent. Each folder's work has an account of its
 own in the queue, so a busy table holds up no other. Listing is in `watches`.
 
 A file is hashed whole only once for each change time, however many coordinators ask or give up.
@@ -72,6 +72,14 @@ def handlers(host: WorkerHost) -> Handlers:
     def run(path: str, function: Callable[..., T], *args: object) -> Awaitable[T]:
         return host.background(function, *args, urgent_for=f"files in {path.rpartition('/')[0]}")
 
+    def read(
+        path: str, order: Inspect | Identify, function: Callable[..., T], *args: object
+    ) -> Awaitable[T]:
+        account = "" if order.gives_way else f"files in {path.rpartition('/')[0]}"
+        return host.background(
+            function, *args, order, host.data, reads=order.reads, urgent_for=account
+        )
+
     @alru_cache(maxsize=HASHES)
     async def hash_once(path: str, _: tuple[int, int]) -> Hashed:
         return await host.background(_call, hash_whole, path, host.data, urgent_for="hashing")
@@ -83,7 +91,7 @@ def handlers(host: WorkerHost) -> Handlers:
 
     async def inspect_all(order: Inspect, is_retry: bool = False) -> Findings:
         try:
-            return await run(min(order.paths, default=""), _inspect, order, host.data)
+            return await read(min(order.paths, default=""), order, _inspect)
         except (Crashed, OutOfMemory) as error:
             if is_retry:
                 return Findings([], {path: f"cannot read {path}: {error}" for path in order.paths})
@@ -103,7 +111,7 @@ def handlers(host: WorkerHost) -> Handlers:
         FindRewound: lambda _, order: asyncio.to_thread(rewound, order),
         FindApart: lambda _, order: asyncio.to_thread(find_apart, order, host.data, host.folder),
         Trace: lambda _, order: asyncio.to_thread(trace, order, host.name, host.data, rewound),
-        Identify: lambda _, order: run("", _call, identify_all, order, host.data),
+        Identify: lambda _, order: read("", order, _call, identify_all),
         ReadDeletes: lambda _, order: run("deletes/", _call, read_deletes, order),
         OpenStaging: lambda _, order: asyncio.to_thread(open_staging, order, host.data),
         PrepareFiles: lambda _, order: asyncio.to_thread(prepare_files, order, host.data),

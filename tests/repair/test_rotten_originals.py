@@ -6,6 +6,7 @@ from tempfile import TemporaryDirectory
 import numpy as np
 import pytest
 
+from foresum.tables.replicas import ID
 from tests.repair import rig
 from tests.repair.test_last_copies import drain
 from tests.waiting import eventually
@@ -30,7 +31,7 @@ def mapped(pool):
 
 
 def sound_replicas(pool):
-    folders = (f for n in range(4) for f in pool.replicas(n) if not f.name.startswith("."))
+    folders = (f for n in range(4) for f in pool.replicas(n) if ID.fullmatch(f.name))
     return [(folder / folder.name).read_bytes() == pool.sound for folder in folders]
 
 

@@ -17,7 +17,14 @@ from foresum.coordinator.repair.shares import Shares
 from foresum.model.catalog.entry import Entry, Places
 from foresum.model.synopses.placement import Site
 from foresum.model.table import Chunk, Table
-from foresum.tables.replicas import Replica, family_of, piece_of, with_holders, with_piece
+from foresum.tables.replicas import (
+    Replica,
+    family_of,
+    piece_of,
+    with_chunks,
+    with_holders,
+    with_piece,
+)
 from foresum.tables.safety import Safety
 
 
@@ -100,6 +107,10 @@ def reckon(
     """Only the copies of `settled` workers make another one spare. Those of `failing` workers, and
     originals that are no longer as the table has them, do not count."""
     found = Reckoning()
+    if pool.spoilt:  # damage is noted by the id of a file's replicas, even before it has any
+        plain_ids = ((c, piece_of(entry.name, c)) for c in table.chunks if not c.piece)
+        found.changed = {c.id: replace(c, piece=id) for c, id in plain_ids if id in pool.spoilt}
+        table = with_chunks(table, found.changed)
     family, named = family_of(entry.name), {chunk.piece: chunk for chunk in table.chunks}
     has_unnamed = any(id.startswith(family) and id not in named for id in pool.keepers)
     shares, plain = Shares(table, pool.speeds), []

@@ -45,7 +45,7 @@ def test_an_upgrade_reads_the_files_that_lack_a_hash(tmp_path):
     for path in paths:
         path.write_bytes(bytes(9 << 20))
     known = [replace(identify(str(path), tmp_path), id=n) for n, path in enumerate(paths)]
-    versions = [replace(NO_TABLE, chunks=[replace(chunk, content="") for chunk in known])]
+    versions = [replace(NO_TABLE, chunks=[replace(c, content="", outline="") for c in known])]
     paths[1].write_bytes(b"*".center(9 << 20, b"\0"))
 
     entry, refresher = Entry(name="t"), MagicMock()

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -211,6 +212,30 @@ def test_the_newest_files_of_a_disk_apart_are_in_doubt_if_they_go_while_it_is_st
         pool.path(0, "lost.parquet").unlink()
         eventually(lambda: pool.total() == 110)
         pool.path(0, "").unlink()
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_backup_on_a_new_disk_does_not_undo_a_correction(pool, tmp_path, is_late):
+    pool.put([0], x=[1])
+    pool.put([0], "same.parquet", x=[10])
+    backup = shutil.copytree(pool.path(0, ""), tmp_path / "backup")
+    table = pool.add(copies=2)
+    pool.put([0], x=[2])
+    table.refresh()
+    pool.heal()
+    pool.lose(0)
+    if is_late:
+        pool.start_all()
+        table.refresh()
+    shutil.copytree(backup, draft := pool.workers[0].folder / "chunks/.draft")
+    draft.rename(pool.path(0, ""))
+    pool.start_all()
+    table.refresh().refresh()
+    last = pool.db.submit(f"SELECT sum(x) FROM {pool.name} WHERE sin(x) < 2").wait_exact(90)
+    assert last.values[0].to_pylist() == [12]
+    assert "a.parquet" in str(last.stale) and "same.parquet" not in str(last.stale)
+    pool.path(0).touch()
+    eventually(lambda: pool.total() == 11)
 
 
 def test_a_record_of_listings_takes_in_every_time_but_not_those_that_it_missed(tmp_path):

@@ -58,3 +58,11 @@ def test_no_replica_is_made_of_it(pool, mapped):
     assert not sound_replicas(pool)
     pool.start_all()
     eventually(lambda: sound_replicas(pool) == [True])
+
+
+def test_a_drain_does_not_rest_on_a_copy_that_nobody_has_read(pool, mapped):
+    pool.put([1], x=VALUES)
+    pool.add(copies=1)
+    mapped[MIDDLE] ^= 8
+    assert not drain(pool, 1)
+    assert sound_replicas(pool) == [True]

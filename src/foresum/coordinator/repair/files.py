@@ -34,6 +34,7 @@ from foresum.coordinator.repair.placement import Copy, Need, plan
 from foresum.coordinator.repair.reckoning import Pool, Reckoning, Short, reckon
 from foresum.coordinator.repair.strays import Sweeper
 from foresum.coordinator.repair.surplus import Surplus
+from foresum.coordinator.repair.vouching import Vouching
 from foresum.coordinator.restoring import CLOSED, RESTORED
 from foresum.coordinator.workers import Workers
 from foresum.ledger import Mirror
@@ -101,6 +102,7 @@ class FileRepair:
         """The sources and targets between which a copy has lately failed."""
         self._sweeper = Sweeper(entries, mirror, workers)
         self._surplus = Surplus(mirror, workers, self._members)
+        self._vouching = Vouching(self._members, self._surplus)
         self._standing, self._judged = draining.Standing(-inf, [], {}, False), asyncio.Event()
         self._asked: dict[str, float] = {}
         """When each leaving worker began to wait for its proof."""
@@ -128,6 +130,7 @@ class FileRepair:
                 if not awaited:
                     new = await draining.untaken(self._catalog, name, standing.tables)
                     awaited, stuck = new.awaited, stuck + new.stuck + await self._unclaimed(member)
+                    awaited += await self._unread(name, standing.tables, stuck)
                 unknown = (r.title for r in self._sweeper.aside.get(name, ()) if not r.label)
                 told = in_brief({*awaited, *stuck, *unknown}, most=MOST_NAMED)
                 is_alone = all(other.is_leaving for other in self._members.values())
@@ -140,6 +143,13 @@ class FileRepair:
             with suppress(TimeoutError):
                 await wait_for(judged.wait(), max(deadline - time.monotonic(), 0.0))
         return told, False
+
+    async def _unread(self, name: str, tables: list[Entry], stuck: list[str]) -> list[str]:
+        refresher, paths = self._catalog.refresher, []
+        for entry in tables:
+            table, places = await refresher.table(entry), await refresher.places(entry)
+            paths += await self._vouching.unread(name, table, places, stuck)
+        return paths
 
     async def _unclaimed(self, member: Member) -> list[str]:
         """A ledger that has never had a table may stand in for a lost one, until a restore."""
@@ -172,6 +182,7 @@ class FileRepair:
 
     async def _round(self) -> None:
         self._muster()
+        self._vouching.forget_if_idle()
         if not self._members or CLOSED in self._mirror.records:
             return
         is_idle = not any(member.queued for member in self._members.values())
@@ -407,6 +418,7 @@ class FileRepair:
                 source.strikes, target.strikes = source.strikes + 1, target.strikes + 1
         else:
             source.strikes = target.strikes = 0
+            self._vouching.note(chunk, target)
 
 
 def _order(chunk: Chunk, places: Places, aside: Replica | None = None) -> MakeReplica:

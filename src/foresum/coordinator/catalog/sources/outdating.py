@@ -13,15 +13,18 @@ from math import inf
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
-from foresum.coordinator.catalog.sources.looking import Looks
-from foresum.coordinator.catalog.sources.losses import Lost
+from foresum.coordinator.catalog.sources.looking import Looks, copy_of
+from foresum.coordinator.catalog.sources.losses import Lost, tenancy_of
 from foresum.coordinator.workers import Workers
 from foresum.model.catalog.entry import Places
 from foresum.model.codec import encode
 from foresum.model.table import POOL, Chunk, Table
 from foresum.tables import Listed, replicas
+from foresum.tables.erased import Identify
 from foresum.tables.replicas import ListReplicas, Replica, WhenWritten
 from foresum.tables.sources.listing import as_listed
+from foresum.tables.sources.mounts import CheckFolders, Folders, folder_of
+from foresum.tables.stores.storage import GROWN
 
 Copies = dict[tuple[str, str], Listed]
 """By holder and path."""
@@ -52,6 +55,63 @@ async def outdated(workers: Workers, table: Table, places: Places, looks: Looks)
         doubted |= {(holder, p): at for p, at in zip(touched[holder], times, strict=True)}
     written = await _written(workers, table, [table.by_path[path] for _, path in doubted])
     return found | {key: rivals[key] for key, at in doubted.items() if at < written[key[1]]}
+
+
+async def restored(
+    workers: Workers, table: Table, places: Places, looks: Looks, restarted: Collection[str]
+) -> Copies:
+    """The copies from a backup that would undo a correction of which only replicas are left.
+
+    Each stands where no original is left, has other bytes, and was written before the table's file.
+    """
+
+    def find(holder: str) -> tuple[list[Listed], list[Listed]]:
+        new, changed = list[Listed](), list[Listed]()
+        for file in looks.seen[holder].files:
+            if (chunk := table.by_path.get(file.path)) and chunk.replicas:
+                copies = as_listed(chunk)
+                own = copies.pop(holder, None)
+                if not (workers.live.keys() & copies.keys() or (own and own.is_like(file))):
+                    (changed if own else new).append(file)
+        return new, changed if holder in restarted else []
+
+    async def on(holder: str) -> Copies:
+        files, changed = await asyncio.to_thread(find, holder)
+        if folders := sorted({folder_of(file.path) for file in changed}):
+            noted, tenancy = places.folders.get(holder, {}), tenancy_of(workers, holder)
+            ask = CheckFolders({}, folders, noted, tenancy), [holder], CALL_SECONDS
+            (reply,) = await ask_each(workers, [ask], Folders)
+            files += [file for file in changed if folder_of(file.path) in reply.lost]
+        if not files:
+            return {}
+        asks = [(WhenWritten([file.path for file in files]), [holder], CALL_SECONDS)]
+        (times,) = await ask_each(workers, asks, list[int])
+        written = await _written(workers, table, [table.by_path[file.path] for file in files])
+        old = {
+            f.path: f for f, at in zip(files, times, strict=True) if 0 < at < written[f.path] < inf
+        }
+        alike = [c for path in old if (c := table.by_path[path]).size == old[path].size]
+        reads = [(Identify([c.path]), [holder], replicas.copying_seconds(c)) for c in alike]
+        for now in chain(*await ask_each(workers, reads, list[Chunk])):
+            was = table.by_path[now.path]
+            is_whole = was.fingerprint.endswith(GROWN)
+            if (is_whole or now.fingerprint == was.fingerprint) and was.content in (
+                "",
+                now.content,
+            ):
+                del old[now.path]
+        return {(holder, path): file for path, file in old.items()}
+
+    holders = [name for name, seen in looks.seen.items() if seen.files and table.is_local]
+    return {k: f for found in await asyncio.gather(*map(on, holders)) for k, f in found.items()}
+
+
+def in_place(table: Table, copies: Copies) -> Lost:
+    """The table's originals in whose places these stand."""
+    found = Lost()
+    for holder, path in (key for key in copies if copy_of(table, *key)):
+        found.setdefault(holder, {})[path] = "."
+    return found
 
 
 def _rivals(table: Table, looks: Looks) -> Copies:

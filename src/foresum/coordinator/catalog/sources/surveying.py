@@ -151,13 +151,15 @@ async def resurvey(
     paths = {path for found in changes.values() for path in chain(*found)}
     first, outdated = previous, await outdating.outdated(workers, previous, places, looks)
     rewound = await losses.rewound(workers, previous, places, looks)
+    restarted = losses.restarted(workers, previous, places, looks)
+    outdated |= (old := await outdating.restored(workers, previous, places, looks, restarted))
+    rewound = losses.joined(rewound, outdating.in_place(previous, old))
     for holder, file in ((h, f) for h in rewound for f in seen[h].files if f.path in rewound[h]):
         if len(previous.by_path[file.path].holders) > 1:  # an old copy is where one was lost
             changes[holder].changed.remove(file.path)
             changes[holder].gone.append(file.path)
             changes[holder].new.append(file.path)
             outdated[holder, file.path] = file
-    restarted = losses.restarted(workers, previous, places, looks)
     newest = await doubting.newest_missing(workers, previous, looks, changes, restarted)
     doubted, notes = losses.joined(doubted, newest), places
     vanished = {(holder, path) for holder, found in changes.items() for path in found.gone}

@@ -29,7 +29,7 @@ from foresum.model.errors import NotFound, TableError, Unavailable
 from foresum.model.messages.api import NO_WAIVER, Waiver
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.tables import ON_WORKERS, misreading, replicas
+from foresum.tables import ON_WORKERS, amending, misreading, replicas
 from foresum.tables.erased import Screen
 from foresum.tables.parquet import proving
 from foresum.tables.stores import s3
@@ -337,7 +337,9 @@ class Refresher:
                 carried = await self._entries.store_carried(
                     stored, before, found.table, entry.synopsis
                 )
-                new = replace(new, synopsis=carried)
+                is_built = entry.sampled and not entry.problem
+                is_built = is_built and amending.needs_no_build(before, found.table)
+                new = replace(new, synopsis=carried, sampled=is_built)
             new, beside = await with_renames(self._entries, new, before, found.table)
             beside |= history
             if attempt:

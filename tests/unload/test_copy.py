@@ -267,6 +267,7 @@ def test_what_is_written_reads_back(db, root, values, is_key):
         ("INTERVAL '1300 hours'", False),
         ("[INTERVAL '1 day']", False),
         ("{'at': TIMETZ '01:00:00+02'}", False),
+        ("{'at': 'POINT(1 2)'::GEOMETRY}", False),
         ("{'a': 1}", True),
     ],
 )

@@ -20,8 +20,9 @@ from foresum.model.table import Column
 
 Compression = Literal["snappy", "zstd", "gzip", "uncompressed"]
 STAGINGS = "staging/"
-_CHANGED_BY_PARQUET = {"TIME WITH TIME ZONE", "BIT", "BIGNUM", "UNION", "INTERVAL"}
-"""Of a column that is just an INTERVAL, each value is checked instead."""
+_CHANGED_BY_PARQUET = {"TIME WITH TIME ZONE", "BIT", "BIGNUM", "UNION", "INTERVAL", "GEOMETRY"}
+_KEPT_ALONE = re.compile(r"INTERVAL|GEOMETRY(\('.*'\))?")
+"""These are kept unless they are nested. Each value of an INTERVAL is checked."""
 KEY_TYPES = "foresum.partitions"
 """In a file's footer: a JSON object with the `key_type` of each folder that it was written in."""
 KEY_TYPE = re.compile(
@@ -74,7 +75,8 @@ class Destination(Struct, frozen=True):
         for column in columns:
             if column.name.lower() in keys:
                 key_type(column)
-            if column.type != "INTERVAL" and (bad := types_in(column.type) & _CHANGED_BY_PARQUET):
+            bad = types_in(column.type) & _CHANGED_BY_PARQUET
+            if bad and not _KEPT_ALONE.fullmatch(column.type):
                 raise QueryError(
                     f"COPY of the {min(bad)} in {column.name} is not supported, as Parquet would "
                     "change it. Cast it to VARCHAR."

@@ -6,7 +6,8 @@ from collections.abc import Mapping
 _TEXT, _NAME = r"'(?:[^']|'')*+'", r'"(?:[^"]|"")*+"'
 _PLAIN = r"(?:\w+ WITH TIME ZONE|\w+)(?=[,)\[]|$)"  # a member's name has a space after it
 _PARTS = re.compile(
-    rf"{_NAME}|\b(?:(ENUM)\((?:{_TEXT}|, )*+\)|(DECIMAL)\([\d, ]+\)|(UNION)(?=\()|({_PLAIN}))"
+    rf"{_NAME}|\b(?:(ENUM)\((?:{_TEXT}|, )*+\)|(DECIMAL)\([\d, ]+\)"
+    rf"|(UNION|GEOMETRY)(?=\()|({_PLAIN}))"
 )
 
 

@@ -48,7 +48,7 @@ def test_an_upgrade_reads_the_files_that_lack_a_hash(tmp_path):
     versions = [replace(NO_TABLE, chunks=[replace(c, content="", outline="") for c in known])]
     paths[1].write_bytes(b"*".center(9 << 20, b"\0"))
 
-    entry, refresher = Entry(name="t"), MagicMock()
+    entry, refresher = Entry(name="t", samples=True), MagicMock()
     refresher.table = AsyncMock(side_effect=lambda _: versions[-1])
     refresher.amend = AsyncMock(side_effect=lambda _, table: versions.append(table))
 

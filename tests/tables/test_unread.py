@@ -111,3 +111,12 @@ def test_a_large_objects_footer_is_proved_though_it_has_no_samples(db, store, ur
     table = db.add_table(name, url, samples=False)
     eventually(lambda: answer(db, f"SELECT count(*) FROM {name} WHERE x >= {LARGE - 7}")[0] == 7)
     table.drop()
+
+
+def test_a_table_stays_built_once_its_files_have_been_hashed(db, store, url, name):
+    put(store, f"{url}/a.parquet", numbers(LARGE))
+    first = (table := db.add_table(name, url, rollups=False)).info.version
+    assert table.wait().info.samples == "stored"
+    eventually(lambda: db.table(name).info.version != first)
+    assert db.table(name).info.samples == "stored"
+    table.drop()

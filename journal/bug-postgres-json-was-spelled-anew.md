@@ -6,6 +6,6 @@
 
 **Cause.** DuckDB parses a member and writes it again. `json_value`, `json_each`, `from_json` and `VARIANT` were tried, and all do so.
 
-**Fix.** If the member is an array, an object or a fraction, `documents.py` cuts it out of the text, and checks it against the parsed one. Each `->>` now parses its document twice or more. Of a key that an object has twice, Postgres reads the last and DuckDB the first. That is still open, as finding it would take the slow way on every row.
+**Fix.** If the member is an array, an object or a fraction, `documents.py` cuts it out of the text, and checks it against the parsed one. Each `->>` now parses its document twice or more. Of a key that an object has twice, Postgres reads the last and DuckDB the first. So a row whose text has the key twice is cut too, and is refused if the two differ.
 
 **Test.** `tests/postgres/test_meaning.py`.

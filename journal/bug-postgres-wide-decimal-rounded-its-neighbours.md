@@ -13,6 +13,6 @@ is wrapped and not edited, as its items may be its keys. A value that is too lar
 
 **Cost.** One more bind for each union or `IN (SELECT ...)` that may hold a decimal with places.
 
-**Still open.** The merged key of a `FULL JOIN ... USING` has no expression to cast. It has an expected failure.
+The merged key of a `FULL JOIN ... USING` has no expression to cast, so that join is refused if it would be rounded.
 
 **Test.** `tests/postgres/test_meaning.py`, and `test_composed.py` beside it.

@@ -42,6 +42,8 @@ i::numeric(38,0) = any(array[7.2]), 7.2 = any(array[i::numeric(38,0)]), i::numer
 7.2 in (select i::numeric(38,0) from t), n + 0.2 in (select u.id::numeric(38,0) from t u where u.id <= t.id + 3), (7.2, 1) in (select i::numeric(38,0), id from t)
 array[i::numeric(38,0), n], array_append(array[i::numeric(38,0)], n), array[i::numeric(38,0)] || array[n]
 lag(i::numeric(38,0), 1, n) over (order by id), lag(n, 1, i::numeric(38,0)) over (order by id), count(*) over (order by i::numeric(38,0) range 5.6 preceding)
+'{"a": "x", "b": {"a": null, "b": "a"}}'::json ->> 'a', '{"a": null, "b": {"a": 1}}'::json ->> 'a', '{"b": {"a": "a"}}'::json ->> 'a', '{"a": {"a": true}}'::json -> 'a' ->> 'a'
+select n from (select n from t) a full join (select n from t) z using (n) order by 1
 r - round(2), sign(1) / r, (floor(r) + r)::text, coalesce(r, extract(epoch from v))::text, greatest(r, exp(0.5))::float8
 r in (n, 0.1, 2), r in (0.1, 0.2, f), r in (j, '0.1'), d in (tz, '2024-01-31 23:00+02'), '2024-01-31 23:00+02' not in (d, tz)
 select d in (tz, '2024-01-31'), count(*) from t group by d in (tz, '2024-01-31') order by 1
@@ -162,6 +164,8 @@ i::bit(4)
 array[s]::varchar(1)[]
 ts >= '2024-01-15 1:00 PM'
 d >= '03/01/24'
+'{"a": 1, "a": 2}'::json ->> 'a'
+select k from (select id::numeric(38) k from t) a full join (select n k from t) z using (k)
 regexp_replace(s, '(a|ab)(bcd)?', 'X')
 substring(s from '(.*?)_(.*)')
 regexp_replace(s, 'l*', '-', 'g')

@@ -7,6 +7,7 @@ from decimal import Decimal
 import duckdb
 import psycopg
 import pytest
+from psycopg.types.numeric import Float4
 
 import foresum
 from foresum.engine import Engine
@@ -53,6 +54,11 @@ def test_parameters_count_as_literals_do(pg):
 def test_a_decimal_is_not_rounded_to_stand_for_an_integer(pg):
     sql = "select lag(i, 1, %s) over (order by id) from t order by id"
     assert run(pg, sql, [Decimal("0.5")]).fetchone() == (0.5,)
+
+
+def test_a_real_parameter_is_widened_beside_an_integer(pg):
+    sql = "select b * %s, b = any(%s) from t order by id"
+    assert run(pg, sql, [Float4(0.5), [Float4(1e10)]]).fetchone() == (5000000000.5, False)
 
 
 def test_a_parameter_may_be_nan(pg):
@@ -213,20 +219,9 @@ def test_so_does_one_in_a_subquery(pg):
         run(pg, "select q from (select f / j as q from t) z")
 
 
-WIDE = "(select id::numeric(38) k from t) a"
-
-
-@pytest.mark.xfail(strict=True, reason="these have DuckDB's meaning")
-@pytest.mark.parametrize(
-    ("item", "value"),
-    [
-        ("""'{"a": 1, "a": 2}'::json ->> 'a'""", "2"),
-        (f"(select min(k) * 2 from {WIDE} full join (select n k from t) z using (k))", -5),
-        ("(b * 100000000 + 1) / 1.0 - b * 100000000", 1),
-    ],
-)
-def test_rarer_forms_have_postgress_values(pg, item, value):
-    assert run(pg, item).fetchone() == (value,)
+@pytest.mark.xfail(strict=True, reason="a quotient is a DOUBLE")
+def test_a_quotient_has_all_its_digits(pg):
+    assert run(pg, "(b * 100000000 + 1) / 1.0 - b * 100000000").fetchone() == (1,)
 
 
 def test_a_made_tables_numbers_keep_their_kinds(pg):

@@ -22,7 +22,8 @@ _NESTED = reduce(
 _ITEMS = literal(rf"{_STRING}|{_NESTED}|[^]{{}}[\s,:]+")
 _ITEMS = rf"regexp_extract_all(regexp_replace(_text, '^\s*.', ''), {_ITEMS})"
 """Of an array, its members. Of an object, its keys and members in turn."""
-_BY_KEY = f"{_ITEMS}[2 * list_position(json_keys(_text), _1)]"
+_BY_KEY = f"{_ITEMS}[1 - 2 * list_position(list_reverse(json_keys(_text)), _1)]"
+"""Of a key that is there twice, Postgres reads the last and DuckDB the first."""
 _BY_PLACE = f"{_ITEMS}[CAST(_1 AS BIGINT) + CAST(_1 >= 0 AS BIGINT)]"
 _MAY_DIFFER = r"'^([[{]|-?\d+[.e])'"
 _AS_POINTER = """CASE WHEN left(_0, 1) IN ('', '/', '$')
@@ -31,7 +32,7 @@ _AS_POINTER = """CASE WHEN left(_0, 1) IN ('', '/', '$')
 
 def _written(reading: Reading, node: Node) -> Node | None:
     """The text of the member that a chain of arrows leads to. None if a key is DuckDB's own."""
-    document, key = (node["lhs"], node["expr"]) if _is_arrow(node) else operands(node)
+    document, key = _step(node)
     text, type = reading.text(key), reading.type_of(key)
     if type in INTEGERS or (reading.whole(key) is not None and not reading.is_quoted(key)):
         member = _BY_PLACE
@@ -50,6 +51,10 @@ def _written(reading: Reading, node: Node) -> Node | None:
     return outer and reading.write(member.replace("_text", "_0"), outer, key)
 
 
+def _step(node: Node) -> list[Node]:
+    return [node["lhs"], node["expr"]] if _is_arrow(node) else operands(node)
+
+
 def _is_arrow(node: Node) -> bool:
     return node.get("syntax_type") == "SINGLE_ARROW"
 
@@ -58,14 +63,24 @@ def _as_written(reading: Reading, node: Node, respelled: Node, plain: str) -> No
     """`plain` makes text of a member. What was cut out is held against what DuckDB has parsed."""
     if not (written := _written(reading, node)):
         return None
-    hint = "Write json_extract_string, which spells it anew."
-    refusal = refusing("_text", f"JSON that is over {MOST_DEPTH} levels deep", hint)
+    hint = "Write json_extract_string, which reads the first and spells it anew."
+    refusal = refusing(
+        "coalesce(_text, '')", f"JSON with a key twice or over {MOST_DEPTH} levels", hint
+    )
     parsed = plain.format("_text")
-    text = f"CASE WHEN starts_with(_text, '\"') THEN {parsed} ELSE _text END"
+    text = f"CASE WHEN regexp_matches(_text, {_MAY_DIFFER}) THEN _text ELSE {parsed} END"
+    document, *keys = _step(node)
+    while _is_arrow(document):
+        document, *keys = *_step(document), *keys
+    twice = "".join(
+        f""" OR len(string_split(CAST(_2 AS VARCHAR), '"' || _{n} || '"')) > 2"""
+        for n, key in enumerate(keys, 3)
+        if reading.is_quoted(key) or reading.type_of(key) == "VARCHAR"
+    )
     checked = f"""list_transform([[_1, _0]], lambda _both: list_transform(_both[:1], lambda _text:
-        CASE WHEN try({parsed}) = _both[2] THEN {text} ELSE {refusal} END)[1])[1]"""
-    chosen = f"CASE WHEN regexp_matches(_0, {_MAY_DIFFER}) THEN {checked} ELSE _0 END"
-    return reading.write(chosen, respelled | {"alias": ""}, written)
+        CASE WHEN try({parsed}) IS NOT DISTINCT FROM _both[2] THEN {text} ELSE {refusal} END)[1])[1]"""
+    chosen = f"CASE WHEN regexp_matches(_0, {_MAY_DIFFER}){twice} THEN {checked} ELSE _0 END"
+    return reading.write(chosen, respelled | {"alias": ""}, written, document, *keys)
 
 
 def _field(reading: Reading, node: Node) -> Node | None:

@@ -10,9 +10,10 @@ from collections.abc import Iterator, Sequence
 from foresum.engine import quote
 from foresum.model.sql.types import INTEGERS
 from foresum.sql.postgres.numbers import CHOICES, MOST_DIGITS
-from foresum.sql.postgres.origins import Source, Stored, spelled
+from foresum.sql.postgres.origins import Source, Stored, named, spelled
 from foresum.sql.postgres.reading import LITERALS, Reading, form_of, operands, with_operands
-from foresum.sql.syntax.parse import Node, table_key, unnested
+from foresum.sql.syntax.mistake import unsupported
+from foresum.sql.syntax.parse import Node, place, table_key, unnested
 
 _OF_LISTS = "array_append", "array_prepend", "array_position", "array_cat", "||", "@>", "<@", "&&"
 FORMS = frozenset((*CHOICES, *_OF_LISTS, "ARRAY_CONSTRUCTOR"))
@@ -28,6 +29,8 @@ def widened(reading: Reading, node: Node) -> dict[int, Node]:
     if node.get("subquery_type") == "ANY" and not unnested(node):
         sought = operands(node["child"]) if form_of(node["child"]) == "row" else [node["child"]]
         return _of_queries(reading, node, [node["subquery"]["node"]], sought)
+    for join in _full_joins(node.get("from_table", {})):
+        _require_alike_keys(reading, join)
     new: dict[int, Node] = {}
     for parts in _alike(node):
         if len(parts) > 1 and any(_may_have_places(reading, x) for x in parts):
@@ -38,6 +41,29 @@ def widened(reading: Reading, node: Node) -> dict[int, Node]:
             if form_of(node) != "||" or any(type.endswith("[]") for type in types):
                 new |= _cast(reading, parts, types)
     return new
+
+
+def _full_joins(source: Node) -> Iterator[Node]:
+    if source.get("type") == "JOIN":
+        yield from (*_full_joins(source["left"]), *_full_joins(source["right"]))
+        yield from [source] * (source["join_type"] == "FULL")
+
+
+def _require_alike_keys(reading: Reading, join: Node) -> None:
+    """The key that it gives is a choice between two, and no expression that could be cast."""
+    sides = [reading.origins.joined(join[side]) for side in ("left", "right")]
+    keys = [name for name, _ in sides[0]] if join["ref_type"] == "NATURAL" else []
+    for key in keys or join["using_columns"]:
+        both = [named(side, key) or [] for side in sides]
+        sources = [source for side in both for source in side]
+        if not all(both) or not any(_may_have_places(reading, x) for x in sources):
+            continue
+        parts = [x for x in sources if not isinstance(x, Stored)]
+        stored = [reading.type_of(x) for x in sources if isinstance(x, Stored)]
+        types = [x for x in (*reading.types_apart(parts), *stored) if x.startswith("DECIMAL")]
+        if _cast(reading, [reading.write("NULL") for _ in types], types):
+            what = "Over Postgres, a FULL JOIN by name of numerics with different places"
+            raise unsupported(what, place(join), "Write ON, and a coalesce of the two keys.")
 
 
 def _alike(node: Node) -> Iterator[Sequence[Node]]:

@@ -72,6 +72,12 @@ def _replaced(value: Any, replacement: Callable[[Node], Node | None]) -> Any:
     return replacement(value) or {key: _replaced(item, replacement) for key, item in value.items()}
 
 
+def _is_real(value: object) -> bool:
+    if isinstance(value, Typed):
+        return value.type.startswith(("FLOAT", "REAL")) or _is_real(value.value)
+    return isinstance(value, list) and any(map(_is_real, value))
+
+
 def _unites(query: Node) -> bool:
     """Whether its columns take their types from several arms or rows."""
     return "setop_type" in query or "values" in query.get("from_table", ())
@@ -231,8 +237,10 @@ class Reading:
 
     @cached_property
     def may_have_reals(self) -> bool:
-        """Whether any column or cast is of single precision. It binds nothing."""
-        return self._mentions("FLOAT", rb"(?i)real|float4|float\s*\(")
+        """Whether any column, parameter or cast is of single precision. It binds nothing."""
+        return any(map(_is_real, self._params)) or self._mentions(
+            "FLOAT", rb"(?i)real|float4|float\s*\("
+        )
 
     @cached_property
     def may_have_decimals(self) -> bool:

@@ -57,7 +57,7 @@ substring(s from '\d|\w+'), substring(s from '(_)?b|l'), regexp_replace(s, '(l)|
 regexp_replace(s, '\s*', '', 'g'), regexp_replace(s, '^\s+|\s+$', '.', 'g'), regexp_replace(s, p || 'b', '')
 nullif(n / 0.1, b), n / 0.1 = any(array[i]), n / 0.1 < i::float, (n / 0.1 - 2.5)::bigint
 25e-1::int, 3 * 1e-1 = 0.3, id * 1e-1 = 0.3, 'x' || .5, 0.25::numeric(2, 2)::text, x::"char"::text
-array_to_string(array[null::int], ','), lag(n, 1, '0.005') over (order by id)
+array_to_string(l, nullif(',', ',')), array_to_string(array[null::int], ','), lag(n, 1, '0.005') over (order by id)
 overlay(',' placing 'e' from 1 for id - 3), (interval '-1 day 8 hours')::text
 select * from (select i, id from t) a join (select j, id from t) z using (id) order by 1
 with z (k, y) as (select * from (select i, id from t) a natural full join (select id from t) c) select sum(y) from z

@@ -78,7 +78,8 @@ def _as_written(reading: Reading, node: Node, respelled: Node, plain: str) -> No
         if reading.is_quoted(key) or reading.type_of(key) == "VARCHAR"
     )
     checked = f"""list_transform([[_1, _0]], lambda _both: list_transform(_both[:1], lambda _text:
-        CASE WHEN try({parsed}) IS NOT DISTINCT FROM _both[2] THEN {text} ELSE {refusal} END)[1])[1]"""
+        CASE WHEN try({parsed}) IS NOT DISTINCT FROM _both[2]
+        THEN {text} ELSE {refusal} END)[1])[1]"""
     chosen = f"CASE WHEN regexp_matches(_0, {_MAY_DIFFER}){twice} THEN {checked} ELSE _0 END"
     return reading.write(chosen, respelled | {"alias": ""}, written, document, *keys)
 

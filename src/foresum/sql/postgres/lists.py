@@ -12,7 +12,7 @@ _OF_TWO = {
     "<@": "_0 <@ _1 AND (_1 IS NULL OR list_count(_0) = len(_0))",
     "array_cat": "CASE WHEN _0 IS NOT NULL OR _1 IS NOT NULL THEN array_cat(_0, _1) END",
     "array_length": "nullif(array_length(_0, _1), 0)",
-    "array_to_string": "CASE WHEN list_count(_0) = 0 AND _1 IS NOT NULL THEN '' "
+    "array_to_string": "CASE WHEN _1 IS NULL THEN NULL WHEN list_count(_0) = 0 THEN '' "
     "ELSE array_to_string(_0, _1) END",
     "string_to_array": "CASE WHEN _0 = '' THEN [] WHEN _1 = '' AND _0 IS NOT NULL THEN [_0] "
     "ELSE string_to_array(_0, coalesce(_1, '')) END",

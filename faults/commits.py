@@ -31,7 +31,7 @@ from faults.cluster import Cluster, Node, send, wait_until
 from faults.inject import isolated, killed, paused
 from faults.record import ANSWER, MISS, Asked, Fault, Record
 from faults.schedule import recover
-from faults.told import STEPS, Write
+from faults.told import GIVING_UP, STEPS, Write
 
 BUCKET = "logs/copies"
 SETTINGS = "planners = 1\nlimits.uploaded_tables = 10000\nlimits.uploaded_tables_per_user = 10000\n"
@@ -150,7 +150,9 @@ class Rounds:
         for write, fault in self._writes.items():
             write.look(db)
             what = f"{write.name}, {write.kind}, met `{fault}` {write.step}, and "
-            lie = write.lie() or "was left in doubt" * (fault == CANCEL and write.told == "unknown")
+            # A cancel is no cause for doubt, but a hold that outlasts the client's patience is.
+            is_evasive = fault == CANCEL and write.told == "unknown" and write.seconds < GIVING_UP
+            lie = write.lie() or f"was left in doubt ({write.message})" * is_evasive
             outcome: Literal["wrong", "right"] = "wrong" if lie else "right"
             self._record.add(Asked(write.client, ANSWER, outcome, what + (lie or write.message)))
             self._record.add(Asked(write.client, f"{write.kind}: {write.told}", "right"))

@@ -3,6 +3,7 @@
 import os
 import socket
 import threading
+import time
 from collections.abc import Callable
 from contextlib import closing, suppress
 from dataclasses import dataclass, field, replace
@@ -25,6 +26,8 @@ QUERY = "SELECT range AS n, range % 3 AS k FROM range(30)"
 NEW: Rows = [(n, n % 3) for n in range(30)]
 UNKNOWN = None, "08007", "40003"
 """The first is a connection that was closed."""
+GIVING_UP = 10
+"""The seconds for which a gateway keeps trying, as the manual says, and Python is told to."""
 
 
 def _around(*steps: str) -> list[str]:
@@ -55,6 +58,8 @@ class Write:
     """Of a COPY: its store, and the path in that."""
     told: Told = "nothing"
     message: str = ""
+    seconds: float = 0.0
+    """Until its client was told."""
     due: Rows = field(default_factory=lambda: NEW)
     """What it leaves if it takes effect."""
     seen: list[Rows] = field(default_factory=list)
@@ -68,10 +73,16 @@ class Write:
 
     def start(self, access: Access, is_loyal: bool) -> threading.Thread:
         """It goes to the first coordinator. Python may go to any, unless it `is_loyal`."""
+
+        def timed() -> None:
+            began = time.monotonic()
+            send(access)
+            self.seconds = time.monotonic() - began
+
         first = replace(access, url=access.url.partition(",")[0])
         send = self._by_postgres if self.client == "Postgres" else self._by_python
         access = first if is_loyal or self.client == "Postgres" else access
-        (thread := threading.Thread(target=send, args=[access], daemon=True)).start()
+        (thread := threading.Thread(target=timed, daemon=True)).start()
         return thread
 
     def look(self, db: foresum.Connection) -> None:
@@ -121,7 +132,9 @@ class Write:
 
     def _by_python(self, access: Access) -> None:
         try:
-            with foresum.connect(access.url, token=access.token, ca=access.ca, timeout=10) as db:
+            with foresum.connect(
+                access.url, token=access.token, ca=access.ca, timeout=GIVING_UP
+            ) as db:
                 if self.kind == "an upload":
                     rows = dict(zip("nk", zip(*NEW or (), strict=True), strict=True))
                     db.upload(self.name, rows, replace=True)

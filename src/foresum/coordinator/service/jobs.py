@@ -169,9 +169,11 @@ class JobAnswers:
 
     def _progress(self, caller: Caller, job: Job, progress: Progress) -> Progress:
         """An error may quote the rows, and the spelled-out query."""
-        if progress.message and not self._access.may_know_plan(caller, job):
-            kind, mark, _ = progress.message.partition("\n")[0].partition(" Error: ")
-            progress = replace(progress, message=kind + (mark and mark + HIDDEN_VIEW))
+        may_quote = progress.message and progress.state in ("running", "failed")
+        if may_quote and not self._access.may_know_plan(caller, job):
+            kind, mark, _ = progress.message.partition(" Error: ")
+            is_class = mark and len(kind.split()) <= 3  # as in DuckDB's "Out of Range Error"
+            progress = replace(progress, message=(kind + mark if is_class else "") + HIDDEN_VIEW)
         if not (progress.message and self._access.is_limited(caller, job)):
             return progress
         may_read = self._access.may_read_job(caller, job)

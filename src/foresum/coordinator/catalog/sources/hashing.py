@@ -117,10 +117,9 @@ async def _read(
             is_untouched = s3.is_url(old.path) or now.stamps[0] in old.stamps
             if is_untouched and now.fingerprint == old.fingerprint:
                 contents[old.id] = now.content
-                if doubts.get(old.path, 0) > len(
-                    proving.distrusted(table.layout.shapes[old.shape])
-                ):
-                    false.add(old.id)
+                if count := doubts.get(old.path):
+                    known = proving.distrusted(table.layout.shapes[old.shape])
+                    false.update([old.id] * (count > len(known)))
     return contents, false
 
 

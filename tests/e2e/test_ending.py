@@ -219,3 +219,11 @@ def test_so_are_the_rows_of_a_join_or_a_union(db, tmp_path, name, rows):
     (row,) = db.submit(f"SUMMARIZE {rows.format(name)}").result().to_pylist()
     wanted = duckdb.connect().sql(f"SELECT count(*), quantile_disc(h, 0.5)::TEXT FROM '{path}'")
     assert [(row["count"], row["q50"])] == wanted.fetchall()
+
+
+@pytest.mark.xfail(raises=JobStopped, strict=True, reason="one worker finds their quartiles")
+def test_and_those_of_a_window(db, tmp_path):
+    write(tmp_path / "0.parquet", "SELECT i FROM range(1200000) r(i)")
+    db.add_table("framed", tmp_path, samples=False)
+    job = db.submit("SUMMARIZE SELECT sum(i) OVER (PARTITION BY i % 1000) FROM framed")
+    assert job.result()["count"].to_pylist() == [1_200_000]

@@ -21,7 +21,8 @@ from tests.sql.messy import NOW
 class Desk:
     """Each folder is a table that is too large to be a lookup, however few its rows."""
 
-    def __init__(self, folders: dict[str, Path], lookups: dict[str, pa.Table]) -> None:
+    def __init__(self, folders: dict[str, Path], lookups: dict[str, pa.Table], zone="UTC") -> None:
+        self.zone = zone
         self.engine, self.folders, self.lookups = Engine(), folders, lookups
         self.tables = {n: tables.survey_here(self.engine, n, str(at)) for n, at in folders.items()}
         self.source = ChunkSource(next(iter(folders.values())))
@@ -39,7 +40,7 @@ class Desk:
             else:
                 cells = self._run(plan, self.lookups)
                 return cells.rename_columns([output.name for output in plan.outputs])
-        request = Request(sql, params=params)
+        request = Request(sql, params=params, time_zone=self.zone)
         try:
             return self._in_stages(
                 scripts.Question(request, NOW.timestamp(), layouts, self.lookups)
@@ -49,7 +50,7 @@ class Desk:
                 raise
         self.stages, files = 0, {name: sorted(self.folders[name].iterdir()) for name in layouts}
         large = {name: list(map(pq.read_table, own)) for name, own in files.items()}
-        return Runner(large, self.lookups).answer(sql, params=params)
+        return Runner(large, self.lookups).answer(sql, params=params, time_zone=self.zone)
 
     def _in_stages(self, question: scripts.Question) -> pa.Table:
         engine, results = self.engine, {}
@@ -68,7 +69,10 @@ class Desk:
         return cells.rename_columns(course.names)
 
     def _plan(self, sql, table, lookups, params=None, is_stage=False):
-        layout, request = self.tables[table].layout, Request(sql, params=params)
+        layout, request = (
+            self.tables[table].layout,
+            Request(sql, params=params, time_zone=self.zone),
+        )
         return compile_query(
             self.engine, request, table, layout, lookups, NOW.timestamp(), is_stage
         )

@@ -17,13 +17,15 @@ from foresum.model.sql.macros import IN_UTC
 from foresum.model.sql.parameters import Parameters
 from foresum.model.table import Column
 from foresum.plan.expressions import listed
+from foresum.plan.printer import tree_sql
 from foresum.plan.reading.constants import UnreadConstant
 from foresum.plan.reading.fields import Node
 from foresum.plan.reading.pivots import LIST_THEM, is_description, with_values
 from foresum.plan.reading.reader import STAND_IN, Reader
 from foresum.plan.reading.text import Text, bare_picks, for_optimizer, prepare, unfolded
 from foresum.plan.reading.written import WrittenReader
-from foresum.plan.reading.written_scope import MARGIN, Places, macros
+from foresum.plan.reading.written_scope import MARGIN, Places, macros, takes_utc
+from foresum.plan.reading.zones import has_such_casts
 from foresum.plan.tree import Filter, Project, TableFacts, Tree
 from foresum.plan.trimming import trim
 from foresum.sql.syntax.drafting import no_rows
@@ -63,8 +65,10 @@ class Binder:
 
         `pivots` has the values found so far for PIVOTs with no list, or None to refuse those.
         """
+        mended = self._with_zones(sql, params, pivots) if self._time_zone != "UTC" else None
         with self._engine() as engine:
-            text, is_whole = self._text(engine, sql, params, pivots)
+            given = (mended, None, None, True) if mended else (sql, params, pivots, False)
+            text, is_whole = self._text(engine, *given)
             with pointing_into(text.filled), stopped_clock(engine, text.filled, self._now):
                 picks = bare_picks(text)
                 plan = self._plan_of(engine, for_optimizer(engine, text), text)
@@ -76,6 +80,16 @@ class Binder:
             )
             self._check_constants(tree)
             return replace(tree, has_subqueries=any("subquery_type" in n for n in text.nodes))
+
+    def _with_zones(
+        self, sql: str, params: Parameters | None, pivots: Sequence[Values] | None
+    ) -> str | None:
+        """The query with its casts written out, if the optimizer would work some out in UTC."""
+        with suppress(QueryError):
+            tree = self.bind_as_written(sql, params, pivots)
+            if has_such_casts(tree) and not tree.lists_values:
+                return tree_sql(tree, [column.name for column in tree.columns])
+        return None
 
     def bind_as_written(
         self,
@@ -115,7 +129,17 @@ class Binder:
             with pointing_into(text.filled), stopped_clock(engine, text.filled, self._now):
                 if not is_whole:
                     raise unsupported("This PIVOT", hint=LIST_THEM)
+                is_zoned = self._time_zone != "UTC"
+                if is_zoned and self._takes_utc(engine, text):
+                    what = "In this query, a date or a local time that meets an instant"
+                    raise unsupported(what, hint="Cast it to TIMESTAMPTZ.")
                 return text.filled, engine.describe(text.named)
+
+    def _takes_utc(self, engine: "_BindingEngine", text: Text) -> bool:
+        """Some queries that DuckDB can run have no plan that it can write."""
+        with suppress(Mistake):
+            return takes_utc(self._plan_of(engine, text.filled, text))
+        return False
 
     def _text(
         self,

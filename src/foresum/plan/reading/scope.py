@@ -25,6 +25,7 @@ from foresum.plan.expressions import (
 )
 from foresum.plan.reading.constants import constant_sql, number_sql, type_sql
 from foresum.plan.reading.fields import Node, check_fields
+from foresum.plan.reading.zones import detour
 from foresum.plan.tree import NULL_SAFE
 from foresum.sql.syntax.mistake import unsupported
 
@@ -231,6 +232,8 @@ def _in_whole_micros(x: Expr) -> Expr:
 def _cast(x: Expr, type: str, is_tried: bool) -> Expr:
     if (is_moment(type) or type == "TIME") and not type.endswith("_NS"):
         x = _in_whole_micros(x)
+    if between := detour(x.type, type):
+        x = _cast(x, between, is_tried)
     if is_tried:
         return Expr(f"TRY_CAST({{}} AS {escaped(type)})", type, (x,), "try_cast")
     return cast(x, type)

@@ -15,12 +15,14 @@ from foresum.plan.reading.scope import COMPARISONS, Bindings, bindings
 from foresum.plan.reading.written_scope import (
     Places,
     WrittenScope,
+    cast_types,
     is_cast,
     membership,
     name_of,
     uncollated,
     with_betweens,
 )
+from foresum.plan.reading.zones import gains_zone
 from foresum.plan.tree import (
     NULL_SAFE,
     Aggregate,
@@ -111,6 +113,8 @@ class WrittenReader(Reader):
             is_added = is_cast(x) and (x["query_location"] == UNSET or self._places.is_implicit(x))
             whole = scope.value(x)
             if not is_added or (operator in ("<=", ">=") and "INT" not in whole.type):
+                return whole
+            if gains_zone(*cast_types(x)):
                 return whole
             return scope.value(x["children"][0])
 

@@ -27,6 +27,7 @@ from foresum.plan.expressions import (
 from foresum.plan.reading.constants import literal_sql, type_sql
 from foresum.plan.reading.fields import UNSET, Node
 from foresum.plan.reading.scope import Bindings, Scope
+from foresum.plan.reading.zones import detour, gains_zone
 from foresum.sql.expressions.expression import BETWEEN
 from foresum.sql.syntax.functions import AGGREGATES
 from foresum.sql.syntax.parse import walk
@@ -90,7 +91,7 @@ class Places:
 
     def is_implicit(self, node: Node) -> bool:
         """The binder gives its own cast the place of the operand. A column then loses its place."""
-        if not is_cast(node) or not has_place(node):
+        if not is_cast(node) or not has_place(node) or detour(*cast_types(node)):
             return False
         span, (operand,) = span_of(node), node["children"]
         if operand["expression_class"] == "BOUND_CONSTANT":
@@ -130,6 +131,23 @@ def has_place(node: Node) -> bool:
 
 def is_cast(node: Node) -> bool:
     return bool(node["type"] == "OPERATOR_CAST")
+
+
+def cast_types(node: Node) -> tuple[str, str]:
+    """The types from which and to which it casts."""
+    (operand,) = node["children"]
+    source = operand.get("return_type") or operand.get("value", {}).get("type")
+    return type_sql(source) if source else "BOOLEAN", type_sql(node["return_type"])
+
+
+def takes_utc(plan: Node) -> bool:
+    """Whether a plan, or a part of one, has a cast in which DuckDB would ignore the time zone."""
+    nodes = list(walk(plan))
+    marks = (node for node in nodes if node.get("join_type") == "MARK")
+    sides = [uncollated(x["right"]) for mark in marks for x in mark["conditions"] if x.get("right")]
+    casts = (node for node in nodes if node.get("type") == "OPERATOR_CAST" and "children" in node)
+    is_tested = any(is_cast(x) and gains_zone(*cast_types(x)) for x in sides)
+    return is_tested or any(detour(*cast_types(x)) for x in casts)
 
 
 def name_of(node: Node) -> str:
@@ -246,6 +264,8 @@ class WrittenScope(Scope):
                 value, *args = children[0]["children"]
                 if name == UNFOLDED:
                     return self.value(args[0])
+                if takes_utc(value):
+                    return self.value(value)
                 return function(
                     name,
                     type_sql(value.get("return_type") or value["value"]["type"]),

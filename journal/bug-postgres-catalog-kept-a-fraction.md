@@ -9,3 +9,6 @@
 **Fix.** Views stand in while the query is bound. There it drops the fraction.
 
 **Test.** `tests/postgres/test_meaning.py`.
+
+**Tried, and undone.** Refusing the other forms there too broke SQLAlchemy's reflection, in three tests of
+`test_tools.py`: its query of the columns has operands that no plan gives a type. So they keep DuckDB's meaning.

@@ -44,6 +44,9 @@ array[i::numeric(38,0), n], array_append(array[i::numeric(38,0)], n), array[i::n
 lag(i::numeric(38,0), 1, n) over (order by id), lag(n, 1, i::numeric(38,0)) over (order by id), count(*) over (order by i::numeric(38,0) range 5.6 preceding)
 '{"a": "x", "b": {"a": null, "b": "a"}}'::json ->> 'a', '{"a": null, "b": {"a": 1}}'::json ->> 'a', '{"b": {"a": "a"}}'::json ->> 'a', '{"a": {"a": true}}'::json -> 'a' ->> 'a'
 select n from (select n from t) a full join (select n from t) z using (n) order by 1
+select extract(epoch from to_timestamp('2024-07-01 12:00', 'YYYY-MM-DD HH24:MI')), (to_timestamp('2024-07-01', 'YYYY-MM-DD') at time zone 'Asia/Tokyo')::text
+select to_timestamp('13:05', 'HH24:MI')::time, to_date('03-01', 'MM-DD') < '0001-01-01', to_char(to_timestamp('13:05', 'HH24:MI'), 'HH12:MI AM'), to_char(to_date('03', 'MM'), 'Mon'), to_timestamp('13:05', 'HH24:MI') - to_timestamp('12', 'HH24')
+select count(*) from t where ts >= to_timestamp('2024-01-15 01:47', 'YYYY-MM-DD HH24:MI') and tz < to_timestamp('2024-07-01 19', 'YYYY-MM-DD HH24')
 r - round(2), sign(1) / r, (floor(r) + r)::text, coalesce(r, extract(epoch from v))::text, greatest(r, exp(0.5))::float8
 r in (n, 0.1, 2), r in (0.1, 0.2, f), r in (j, '0.1'), d in (tz, '2024-01-31 23:00+02'), '2024-01-31 23:00+02' not in (d, tz)
 select d in (tz, '2024-01-31'), count(*) from t group by d in (tz, '2024-01-31') order by 1
@@ -58,7 +61,7 @@ regexp_replace(s, '\s*', '', 'g'), regexp_replace(s, '^\s+|\s+$', '.', 'g'), reg
 nullif(n / 0.1, b), n / 0.1 = any(array[i]), n / 0.1 < i::float, (n / 0.1 - 2.5)::bigint
 25e-1::int, 3 * 1e-1 = 0.3, id * 1e-1 = 0.3, 'x' || .5, 0.25::numeric(2, 2)::text, x::"char"::text
 array_to_string(l, nullif(',', ',')), array_to_string(array[null::int], ','), lag(n, 1, '0.005') over (order by id)
-overlay(',' placing 'e' from 1 for id - 3), (interval '-1 day 8 hours')::text
+overlay(s placing 'e' from 3 for id - 3), overlay(',' placing 'e' from 1 for id - 3), (interval '-1 day 8 hours')::text
 select * from (select i, id from t) a join (select j, id from t) z using (id) order by 1
 with z (k, y) as (select * from (select i, id from t) a natural full join (select id from t) c) select sum(y) from z
 select * from (select i, j, id from t) a join (select id, b from t) c using (id) join (select 1 o, 2 j) z using (j) order by 2
@@ -164,6 +167,7 @@ i::bit(4)
 array[s]::varchar(1)[]
 ts >= '2024-01-15 1:00 PM'
 d >= '03/01/24'
+nullif('1:00 PM', ('{}'::json -> 'a' ->> 'b')::time)
 '{"a": 1, "a": 2}'::json ->> 'a'
 select k from (select id::numeric(38) k from t) a full join (select n k from t) z using (k)
 regexp_replace(s, '(a|ab)(bcd)?', 'X')

@@ -56,5 +56,7 @@ def test_twelve_with_no_meridiem_is_midnight(pg):
         to_char(TIMESTAMP '2024-01-02 00:30', 'HH:MI')""",
         ["2024-01-02 11:30"],
     ).fetchone()
-    midnight, eleven, noon = (dt.datetime(2024, 1, 2, hour, 30) for hour in (0, 11, 12))
+    midnight, eleven, noon = (
+        dt.datetime(2024, 1, 2, hour, 30, tzinfo=dt.UTC) for hour in (0, 11, 12)
+    )
     assert row == (midnight, eleven, noon.date(), noon, None, "12:30")

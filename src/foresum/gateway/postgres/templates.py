@@ -9,7 +9,7 @@ import re
 from foresum.model.sql.lexing import Token, literal
 
 FUNCTIONS = {
-    "to_timestamp": ("strptime", ""),
+    "to_timestamp": ("CAST(strptime", " AS TIMESTAMPTZ)"),
     "to_date": ("CAST(strptime", " AS DATE)"),
     "to_char": ("strftime", ""),
 }
@@ -38,6 +38,8 @@ def respelled(tokens: list[Token]) -> list[Token]:
                     # Postgres takes 12 for midnight then, and DuckDB for noon.
                     before, format = f"{before}(", f"{format} %p"
                     tokens[at - 2] = comma._replace(text=") || ' AM',")
+                if name.name != "to_char" and "%Y" not in format and "%G" not in format:
+                    after = f" - to_years(1900){after}"  # Postgres takes 1 BC, and DuckDB 1900
                 tokens[start - 1] = name._replace(text=before)
                 tokens[at - 1] = template._replace(text=literal(format))
                 tokens[at] = token._replace(text=f"){after}")

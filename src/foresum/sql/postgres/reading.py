@@ -104,6 +104,8 @@ class Reading:
         self.changes: dict[int, Node] = {}
         """By its `id`, the replacement of each node that has been rewritten."""
         self._read_views: dict[str, Reading] = {}
+        self._hidden: dict[int, str] = {}
+        """The types of the quoted texts that have been put in a lambda, which no plan shows."""
         self.is_tools = False
         """Whether a tool wrote it for the catalog, and so means it just as Postgres does."""
         self.doubt = ""
@@ -233,7 +235,8 @@ class Reading:
 
     def taken_as(self, text: Node) -> str:
         """The type that a quoted text is cast to. Empty if it stays text."""
-        return "LIST" if (type := self._types.get(id(text), "")).endswith("[]") else type
+        type = self._types.get(id(text)) or self._hidden.get(id(text), "")
+        return "LIST" if type.endswith("[]") else type
 
     @cached_property
     def may_have_reals(self) -> bool:
@@ -264,6 +267,7 @@ class Reading:
         """
         slots = Counter(map(int, re.findall(r"\b_(\d+)\b", _TEXT.sub("", template))))
         if any(uses > 1 and self._size(parts[n]) > MOST_REPEATED for n, uses in slots.items()):
+            self._hidden |= {id(x): self.taken_as(x) for x in parts if self.is_quoted(x)}
             own = [f"_{n}" for n in slots if not self._is_untyped(parts[n])]
             fields = ", ".join(f"part{slot} := {slot}" for slot in own)
             either = rf"{_TEXT.pattern}|\b({'|'.join(own)})\b"

@@ -289,13 +289,14 @@ def _trim(reading: Reading, node: Node) -> Node | None:
 
 
 def _overlay(reading: Reading, node: Node) -> Node | None:
-    """After a negative length, DuckDB could count the rest from the text's end."""
+    """After a negative length, Postgres repeats some of the text. DuckDB passes it over."""
     if len(parts := operands(node)) != 4 or (reading.whole(parts[3]) or 0) > 0:
         return None
-    length = reading.write(
-        "CASE WHEN _0::INT + _1::INT < 1 THEN 1 - _0::INT ELSE _1 END", *parts[2:]
+    rest = "CASE WHEN _2::INT + _3::INT < 1 THEN 1 ELSE _2::INT + _3::INT END"
+    repeated = f"substring(_0, 1, _2::INT - 1) || _1 || substring(_0, {rest})"
+    return reading.write(
+        f"CASE WHEN _3::INT < 0 THEN {repeated} ELSE overlay(_0, _1, _2, _3) END", *parts
     )
-    return with_operands(node, {id(parts[3]): length})
 
 
 def _split_part(reading: Reading, node: Node) -> Node | None:

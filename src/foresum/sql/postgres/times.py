@@ -220,10 +220,14 @@ def _of_epoch(reading: Reading, node: Node) -> Node | None:
     return reading.write(f"to_timestamp(({whole} + {_YEAR_2000}e6) / 1e6)", *parts)
 
 
-def _cast(reading: Reading, node: Node) -> None:
+def _cast(reading: Reading, node: Node) -> Node | None:
+    """DuckDB has no cast of an instant to its local time of day."""
     if re.match(r"time(stamp)?(tz)?\s*\(\s*[1245]", reading.written(target := node["type_expr"])):
         hint = "Write 0, 3 or 6."
         raise unsupported("Over Postgres, a time with that many places", place(target), hint)
+    if target["type_name"].upper() == "TIME" and reading.type_of(node["child"]) == _INSTANT:
+        return node | {"child": reading.write("CAST(_0 AS TIMESTAMP)", node["child"])}
+    return None
 
 
 RULES: dict[str, Rule] = {"date_part": _part, "date_trunc": _truncate, "timezone": _at_time_zone}

@@ -3,12 +3,13 @@
 import asyncio
 import json
 import os
+import random
 import re
 import socket
 import subprocess
 import threading
 import time
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from unittest.mock import patch
 
 import uvloop
@@ -18,11 +19,13 @@ KEY, SECRET = "analyst", "a-secret"
 
 
 def free_ports(count: int) -> list[int]:
-    with ExitStack() as stack:
-        sockets = [
-            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
-        ]
-        return [one.getsockname()[1] for one in sockets]
+    """Below the range that the kernel hands out, or any new connection could take one first."""
+    ports: set[int] = set()
+    while len(ports) < count:
+        with suppress(OSError):
+            socket.create_server(("127.0.0.1", port := random.randrange(2_000, 7_000))).close()
+            ports.add(port)
+    return list(ports)
 
 
 def environment(port: int, host: str = "127.0.0.1") -> dict[str, str]:

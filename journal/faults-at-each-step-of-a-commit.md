@@ -14,4 +14,7 @@ step. A write that is not waiting there when the fault strikes fails the run.
 
 Two runs of all 14 faults checked 1,484 writes, and found no client that was told an untruth.
 
+SeaweedFS once ended as it started. Its log was lost, but its ports came from the range that any new connection may take,
+so they now come from below that.
+
 **The plant** grants a cancel at any step, while the commit goes on. It is caught for every kind that Postgres sends.

@@ -3,6 +3,7 @@
 import resource
 import time
 from contextlib import suppress
+from threading import Timer
 
 import psutil
 import pyarrow as pa
@@ -37,6 +38,8 @@ def test_nor_does_it_take_its_owner_for_a_stranger():
         foresum.connect(cluster.url) as db,
     ):
         assert not db.tables()
-        psutil.Process(cluster.nodes[0].pids[0]).rlimit(resource.RLIMIT_NOFILE, (3, 3))
-        with suppress(foresum.Unavailable):
-            assert not db.tables()
+        main = psutil.Process(cluster.nodes[0].pids[0])
+        limits = main.rlimit(resource.RLIMIT_NOFILE)
+        main.rlimit(resource.RLIMIT_NOFILE, (3, limits[1]))
+        Timer(2, main.rlimit, (resource.RLIMIT_NOFILE, limits)).start()
+        assert not db.tables()

@@ -1,5 +1,6 @@
 """A file that a worker holds can be read once it has gone, and only as it was."""
 
+import time
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -92,6 +93,16 @@ def test_nothing_is_fetched_ahead_onto_a_full_disk(engine, tmp_path, monkeypatch
     monkeypatch.setattr(downloads, "_fetched_ahead", Mock(return_value=(ahead := Mock())))
     downloads.Window([], table.chunks).start(lambda _: None, 1.0)
     assert not ahead.start.called
+
+
+def test_new_versions_are_held_while_an_old_job_loses_files(monkeypatch):
+    """With no other job submitted. Its own version has lost a file before it is held."""
+    monkeypatch.setattr(races := Races(Mock(), Mock(), Mock()), "_enter", enter := Mock())
+    follower = Mock(used=time.monotonic() - 60, lost_at=time.monotonic())
+    for version in "ab":
+        follower.entry = Mock(lineage="t", table=version, pinned=False)
+        races.meet_loss(follower)
+    assert enter.call_args.args[1]() == (["b"], 2)
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="workers hold only so many")

@@ -50,6 +50,7 @@ class Races:
 
         def wanted() -> tuple[list[str], int]:
             is_on = min(follower.used, follower.lost_at) > time.monotonic() - RACE_SECONDS
+            is_on = is_on or lineage in self._met  # a job still loses files, though none is new
             version = follower.entry.table if is_on and not follower.entry.pinned else None
             return [version] if version else [], len(self._met.get(lineage, ()))
 

@@ -3,7 +3,7 @@
 **Found by** an independent test of clients.
 
 **How it showed.** `sum(amt) UNION ALL sum(id)::numeric` gave 1 for 1.05. So did `CASE`, `coalesce`, `least`, arrays,
-`VALUES`, `lag`, `IN (SELECT ...)`, `ANY` and the offset of a `RANGE`.
+`VALUES`, `lag`, `IN (SELECT ...)`, `ANY` and the offset of a `RANGE`. A remainder became a float.
 
 **Cause.** When decimals need over 38 digits between them, DuckDB gives up places, and every sum has 38. A rule mended
 that only for constants. The seeded comparison had no wide decimal.

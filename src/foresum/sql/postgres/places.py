@@ -16,7 +16,7 @@ from foresum.sql.syntax.mistake import unsupported
 from foresum.sql.syntax.parse import Node, place, table_key, unnested
 
 _OF_LISTS = "array_append", "array_prepend", "array_position", "array_cat", "||", "@>", "<@", "&&"
-FORMS = frozenset((*CHOICES, *_OF_LISTS, "ARRAY_CONSTRUCTOR"))
+FORMS = frozenset((*CHOICES, *_OF_LISTS, "ARRAY_CONSTRUCTOR", "%", "mod"))
 _NUMBER = re.compile(r"\s*[+-]?(\d*)\.?(\d*)\s*")
 
 

@@ -96,6 +96,12 @@ def test_a_firm_named_total_is_kept_if_all_rows_are_stated_to_be_true(engine, tm
     assert contents(engine, table) == [("Aral", 1), ("Esso", 2), ("Total", 3)]
 
 
+def test_the_margin_that_pandas_labels_all_is_refused(engine, tmp_path):
+    with pytest.raises(TableError, match="row of totals"):
+        table_of(engine, tmp_path, "k,n\na,120\nb,35\nc,71\nAll,226\n")
+    assert len(contents(engine, table_of(engine, tmp_path, "k,n\na,120\nb,35\nAll,7\n"))) == 3
+
+
 def test_a_firm_named_total_is_kept_if_its_numbers_are_stated_to_be_text(engine, tmp_path):
     table = table_of(engine, tmp_path, "k,n\nAral,1\nEsso,2\nTotal,3\n", types={"n": "VARCHAR"})
     assert contents(engine, table) == [("Aral", "1"), ("Esso", "2"), ("Total", "3")]

@@ -29,9 +29,9 @@ DECIMAL_DIGITS = 38
 PLAIN_TOTAL = r"(?i)\W*((grand |sub-?)?totals?|sum)\W*"
 """No product is named so, as one may be `X Total`."""
 USUAL_TOTAL = r"(?i)\W*((.* )?(sub-?)?totals?( (result|general|\(.*))?|sum)\W*"
-ANY_TOTAL = r"(?i)\W*((.* )?(sub-?)?totals?|sum)\b.*"
+ANY_TOTAL = r"(?i)\W*((.* )?(sub-?)?totals?|sum)\b.*|(?-i:All)"
 """Each takes in the one before. A name such as `Total Wine` is the more likely, the wider it is."""
-TOTAL_PARTS = ("otal", "OTAL", "Sum", "SUM", "sum")
+TOTAL_PARTS = ("otal", "OTAL", "Sum", "SUM", "sum", "All")
 """These are much faster to look for."""
 Summary = dict[str, Any]
 """A file's row of summaries, with its own columns numbered. It names the `worded` ones, which

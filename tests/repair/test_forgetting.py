@@ -46,6 +46,23 @@ def test_a_deletion_and_a_rename_count_when_a_forgotten_worker_returns(pool, pin
     assert pool.total() == 110
 
 
+def test_a_deletion_counts_when_its_disk_is_mounted_late(pool):
+    pool.put([0], x=[1])
+    pool.put([0], "b.parquet", x=[10])
+    table = pool.add(copies=2)
+    pool.heal()
+    pool.lose(0, with_disk=False)
+    pool.path(0).unlink()
+    disk = (data := pool.workers[0].folder / "chunks").rename(data.with_name("disk"))
+    data.mkdir()
+    pool.start_all()
+    table.refresh().refresh()
+    assert pool.total() == 11
+    disk.rename(data)
+    table.refresh()
+    assert pool.total() == 10
+
+
 def test_a_forgotten_worker_may_return_with_a_new_disk(pool):
     table = forget_first(pool, with_disk=True)
     pool.start_all()

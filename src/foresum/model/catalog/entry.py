@@ -52,11 +52,12 @@ class Retired(Struct, frozen=True):
 
 
 class GivenUp(Struct, frozen=True):
-    """What a worker had when it was forgotten, so that its deletions count if it returns."""
+    """What a worker had when it was forgotten or lost a disk, so that later deletions count."""
 
     folders: dict[str, int]
     originals: dict[int, tuple[int, int]]
     """By chunk id, the stamp and the inode."""
+    is_disk: bool = False
 
 
 class Places(Struct, frozen=True):

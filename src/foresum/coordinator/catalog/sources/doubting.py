@@ -18,21 +18,41 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
 from foresum.coordinator.catalog.sources.looking import Differences, Looks, copy_of
-from foresum.coordinator.catalog.sources.losses import Lost
+from foresum.coordinator.catalog.sources.losses import Checked, Lost, joined, note_folders
 from foresum.coordinator.workers import Workers
 from foresum.model.catalog.entry import GivenUp, Places
 from foresum.model.table import Table
 from foresum.tables import replicas
 from foresum.tables.sources.listing import as_listed
+from foresum.tables.sources.mounts import TOP
 from foresum.tables.sources.rewinding import FindApart
 from foresum.tables.sources.watching import Seen
 
 
-def with_returned(table: Table, places: Places, looks: Looks) -> tuple[Table, Places, Lost]:
-    """Names again the originals that forgotten workers have come back without, so that they are
-    judged as any others. Also gives those that are in doubt."""
+async def returned(workers: Workers, places: Places, looks: Looks) -> list[str]:
+    """The forgotten workers that are back, and those that have folders of a lost disk again."""
+    records = {name: places.given_up[name] for name in places.given_up.keys() & looks.seen.keys()}
+    disks = looks._replace(
+        seen={name: looks.seen[name] for name in records if records[name].is_disk}
+    )
+    now = (await note_folders(workers, disks, places.folders)).folders
+
+    def is_back(name: str) -> bool:
+        """A folder that never went shows nothing, and nor does the disk's own top folder."""
+        new = now.get(name, {}).items() - places.folders.get(name, {}).items()
+        same = dict(new & records[name].folders.items())
+        return any(key + TOP not in records[name].folders for key in same)
+
+    return [name for name, record in records.items() if not record.is_disk or is_back(name)]
+
+
+def with_returned(
+    table: Table, places: Places, looks: Looks, names: list[str]
+) -> tuple[Table, Places, Looks, Lost]:
+    """Names again the originals that these have come back without, so that they are judged as any
+    others. Also gives those that are in doubt."""
     doubted = Lost()
-    for holder in places.given_up.keys() & looks.seen.keys():
+    for holder in names:
         then, files = places.given_up[holder], looks.seen[holder].files
         paths, inodes = {f.path for f in files}, {(f.size, f.inode) for f in files if f.inode}
         had = [(table.by_id[id], *copy) for id, copy in then.originals.items() if id in table.by_id]
@@ -45,25 +65,37 @@ def with_returned(table: Table, places: Places, looks: Looks) -> tuple[Table, Pl
         if not any(c.path in paths or (c.size, inode) in inodes for c, _, inode in had):
             doubted[holder] = {chunk.path: "." for chunk in missing.values()}
         table = replicas.with_chunks(table, missing)
+        gone = sorted({*looks.seen[holder].gone, *(chunk.path for chunk in missing.values())})
+        looks = looks._replace(seen=looks.seen | {holder: replace(looks.seen[holder], gone=gone)})
         rest = {name: each for name, each in places.given_up.items() if name != holder}
-        places = replace(places, given_up=rest, folders=places.folders | {holder: then.folders})
-    return table, places, doubted
+        folders = places.folders | {holder: places.folders.get(holder, {}) | then.folders}
+        examined = {name: id for name, id in places.examined.items() if name != holder}
+        places = replace(places, given_up=rest, folders=folders, examined=examined)
+    return table, places, looks, doubted
 
 
 def given_up(
-    before: Table, after: Table, places: Places, forgotten: Collection[str]
+    before: Table, after: Table, places: Places, forgotten: Collection[str], lost: Lost
 ) -> dict[str, GivenUp]:
-    """As `Places.given_up` is to be, once these workers too are forgotten."""
-    found = {name: GivenUp(places.folders.get(name, {}), {}) for name in forgotten}
+    """As `Places.given_up` is to be, with these workers forgotten and these files lost."""
+    found = {n: GivenUp(places.folders.get(n, {}), {}, n in lost) for n in {*forgotten, *lost}}
     for chunk in before.chunks if found else ():
         for holder, stamp, inode in chunk.copies:
-            if holder in found:
+            if holder in forgotten or chunk.path in lost.get(holder, ()):
                 found[holder].originals[chunk.id] = stamp, inode
-    found = {
-        name: replace(each, originals={i: c for i, c in each.originals.items() if i in after.by_id})
-        for name, each in (found | places.given_up).items()
-    }
-    return {name: each for name, each in found.items() if each.originals}
+    kept = {}
+    for name, each in *places.given_up.items(), *found.items():
+        held = ((after.by_id[id], copy) for id, copy in each.originals.items() if id in after.by_id)
+        if struck := {c.id: copy for c, copy in held if name not in c.holders[: len(c.stamps)]}:
+            kept[name] = replace(each, originals=struck)
+    return kept
+
+
+def with_their_disks(checked: Checked, rewound: Lost) -> Lost:
+    """The lost files whose very disk may yet come back."""
+    others = joined(checked.remade, rewound)
+    lost = checked.lost.items()
+    return joined({h: {p: "." for p in paths if p not in others.get(h, ())} for h, paths in lost})
 
 
 async def newest_missing(

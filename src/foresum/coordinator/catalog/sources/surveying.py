@@ -142,10 +142,11 @@ async def resurvey(
     Holders that were not `seen` are taken to hold what they did, and are absent unless they are
     `listed`. Their files, and those that went with a disk, stay unless the `waiver` forgets them.
     """
-    seen, forgets = looks.seen, waiver.forget_absent
-    previous, places, doubted = await asyncio.to_thread(
-        doubting.with_returned, previous, places, looks
+    back = await doubting.returned(workers, places, looks)
+    previous, places, looks, doubted = await asyncio.to_thread(
+        doubting.with_returned, previous, places, looks, back
     )
+    seen, forgets = looks.seen, waiver.forget_absent
     dropped = expected(source, previous, places) - {*seen, *listed} if forgets else set()
     changes = await asyncio.to_thread(lambda: {h: differences(previous, h, seen[h]) for h in seen})
     paths = {path for found in changes.values() for path in chain(*found)}
@@ -238,7 +239,8 @@ async def resurvey(
     drained = {n: id for n, id in still_drained(workers, places).items() if n not in dropped}
     places = replace(places, drained=drained, loners=sorted(set(places.loners) - dropped))
     places = _examined(places, workers, seen)
-    departed = await asyncio.to_thread(doubting.given_up, first, table, notes, dropped)
+    diskless = doubting.with_their_disks(checked, rewound)
+    departed = await asyncio.to_thread(doubting.given_up, first, table, notes, dropped, diskless)
     doubted = losses.joined(doubted, checked.remade, doubting.passed_by(first, notes, looks))
     places = doubting.with_doubts(places, first, table, doubted, workers.live)
     places = replace(places, given_up=departed, doubted={} if forgets else places.doubted)

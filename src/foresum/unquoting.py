@@ -5,11 +5,13 @@ An error in reading or computing may quote one. It is logged by its class and st
 
 import re
 import traceback
+from os import PathLike
 
 from foresum.model.errors import Denied, Fenced, NotFound, Refused, Unavailable
 
 OF_THE_CLUSTER = Denied, Fenced, NotFound, Refused, Unavailable, ConnectionError, TimeoutError
-PARTITION = re.compile(r"(?<=/)([^/=\s]+)=[^/\n]*(?=/)")
+PARTITION = re.compile(r"((?<=/)[^/=\s]+|(?<![^\s'])[^/=\s]+(?==[^/\s]*/))=[^/\n]*")
+"""After a slash, or at the start of a relative path. A value may have spaces."""
 
 
 def unquoted(argument: object) -> object:
@@ -17,7 +19,16 @@ def unquoted(argument: object) -> object:
     if isinstance(argument, BaseException):
         is_the_systems = isinstance(argument, OSError) and argument.errno
         is_safe = is_the_systems or isinstance(argument, OF_THE_CLUSTER)
-        argument = (str(argument) if is_safe else "") or type(argument).__name__
+        text = str(argument) if is_safe else ""
+        if (
+            (cause := argument.__cause__ or argument.__context__)
+            and str(cause)
+            and str(cause) in text
+        ):
+            text = text.replace(str(cause), str(unquoted(cause)))
+        argument = text or type(argument).__name__
+    elif isinstance(argument, PathLike | list | set | frozenset):
+        argument = str(argument)
     return PARTITION.sub(r"\1=?", argument) if isinstance(argument, str) else argument
 
 

@@ -236,7 +236,8 @@ class Crew:
         await self.assign(tasks if able else [])
         for number, task in enumerate(tasks):
             if number not in chosen and not task.refusals:
-                raise Unavailable(f"no worker could choose the synopses: {task.error}")
+                why = f"no worker could choose the synopses: {task.error}"
+                raise Unavailable(why) from task.error
         return [chosen.get(number) for number in range(len(asks))]
 
 

@@ -346,7 +346,7 @@ class _Pool:
             tasks = [_packing(task.run) for task in tasks if task.error]
         await self._crew.assign(tasks)
         if error := next((task.error for task in tasks if task.error), None):
-            raise Unavailable(f"a pack of samples cannot be stored: {error}")
+            raise Unavailable(f"a pack of samples cannot be stored: {error}") from error
 
     async def _write(
         self,

@@ -253,7 +253,7 @@ class _Making:
                 log.warning("some chunks are left without shards: %s", refusal)
                 raise Incomplete
             await mend()
-        raise Unavailable(f"workers kept failing while shards were written: {error}")
+        raise Unavailable(f"workers kept failing while shards were written: {error}") from error
 
     def _having(self, shard: int) -> dict[str, str]:
         """Gives the addresses, by name, of the workers that have a shard's new segment."""

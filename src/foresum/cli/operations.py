@@ -17,7 +17,9 @@ def backup(config: Config, file: Path) -> None:
     """Save the tables, jobs and snapshots of a running cluster to FILE."""
     from foresum.cluster import operate
 
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the draft is removed
+    for number in signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT:  # so that the draft is removed
+        if signal.getsignal(number) != signal.SIG_IGN:  # as under nohup
+            signal.signal(number, signal.default_int_handler)
     saved = operate.backup(config, file)
     click.echo(f"Saved {len(saved.records):,} records and {len(saved.blobs):,} blobs.", err=True)
     if saved.lost:

@@ -16,7 +16,8 @@ def purge(address: Address, name: str, status: bool, yes: bool) -> None:
     """Delete all that came from a table's rewritten or removed files.
 
     That is every job that has read the table, and its samples, rollups and shards. Those are
-    then built again from the files that are there now.
+    then built again from the files that are there now. The exit status is 1 if it is not clean
+    until you act.
     """
     from rich.filesize import decimal
 
@@ -54,3 +55,5 @@ def purge(address: Address, name: str, status: bool, yes: bool) -> None:
     if info.written_results:
         say(f"A COPY may have left its old rows in {', '.join(info.written_results)}.")
     say("Earlier backups, and the nodes' logs, are yours to delete.")
+    if info.made_tables or info.unseen_files or info.stray_folders:
+        sys.exit(1)

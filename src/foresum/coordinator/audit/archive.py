@@ -41,6 +41,8 @@ from foresum.model.errors import NotFound, Unavailable
 SEALED = "audit/sealed/"
 TICK, DAY = 2.0, 86_400.0
 MADE, *_ = WRITES = "create_table", "upload_table", "add_table"
+CLEANING = 1
+"""Raise it when a purge learns to find more values, so that it looks through all records again."""
 OPEN_BYTES = 4 << 20
 OPEN_SECONDS = 3600.0
 TEXTS = pa.list_(pa.string())
@@ -56,8 +58,12 @@ class Segment(Struct, frozen=True):
     """These two are the times of its records."""
     sealed: float
     format: int = 1
-    is_clean: bool = False
-    """Whether a purge has seen that its records hold no value. Earlier releases' may hold some."""
+    cleaning: int = 0
+    """The `CLEANING` by which a purge has seen that its records hold no value."""
+
+    @property
+    def is_clean(self) -> bool:
+        return self.cleaning >= CLEANING
 
 
 class Archive:
@@ -67,6 +73,7 @@ class Archive:
         """Each with when it was first seen here, oldest first."""
         self._sealed: dict[str, Segment] = {}
         self._writes = alru_cache(1 << 14)(self._load_writes)
+        self._copies = alru_cache(1 << 14)(self._load_copies)
         mirror.listeners.append(self._follow)
 
     def ends(self) -> dict[str, float]:
@@ -107,7 +114,7 @@ class Archive:
                     await self._mirror.commit(Change({key: stored.revision}, {key: encode(new)}))
         while key := next((key for key, each in self._sealed.items() if not each.is_clean), ""):
             expect = {each: revision_of(view, each) for each in (FENCE, key)}
-            segment = replace(self._sealed[key], is_clean=True)
+            segment = replace(self._sealed[key], cleaning=CLEANING)
             with suppress(NotFound):
                 old = await asyncio.to_thread(unsealed, await self._blobs.get(segment.blob))
                 if (records := await asyncio.to_thread(list, map(clean, old))) != old:
@@ -166,6 +173,20 @@ class Archive:
         last = {table: action for _, table, action in sorted(writes)}
         return {table for table in tables if last.get(table) == MADE}
 
+    async def copies_of(self, table: str) -> list[str]:
+        """Where each COPY that read it was to write, newest first."""
+        values, segments = [value for value, _ in self._open.values()], [*self._sealed.values()]
+        copies = await asyncio.to_thread(lambda: _copies_in(_rows(_decoded(values))))
+        for segment in segments:
+            with suppress(NotFound):
+                copies += await self._copies(segment.blob)
+        own = sorted((copy for copy in copies if copy[1] == table.lower()), reverse=True)
+        return list(dict.fromkeys(path for *_, path in own))
+
+    async def _load_copies(self, blob: str) -> list[tuple[float, str, str]]:
+        data = await self._blobs.get(blob)
+        return await asyncio.to_thread(lambda: _copies_in(_read(data)))
+
     async def _load_writes(self, blob: str) -> list[tuple[float, str, str]]:
         data = await self._blobs.get(blob)
         return await asyncio.to_thread(lambda: _writes_in(_read(data)))
@@ -218,6 +239,13 @@ def _writes_in(rows: pa.Table) -> list[tuple[float, str, str]]:
     """The time, table and action of each."""
     rows = rows.filter(pc.field("action").isin(WRITES) & (pc.field("outcome") == "ok"))
     return [(r["time"], t.lower(), r["action"]) for r in rows.to_pylist() for t in r["tables"]]
+
+
+def _copies_in(rows: pa.Table) -> list[tuple[float, str, str]]:
+    """The time, table and destination of each."""
+    is_accepted = (pc.field("action") == "query") & (pc.field("outcome") == "ok")
+    rows = rows.filter(is_accepted & (pc.field("detail") != ""))
+    return [(r["time"], t.lower(), r["detail"]) for r in rows.to_pylist() for t in r["tables"]]
 
 
 def _decoded(values: Iterable[bytes]) -> Iterable[AuditRecord]:

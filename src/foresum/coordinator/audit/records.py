@@ -54,6 +54,10 @@ PIECE = re.compile(
 """A name or a number that shapes the answer, a comment, or else a value.
 
 All after a nested comment is one."""
+GARBLED = re.compile(r"\?%?\w|\w[?@]|[`\u2018\u2019\u201c\u201d]")
+"""In masked SQL, the signs that a stray or missing quote has left values outside the strings."""
+PARTITION = re.compile(r'(?<=[/"])([^/="]+)=(?:[^/"\\]|\\.)*')
+"""A `key=value` folder, in a path in JSON."""
 BEFORE_A_TABLE = {"from", "join", "table", "view", "exists", "describe", "summarize", "pivot"}
 BEFORE_A_TABLE |= {"unpivot", "pivot_wider", "pivot_longer", "copy", "desc", "show", ",", "(", "."}
 
@@ -127,8 +131,13 @@ def of_ask(ask: service.UsersAsk[Any], job: Job | None = None) -> AuditRecord:
             record, job = replace(record, detail="its tables' own data"), replace(job, reads={})
         return _about(record, job) if job else replace(record, job=ask.id)
     if isinstance(ask, service.AboutTable | service.TableWrite):
-        return replace(record, tables=(ask.name[:MOST_TEXT],))
+        return _without_partitions(replace(record, tables=(ask.name[:MOST_TEXT],)))
     return record
+
+
+def of_write(ask: service.TableWrite[Any], entry: Entry | None) -> AuditRecord:
+    record = of_ask(ask)
+    return without_columns(record, record.tables[0]) if entry and entry.is_made else record
 
 
 def of_values_found(record: AuditRecord) -> AuditRecord:
@@ -162,13 +171,23 @@ def masked(sql: str, names: Iterable[str] = (), values: Iterable[str] = ()) -> s
 
 
 def remasked(record: AuditRecord) -> AuditRecord:
-    """Without the short numbers and quoted words that 0.2.0 kept in a record's SQL."""
+    """Without 0.2.0's short numbers and quoted words, or what a mistyped query left unmasked."""
+    if (
+        record.action in ("query", "describe_query")
+        and not record.job
+        and GARBLED.search(record.sql)
+    ):
+        return replace(record, sql="?")
     columns = (each.removeprefix(f"{table}.") for table in record.tables for each in record.columns)
-    return replace(record, sql=masked(record.sql, chain(record.tables, columns)))
+    sql = masked(record.sql, chain(record.tables, columns))
+    return _without_partitions(replace(record, sql=sql))
 
 
 def without_columns(record: AuditRecord, table: str) -> AuditRecord:
     """Without the names of a made table's columns, which earlier releases kept."""
+    if record.action in ("grant", "revoke"):
+        grantee, columns_key, _ = record.detail.partition('"columns":[')
+        return replace(record, detail=f'{grantee}{columns_key}"?"]}}') if columns_key else record
     named = {each for each in record.columns if each.startswith(f"{table}.")}
     if not named - {f"{table}.*"}:
         return record
@@ -176,6 +195,11 @@ def without_columns(record: AuditRecord, table: str) -> AuditRecord:
     kept = [*record.tables, *(c.removeprefix(f"{t}.") for t in record.tables for c in columns)]
     sql = masked(record.sql, kept, (each.removeprefix(f"{table}.") for each in named))
     return replace(record, columns=tuple(columns), sql=sql)
+
+
+def _without_partitions(record: AuditRecord) -> AuditRecord:
+    has_paths = record.action in ("add_table", "refresh_table")
+    return replace(record, detail=PARTITION.sub(r"\1=?", record.detail)) if has_paths else record
 
 
 @cache

@@ -5,21 +5,25 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import TypeVar, TypeVarTuple
 
+from msgspec import json
 from msgspec.structs import replace
 
 from foresum.coordinator.access import Access, finds_values
 from foresum.coordinator.audit import records
 from foresum.coordinator.errands import Errands, errand
+from foresum.engine import Engine, literal
 from foresum.model.catalog.audit import AuditRecord
 from foresum.model.errors import Error
 from foresum.model.messages.service import DescribeQuery, Submit
 from foresum.model.sql.lexing import SHORT
+from foresum.system import fair_timeout
 
 T = TypeVar("T")
 Args = TypeVarTuple("Args")
 
 MOST_SEARCHED = 1 << 16
 """Of a refused query's characters, for the tables that it names."""
+PARSE_SECONDS = 10.0
 
 
 class Texts:
@@ -30,6 +34,14 @@ class Texts:
         tables = records.tables_among(await self._read(ask, _words), self._access.entry)
         sql = await self._read(ask, _masked, tables)
         return replace(records.of_ask(ask), tables=tables, sql=sql)
+
+    async def checked(self, record: AuditRecord, ask: Submit | DescribeQuery) -> AuditRecord:
+        """Only in a text that is known to parse can words be told from values."""
+        with suppress(Error, TimeoutError):
+            async with fair_timeout(PARSE_SECONDS):
+                if await self._errands.run(ask.caller.user, _parses, ask.request.sql):
+                    return record
+        return replace(record, sql="?")
 
     async def finds_values(self, ask: Submit | DescribeQuery, tables: tuple[str, ...]) -> bool:
         return self._access.is_named_by_rows("", tables) or await self._read(ask, _finds_values)
@@ -53,6 +65,14 @@ def _words(sql: str) -> list[str]:
 @errand
 def _masked(sql: str, tables: tuple[str, ...]) -> str:
     return records.masked(sql, tables)
+
+
+@errand
+def _parses(sql: str) -> bool:
+    if "\0" in sql:
+        return False
+    tree = json.decode(Engine().text(f"json_serialize_sql({literal(sql)})"))
+    return not tree["error"] or tree["error_type"] == "not implemented"  # it is no SELECT
 
 
 @errand

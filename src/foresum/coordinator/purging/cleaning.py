@@ -23,7 +23,7 @@ from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.doomed import QUOTING, is_earlier, purge_of
 from foresum.coordinator.jobs.unloading import STAGINGS, Staging, is_foreign
 from foresum.coordinator.planners.supervisor import Planners
-from foresum.coordinator.purging import clearing, erasing
+from foresum.coordinator.purging import clearing, erasing, granted
 from foresum.coordinator.purging.beginning import MOST_NAMED, Beginning
 from foresum.coordinator.purging.inspecting import Inspector, Tell
 from foresum.coordinator.purging.unlearning import Unlearning
@@ -104,6 +104,8 @@ class Cleaner:
             for rule in partial(clearing.delete_jobs, ids=ids), *blanks:
                 while rule(self._view, key):
                     await self._store.settle(partial(rule, key=key))
+            blobs, archive = self.beginning.entries.blobs, self.beginning.archive
+            await granted.forget_lost_columns(purge.table, self._store, blobs, archive)
             await self.beginning.note_made(purge)
             await self._store.settle(
                 partial(clearing.mark_cleared, key=key, revision=purge.revision)

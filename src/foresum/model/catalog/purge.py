@@ -143,7 +143,7 @@ class PurgeInfo(Struct, frozen=True):
     stray_folders: tuple[str, ...] = ()
     """The hidden folders of COPYs that a restore has forgotten. Delete each."""
     written_results: tuple[str, ...] = ()
-    """Where the COPYs among its jobs wrote. Like downloads, those files are their users' own."""
+    """Where the last 100 COPYs of it wrote. Like downloads, those files are their users' own."""
 
     @property
     def is_clean(self) -> bool:

@@ -6,6 +6,9 @@ import pytest
 
 import foresum
 from faults.inject import paused
+from foresum.pieces import PieceStore
+from foresum.tables.replicas import LEASE
+from foresum.worker.sources.shelf import Shelf
 from tests.repair import rig
 from tests.repair.test_last_copies import drain, put_text, retire
 from tests.waiting import eventually
@@ -41,6 +44,21 @@ def test_a_deletion_and_a_rename_count_when_a_forgotten_worker_returns(pool, pin
     table = forget_first(pool, pinned=pinned)
     pool.path(0).unlink()
     pool.path(0, "b.parquet").rename(pool.path(0, "renamed.parquet"))
+    pool.start_all()
+    table.refresh()
+    assert pool.total() == 110
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only the old table knew its files")
+def test_a_deletion_on_a_forgotten_worker_counts_in_a_new_table(pool):
+    table = forget_first(pool)
+    shelves = [Shelf(PieceStore(worker.folder).of(LEASE)) for worker in pool.workers[1:]]
+    eventually(
+        lambda: not any(r.label and "worker-0" in r.label.homes for s in shelves for r in s.stock())
+    )
+    table.drop()
+    table = pool.add(forget_absent=True)
+    pool.path(0).unlink()
     pool.start_all()
     table.refresh()
     assert pool.total() == 110

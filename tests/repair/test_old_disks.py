@@ -238,6 +238,36 @@ def test_a_backup_on_a_new_disk_does_not_undo_a_correction(pool, tmp_path, is_la
     eventually(lambda: pool.total() == 11)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a rewrite leaves just the same")
+def test_a_backup_with_new_times_does_not_undo_a_correction(pool):
+    pool.put([0], x=[2])
+    table = pool.add(copies=2)
+    pool.heal()
+    pool.lose(0)
+    pool.put([0], x=[1])
+    pool.start_all()
+    table.refresh()
+    assert pool.total() != 1
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a deletion leaves just the same")
+def test_a_disk_apart_may_go_back_and_lose_a_file_that_has_no_replica(pool):
+    with TemporaryDirectory(dir="/dev/shm") as disk:
+        pool.path(0, "").parent.mkdir(exist_ok=True)
+        pool.path(0, "").symlink_to(disk)
+        pool.put([0], "lost.parquet", x=[1])
+        table = pool.add()
+        pool.lose(0, with_disk=False)
+        pool.path(0, "lost.parquet").unlink()
+        pool.put([0], "since.parquet", x=[10])
+        pool.start_all()
+        with suppress(foresum.TableError):
+            table.refresh()
+        stale = pool.db.table(pool.name).info.stale
+        pool.path(0, "").unlink()
+    assert stale
+
+
 def test_a_record_of_listings_takes_in_every_time_but_not_those_that_it_missed(tmp_path):
     (first := Sightings(tmp_path)).add([listed := time.time_ns() + 1000])
     missed = listed + 1

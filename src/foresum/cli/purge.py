@@ -55,5 +55,5 @@ def purge(address: Address, name: str, status: bool, yes: bool) -> None:
     if info.written_results:
         say(f"A COPY may have left its old rows in {', '.join(info.written_results)}.")
     say("Earlier backups, and the nodes' logs, are yours to delete.")
-    if info.made_tables or info.unseen_files or info.stray_folders:
+    if not status and (info.made_tables or info.unseen_files or info.stray_folders):
         sys.exit(1)

@@ -118,6 +118,8 @@ class Purge(Struct, frozen=True):
     """When a user asked for it, if it has since repeated itself."""
     written: tuple[str, ...] = ()
     """As `PurgeInfo.written_results`."""
+    knew_until: float | None = None
+    """If it came from a backup: it knows nothing of a file that has counted since this time."""
 
     def bars(self, forgotten: Set[str]) -> dict[str, float]:
         """With those that are now forgotten, and have not been back since it began."""
@@ -132,7 +134,8 @@ class PurgeInfo(Struct, frozen=True):
     working: tuple[str, ...]
     """The nodes that are cleaning their disks now."""
     absent: tuple[str, ...]
-    """Those that will when they return. With both empty, the purge has done all that it can."""
+    """Those that will when they return, or when their read-only disks are mended. With both empty,
+    the purge has done all that it can."""
     waiting: tuple[str, ...] = ()
     """A sentence for each thing that it has long been waiting for."""
     made_tables: tuple[str, ...] = ()
@@ -170,6 +173,10 @@ class Inventory(Struct, frozen=True):
     jobs: set[str]
     scratch: set[str]
     """Executors' files, and folders that are being deleted."""
+
+
+class CheckDisk(Struct, frozen=True):
+    """Asks a worker why it cannot change its own folder. The reply is empty if it can."""
 
 
 class FindStagings(Struct, frozen=True):

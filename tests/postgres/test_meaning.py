@@ -224,6 +224,23 @@ def test_a_quotient_has_all_its_digits(pg):
     assert run(pg, "(b * 100000000 + 1) / 1.0 - b * 100000000").fetchone() == (1,)
 
 
+NIGHTS = "generate_series('2024-11-02 01:30'::timestamptz, '2024-11-04', interval '1 day 1 hour')"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these have DuckDB's meaning")
+@pytest.mark.parametrize(
+    "line",
+    [
+        "select (regr_sxx(1, cot(j)) over ())::text = 'NaN' from t where j = 0",
+        f"select max(g) = '2024-11-03 07:30+00' from {NIGHTS} z (g)",
+        "select avg(distinct age(e, ts)) = avg(age(e, ts)) from t where id < 4",
+    ],
+)
+def test_rarer_forms_have_postgress_values(pg, line):
+    pg.execute(f"SET TIME ZONE '{ZONE}'")
+    assert run(pg, line).fetchone() == (True,)
+
+
 def test_a_made_tables_numbers_keep_their_kinds(pg):
     items = 'avg(j) AS "Mean", max(f) AS f, sum(j) AS total, sum(b) AS large'
     rounded = 'SELECT round("Mean"), round(f), large / 8 FROM {}'.format

@@ -134,6 +134,7 @@ class Beginning:
         view = self.store.mirror.records
         if purge_of(view, key).revision == purge.revision:
             again = replace(again, removed=purge.removed, asked=purge.asked or purge.began)
+            again = replace(again, knew_until=purge.knew_until)
             change = Change({key: view[key].revision}, _records(again) | left)
             if new is None:
                 for blob in history.blobs:
@@ -193,9 +194,10 @@ class Beginning:
         purge = erasing.with_bars(purge, last, source, forgotten, history.places)
         unknown = await self._of_unknown_origin()
         purge = replace(purge, made=made.at_first(view, purge, jobs, last, unknown))
-        written = {job.unloads.path for job in jobs if job.unloads}
-        written.update(last.written if last and is_repeat else ())
-        purge = replace(purge, written=tuple(sorted(written)[:MOST_NAMED]))
+        written = await self.archive.copies_of(name) if self.archive else []
+        written += (job.unloads.path for job in jobs if job.unloads)
+        written += last.written if last and is_repeat else ()
+        purge = replace(purge, written=tuple(sorted([*dict.fromkeys(written)][:MOST_NAMED])))
         if RESTORED in view:
             purge = replace(purge, strays=await stray_folders(looker.workers, view, self.outputs))
         erase, unseen = erasing.after_repeat if is_repeat else erasing.after_purge, NONE

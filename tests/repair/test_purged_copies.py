@@ -1,5 +1,8 @@
 """A purge that stays open deletes no last copy of a file that nobody has asked to erase."""
 
+import os
+from pathlib import Path
+
 import pytest
 
 from faults.decoding import files_with
@@ -77,3 +80,25 @@ def test_a_file_that_was_given_up_after_a_purge_counts_when_its_replica_turns_up
     pool.start_all()
     table.refresh()
     assert pool.total() == 10 + x
+
+
+def test_a_worker_that_cannot_delete_is_named_and_holds_up_no_other(pool):
+    db, name = pool.db, pool.name
+    pool.put([0], x=[1], who=["ed@erased.org"])
+    pool.put([0], "b.parquet", x=[10], who=["bob"])
+    pool.add(copies=4)
+    pool.heal()
+    stuck = pool.workers[1]
+    (mark := Path(os.environ["PHASES"], f"read-only-{stuck.name}")).touch()
+    try:
+        pool.path(0).unlink()
+        db._transport.write("POST", f"/v1/tables/{name}/purge")
+        eventually(lambda: not db.last_purge(name).working)
+        info = db.last_purge(name)
+        assert info.absent == (stuck.name,) and not info.is_clean
+        assert info.waiting == (f"{stuck.name} cannot delete from its disk: Read-only file system",)
+        assert [w for w in pool.workers if files_with("ed@erased.org", w.folder)] == [stuck]
+    finally:
+        mark.unlink()
+    eventually(lambda: db.last_purge(name).is_clean)
+    assert files_with("ed@erased.org", pool.cluster.folder) == []

@@ -5,9 +5,11 @@ While there is a file `cut-NAME`, that worker can neither give nor get a replica
 file `hosts`, each two workers have a loopback address of their own. While there is a file `hold`,
 a draining worker stays after its first proof, as if a job needed it, and makes the file `held`.
 With a file `rewound`, workers find their folders as old as that, as after a return to a snapshot.
+While there is a file `read-only-NAME`, that worker's disk refuses to remove replicas.
 """
 
 import asyncio
+import errno
 import os
 import signal
 from contextlib import suppress
@@ -20,6 +22,8 @@ from foresum.pieces.store import Draft
 from foresum.tables.sources import rewinding
 from foresum.worker.node import Worker
 from foresum.worker.sources import replicas, scrubbing
+from foresum.worker.sources.shelf import Shelf
+from foresum.worker.storage import inventory
 from foresum.worker.storage.pieces import WorkerPieces
 
 files.GRACE_SECONDS, files.SETTLED_SECONDS, files.REST_SECONDS = 0.5, 1.0, 1.0
@@ -67,6 +71,22 @@ def is_older(path, stamp, real=rewinding._is_older):
     return real(mark if (mark := Path(os.environ["PHASES"], "rewound")).exists() else path, stamp)
 
 
+def require_writable(folder):
+    if Path(os.environ["PHASES"], f"read-only-{folder.name}").exists():
+        raise OSError(errno.EROFS, os.strerror(errno.EROFS))
+
+
+def remove(self, reasons, real=Shelf.remove):
+    require_writable(self.pieces.root.parent)
+    real(self, reasons)
+
+
+def temporary_file(dir, real=inventory.TemporaryFile):
+    require_writable(dir)
+    return real(dir=dir)
+
+
+Shelf.remove, inventory.TemporaryFile = remove, temporary_file
 rewinding._is_older = is_older
 Worker.run, Worker._leave, WorkerPieces.replicate = run, leave, replicate
 die_after(replicas, "_prove", "offered")

@@ -3,11 +3,13 @@
 A busy worker always has something that is about to go. So only what it had at the first look is
 waited for: each of those things must go, or turn out to be a live table's or a running job's.
 Packs are looked at after the builds, as a build may leave some as it ends.
+
+A worker that cannot change its disk is not waited for, or it would hold up every other's cleaning.
 """
 
 import asyncio
 from collections.abc import Awaitable, Callable, Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from foresum.coordinator.catalog.builds.holding import Holdings, ask_all, mismatches
 from foresum.coordinator.catalog.entries import Entries
@@ -15,7 +17,7 @@ from foresum.coordinator.catalog.sources.surveying import in_brief
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.repair.strays import remove_strays, take_stock
 from foresum.coordinator.workers import Workers
-from foresum.model.catalog.purge import DropDrafts, Inventory, TakeInventory
+from foresum.model.catalog.purge import CheckDisk, DropDrafts, Inventory, TakeInventory
 from foresum.model.job import STAGE_MARK
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.synopses.samples import calls
@@ -34,13 +36,24 @@ class Inspector:
     entries: Entries
     store: JobStore
     workers: Workers
+    unable: dict[str, str] = field(default_factory=dict)
+    """The workers that were last found unable to remove anything, and why."""
 
     async def await_clean(self, names: Collection[str], tell: Tell) -> set[str]:
-        """Gives those that are clean. The others have left, or do not answer."""
+        """Gives those that are clean. The others have left, do not answer, or are `unable`."""
+        asked = set(names)
         names = await self._outlast(self._files, names, tell, "what its builds and tasks wrote")
         names = await self._outlast(self._replicas, names, tell, "its copies of removed files")
         clean = await self._outlast(self._packs, names, tell, "its old packs")
-        return set(await ask_all(self.workers, dict.fromkeys(clean, DropDrafts()), type(None)))
+        clean = set(await ask_all(self.workers, dict.fromkeys(clean, DropDrafts()), type(None)))
+        await self._able(asked - clean)
+        self.unable = {name: why for name, why in self.unable.items() if name not in clean}
+        return clean
+
+    async def _able(self, names: set[str]) -> set[str]:
+        faults = await ask_all(self.workers, dict.fromkeys(names, CheckDisk()), str)
+        self.unable = {name: why for name, why in (self.unable | faults).items() if why}
+        return {name for name in names if not faults.get(name)}
 
     async def _outlast(
         self, strays: Strays, names: Collection[str], tell: Tell, what: str
@@ -48,7 +61,7 @@ class Inspector:
         left, clean = await strays(names), set[str]()
         while True:
             clean |= {name for name, things in left.items() if not things}
-            if not (busy := left.keys() - clean):
+            if not (busy := await self._able(left.keys() - clean)):
                 return clean
             tell(f"{in_brief(busy)} has yet to remove {what}")
             await asyncio.sleep(POLL_SECONDS)

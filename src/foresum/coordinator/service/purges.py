@@ -38,10 +38,14 @@ class PurgeAnswers:
         await pool.store.mirror.sync()
         if (purge := self.cleaner.purges.get(purge_key(name))) is None:
             raise NotFound(f"{name} has not been purged")
-        coordinators, workers = {pool.name, *pool.detector.fit}, pool.workers.live.keys()
+        coordinators, workers = {pool.name, *pool.detector.fit}, set(pool.workers.live)
+        unable = self.cleaner.inspector.unable
+        stuck = purge.workers & workers.intersection(unable)
+        workers -= stuck
         working = *sorted(purge.coordinators & coordinators), *sorted(purge.workers & workers)
         absent = *sorted(purge.coordinators - coordinators), *sorted(purge.workers - workers)
         waits = {why for name in coordinators if working for why in purge.waits.get(name, ())}
+        waits |= {f"{name} cannot delete from its disk: {unable[name]}" for name in stuck}
         facts = purge.table, purge.user, purge.began, purge.removed
         tables = made.remaining(pool.store.mirror.records, purge)
         files = await self.cleaner.beginning.unseen_files(purge)

@@ -6,11 +6,19 @@ long as it lives.
 """
 
 import asyncio
+import errno
 import shutil
 from pathlib import Path
+from tempfile import TemporaryFile
 
 from foresum.executors import Executors
-from foresum.model.catalog.purge import DropDrafts, FindStagings, Inventory, TakeInventory
+from foresum.model.catalog.purge import (
+    CheckDisk,
+    DropDrafts,
+    FindStagings,
+    Inventory,
+    TakeInventory,
+)
 from foresum.model.pieces import Lease
 from foresum.pieces import PieceStore
 from foresum.system import DRAFT, files_under
@@ -18,6 +26,9 @@ from foresum.tables.stores.holding import HOLDINGS
 from foresum.unload.finding import find_stagings
 from foresum.wire import Handlers
 from foresum.worker.storage.pieces import WorkerPieces
+
+UNWRITABLE = errno.EROFS, errno.EIO, errno.EACCES, errno.EPERM
+"""A disk that is only full still deletes."""
 
 
 def handlers(executors: Executors, pieces: WorkerPieces) -> Handlers:
@@ -30,6 +41,7 @@ def handlers(executors: Executors, pieces: WorkerPieces) -> Handlers:
     folder = pieces.store.folder
     return {
         TakeInventory: take,
+        CheckDisk: lambda _, __: asyncio.to_thread(_why_unwritable, folder),
         DropDrafts: lambda _, __: asyncio.to_thread(_drop_drafts, folder),
         FindStagings: lambda _, order: asyncio.to_thread(find_stagings, order),
     }
@@ -41,6 +53,14 @@ def _inventory(store: PieceStore) -> Inventory:
     for ended in *store.root("build").glob("ended-*"), *store.trash.glob("*"):
         shutil.rmtree(ended, ignore_errors=True)
     return Inventory(builds, jobs, files_under(store.folder / "spill", store.trash))
+
+
+def _why_unwritable(folder: Path) -> str:
+    try:
+        TemporaryFile(dir=folder).close()
+    except OSError as error:
+        return str(error.strerror) if error.errno in UNWRITABLE else ""
+    return ""
 
 
 def _drop_drafts(folder: Path) -> None:

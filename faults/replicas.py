@@ -18,8 +18,8 @@ import subprocess
 import time
 import warnings
 from collections import defaultdict
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from itertools import count
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -68,6 +68,7 @@ class Model:
         self._changes = [self.add, self.add, self.rewrite, self.rename, self.delete]
         self._faults = [self.crash, self.pause, self.wipe, self.lose_host, self.drain, self.restart]
         self._faults += [self.cut_original, self.spoil_index, self.drop, self.restore]
+        self._faults += [self.restore_a_deletion, self.restore_a_purge]
         if not files:
             for _ in range(6):
                 self.add()
@@ -138,8 +139,8 @@ class Model:
         for worker in [each for each in self._workers if self._domain(each) == domain]:
             _wipe(worker)
 
-    def drain(self) -> None:
-        self.add([worker := self._any_worker()])
+    def drain(self, worker: Node | None = None) -> None:
+        self.add([worker := worker or self._any_worker()])
         self._db.drain(worker.name)
         self._until(lambda: not worker.is_running, "a drain")
         if left := (worker.folder / LOG).read_text().partition("did not hand over")[2]:
@@ -169,8 +170,47 @@ class Model:
         self._add_table()
 
     def restore(self) -> None:
+        with self._going_back():
+            self.drain()
+
+    def restore_a_deletion(self) -> None:
+        self._restore_an_end(is_purge=False)
+
+    def restore_a_purge(self) -> None:
+        self._restore_an_end(is_purge=True)
+        self._until(lambda: not self._db.last_purge("t").working, "a restored purge")
+        self._is_fresh()  # the acceptance was lost, so it may be stale
+        self._db.table("t").refresh(accept_erased=True)
+
+    def _restore_an_end(self, is_purge: bool) -> None:
+        """Two files are away at a backup, and only one comes back. A keeper may miss it all."""
+        home, keeper = self._dice.sample(self._workers, 2)
+        back, gone = (f"logs/day{next(self._numbers)}/a.parquet" for _ in range(2))
+        for path in back, gone:
+            self._write(path, next(self._numbers), [home])
+        self.settle()
+        if self._dice.random() < 0.7:
+            keeper.kill()
+        folder = _place(home, back).parent
+        away = folder.rename(home.folder / "chunks" / "away")
+        _place(home, gone).unlink()
+        del self.files[gone]
+        self._db.purge("t") if is_purge else self._db.table("t").refresh()
+        with self._going_back():
+            away.rename(folder)
+            self._db.table("t").refresh(accept_erased=is_purge)
+            if keeper.is_running or self._dice.random() < 0.5:
+                self.settle()
+                self.drain(home)
+            else:
+                self._db.drain(home.name)
+                self._until(lambda: not home.is_running, "a drain")
+                _wipe(home)
+
+    @contextmanager
+    def _going_back(self) -> Iterator[None]:
         operate.backup(self._cluster.config, backup := self._cluster.folder / "backup.tar")
-        self.drain()
+        yield
         _wipe(self._cluster.nodes[0])
         self._start_all()
         operate.restore(self._cluster.config, backup)

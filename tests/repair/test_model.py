@@ -12,7 +12,7 @@ from tests.repair.rig import quick_cluster
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
-SEED, STEPS = int(os.environ.get("COPIES_SEED", "1")), int(os.environ.get("COPIES_STEPS", "15"))
+SEED, STEPS = int(os.environ.get("COPIES_SEED", "1")), int(os.environ.get("COPIES_STEPS", "17"))
 
 
 def test_no_file_is_lost_and_no_fresh_answer_is_wrong(tmp_path):

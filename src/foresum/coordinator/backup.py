@@ -20,6 +20,7 @@ from foresum.coordinator.catalog.entries import OWNER
 from foresum.coordinator.catalog.receipts import FLOOR, MARKS, mark_key
 from foresum.coordinator.catalog.service import ROSTER
 from foresum.coordinator.catalog.sources import deleted
+from foresum.coordinator.catalog.sources.retiring import as_restored
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.changing import record_old_intents
 from foresum.coordinator.jobs.doomed import purge_of
@@ -37,7 +38,7 @@ from foresum.coordinator.restoring import (
 from foresum.coordinator.retention import Retention, blobs_named
 from foresum.ledger import Change, View, revision_of
 from foresum.model.catalog.audit import AuditRecord
-from foresum.model.catalog.entry import FENCE, TABLES, Entry
+from foresum.model.catalog.entry import FENCE, RETIRED, TABLES, Entry, Retired
 from foresum.model.catalog.purge import HISTORIES, PURGE_CLEARED, PURGES, History, Purge
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Refused, Unavailable
@@ -285,6 +286,7 @@ def _resumed(own: Purge, loaded: Purge) -> Purge:
         coordinators=own.coordinators | loaded.coordinators,
         workers=own.workers | loaded.workers,
         barred=dict(bars),
+        knew_until=max(own.knew_until or own.began, loaded.knew_until or loaded.began),
         source=ON_WORKERS if own.barred and own.source != loaded.source else loaded.source,
     )
 
@@ -313,7 +315,10 @@ def _rebased(
     if key.startswith(PURGES):
         purge = decode(value, Purge)
         purge = replace(purge, lineage=anew(purge.lineage), successor=anew(purge.successor))
+        purge = replace(purge, knew_until=purge.knew_until or purge.began)
         return encode(replace(purge, coordinators=purge.coordinators and members, waits={}))
+    if key.startswith(RETIRED):
+        return encode(as_restored(decode(value, Retired)))
     if key.startswith(STAGINGS):  # no job goes on with it
         return encode(replace(decode(value, Staging), job="", is_restored=True))
     return value

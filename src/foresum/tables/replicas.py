@@ -6,6 +6,7 @@ Replicas go when their file is deleted or rewritten, and outlive it only if its 
 """
 
 import re
+import time
 from collections.abc import Collection, Iterable, Mapping
 from hashlib import blake2b
 from typing import Literal
@@ -56,6 +57,10 @@ class Label(Struct, frozen=True, array_like=True):
     content: str = ""
     doubted_on: str = ""
     """As in `Places.doubted`, so that a table which takes it back is stale too."""
+    chunk: int | None = None
+    counted: float = 0.0
+    """The id of its chunk, and a coordinator's time at which a table had that. A file that comes
+    back has another id, so its labels are later than any record of its end."""
 
     def shelved(self) -> "Label":
         """No table takes it back, and no later file in its folder shows that it was deleted."""
@@ -83,6 +88,11 @@ class Replica(Struct, frozen=True, array_like=True):
     def written(self) -> float:
         """A stamp by which its file had been written."""
         return (self.label.written if self.label else 0) or self.made * 1e9
+
+    def outlives(self, knew_until: float | None) -> bool:
+        """Whether its file counted after a restored record was written, which is then no proof."""
+        counted = (self.label.counted if self.label else 0.0) or self.made
+        return knew_until is not None and counted > knew_until
 
     @property
     def title(self) -> str:
@@ -194,7 +204,8 @@ def label_of(chunk: Chunk, places: Places) -> Label:
     }
     facts = chunk.path, chunk.fingerprint, chunk.size, homes, wanted(chunk)
     written, doubted_on = min(chunk.stamps, default=0), places.doubted.get(chunk.id, "")
-    return Label(*facts, written=written, content=chunk.content, doubted_on=doubted_on)
+    label = Label(*facts, written=written, content=chunk.content, doubted_on=doubted_on)
+    return replace(label, chunk=chunk.id, counted=time.time())
 
 
 def family_of(table: str) -> str:

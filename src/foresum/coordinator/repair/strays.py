@@ -9,6 +9,9 @@ A replica may be the last copy of a file, so it goes only for a reason that name
 | purged | A purge has erased its file, or is cleaning the worker of all that its table left there |
 | surplus | Enough other copies have just been read, and found sound: see `surplus` |
 
+A restored record knows nothing of what happened after its backup. So a restored `Retired` removes
+none, and a restored purge leaves each replica that `outlives` it.
+
 Any other stays where it is, *set aside*, until a table takes it back: see `reclaiming`.
 """
 
@@ -139,13 +142,16 @@ class Sweeper:
             is_full = len(labels.get(name, ())) >= MOST_LABELS
             if is_full or replica.is_removed or replica.family not in owners:
                 continue
-            chunks, old = owners[replica.family][2], replica.label
+            (entry, _, chunks), old = owners[replica.family], replica.label
             if chunk := chunks.get(replica.id):
                 homes = set(chunk.holders[: len(chunk.stamps)])
                 facts = homes, chunk.content, places[replica.family].doubted.get(chunk.id, "")
                 is_true = old and (set(old.homes), old.content, old.doubted_on) == facts
-                if old is None or old.is_passed_over or not is_true:
-                    labels[name][replica.id] = label_of(chunk, places[replica.family])
+                added = entry.added or 0.0
+                is_current = old and old.chunk == chunk.id and old.counted >= added
+                if old is None or old.is_passed_over or not (is_true and is_current):
+                    new = label_of(chunk, places[replica.family])
+                    labels[name][replica.id] = replace(new, counted=max(new.counted, added))
             elif old and not old.is_passed_over and _rival(replica, owners, held):
                 labels[name][replica.id] = replace(old, is_passed_over=True)
         await ask_all(self._workers, {n: LabelReplicas(labels[n]) for n in labels}, type(None))
@@ -210,7 +216,7 @@ async def _on_record(
     if not (unnamed := _unnamed(stocks, owners)) or CLOSED in (view := mirror.records):
         return verdicts
     purges = [decode(view[key].value, Purge) for key in view if key.startswith(PURGES)]
-    cleaning = {(family_of(p.table), n): p.asked or p.began for p in purges for n in p.workers}
+    cleaning = {(family_of(p.table), n): p for p in purges for n in p.workers}
     names, retired = _names(view), dict[str, Reason]()
     for family in names.keys() & {replica.family for _, replica in unnamed}:
         ids = {r.id for _, r in unnamed if r.family == family and not r.is_removed}
@@ -219,7 +225,10 @@ async def _on_record(
     kept = await spared(entries, workers, purges, [replica for _, replica in unnamed])
     for name, replica in unnamed:
         made = 0.0 if replica.id in retired else inf if replica.id in kept else replica.made
-        if replica.id in erased or made < cleaning.get((replica.family, name), -inf):
+        purge = cleaning.get((replica.family, name))
+        is_old = purge and made < (purge.asked or purge.began)
+        is_spared = purge and replica.id not in retired and replica.outlives(purge.knew_until)
+        if replica.id in erased or (is_old and not is_spared):
             verdicts[name][replica.id] = "purged"
         elif replica.id in retired:
             verdicts[name][replica.id] = retired[replica.id]
@@ -231,7 +240,7 @@ async def _erased(entries: Entries, purges: list[Purge], replicas: list[Replica]
     labels = {replica.id: (replica.family, replica.label) for replica in replicas if replica.label}
     digests = {id: recorded(label) for id, (_, label) in labels.items()}
     asked, found = np.array([d for own in digests.values() for d in own], DIGEST), set[str]()
-    for name in (purge.table for purge in purges if labels):
+    for name, knew_until in ((purge.table, purge.knew_until) for purge in purges if labels):
         screen = await (histories := Histories(entries)).screen(name, "", None)
         is_erased = np.isin(asked, screen.erased) & ~np.isin(asked, screen.departed)
         if not (erased := set(asked[is_erased].tolist())):
@@ -239,10 +248,11 @@ async def _erased(entries: Entries, purges: list[Purge], replicas: list[Replica]
         (entry, _), history = await entries.read(name), await histories.read(name)
         sources = [*history.sources, entry.source if entry else ""]
         sources = [source for source in sources if source.startswith(ON_WORKERS)]
+        later = {replica.id for replica in replicas if replica.outlives(knew_until)}
         found |= {
             id
             for id, (family, label) in labels.items()
-            if not erased.isdisjoint(digests[id])
+            if id not in later and not erased.isdisjoint(digests[id])
             if family == family_of(name) or any(covers(source, label.path) for source in sources)
         }
     return found

@@ -45,10 +45,14 @@ class Retired(Struct, frozen=True):
 
     recent: bytes = b""
     earlier: str | None = None
+    written: float = 0.0
+    """The Unix time at which the last was added."""
+    restored: tuple["Retired", ...] = ()
+    """Those that came from backups. Their files may have come back since, so they remove none."""
 
     @property
     def blobs(self) -> set[str]:
-        return {self.earlier} if self.earlier else set()
+        return {each.earlier for each in (self, *self.restored) if each.earlier}
 
 
 class GivenUp(Struct, frozen=True):

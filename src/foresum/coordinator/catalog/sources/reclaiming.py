@@ -37,6 +37,8 @@ class Aside(NamedTuple):
     label: Label
     keepers: list[str]
     """The workers on which it is not known to have rotted."""
+    is_after_purge: bool
+    """Whether it counted after a restored purge. If that keeps it out, the table lacks it."""
 
 
 class Search(NamedTuple):
@@ -103,23 +105,27 @@ async def search(
     held = [(name, replica) for name, replica in held if replica.id not in gone]
     if not all(replica.label for _, replica in held):
         held = await _labelled(workers, Histories(entries), table.name, held)
+    ended = await Retirements(entries).ended_in_backups(table.name, [r for _, r in held])
+    purge = await Histories(entries).last_purge(table.name) if held else None
+    later = {r.id for _, r in held if purge and r.outlives(purge.knew_until)}
     labels = {replica.id: replica.label for _, replica in held if replica.label}
-    twins = _twins(held, table)
+    twins = _twins([(name, r) for name, r in held if r.id not in ended], table)
     fates = await trace(workers, labels)
     await _pass_over(workers, held, table, {id for id in fates if fates[id] == "deleted"})
     await shelve(workers, held, fates)
     held = [(name, r) for name, r in held if fates.get(r.id) not in ("there", "deleted")]
-    passed_over = {r.id for _, r in held if r.label and r.label.is_passed_over}
+    passed_over = ended | {r.id for _, r in held if r.label and r.label.is_passed_over}
     passed_over |= {id for id in fates if fates[id] == "taken away"}
     wanted, others = dict[str, Aside](), []
     for name, replica in held:
         label = None if replica.id in passed_over else labels.get(replica.id)
         if label and label.path not in table.by_path and covers(source, label.path):
-            aside = wanted.setdefault(replica.id, Aside(replica.id, label, []))
+            aside = wanted.setdefault(replica.id, Aside(replica.id, label, [], replica.id in later))
             aside.keepers.extend([] if replica.is_rotten else [name])
         else:
             others.append(f"{replica.title} on {name}")
-    outdated = frozenset(r.label.path for _, r in held if r.label and _is_later(r, r.label, table))
+    rest = (replica for _, replica in held if replica.id not in ended)
+    outdated = frozenset(r.label.path for r in rest if r.label and _is_later(r, r.label, table))
     return Search(list(wanted.values()), others, {name for name, _ in held}, twins, outdated)
 
 
@@ -187,7 +193,7 @@ async def take_back(
     groups = [group for name, found in findings for group in without(found, name, denied).groups]
     groups = [replace(g, files=[replace(f, stamp=0, inode=0) for f in g.files]) for g in groups]
     files = [file for group in groups for file in group.files]
-    lacking = contents.keys() - {path for _, path in denied}
+    lacking = contents.keys() - {path for _, path in denied if not chosen[path].is_after_purge}
     if not files:
         return table, places, lacking
 

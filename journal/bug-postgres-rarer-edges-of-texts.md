@@ -10,4 +10,6 @@ not show the type of a literal in there.
 
 **Fix.** The first two follow Postgres's definitions. A literal's type is noted before it goes into a lambda.
 
+`33::bigint::numeric::text` also had three places, and now has none.
+
 **Test.** `tests/postgres/test_meaning.py`.

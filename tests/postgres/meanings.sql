@@ -48,6 +48,7 @@ select extract(epoch from to_timestamp('2024-07-01 12:00', 'YYYY-MM-DD HH24:MI')
 select to_timestamp('13:05', 'HH24:MI')::time, to_date('03-01', 'MM-DD') < '0001-01-01', to_char(to_timestamp('13:05', 'HH24:MI'), 'HH12:MI AM'), to_char(to_date('03', 'MM'), 'Mon'), to_timestamp('13:05', 'HH24:MI') - to_timestamp('12', 'HH24')
 select count(*) from t where ts >= to_timestamp('2024-01-15 01:47', 'YYYY-MM-DD HH24:MI') and tz < to_timestamp('2024-07-01 19', 'YYYY-MM-DD HH24')
 j::numeric(38) % 0.1, mod(sum(b) over (), 0.3), n % 0.25, to_timestamp(e::text, 'YYYY-MM-DD') in (select ts from t)
+33::bigint::numeric::text, b::numeric::text, sum(b) over ()::numeric || ''
 r - round(2), sign(1) / r, (floor(r) + r)::text, coalesce(r, extract(epoch from v))::text, greatest(r, exp(0.5))::float8
 r in (n, 0.1, 2), r in (0.1, 0.2, f), r in (j, '0.1'), d in (tz, '2024-01-31 23:00+02'), '2024-01-31 23:00+02' not in (d, tz)
 select d in (tz, '2024-01-31'), count(*) from t group by d in (tz, '2024-01-31') order by 1

@@ -4,7 +4,7 @@ import re
 from collections.abc import Mapping, Sequence
 
 from foresum.engine import literal
-from foresum.model.sql.types import decimal_scale
+from foresum.model.sql.types import INTEGERS, decimal_scale
 from foresum.sql.postgres.functions import SHARED
 from foresum.sql.postgres.kinds import Kind, kind_of
 from foresum.sql.postgres.numbers import CHOICES, MOST_DIGITS, ROUNDINGS, is_bare, is_in_double
@@ -194,6 +194,8 @@ def _spelled(reading: Reading, value: Node) -> Node | None:
             digits = f"DECIMAL({MOST_DIGITS}, {max(places, 0)})"
             return reading.write(f"CAST(CAST({number} AS {digits}) AS VARCHAR)", value)
         is_cast = form_of(origin) == "CAST" and is_bare(origin["type_expr"])
+        if is_cast and reading.type_of(origin["child"]) in INTEGERS:  # a constant is given places
+            return reading.write("CAST(CAST(_0 AS HUGEINT) AS VARCHAR)", value)
         is_parsed = is_cast and reading.type_of(origin["child"]) in ("", "VARCHAR")
         if is_parsed and reading.text(origin["child"]) is not None:
             return reading.write("CAST(_0 AS VARCHAR)", origin["child"])

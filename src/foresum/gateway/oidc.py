@@ -1,6 +1,6 @@
 """Tokens from an OpenID Connect provider: an ID token, or an access token in JWT form.
 
-The provider is found from its issuer's URL when a token first needs it. PyJWT fetches its keys
+The provider is found from its issuer's URL when a token needs its keys. PyJWT fetches its keys
 and checks the token. Nothing in a token chooses where keys come from.
 """
 
@@ -65,13 +65,18 @@ class Provider:
             self._tls = ssl.create_default_context(cafile=settings.ca)
         except OSError as error:
             raise Error(f"cannot use {settings.ca}: {error}") from error
-        self._client = alru_cache(1)(self._discover)
         self._keys: list[jwt.PyJWK] = []
         self._fetched = self._tried = -math.inf
         self._fetching: asyncio.Task[None] | None = None
-        self.identify = alru_cache(4096, ttl=CHECKED_SECONDS)(self._identify)
+        self._checked = alru_cache(4096)(self._identify)
 
-    async def _identify(self, token: str) -> Caller:
+    async def identify(self, token: str) -> Caller:
+        """A token's check lasts only as long as the keys that it was made with."""
+        if self._fetched > time.monotonic() - CHECKED_SECONDS:
+            return await self._checked(token, self._fetched)
+        return await self._identify(token, self._fetched)
+
+    async def _identify(self, token: str, _: float) -> Caller:
         settings = self._settings
         try:
             if jwt.decode(token, options={"verify_signature": False}).get("iss") != settings.issuer:
@@ -108,9 +113,9 @@ class Provider:
             await asyncio.shield(self._fetching)
 
     async def _fetch(self) -> None:
-        client, loop = await self._client(), asyncio.get_running_loop()
         await asyncio.sleep(max(0, self._tried + FETCH_GAP_SECONDS - time.monotonic()))
         self._tried = time.monotonic()
+        client, loop = await self._discover(), asyncio.get_running_loop()  # the keys may move
         try:
             self._keys = await loop.run_in_executor(self._thread, client.get_signing_keys, True)
         except (jwt.PyJWTError, OSError, ValueError) as error:
@@ -122,7 +127,10 @@ class Provider:
         user, groups = claims.get(settings.user_claim), claims.get(settings.groups_claim)
         if not (isinstance(user, str) and user):
             raise Denied.of_token(f"it has no claim {settings.user_claim}")
-        if settings.user_claim == "email" and claims.get("email_verified") in (False, "false"):
+        if settings.user_claim == "email" and str(claims.get("email_verified")).lower() in (
+            "false",
+            "0",
+        ):
             raise Denied.of_token("its e-mail address is not verified")
         groups = [
             g for g in (groups if isinstance(groups, list) else [groups]) if isinstance(g, str)

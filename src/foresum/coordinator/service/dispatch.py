@@ -206,10 +206,14 @@ class Door:
         """To compile a PIVOT reads rows. With no job, its columns or its error give values."""
         record = await self._record_with_tables(ask)
         if record.tables and await self._texts.finds_values(ask, record.tables):
+            record = await self._texts.checked(record, ask)
             await self._recorder.record(records.of_values_found(record))
 
     async def _record_refusal(self, ask: UsersAsk[Any], why: str) -> None:
-        await self._recorder.record(records.refused(await self._record_with_tables(ask), why))
+        record = await self._record_with_tables(ask)
+        if isinstance(ask, Submit | DescribeQuery):
+            record = await self._texts.checked(record, ask)
+        await self._recorder.record(records.refused(record, why))
 
     async def _record_with_tables(self, ask: UsersAsk[Any]) -> AuditRecord:
         if isinstance(ask, Submit | DescribeQuery):

@@ -107,7 +107,7 @@ class TableAnswers:
 
     def attempt(self, visit: Visit, ask: service.TableWrite[Any]) -> Attempt:
         is_ordering = not isinstance(ask, service.RefreshTable)
-        record = tuple(records.as_put(records.of_ask(ask)).items())
+        record = tuple(records.as_put(records.of_write(ask, self._access.entry(ask.name))).items())
         since = own_revision(self._mirror.records, ask.since)
         may_undo = is_ordering and not isinstance(ask, PurgeTable)
         if (is_undated := may_undo and since is None) and (old := self._access.entry(ask.name)):

@@ -20,7 +20,7 @@ from async_lru import alru_cache
 from msgspec.structs import replace
 
 from foresum.engine import BATCH_ROWS, Engine, quote
-from foresum.model.errors import Crashed, OutOfMemory
+from foresum.model.errors import Crashed, OutOfMemory, Unavailable
 from foresum.model.unload import CloseStaging, OpenStaging, PlaceFiles, PrepareFiles
 from foresum.scan.source import ChunkSource
 from foresum.tables import (
@@ -42,7 +42,7 @@ from foresum.tables.sources.watching import Look, Seen
 from foresum.tables.stores import s3, storage
 from foresum.tables.stores.holding import HOLDINGS, HoldFiles
 from foresum.unload.committing import close_staging, open_staging, place_files, prepare_files
-from foresum.wire import Handlers, Link
+from foresum.wire import WHILE_ALIVE, Handlers, Link, Ping
 from foresum.worker.host import WorkerHost
 from foresum.worker.sources.holder import Holder
 from foresum.worker.sources.sightings import Sightings
@@ -113,7 +113,7 @@ def handlers(host: WorkerHost) -> Handlers:
         Trace: lambda _, order: asyncio.to_thread(trace, order, host.name, host.data, rewound),
         Identify: lambda _, order: read("", order, _call, identify_all),
         ReadDeletes: lambda _, order: run("deletes/", _call, read_deletes, order),
-        OpenStaging: lambda _, order: asyncio.to_thread(open_staging, order, host.data),
+        OpenStaging: lambda link, order: _open_staging(link, order, host.data),
         PrepareFiles: lambda _, order: asyncio.to_thread(prepare_files, order, host.data),
         PlaceFiles: lambda _, order: asyncio.to_thread(place_files, order),
         CloseStaging: lambda _, order: asyncio.to_thread(close_staging, order),
@@ -144,3 +144,13 @@ def _read_whole(engine: Engine, source: ChunkSource, order: ReadWhole) -> pa.Tab
                 if (size := size + piece.nbytes) > order.most_bytes:
                     return pa.table({})
         return pa.concat_tables(parts)
+
+
+async def _open_staging(link: Link, order: OpenStaging, data: Path) -> None:
+    """If this worker was paused, its caller may have given up, and had the staging removed."""
+    await asyncio.to_thread(open_staging, order, data)
+    try:
+        await link.call(Ping(), type(None), WHILE_ALIVE)
+    except Unavailable:
+        await asyncio.to_thread(close_staging, CloseStaging(order.destination))
+        raise

@@ -6,8 +6,8 @@
 
 **Cause:** Nothing looked.
 
-**Fix:** The report's `written_results` has the destinations of the jobs that it deletes. They are their users' files,
-so it deletes none and `is_clean` ignores them. Still open: a job that has expired or been deleted is not named, and
-grants do not reach such files.
+**Fix:** The report's `written_results` has the last 100 destinations of the table's `COPY`s, from its jobs and from the
+audit log, which outlives them. So a coordinator's first purge reads the whole log. They are their users' files, so a
+purge deletes none and `is_clean` ignores them. No fix can make grants reach them, as other programs read them.
 
-**Test:** `tests/purge/test_marked.py`, and an expected failure in `tests/purge/test_traces.py`.
+**Test:** `tests/purge/test_marked.py`, and `tests/purge/test_traces.py`.

@@ -5,14 +5,20 @@ import logging
 import sys
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 
 import foresum
 from foresum.cluster import operate
+from foresum.coordinator.audit import records
+from foresum.model.catalog.access import Caller
 from foresum.model.errors import ChunkError, Unavailable
+from foresum.model.messages import service
 from foresum.system import JsonLines
+from foresum.unquoting import unquoted
 from tests.durability.test_restoring import patient, started
 from tests.purge.test_leftovers import purge, put
+from tests.tables.deleting import Delta
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*(may differ from its files|is waiting)")
@@ -46,10 +52,32 @@ def test_a_log_quotes_no_value():
         args = f"t/who={value} b/a.csv", error, Unavailable("w1 is down")
         fields = {"msg": "%s: %r, %s", "args": args, "exc_info": sys.exc_info()}
         unheard = {"name": "asyncio", "msg": f"never retrieved\nfuture: {error!r}"}
-    records = (logging.makeLogRecord(each | {"levelname": "E"}) for each in (fields, unheard))
-    text = "".join(map(JsonLines("c0").format, records))
+    lines = (logging.makeLogRecord(each | {"levelname": "E"}) for each in (fields, unheard))
+    text = "".join(map(JsonLines("c0").format, lines))
     assert value not in text
     assert all(word in text for word in ("who=?/a.csv", "ValueError", "int(value)", "w1 is down"))
+
+
+@pytest.mark.parametrize(
+    "argument, logged",
+    [
+        ("/t/who=zoe b", "/t/who=?"),
+        ("cannot list who=zoe/n=1/a.csv", "cannot list who=?/n=?/a.csv"),
+        (Path("/t/who=zoe/a.csv"), "/t/who=?/a.csv"),
+        (["t/who=zoe/a.csv"], "['t/who=?/a.csv']"),
+        ("copies=2 of t/a.csv", "copies=2 of t/a.csv"),
+    ],
+)
+def test_a_logged_path_has_no_value(argument, logged):
+    assert unquoted(argument) == logged
+
+
+@pytest.mark.parametrize(
+    "cause, logged", [(ChunkError("zoe is no INT"), "ChunkError"), (Unavailable("w1"), "w1")]
+)
+def test_a_wrapped_error_is_logged_as_it_would_be_alone(cause, logged):
+    (error := Unavailable(f"no pack: {cause}")).__cause__ = cause
+    assert unquoted(error) == f"no pack: {logged}"
 
 
 def test_the_audit_log_has_what_a_refresh_waived(db, tmp_path):
@@ -59,6 +87,13 @@ def test_the_audit_log_has_what_a_refresh_waived(db, tmp_path):
     added, refreshed = db.submit(sql).result(60)["detail"].to_pylist()
     assert '"accept_erased":true' in added
     assert refreshed == '{"forget_absent":true,"accept_erased":true}'
+
+
+def test_the_audit_log_has_no_value_of_a_partition():
+    ask = service.RefreshTable(
+        Caller("root", True, True), "t", "call", 0, 0, False, remove="u=zoe/n=a b/*"
+    )
+    assert records.of_ask(ask).detail == '{"remove":"u=?/n=?/*"}'
 
 
 @pytest.mark.xfail(strict=True, reason="a purge is not told which rows were erased")
@@ -71,12 +106,26 @@ def test_an_erased_file_comes_back_compressed(db, tmp_path):
     assert db.add_table("packed", tmp_path, samples=False).info.rows == 1
 
 
-@pytest.mark.xfail(strict=True, reason="only the audit log knows where a deleted job wrote")
 def test_the_files_of_a_deleted_copy_are_named(db, tmp_path, out):
     db.add_table("copied", put(tmp_path / "a.parquet", ["zoe"]), samples=False)
     (job := db.submit(f"COPY (FROM copied) TO '{out}/copied'")).result(60)
     job.delete()
-    assert purge(db, "copied").written_results == (f"{out}/copied",)
+    db.submit(f"COPY (SELECT 1 AS n) TO '{out}/other'").result(60)
+    for _ in range(2):
+        assert purge(db, "copied").written_results == (f"{out}/copied",)
+
+
+def test_a_dropped_lake_is_purged_once_its_deletions_can_be_read(db, tmp_path):
+    rows = pa.table({"email": ["ann", "zoe"]})
+    (lake := Delta(tmp_path / "lake", rows.schema, "name")).append(rows)
+    db.add_table("lake", lake.source, samples=False).drop()
+    lake.delete({0: [1]})
+    (vector,) = lake.source.glob("*.bin")
+    vector.rename(away := tmp_path / "away")
+    with pytest.raises(foresum.TableError, match=f"{vector.name}, which is missing"):
+        purge(db, "lake")
+    away.rename(vector)
+    assert purge(db, "lake").is_clean
 
 
 def test_a_restored_copy_writes_nothing(cluster, db, tmp_path, out):

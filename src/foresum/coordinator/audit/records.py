@@ -172,11 +172,8 @@ def masked(sql: str, names: Iterable[str] = (), values: Iterable[str] = ()) -> s
 
 def remasked(record: AuditRecord) -> AuditRecord:
     """Without 0.2.0's short numbers and quoted words, or what a mistyped query left unmasked."""
-    if (
-        record.action in ("query", "describe_query")
-        and not record.job
-        and GARBLED.search(record.sql)
-    ):
+    has_no_job = record.action in ("query", "describe_query") and not record.job
+    if has_no_job and GARBLED.search(re.sub(r'"[^"]*"', " ", record.sql)):
         return replace(record, sql="?")
     columns = (each.removeprefix(f"{table}.") for table in record.tables for each in record.columns)
     sql = masked(record.sql, chain(record.tables, columns))

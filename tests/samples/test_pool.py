@@ -443,7 +443,8 @@ async def test_a_pool_at_rest_is_asked_nothing_and_a_change_is_heard_of(pool):
 
 
 @pytest.mark.parametrize("dead", [None, "1"])
-async def test_a_pack_spreads_with_no_holder_serving_more_than_a_few(pool, dead):
+async def test_a_pack_spreads_with_no_holder_serving_more_than_a_few(pool, dead, monkeypatch):
+    monkeypatch.setattr(holding, "TIMEOUT", None)  # so that every reply is awaited
     pack = (await pool.build()).packs[0]
     names = [str(number) for number in range(1, 20)]
     for name in names:

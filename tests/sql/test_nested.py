@@ -295,7 +295,7 @@ def test_a_pivot_of_many_columns_keeps_each_measure(places, table):
     "measure",
     [
         *("sum(id)", "count(*)", "max(zip)"),
-        pytest.param("first(id)", marks=pytest.mark.xfail(reason="it does not skip nulls")),
+        pytest.param("first(id)", marks=pytest.mark.xfail(strict=True, reason="it keeps nulls")),
     ],
 )
 def test_a_pivot_of_a_lookup_has_no_filter_for_each_value(places, measure):

@@ -40,7 +40,8 @@ def test_the_folder_of_one_coordinator_keeps_its_samples_too():
     with foresum.LocalCluster("one", workers=2, planners=1) as cluster:
         check_whole(db := foresum.connect(cluster.url), "one")
         assert not any(job.verify() for job in db.jobs())  # which reads the old samples
-        assert packs and all(path.exists() for path in packs)
+        kept = {path.name for path in packs if path.exists()}  # a spare copy may go
+        assert packs and kept == {path.name for path in packs}
 
 
 @pytest.mark.usefixtures("old_ports")

@@ -34,3 +34,21 @@ def test_a_slow_coordinator_is_tried_last_by_every_connection(scripted, monkeypa
     is_slow, quick.script = False, lambda _: JOB
     laggard.calls.clear()
     eventually(lambda: submit() and laggard.calls)
+
+
+def test_so_is_one_that_is_too_slow_to_say_so(scripted, monkeypatch):
+    def submit():
+        with connect(laggard, quick) as db:
+            return db.submit("SELECT 1")
+
+    monkeypatch.setattr(slow, "_asked", {})
+    laggard, quick = scripted(lambda _: None), scripted(lambda _: JOB)
+    eventually(lambda: submit() and laggard.health_checks)
+    eventually(lambda: slow.is_slow(("127.0.0.1", laggard.server_port), bool))
+    laggard.calls.clear()
+    assert all(submit() for _ in range(20)) and not laggard.calls
+
+    monkeypatch.setattr(slow, "RECHECK_SECONDS", 0)
+    well = 200, msgspec.json.encode(Health("c", True, 1))
+    laggard.script = lambda path: well if path == "/health" else JOB
+    eventually(lambda: submit() and laggard.calls)

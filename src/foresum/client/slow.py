@@ -1,4 +1,4 @@
-"""The coordinators whose health has said that they are slow. Calls try those last.
+"""The coordinators whose health says that they are slow, or does not come. Calls try those last.
 
 All of a process's connections share this, so a new one does not have to find it out again. Nor does
 a call ever pay to learn that a coordinator has recovered: a thread asks for its health.

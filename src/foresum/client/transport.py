@@ -261,7 +261,12 @@ class Transport:
         return slow.is_slow(self._addresses[number], partial(self._is_crowded, number))
 
     def _is_crowded(self, number: int) -> bool:
-        health = self._ask(number, "GET", "/health", None, {}, RACED * SILENCE) or b""
+        try:
+            health = self._ask(number, "GET", "/health", None, {}, RACED * SILENCE) or b""
+        except Unavailable as error:
+            if isinstance(error.__cause__, urllib3.exceptions.ReadTimeoutError):
+                slow.note(self._addresses[number], True)
+            raise
         facts = Reply(health, number).json(dict[str, object])
         slow.note(self._addresses[number], bool(facts.get("slow")))
         if is_crowded := bool(facts.get("crowded")):

@@ -14,8 +14,8 @@ under a name that lasts for one statement. To compile a join of a table to three
 of the 20 s allowed, on a busy machine.
 
 **Still open:** The cost still grows with the sum, also for columns that are not read, so several times as many fail.
-An `ENUM` inside a list or a struct is still parsed. `test_a_query_of_several_uploads_near_the_cap` allows 3 s, which only a fast
-machine now meets, so it stays an expected failure.
+An `ENUM` inside a list or a struct is still parsed. `test_the_categories_of_an_unread_column_cost_nothing` is expected to
+fail, and `test_a_query_of_several_uploads_near_the_cap` holds that join to the default limit.
 
 **Test:** `test_the_cap_is_on_all_of_an_uploads_columns`, in `tests/purge/test_categories.py`, and
 `test_a_long_enum_is_not_parsed_and_is_not_left_behind`, in `tests/test_engine.py`.

@@ -11,4 +11,4 @@
 all the passes that walk that tree.
 
 **Test:** `test_the_sums_of_a_wide_pivot_over_a_padded_join_are_typed_together`, in `tests/sql/test_nested.py`.
-`tests/stages/test_wide_pivots.py` is expected to fail, and runs only with `--runxfail`.
+In `tests/stages/test_wide_pivots.py`, 120 floats are expected to cost over twice as much as 120 integers. They cost eight times.

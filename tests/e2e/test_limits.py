@@ -1,11 +1,15 @@
 """`deadline` and `max_cost`, on a cluster with machines of two prices."""
 
+import math
+import time
+
 import pytest
 
 import foresum
 from foresum.bench.oracle import is_same
 from foresum.model.errors import JobStopped
 from foresum.model.machine import MachineClass
+from tests.waiting import PATIENCE, eventually
 
 SPEND = "SELECT sum(price_micros) AS spend FROM events"
 SELLERS = "SELECT count(DISTINCT publisher_id) AS n, max(price_micros) AS most FROM events"
@@ -52,16 +56,25 @@ def test_a_job_stops_within_its_money_and_keeps_what_it_scanned(db, unlimited_co
     assert job.verify() == []
 
 
-def test_a_job_warns_of_a_deadline_that_it_then_misses(db):
-    warnings = []
-    job = db.submit(EVERYTHING, deadline=5)
+def test_a_job_warns_of_a_deadline_that_it_then_misses(db, ad_log, tmp_path):
+    """The disks make it take minutes. A first job shows how soon this machine can know that."""
+    for number, chunk in enumerate(40 * sorted(ad_log.glob("*.parquet"))):
+        (tmp_path / f"{number}.parquet").symlink_to(chunk)
+    db.add_table("long", tmp_path, samples=False)
+    sql, began = EVERYTHING.replace("events", "long"), time.monotonic()
+    first = db.submit(sql, deadline=PATIENCE)
+    eventually(lambda: "not expected" in first.refresh().message)
+    first.cancel()
+
+    warnings, deadline = [], max(5, math.ceil(3 * (time.monotonic() - began)))
+    job = db.submit(sql, deadline=deadline)
     snapshots = list(job.snapshots(on_wait=warnings.append))
     *progress, warning = warnings  # it may report its progress before it has measured its speed
     assert all(note.startswith("so far ") for note in progress)
-    assert warning == "it is not expected to meet its deadline of 5 s"
+    assert warning == f"it is not expected to meet its deadline of {deadline} s"
     assert job.progress.state == "stopped"
-    assert "could not meet its deadline of 5 s" in job.progress.message
-    assert 0 < len(snapshots[-1].chunks.scanned) < 24
+    assert f"could not meet its deadline of {deadline} s" in job.progress.message
+    assert 0 < len(snapshots[-1].chunks.scanned) < 40 * 24
 
 
 def test_a_ready_job_does_not_spend_on_an_exact_answer_that_it_cannot_pay_for(db):

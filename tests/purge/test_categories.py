@@ -1,5 +1,7 @@
 """Ordered categories keep their order between tables, though an ENUM may list only some."""
 
+import time
+
 import pandas as pd
 import pyarrow as pa
 import pytest
@@ -11,7 +13,6 @@ from foresum.coordinator.catalog.uploads.retyping import renewed
 from foresum.engine import Engine
 from foresum.model.arrow.crossing import stored_types
 from foresum.model.codec import table_from_bytes, table_to_bytes
-from foresum.model.config import Limits
 from foresum.model.messages.api import JobInfo
 
 ERASED = "z@erased.org"
@@ -310,16 +311,24 @@ def test_the_cap_is_on_all_of_an_uploads_columns(db):
     assert ask(db, "SELECT c1 > c0, typeof(c0) FROM wide") == [True, "ENUM('code9', 'code10')"]
 
 
-@pytest.mark.xfail(raises=foresum.Error, reason="a compile builds the ENUMs of unread columns")
-def test_a_query_of_several_uploads_near_the_cap():
-    names, limits = [f"n{n}" for n in range(95_000)], Limits(compile_seconds=3)
-    with (
-        foresum.LocalCluster(workers=1, planners=1, limits=limits) as cluster,
-        foresum.connect(cluster.url) as db,
-    ):
-        for name in "abc":
-            upload(db, name, names, names)
-        assert ask(db, "SELECT count(*) FROM a JOIN b USING (id) JOIN c USING (id)") == [95_000]
+def test_a_query_of_several_uploads_near_the_cap(db):
+    names = [f"n{n}" for n in range(95_000)]
+    for name in "abc":
+        upload(db, name, names, names)
+    assert ask(db, "SELECT count(*) FROM a JOIN b USING (id) JOIN c USING (id)") == [95_000]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the ENUMs of all columns are built")
+def test_the_categories_of_an_unread_column_cost_nothing():
+    def seconds(rows):
+        began = time.process_time()
+        assert len(engine.query("SELECT id FROM t", t=rows)) == 95_000
+        return time.process_time() - began
+
+    names, engine = [f"n{n}" for n in range(95_000)], Engine()
+    frame = pa.table(coded(names, lv=names).assign(id=1))
+    typed = table_from_bytes(renewed(table_to_bytes(frame)))
+    assert min(map(seconds, 3 * [typed])) < 2 * min(map(seconds, 3 * [frame.select(["id"])]))
 
 
 def test_an_earlier_releases_slice_is_renewed_to_what_the_same_upload_would_store():

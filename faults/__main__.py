@@ -26,7 +26,7 @@ from faults.others import chosen_queries, other_clients
 from faults.purges import Purger
 from faults.queries import QUERIES
 from faults.raw import Access
-from faults.record import Mishap, Record
+from faults.record import MISS, Fault, Mishap, Record
 from faults.recounts import recount_some
 from faults.schedule import KINDS, USUAL_KINDS, play, possible_kinds
 from faults.settings import CELLS, EXCHANGE, HELD, SHARDS, WAVES, no_lookup, tuned
@@ -34,7 +34,7 @@ from faults.statements import Definer
 from faults.verdicts import judge
 
 PLANTS = ["double_count", "stale_read", "early_ack", "late_write", "departed_rows", "blind"]
-PLANTS += ["early_deletion"]
+PLANTS += ["early_deletion", "dropped_rows", "split_keys", "undead_rows"]
 CLASSES = ["slow", "slow", "cheap", "cheap", "cheap"]
 FOLDER = click.Path(file_okay=False, resolve_path=True, path_type=Path)
 data_option = click.option(
@@ -115,6 +115,7 @@ def watch(
 @click.option("--copies", is_flag=True, help="Keep writing results by COPY TO.")
 @click.option("--builds", "rebuilds", is_flag=True, help="Keep building a table, and check repair.")
 @click.option("--originals", is_flag=True, help="Have workers lose their own files for good.")
+@click.option("--moves", is_flag=True, help="Take files from under jobs, until one has moved.")
 @click.option("--recounts", is_flag=True, help="In the end, verify some early snapshots.")
 @click.option("--restores", default=0, help="Keep taking backups, and restore so many in the end.")
 @jobs_option
@@ -140,6 +141,7 @@ def run(
     copies: bool,
     rebuilds: bool,
     originals: bool,
+    moves: bool,
     recounts: bool,
     restores: int,
     jobs: int,
@@ -183,6 +185,7 @@ def run(
         ]
         load = Load(cluster.access, record, tables, seed, out / "written", changers)
         load.widen(waves, joins)
+        load.aims_at_moves = moves
         scene, backups = Scene(cluster, load), Backups(cluster, record, restores, seed)
         definers = [Definer(cluster.access, record, data, n, seed) for n in range(4 * statements)]
         clients = {name: client for each in definers for name, client in each.clients().items()}
@@ -202,6 +205,8 @@ def run(
             with beside(record, clients):
                 wait_until(lambda: len(load.open_jobs) >= jobs - 1, 30)
                 play(scene, record, kinds, seed, faults)
+                if moves and not load.moved.wait(PATIENCE):
+                    record.add(Fault(f"{MISS}a job under way", [], 0.0, 0.0, ""))
             _read_back(definers)
         copier.check_leavings()
         check_fresh(cluster.access, record, [*tables, changes.SHARED, changes.OWN])

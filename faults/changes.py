@@ -20,7 +20,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from pathlib import Path
 
 import foresum
@@ -57,18 +57,23 @@ class Changer:
         record.add(Edition(0, "", 0.0, 0.0, refreshed=time.monotonic(), table=table))
 
     def change(
-        self, db: foresum.Connection, ask: Callable[[str], None], ending: threading.Event
+        self,
+        db: foresum.Connection,
+        ask: Callable[[str], None],
+        ending: threading.Event,
+        aim: Callable[[], AbstractContextManager[object]] = nullcontext,
     ) -> None:
-        """`ask` runs a query of that name on the table, to its end."""
+        """`ask` runs a query of that name on the table, to its end. Files change inside `aim`."""
         is_sure = True  # that no refresh which was given up can still take effect
         for number, step in enumerate(itertools.cycle(STEPS), 1):
             if ending.wait(self._dice.uniform(2, 8)) and number > len(STEPS):
                 return
             present = sorted({path.name for path in self._folder.iterdir()} - {*self._recent})
             name = next(self._names) if step == "add" else self._dice.choice(present)
-            began = time.monotonic()
-            (self._folder / name).unlink() if step == "remove" else self._link(name)
-            edition = Edition(number, name, began, time.monotonic(), table=self.table)
+            with nullcontext() if step == "add" else aim():
+                began = time.monotonic()
+                (self._folder / name).unlink() if step == "remove" else self._link(name)
+                edition = Edition(number, name, began, time.monotonic(), table=self.table)
             self._keep(number)
             if self.table != PINNED:
                 self._recent.append(name)

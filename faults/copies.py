@@ -46,7 +46,7 @@ class Copier:
                 complaint = self._once(db, name, self._place / f"{name}-{number}")
                 outcome = "wrong" if complaint else "right"
                 self._record.add(Asked("Python", f"a COPY of {name}", outcome, complaint))
-                if over.is_set():
+                if over.is_set() and number >= len(QUERIES) - 1:
                     return
 
     def check_leavings(self) -> None:

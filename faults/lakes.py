@@ -5,6 +5,7 @@ is acknowledged, every answer must be DuckDB's over the rows that the lake's own
 file's first row is an extreme one, so a synopsis that still counted it would show.
 """
 
+import itertools
 import threading
 from functools import partial
 
@@ -42,7 +43,9 @@ class Editor:
         edits = [self._delete, self._update, self._update, self._rename]
         with self._access.connect() as db:
             table = partial(insist, partial(db.table, self._table))
-            while not over.is_set():
+            for number in itertools.count():
+                if over.is_set() and number:
+                    return
                 edits[self._dice.integers(len(edits))]()
                 insist(lambda: table().refresh())
                 self._check(db, reuse=True)

@@ -22,7 +22,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -56,6 +56,10 @@ class Load:
         self.errors = [0.005, 0.02, 0.1]
         """Each job's target is one of these."""
         self.queries = list(USUAL)
+        self.aims_at_moves = False
+        """Whether a followed table loses a file only once a long job has an early snapshot."""
+        self.moved = threading.Event()
+        """Set once such a job has gone on with another version of its table."""
         self._explored: list[str] = []
         self._long_queries = ["margins", "premium", "reach", "slow_extremes"]
         self._access, self._record, self._changers, self._seed = access, record, changers, seed
@@ -141,7 +145,27 @@ class Load:
     def _change(self, changer: changes.Changer) -> None:
         dice = random.Random(self._seed)
         with self._access.connect() as db:
-            changer.change(db, partial(self.ask, "changer", db, dice, changer.table), self._ending)
+            ask = partial(self.ask, "changer", db, dice, changer.table)
+            is_aimed = self.aims_at_moves and changer.table != changes.PINNED
+            aim = partial(self._under_way, db, dice, changer.table) if is_aimed else nullcontext
+            changer.change(db, ask, self._ending, aim)
+
+    @contextmanager
+    def _under_way(self, db: foresum.Connection, dice: random.Random, table: str) -> Iterator[None]:
+        """The block runs as soon as a new job has published, and the job is then followed."""
+        query, job, first = "slow_extremes", None, None
+        options = self._options(query, table, dice) | {"reuse": False}
+        with self._call("submit", "mover", "python", request=options | {"query": query}) as submit:
+            job = db.submit(**options)
+            submit.job, submit.submitted = job.id, job.submitted
+        with suppress(foresum.Error):
+            first = next(job.snapshots(timeout=30)) if job else None
+        yield
+        if job:
+            self._follow_by_python("mover", query, job)
+            with suppress(foresum.Error):
+                if first and job.snapshot().moves > first.moves:
+                    self.moved.set()
 
     def ask(
         self, client: str, db: foresum.Connection, dice: random.Random, table: str, query: str

@@ -17,6 +17,9 @@ AD_LOG = AdLog(chunks=24, rows=20_000)
 LONGEST = [
     "faults/test_harness",
     "faults/test_plants",
+    "faults/test_five_coordinators",
+    "faults/test_plants_in_routes",
+    "faults/test_slow",
     "differential/test_differential",
     "estimate/test_calibration",
     "purge/test_purge",

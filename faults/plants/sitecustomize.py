@@ -120,6 +120,40 @@ def early_deletion():
     strays._on_record = with_orphans
 
 
+def dropped_rows():
+    """An exchange loses the first tenth of each batch, so joins and windows miss those rows."""
+    from foresum.exchange.writer import PartitionWriter
+
+    add = PartitionWriter.add
+
+    def add_most(self, rows, *beside):
+        add(self, *(None if each is None else each[len(rows) // 10 :] for each in (rows, *beside)))
+
+    PartitionWriter.add = add_most
+
+
+def split_keys():
+    """Every seventh row goes to the next shard, so a key that lies in both is counted twice."""
+    from foresum.synopses.shards import dealing
+
+    deal = dealing.deal
+
+    def askew(sharding, keys, chunks, places):
+        dealt = deal(sharding, keys, chunks, places)
+        dealt.shards[(places % 7 == 0) & (dealt.shards < sharding.count)] ^= 1
+        return dealt
+
+    dealing.deal = askew
+
+
+def undead_rows():
+    """A lake's deletion vectors never delete the first row of a file."""
+    from foresum.tables.lakes import deletes
+
+    vector = deletes._vector
+    deletes._vector = lambda each: vector(each) - deletes.BitMap([0])
+
+
 def late_commit():
     """A cancel is granted at any step, though the commit or the COPY then goes on."""
     import asyncio
@@ -142,4 +176,5 @@ if os.environ.get("FORESUM_WAYPOINTS"):
     waypoints.install()
 if name := os.environ.get("FORESUM_PLANT"):
     plants = double_count, stale_read, early_ack, late_write, departed_rows, blind, early_deletion
-    {plant.__name__: plant for plant in (*plants, late_commit)}[name]()
+    plants += dropped_rows, split_keys, undead_rows, late_commit
+    {plant.__name__: plant for plant in plants}[name]()

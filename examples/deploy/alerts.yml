@@ -10,6 +10,13 @@ groups:
         annotations:
           summary: No coordinator is healthy, so no job can be submitted.
 
+      - alert: ForesumClosed
+        expr: max(foresum_closed) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Clients are refused, as a restore has not ended or the ledger is missing.
+
       - alert: ForesumCoordinatorDown
         expr: up{job="foresum"} == 0 or foresum_healthy == 0
         for: 5m

@@ -34,6 +34,7 @@ tests:
       - {series: 'up{job="foresum", instance="c1"}', values: 1+0x70}
       - {series: 'up{job="foresum", instance="c2"}', values: 0+0x70}
       - {series: 'foresum_healthy{instance="c1"}', values: 1+0x70}
+      - {series: 'foresum_closed{instance="c1"}', values: 1+0x70}
       - {series: 'foresum_workers{instance="c1", class="fast"}', values: 10+0x50 7+0x19}
       - {series: 'foresum_tables{instance="c1", freshness="stale"}', values: 1+0x70}
       - {series: 'foresum_builds{instance="c1", state="delayed"}', values: 1+0x70}
@@ -55,6 +56,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="ForesumCoordinatorDown"}', value: 1}
           - {labels: '{alertname="ForesumWorkersLost"}', value: 1}
+          - {labels: '{alertname="ForesumClosed"}', value: 1}
           - {labels: '{alertname="ForesumTableStale"}', value: 1}
           - {labels: '{alertname="ForesumBuildFailing"}', value: 1}
           - {labels: '{alertname="ForesumJobsSlow"}', value: 1}

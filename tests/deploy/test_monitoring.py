@@ -61,6 +61,19 @@ def test_the_rules_and_the_manual_name_the_metrics_that_there_are(cluster):
     assert "events" not in text
 
 
+def test_a_cluster_that_a_restore_has_left_closed_says_so(cluster, tmp_path):
+    assert "foresum_closed 0" in scrape(cluster)
+    with foresum.LocalCluster(tmp_path, workers=0, planners=1) as other:
+        with foresum.connect(other.url) as db:
+            db.upload("u", pa.table({"x": [1]}))
+        (coordinator := other.nodes[0]).kill()
+        for path in coordinator.folder.glob("ledger*"):
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+        coordinator.start()
+        other.wait()
+        eventually(lambda: value(other, "closed") == 1)
+
+
 def test_refusals_are_counted_by_reason(cluster):
     with foresum.connect(cluster.url, "bob") as db:
         with pytest.raises(foresum.Denied):

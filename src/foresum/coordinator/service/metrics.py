@@ -25,6 +25,7 @@ from prometheus_client import (
 
 from foresum.coordinator.catalog.health import Censuses
 from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.restoring import CLOSED
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.service.network import Network
 from foresum.coordinator.service.pool import PoolAnswers
@@ -60,6 +61,7 @@ class Metrics:
         self._ready = Histogram("ready_seconds", "Submit to ready", buckets=SECONDS, **ours)
         self._exact = Histogram("exact_seconds", "Submit to exact", buckets=SECONDS, **ours)
         self._healthy = Gauge("healthy", "Whether /health says that it is", **ours)
+        self._closed = Gauge("closed", "Whether clients are refused until a restore ends", **ours)
         self._slow = Gauge("slow", "Whether it is far slower than the others", **ours)
         self._fit = Gauge("coordinators_fit", "Coordinators that can own jobs", **ours)
         self._running = Gauge("jobs_running", "In the whole cluster", ["ready"], **ours)
@@ -94,6 +96,7 @@ class Metrics:
 
     async def _serve(self, _: Visit, __: GetMetrics) -> tuple[bytes, str]:
         self._healthy.set((health := await self._pool.health()).ok)
+        self._closed.set(CLOSED in self._pool.store.mirror.records)
         self._slow.set(health.slow)
         with suppress(Unavailable):
             self._note(await self._pool.pool())

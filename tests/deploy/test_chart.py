@@ -51,6 +51,15 @@ def test_workers_mount_what_they_are_given():
     assert mounts == {"state", *(volume["name"] for volume in pod["volumes"])}
 
 
+def test_workers_are_spread_over_machines_and_know_their_own():
+    pod = rendered()["StatefulSet", "fs-worker"]["spec"]["template"]["spec"]
+    [rule] = pod["affinity"]["podAntiAffinity"]["preferredDuringSchedulingIgnoredDuringExecution"]
+    assert "worker" in rule["podAffinityTerm"]["labelSelector"]["matchLabels"].values()
+    [container] = pod["containers"]
+    fields = {each["name"]: each["valueFrom"]["fieldRef"]["fieldPath"] for each in container["env"]}
+    assert "--host=$(NODE_NAME)" in container["args"] and fields["NODE_NAME"] == "spec.nodeName"
+
+
 def command_of(pod, name, root, toml, secrets):
     """It lays the pod's volumes out under `root`."""
     (container,) = pod["containers"]

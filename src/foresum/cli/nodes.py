@@ -78,9 +78,16 @@ def coordinator(config: Config, name: str | None, folder: Path) -> None:
     "--class", "machine", type=click.Choice(list(CLASSES)), default="unthrottled", show_default=True
 )
 @click.option("--listen", default="127.0.0.1:0", show_default=True, help="For other workers.")
+@click.option("--host", default="", help="The machine under its container.  [default: of --listen]")
 @with_config
 def worker(
-    config: Config, name: str | None, folder: Path, data: Path | None, machine: str, listen: str
+    config: Config,
+    name: str | None,
+    folder: Path,
+    data: Path | None,
+    machine: str,
+    listen: str,
+    host: str,
 ) -> None:
     """Run a worker. It uses one core, so run one for each."""
     from foresum.cluster.launch import run_worker
@@ -90,7 +97,7 @@ def worker(
     listen = listen if ":" in listen else f"{listen}:0"
     if is_loopback(listen.rpartition(":")[0]) and not is_loopback(config.coordinators[0].host):
         click.echo("Warning: workers elsewhere cannot reach this one. See --listen.", err=True)
-    run_worker(config, name or default, folder, CLASSES[machine], listen, data, not name)
+    run_worker(config, name or default, folder, CLASSES[machine], listen, data, not name, host)
 
 
 @click.group()

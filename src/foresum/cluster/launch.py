@@ -24,11 +24,12 @@ def run_worker(
     listen: str = "127.0.0.1:0",
     data: Path | None = None,
     is_default_name: bool = False,
+    host: str = "",
 ) -> None:
     _prepare(name)
     from foresum.worker.node import serve_worker
 
-    serve_worker(config, name, folder, machine, listen, data, is_default_name)
+    serve_worker(config, name, folder, machine, listen, data, is_default_name, host)
 
 
 def _prepare(name: str) -> None:

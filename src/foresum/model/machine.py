@@ -44,3 +44,5 @@ class Hello(Struct, frozen=True, omit_defaults=True):
     machine: MachineClass
     tenancy: Tenancy | None = None
     """Only coordinators are told. They answer `Refused` if the name is another's."""
+    host: str = ""
+    """The machine that it shares with other workers, if its address does not say, as in a pod."""

@@ -50,7 +50,7 @@ from foresum.model.config import Config
 from foresum.model.errors import Fenced, NotFound, Refused, TableError, Unavailable
 from foresum.model.job import Job
 from foresum.model.messages.api import NewTable, TableOptions, Waiver
-from foresum.model.synopses.placement import Site, host_of
+from foresum.model.synopses.placement import Site, machine_of
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.system import vital, wait_for
@@ -225,7 +225,7 @@ class Catalog:
                     await self.following.places(entry),
                 )
                 live = self._workers.live
-                sites = {name: Site(host_of(live[name].hello.address)) for name in live}
+                sites = {name: Site(machine_of(live[name].hello)) for name in live}
                 safety = Safety(sites, places, entry.copies, self.following.failing(entry.lineage))
                 return await asyncio.to_thread(safety.count_short, table)
         return 0, 0

@@ -42,7 +42,7 @@ from foresum.model.catalog.access import Caller
 from foresum.model.catalog.entry import TABLES, Entry, Places
 from foresum.model.catalog.purge import HISTORIES
 from foresum.model.errors import ChunkError, DiskFull, Error, NotFound, Unavailable
-from foresum.model.synopses.placement import Site, host_of
+from foresum.model.synopses.placement import Site, machine_of
 from foresum.model.table import Chunk
 from foresum.system import Background, wait_for
 from foresum.tables import ON_WORKERS
@@ -257,7 +257,7 @@ class FileRepair:
         members, rotted = self._members.items(), defaultdict[str, set[str]](set)
         is_draining = any(member.is_leaving for _, member in members)
         sites = {
-            name: Site(host_of(m.worker.hello.address), m.is_leaving, float(is_able))
+            name: Site(machine_of(m.worker.hello), m.is_leaving, float(is_able))
             for name, m in members
             for is_able in [m.stock is not None and m.rests_until < now]
             if m.is_leaving or not is_draining or (m.stock is not None and m.worker.is_answering)

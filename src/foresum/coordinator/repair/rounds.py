@@ -26,7 +26,7 @@ from foresum.ledger import Mirror
 from foresum.model.catalog.entry import TABLES, Entry
 from foresum.model.codec import decode
 from foresum.model.errors import Error, NotFound, Unavailable
-from foresum.model.synopses.placement import Site, host_of
+from foresum.model.synopses.placement import Site, machine_of
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.system import wait_for
@@ -101,7 +101,7 @@ class Rounds(ABC):
         for name, speed in speeds(self._workers.live).items():
             worker = self._workers.live[name]
             is_able = worker.stock is not None and worker.is_answering and name not in self._full
-            host = host_of(worker.hello.address)
+            host = machine_of(worker.hello)
             sites[name] = Site(host, name in self._leaving, speed * is_able)
         return sites
 

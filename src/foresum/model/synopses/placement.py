@@ -15,6 +15,8 @@ from collections.abc import Container, Iterable, Mapping, Sequence, Set
 from itertools import permutations
 from typing import NamedTuple
 
+from foresum.model.machine import Hello
+
 COPIES = 2
 TRIES = 32
 """So many workers in line are tried for a copy that must lie apart from another."""
@@ -32,6 +34,11 @@ class Site(NamedTuple):
 
 def host_of(address: str) -> str:
     return address.rpartition(":")[0]
+
+
+def machine_of(hello: Hello) -> str:
+    """The workers of one may all be lost at once."""
+    return hello.host or host_of(hello.address)
 
 
 def place_shards(

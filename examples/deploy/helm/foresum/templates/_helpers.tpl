@@ -53,6 +53,14 @@ enableServiceLinks: false
 imagePullSecrets: {{ toJson (first .).Values.imagePullSecrets }}
 nodeSelector: {{ toJson $own.nodeSelector }}
 tolerations: {{ toJson $own.tolerations }}
+affinity:
+  podAntiAffinity:
+    preferredDuringSchedulingIgnoredDuringExecution:
+      - weight: 100
+        podAffinityTerm:
+          topologyKey: kubernetes.io/hostname
+          labelSelector:
+            matchLabels: {{- include "foresum.labels" . | nindent 14 }}
 securityContext:
   runAsNonRoot: true
   runAsUser: 7400
@@ -73,6 +81,7 @@ securityContext:
 env:
   - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
   - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+  - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
 volumeMounts:
   - {name: state, mountPath: /var/lib/foresum}
   - {name: config, mountPath: /etc/foresum/config, readOnly: true}

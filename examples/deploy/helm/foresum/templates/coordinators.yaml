@@ -17,14 +17,6 @@ spec:
     spec:
       {{- include "foresum.pod" $role | nindent 6 }}
       automountServiceAccountToken: false
-      affinity:
-        podAntiAffinity:
-          preferredDuringSchedulingIgnoredDuringExecution:
-            - weight: 100
-              podAffinityTerm:
-                topologyKey: kubernetes.io/hostname
-                labelSelector:
-                  matchLabels: {{- include "foresum.labels" $role | nindent 20 }}
       containers:
         - args:
             - coordinator

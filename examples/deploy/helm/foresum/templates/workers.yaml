@@ -25,6 +25,7 @@ spec:
             - --name=$(POD_NAME)
             - --folder=/var/lib/foresum/worker
             - --listen=$(POD_IP):7500
+            - --host=$(NODE_NAME)
           envFrom: {{ toJson .Values.workers.envFrom }}
           {{- include "foresum.container" $role | nindent 10 }}
             {{- range .Values.workers.volumeMounts }}

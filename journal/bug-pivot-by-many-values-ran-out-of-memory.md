@@ -7,8 +7,8 @@
 **Cause:** Each column is an aggregate with a `FILTER`, and DuckDB's memory grows with the square of their number.
 
 **Fix:** Past 64 in one SELECT, sums, counts, means, extremes, medians and the like take the condition in a `CASE`.
-**Still open** for the others, such as `first`, `list` and `arg_max`, to some of which a null is a value. A `CASE` was tried for
+The others, such as `first`, to which a null is a value, [were fixed later](bug-wide-pivots-took-each-measure-for-each-value.md). A `CASE` was tried for
 `count(DISTINCT x)`, and is no better: DuckDB takes 7 s for 150 of them in either form.
 
-**Test:** `test_a_pivot_of_a_lookup_has_no_filter_for_each_value`, whose case of `first` is expected to fail, and
+**Test:** `test_a_pivot_of_a_lookup_has_no_filter_for_each_value` and
 `test_a_pivot_of_many_columns_keeps_each_measure`, in `tests/sql/test_nested.py`.

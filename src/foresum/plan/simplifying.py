@@ -121,6 +121,10 @@ def _with_condition(rel: Rel, condition: Expr) -> Join | None:
     return replace(rel, rest=[*rel.rest, condition])
 
 
+def can_spare_filter(call: Call) -> bool:
+    return call.name in _TOTALS and not call.args[1:]
+
+
 def with_few_filters(rel: Rel) -> Rel:
     """DuckDB's memory grows with the square of an aggregation's FILTERs, and a PIVOT has many.
 
@@ -128,7 +132,7 @@ def with_few_filters(rel: Rel) -> Rel:
     """
 
     def spared(call: Call) -> Call:
-        if not call.filter or call.name not in _TOTALS or call.args[1:]:
+        if not (call.filter and can_spare_filter(call)):
             return call
         x = only_if(call.filter, call.args[0] if call.args else constant("1", "INTEGER"))
         return replace(call, name=call.name.removesuffix("_star"), args=(x,), filter=None)

@@ -33,6 +33,7 @@ from foresum.plan.expressions import (
     not_null,
     only_if,
 )
+from foresum.plan.pivoting import with_cells_grouped
 from foresum.plan.printer import to_sql
 from foresum.plan.settling.running import without_sorted_frames
 from foresum.plan.settling.sums import make_exact
@@ -73,6 +74,7 @@ def cut(
         with_strict_keys,
         with_exclusions_shared,
         with_only_asked_keys,
+        everywhere(partial(with_cells_grouped, fresh=tree.fresh)),
         partial(break_ties, is_unloaded=is_unloaded),
         with_totals_joined,
         everywhere(partial(without_sorted_frames, fresh=tree.fresh)),

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 
 import pyarrow as pa
 from msgspec import structs
@@ -12,6 +13,7 @@ from foresum.model.errors import QueryError
 from foresum.model.job import Request
 from foresum.model.plan import Aggregate, Order, Output, Plan
 from foresum.model.table import Column, Layout
+from foresum.plan.checking import everywhere, through
 from foresum.plan.leaf.block import Block, Tangled
 from foresum.plan.leaf.cut import aggregate_number
 from foresum.plan.leaf.flattener import Flattener
@@ -19,6 +21,7 @@ from foresum.plan.leaf.joins import arrange
 from foresum.plan.leaf.twins import with_signs
 from foresum.plan.leaf.typer import Typer
 from foresum.plan.leaf.windows import settle
+from foresum.plan.pivoting import with_bulky_cells_grouped
 from foresum.plan.printer import renumbered
 from foresum.plan.query import written_tree
 from foresum.plan.series import Listed
@@ -53,6 +56,7 @@ def compile_query(
             raise unsupported(f"In one stage, a query that does not read {table} just once")
         if tree.has_summary:
             raise unsupported("In one stage, SUMMARIZE")
+        tree = through(tree, everywhere(partial(with_bulky_cells_grouped, fresh=tree.fresh)))
         plan = _Compiler(engine, tree, table, lookups).plan()
         check_targets(request, [output.name for output in plan.outputs if output.is_measure])
     steps = tuple(structs.replace(step, time_zone=request.time_zone) for step in plan.steps)

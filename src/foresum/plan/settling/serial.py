@@ -24,6 +24,7 @@ from foresum.plan.expressions import (
 )
 from foresum.plan.fallible import may_fail
 from foresum.plan.lowering import Lowering
+from foresum.plan.pivoting import with_cells_grouped
 from foresum.plan.printer import tree_sql
 from foresum.plan.settling.choices import ENDS, EXTREMES, LISTS, exactly, sorted_afterwards
 from foresum.plan.settling.order import Keys, sort_key, total
@@ -67,7 +68,8 @@ def serial_sql(tree: Tree, rel: Rel) -> str:
 
     ties = partial(with_ties_broken, fresh=tree.fresh)
     frames = partial(without_sorted_frames, fresh=tree.fresh, is_serial=True)
-    rules: list[Callable[[Rel], Rel]] = [ties, frames, lists, rule, with_few_filters]
+    cells = partial(with_cells_grouped, fresh=tree.fresh)
+    rules: list[Callable[[Rel], Rel]] = [cells, ties, frames, lists, rule, with_few_filters]
     rules += [with_filters_guarded] if tree.is_as_written else []
     return tree_sql(through(tree.under(rel), *map(everywhere, rules)))
 

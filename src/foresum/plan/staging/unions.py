@@ -11,6 +11,7 @@ from foresum.model.sql.types import FLOATS, decimal_scale
 from foresum.plan.expressions import Call, Expr, cast, columns_in, constant, function, only_if
 from foresum.plan.leaf.block import MOST_ROWS
 from foresum.plan.lowering import Lowering
+from foresum.plan.pivoting import with_cells_grouped
 from foresum.plan.staging.subqueries import distinct_operands
 from foresum.plan.tree import (
     Aggregate,
@@ -40,7 +41,8 @@ def by_arm(tree: Tree, rel: Rel) -> Rel | None:
     if len(arms := _arms(tree, rows)) == 1:
         return None
     if isinstance(rel, Aggregate):
-        return _aggregated(tree, rel, arms)
+        grouped = with_cells_grouped(rel, tree.fresh)
+        return _aggregated(tree, rel, arms) if grouped is rel else grouped
     if isinstance(rel, Limit):
         most = MOST_ROWS if rel.count is None else min(rel.count + rel.offset, MOST_ROWS)
         arms = [Limit([sort.over(arm) if sort else arm], most) for arm in arms]

@@ -1,0 +1,65 @@
+"""A PIVOT of many columns takes each measure once, and then picks its cells."""
+
+import pytest
+
+from foresum.plan import pivoting
+from tests.sql.test_routes import Routes
+
+ROWS = "(SELECT *, nullif(id % 90, 3) AS day, (id % 90)::TEXT AS word, price / 8 AS x FROM bids)"
+DAYS = ", ".join(map(str, range(70)))
+
+
+@pytest.fixture(scope="module")
+def routes(tmp_path_factory):
+    return Routes(tmp_path_factory.mktemp("bids"), 2000)
+
+
+@pytest.fixture
+def grouped(monkeypatch):
+    """It gains an item whenever the cells of an aggregation are grouped."""
+    made, adding = [], pivoting.adding
+    monkeypatch.setattr(pivoting, "adding", lambda *args: made.append(1) or adding(*args))
+    return made
+
+
+@pytest.mark.parametrize("route", ["whole", "fragments"])
+@pytest.mark.parametrize(
+    "rest",
+    [
+        f"first(tier ORDER BY id), last(tier ORDER BY id) FOR day IN ({DAYS}) GROUP BY buyer",
+        f"list(tier ORDER BY id), string_agg(id ORDER BY id) FOR day IN ({DAYS}) GROUP BY tier",
+        f"count(DISTINCT tier), count(*), avg(x) FOR day IN (NULL, {DAYS}, 999) GROUP BY buyer",
+        f"median(x), arg_max(tier, price), sum(x) FOR word IN ({DAYS}) GROUP BY buyer, slot",
+        "sum(x), count(DISTINCT id) FOR slot IN (0, 1, 2, 3, 4, 9) "
+        "tier IN (NULL, 1, 2, 3, 7, 8) GROUP BY buyer",
+    ],
+)
+def test_its_cells_are_duckdbs(routes, grouped, route, rest):
+    routes.check(route, f"FROM {ROWS} PIVOT ({rest})")
+    assert grouped
+
+
+@pytest.mark.parametrize("route", ["whole", "fragments"])
+@pytest.mark.parametrize("rows", [ROWS, f"(FROM {ROWS} WHERE id < price - price)"])
+def test_other_filters_are_kept_and_rows_of_no_cell_raise_no_error(routes, route, rows):
+    number = "if(day < 70, '1.5', 'bad')::DOUBLE"
+    cells = (
+        f"sum({number}) FILTER (day = {n} AND slot > 2), count(DISTINCT tier) FILTER (day = {n})"
+        for n in range(70)
+    )
+    ours = f"SELECT {', '.join(cells)} FROM {rows}"
+    found = getattr(routes, route).answer(ours)
+    (truth,) = routes.duck.sql(ours.replace("'bad'", "'0'")).fetchall()
+    assert tuple(column[0].as_py() for column in found.columns) == truth
+
+
+def test_floats_of_a_padded_join_are_grouped_in_its_stages(routes, grouped):
+    rows = f"(SELECT note, day, x FROM notes LEFT JOIN {ROWS} USING (buyer))"
+    routes.check("usual", f"FROM {rows} PIVOT (sum(x), avg(x) FOR day IN ({DAYS}) GROUP BY note)")
+    assert grouped
+
+
+def test_a_scan_groups_the_cells_of_very_many_medians_and_distinct_counts(routes, grouped):
+    measures = "median(x), count(DISTINCT tier), sum(x)"
+    routes.check("usual", f"FROM {ROWS} PIVOT ({measures} FOR day IN (NULL, {DAYS}) GROUP BY slot)")
+    assert grouped

@@ -221,9 +221,17 @@ def test_so_are_the_rows_of_a_join_or_a_union(db, tmp_path, name, rows):
     assert [(row["count"], row["q50"])] == wanted.fetchall()
 
 
-@pytest.mark.xfail(raises=JobStopped, strict=True, reason="one worker finds their quartiles")
-def test_and_those_of_a_window(db, tmp_path):
-    write(tmp_path / "0.parquet", "SELECT i FROM range(1200000) r(i)")
-    db.add_table("framed", tmp_path, samples=False)
-    job = db.submit("SUMMARIZE SELECT sum(i) OVER (PARTITION BY i % 1000) FROM framed")
-    assert job.result()["count"].to_pylist() == [1_200_000]
+@pytest.mark.parametrize(
+    ("name", "rows"),
+    [
+        ("framed", "SELECT sum(i) OVER (PARTITION BY i % 1000) AS x FROM {}"),
+        ("tied", "SELECT row_number() OVER (PARTITION BY i % 1000 ORDER BY i % 7) AS x FROM {}"),
+        ("grouped", "SELECT max(hash(i)) AS x FROM {} GROUP BY i"),
+    ],
+)
+def test_and_those_of_a_window_or_of_groups(db, tmp_path, name, rows):
+    write(path := tmp_path / "0.parquet", "SELECT i FROM range(1200000) r(i)")
+    db.add_table(name, tmp_path, samples=False)
+    (row,) = db.submit(f"SUMMARIZE {rows.format(name)}").result().to_pylist()
+    wanted = f"SELECT count(*), quantile_disc(x, 0.5)::TEXT FROM ({rows.format(repr(str(path)))})"
+    assert [(row["count"], row["q50"])] == duckdb.connect().sql(wanted).fetchall()

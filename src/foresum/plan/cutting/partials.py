@@ -43,7 +43,7 @@ _COLUMNS_A_SCAN = 32
 """Each that is counted with DISTINCT has a grouping set, and one call can tell only 63 apart."""
 _VALUES_A_TASK = 1 << 26
 """Columns that go whole to a task are dealt to several, each of which takes about so many."""
-_READ_AGAIN = Scan, Project, Filter, Join, SetOperation
+_READ_AGAIN = Scan, Project, Filter, Join, SetOperation, Window, Aggregate
 
 
 class Halves(NamedTuple):

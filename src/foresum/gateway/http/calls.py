@@ -114,9 +114,9 @@ async def ask(request: web.Request, question: Ask[T]) -> T:
     return await request.app[FRONT].ask(question)
 
 
-async def ask_while_waited_for(request: web.Request, question: Ask[T]) -> T:
+async def while_waited_for(request: web.Request, call: Awaitable[T]) -> T:
     """For long work that changes nothing. It is withdrawn once its caller has hung up."""
-    work = asyncio.ensure_future(ask(request, question))
+    work = asyncio.ensure_future(call)
     try:
         while not (await asyncio.wait([work], timeout=KEEPALIVE_SECONDS))[0]:
             if not is_waiting(request):

@@ -17,6 +17,7 @@ from foresum.gateway.http.calls import (
     reply,
     session,
     since_of,
+    while_waited_for,
 )
 from foresum.model.errors import NotFound, Refused
 from foresum.model.job import Request
@@ -38,7 +39,7 @@ class Listing(Struct):
 
 @routes.post("/v1/describe")
 async def describe(request: web.Request) -> web.Response:
-    outline = await session(request).describe(await _query(request))
+    outline = await while_waited_for(request, session(request).describe(await _query(request)))
     return reply(
         [
             {"name": name, "type": str(kind), "measure": place in outline.measures}

@@ -24,11 +24,11 @@ from foresum.gateway.http.calls import (
     CALLER,
     FRONT,
     ask,
-    ask_while_waited_for,
     binary,
     options_of,
     reply,
     session,
+    while_waited_for,
 )
 from foresum.gateway.http.jobs import JOB
 from foresum.gateway.queries import (
@@ -140,7 +140,7 @@ async def get_plan(request: web.Request) -> web.Response:
 async def recount(request: web.Request) -> web.Response:
     id, stage = request.match_info["id"], options_of(request, OfStage).stage
     task = RunRecount(request[CALLER], id, await request.read(), stage)
-    return binary(await ask_while_waited_for(request, task))
+    return binary(await while_waited_for(request, ask(request, task)))
 
 
 @routes.get(f"{JOB}/snapshots/{VERSION}")

@@ -2,13 +2,17 @@
 
 from unittest.mock import AsyncMock, Mock
 
+import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.coordinator.audit import records
 from foresum.coordinator.audit.recorder import Recorder
+from foresum.coordinator.planners.process import PlannerProcess
 from foresum.coordinator.planners.staging import StagedJobs
 from foresum.model.caching import bytes_of
+from foresum.model.config import Config
 from foresum.model.job import STAGE_MARK
+from foresum.model.table import NO_TABLE, Chunk
 
 
 async def test_the_audit_log_remembers_a_record_without_its_text():
@@ -24,3 +28,13 @@ async def test_a_planner_keeps_only_so_many_bytes_of_its_stages_runs():
     for number in range(20):
         jobs.bundle(f"{number}{STAGE_MARK}1", runs)
     assert bytes_of(list(jobs._kept.values())) <= 64 << 20
+
+
+async def test_a_planner_keeps_only_so_many_bytes_of_tables_with_new_holders():
+    summaries = pa.table({"rows": pa.repeat(0, 4 << 20)})
+    table = replace(NO_TABLE, chunks=[Chunk(0, "a", "f", 1, ("w",))], summaries=summaries)
+    planner = PlannerProcess(Config(()), Mock())
+    planner._versions.load = AsyncMock(return_value=table)
+    await planner._relocate({f"v{n}": "newest" for n in range(64)})
+    assert "v63" in planner._relocated
+    assert len(planner._relocated) * summaries.nbytes <= 512 << 20

@@ -25,6 +25,12 @@ LEAST_BYTES = 1 << 20
 LOADING = 256
 
 
+def size_of(value: Table | Synopsis) -> int:
+    """What a version counts for, in a cache of `KEPT_BYTES`."""
+    size = sum(piece.size for piece in versions.pieces_of(value))
+    return min(max(size or value.summaries.get_total_buffer_size(), LEAST_BYTES), KEPT_BYTES // 2)
+
+
 class Versions:
     def __init__(self, get: Callable[[str], Awaitable[bytes | memoryview]]) -> None:
         self._get = get
@@ -39,8 +45,7 @@ class Versions:
         value: V = await self._shared(blob, self._load_version, blob, kind)
         pieces = versions.pieces_of(value)
         family = (await self.root(blob)).family if pieces else blob
-        size = sum(piece.size for piece in pieces) or value.summaries.get_total_buffer_size()
-        self._kept[family] = value, min(max(size, LEAST_BYTES), KEPT_BYTES // 2)
+        self._kept[family] = value, size_of(value)
         return value
 
     async def head(self, blob: str, kind: type[V]) -> V:

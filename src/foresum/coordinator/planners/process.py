@@ -18,7 +18,7 @@ import pyarrow as pa
 from cachetools import LRUCache
 from msgspec.structs import replace
 
-from foresum.blobs.versions import Versions
+from foresum.blobs.versions import KEPT_BYTES, Versions, size_of
 from foresum.coordinator.errands import carry_out
 from foresum.coordinator.planners.calls import COMPILING, CallQueue, Meter
 from foresum.coordinator.planners.evaluating import evaluate
@@ -93,9 +93,6 @@ from foresum.wire.tls import node_context
 
 T = TypeVar("T")
 
-RELOCATED = 64
-"""So many versions of tables are kept with their files' new holders."""
-
 
 class PlannerProcess:
     def __init__(self, config: Config, executors: Executors) -> None:
@@ -110,7 +107,8 @@ class PlannerProcess:
         self._recorders = WeakKeyDictionary[RunningJob, tuple[bytes, Recorder]]()
         """For each job that is to keep its runs, with its hint."""
         self._versions = Versions(self.fetch)
-        self._relocated = LRUCache[str, Table](RELOCATED)
+        self._relocated = LRUCache[str, tuple[Table, int]](KEPT_BYTES, lambda kept: kept[1])
+        """Versions of tables with their files' new holders, and the size of each."""
         self._lookups = LookupCache(config.limits.lookup_mb, self.fetch)
         self._staged = StagedJobs(self, self._planner)
         self._graphs = GraphJobs(self, self._planner)
@@ -452,14 +450,16 @@ class PlannerProcess:
 
     async def table(self, version: str) -> Table:
         """With the latest holders that any job has been told of. They are no part of a version."""
-        return self._relocated.get(version) or await self._versions.load(version, Table)
+        kept = self._relocated.get(version)
+        return kept[0] if kept else await self._versions.load(version, Table)
 
     async def _relocate(self, newest: Mapping[str, str]) -> None:
         for version, later in newest.items():
             if later != version:
                 old, new = [await self._versions.load(each, Table) for each in (version, later)]
                 if old.is_local:
-                    self._relocated[version] = replace(old, chunks=relocated(old.chunks, new))
+                    moved = replace(old, chunks=relocated(old.chunks, new))
+                    self._relocated[version] = moved, size_of(old)
 
     def _describe(self, _: Link, order: Describe) -> Story:
         with suppress(NotFound):

@@ -152,7 +152,8 @@ class Coordinator:
         if self._etcd:
             self._etcd.pace.is_busy = self._is_busy
         self.catalog.columns.describe = self.jobs.describe
-        shared = Entries(self.ledger, self.blobs), self.store, self.workers
+        entries = Entries(self.ledger, self.blobs, self.catalog.columns.errands)
+        shared = entries, self.store, self.workers
         catalog = self.catalog
         self._archive = Archive(config.audit, self.mirror, self.blobs)
         purging = frozenset(members), catalog.enrol, self._archive, config.outputs

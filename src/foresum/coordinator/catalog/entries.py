@@ -12,6 +12,7 @@ from typing import Any, TypeVar, cast
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs, blob_id, owner_of
+from foresum.coordinator.errands import Errands
 from foresum.ledger import Change, Ledger
 from foresum.model.catalog.entry import (
     FENCE,
@@ -50,12 +51,13 @@ WRITERS = 16
 
 
 class Entries:
-    def __init__(self, ledger: Ledger, blobs: Blobs) -> None:
+    def __init__(self, ledger: Ledger, blobs: Blobs, errands: Errands | None = None) -> None:
         self.ledger, self.blobs = ledger, blobs
         self.changed = asyncio.Event()
         """Set by each write that is made through here."""
         self.versions, self._drafts = blobs.versions, blobs.drafts
         self._holders = Counter[str]()
+        self.errands = errands or Errands()
 
     async def read(self, name: str) -> tuple[Entry | None, int]:
         """The entry, and the revision to expect when writing it."""

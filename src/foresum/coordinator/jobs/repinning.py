@@ -11,7 +11,7 @@ from foresum.coordinator import reach
 from foresum.coordinator.access import is_given
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.coordinator.catalog.service import Catalog
-from foresum.coordinator.catalog.uploads import retyping
+from foresum.coordinator.catalog.uploads.errands import renewed
 from foresum.coordinator.jobs.pinning import staleness
 from foresum.model.catalog.access import Guard
 from foresum.model.catalog.entry import Entry, is_name
@@ -169,8 +169,8 @@ class Repinning:
         if stored and stored.lookup and stored.is_lookup:
             if job.edition >= READS_UPLOADS_RIGHTLY:
                 return job
-            old = await self._blobs.get(job.lookups[name])
-            if (data := await asyncio.to_thread(retyping.renewed, old)) is None:
+            old = memoryview(await self._blobs.get(job.lookups[name]))
+            if (data := await self._catalog.columns.errands.run(job.user, renewed, old)) is None:
                 return job
             return replace(job, lookups=job.lookups | {name: await self._blobs.put(data, OWNER)})
         if stored is None or stored.guard.id != _guard(job, name).id:

@@ -19,7 +19,7 @@ SORTERS = {
     "ledger/etcd.py:page_at",
     "tables/lakes/delta.py:read",
     "tables/stores/s3.py:_refusal",
-    "gateway/postgres/messages.py:state_of",  # SQL's `error()`
+    "model/causes.py:cause_of",  # SQL's `error()`
     "plan/query.py:_explaining_text",  # only adds a hint to DuckDB's message
 }
 """Where something gives only words, the one function that turns them into a type."""

@@ -54,7 +54,8 @@ def test_a_snapshot_that_is_not_stored_is_sent_again_and_then_fails_the_job(reje
     rig.planner.acknowledge("j", 1)
     rig.wait()
     assert [told.manifest.version for told in rig.told if isinstance(told, Publish)] == [1, 1, 1]
-    failure = Conclude("j", 1, "failed", "its snapshot cannot be stored: the disk is full")
+    why = "its snapshot cannot be stored: the disk is full"
+    failure = Conclude("j", 1, "failed", why, cause="internal")
     assert (failure not in rig.told, rig.planner.jobs) == (is_stored, {})
 
 
@@ -96,7 +97,7 @@ def test_a_computation_that_fails_ends_its_job_and_frees_the_workers():
     rig.scanned("a", [0])
     rig.wait()
     rig.planner.computed(rig.computations[0], None, Crashed("while estimating, it died"))
-    assert rig.told[-1] == Conclude("j", 1, "failed", "while estimating, it died")
+    assert rig.told[-1] == Conclude("j", 1, "failed", "while estimating, it died", cause="internal")
     assert rig.sent[-1] == ("a", Forget("j/1"))
 
 

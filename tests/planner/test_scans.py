@@ -105,7 +105,9 @@ def test_an_unreadable_chunk_is_tried_on_its_other_copy_and_then_fails_the_job()
     rig.cannot_read("a", 0)
     assert rig.assignments("b") == [[0]]
     rig.cannot_read("b", 0)
-    assert rig.told[-1] == Conclude("j", 1, "failed", "0.parquet is corrupt", loss=Loss("t", 0))
+    assert rig.told[-1] == Conclude(
+        "j", 1, "failed", "0.parquet is corrupt", Loss("t", 0), cause="files"
+    )
 
 
 def test_it_fails_the_job_too_when_the_only_worker_that_has_not_tried_it_leaves():
@@ -115,7 +117,9 @@ def test_it_fails_the_job_too_when_the_only_worker_that_has_not_tried_it_leaves(
     rig.wait(7)
     assert rig.assignments("a") == [[0], [0]]
     rig.cannot_read("a", 0)
-    assert rig.told[-1] == Conclude("j", 1, "failed", "0.parquet is corrupt", loss=Loss("t", 0))
+    assert rig.told[-1] == Conclude(
+        "j", 1, "failed", "0.parquet is corrupt", Loss("t", 0), cause="files"
+    )
 
 
 def test_it_is_read_again_while_its_other_holder_is_away():

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import asdict, replace
 
 from foresum.model.catalog.access import Caller, Guard, Source
+from foresum.model.causes import Cause
 from foresum.model.sql.parameters import Parameters
 from foresum.model.table import Layout
 from foresum.model.unload import Destination
@@ -207,3 +208,5 @@ class Progress(Struct, frozen=True):
     bills: tuple[tuple[int, float], ...] = ()
     """Each epoch, with its part of `cost`. Epoch 0 has what an earlier release recorded."""
     awaits: Awaited = ""
+    cause: Cause = ""
+    """Why it failed. Earlier releases recorded none."""

@@ -13,6 +13,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from foresum.estimate import Estimate
+from foresum.model.causes import Cause
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Note
 from foresum.model.messages.control import Conclude, Loss
@@ -84,11 +85,12 @@ class RunningJob(ABC):
         loss: Loss | None = None,
         *,
         lacks_money: bool = False,
+        cause: Cause = "",
     ) -> None:
         self.release(f"{state}: {message}")
         self.account.settle()
         job, epoch = self.inputs.job.id, self.inputs.epoch
-        self.publisher.end(Conclude(job, epoch, state, message, loss, lacks_money=lacks_money))
+        self.publisher.end(Conclude(job, epoch, state, message, loss, "", lacks_money, cause))
 
     def release(self, why: str, *, is_over: bool = True) -> None:
         for line in (

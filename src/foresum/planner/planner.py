@@ -13,6 +13,7 @@ from math import inf
 
 from cachetools import LRUCache, TTLCache
 
+from foresum.model.causes import cause_of
 from foresum.model.config import Limits
 from foresum.model.errors import ChunkError, Error, NotFound
 from foresum.model.machine import Hello
@@ -103,7 +104,7 @@ class Planner:
         if running := self.jobs.get(f"{job}/{epoch}"):
             running.life.note(f"a snapshot was not stored: {error}")
             if not running.publisher.reject():
-                running.end("failed", f"its snapshot cannot be stored: {error}")
+                running.end("failed", f"its snapshot cannot be stored: {error}", cause="internal")
 
     def computed(self, computation: Computation, result: object, error: Exception | None) -> None:
         if (job := self.jobs.get(computation.job)) and computation in job.compute.open:
@@ -205,14 +206,14 @@ class Planner:
         try:
             yield
         except Error as error:
-            cause, _, _ = str(error).partition("\n\nLINE ")  # the SQL that DuckDB quotes is ours
+            why, _, _ = str(error).partition("\n\nLINE ")  # the SQL that DuckDB quotes is ours
+            loss = None
             if isinstance(error, ChunkError) and error.chunk is not None:
-                job.end("failed", cause, Loss(error.version or job.inputs.job.table, error.chunk))
-            else:
-                job.end("failed", cause)
+                loss = Loss(error.version or job.inputs.job.table, error.chunk)
+            job.end("failed", why, loss, cause=cause_of(error))
         except Exception as error:
             log.exception("the job failed", extra={"job": job.inputs.job.id})
-            job.end("failed", f"internal error: {error!r}")
+            job.end("failed", f"internal error: {error!r}", cause="internal")
 
 
 def _is_working(job: RunningJob) -> bool:

@@ -9,7 +9,8 @@ from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from math import inf
 
-from foresum.model.errors import ChunkError, Error, QueryError
+from foresum.model.causes import Sorted
+from foresum.model.errors import ChunkError, Error
 from foresum.model.messages.tasks import Failed
 from foresum.model.tuning import Tuning
 from foresum.scheduler.bars import Bars
@@ -91,7 +92,7 @@ class Blame:
     def judge_fault(self, outcome: Failed, now: float) -> None:
         """Raises if the fault is the query's, or the job's tasks meet nothing but bugs."""
         if outcome.kind == "query":
-            raise QueryError(outcome.message)
+            raise Sorted(outcome.message, outcome.cause)
         if outcome.kind == "internal":
             self._first_bug = min(self._first_bug, now)
             if now > self._first_bug + self._tuning.planner.bug_seconds:
@@ -139,7 +140,7 @@ class Blame:
         self._bar(worker, "has too little disk", now)
         is_hopeless = self.cramped.issuperset(holders or self._workers) or outgrown >= MOST_DISKS
         if is_hopeless and now >= self._awaited_until:
-            raise QueryError(outcome.message)
+            raise Sorted(outcome.message, outcome.cause)
 
     def judge_fetch(
         self, caller: str, inputs: Mapping[str, str], outcome: Failed, now: float

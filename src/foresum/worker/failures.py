@@ -9,6 +9,7 @@ the planner then tries elsewhere, unless it is the third file in a row: then it 
 from collections.abc import Callable
 from functools import partial
 
+from foresum.model.causes import cause_of
 from foresum.model.disks import Hindered, OutOfDisk
 from foresum.model.errors import (
     CALLERS_FAULTS,
@@ -66,7 +67,9 @@ def outcome_of(work: Work, error: Exception) -> Callable[..., Outcome]:
         return partial(Failed, "disk", str(error))
     message = str(error) or type(error).__name__
     if isinstance(error, QueryError):
-        return partial(Failed, "transient" if kind_of(work.task).is_optional else "query", message)
+        if kind_of(work.task).is_optional:
+            return partial(Failed, "transient", message)
+        return partial(Failed, "query", message, cause=cause_of(error))
     if _may_pass(error):
         return partial(Failed, "transient", message, may_recur=not _is_outage(error))
     return partial(Failed, "internal", message if isinstance(error, Error) else repr(error))

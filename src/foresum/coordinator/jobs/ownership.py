@@ -31,6 +31,7 @@ from foresum.coordinator.jobs.unloading import Unloads
 from foresum.coordinator.jobs.wanting import while_wanted
 from foresum.coordinator.planners.supervisor import Planner, Planners
 from foresum.ledger import Change, View
+from foresum.model.causes import cause_of
 from foresum.model.codec import decode, encode
 from foresum.model.config import Config, Member
 from foresum.model.errors import (
@@ -207,7 +208,7 @@ class Ownership:
         with suppress(Fenced):
             tenure = self._tenure(order.job, order.epoch)
             async with tenure.turn:
-                state, message = order.state, order.message
+                state, message, cause = order.state, order.message, order.cause
                 if self.moves and order.loss:
                     try:
                         moving = self.moves.after_loss(
@@ -217,11 +218,12 @@ class Ownership:
                     except TableError as refusal:
                         message = f"{message}, and {refusal}"
                     except JobStopped as late:
-                        state, message = "stopped", str(late)
+                        state, message, cause = "stopped", str(late), ""
                 facts = order.job, order.epoch, state, message[:4000]
                 try:
                     await self._commit(
-                        tenure, lambda v: rules.conclude(v, *facts, time.time(), order.awaits)
+                        tenure,
+                        lambda v: rules.conclude(v, *facts, time.time(), order.awaits, cause),
                     )
                 except Exception:  # its planner will not say so again
                     self._drop(tenure)
@@ -337,10 +339,13 @@ class Ownership:
         except (Unavailable, Fenced):
             self._drop(tenure)
         except Error as error:
-            await self.conclude(Conclude(id, tenure.epoch, "failed", str(error)))
+            await self.conclude(
+                Conclude(id, tenure.epoch, "failed", str(error), cause=cause_of(error))
+            )
         except Exception as error:
             log.exception("cannot resume the job", extra={"job": id})
-            await self.conclude(Conclude(id, tenure.epoch, "failed", f"internal error: {error!r}"))
+            why = f"internal error: {error!r}"
+            await self.conclude(Conclude(id, tenure.epoch, "failed", why, cause="internal"))
 
     async def _renew(self, tenure: Tenure, moves: Moves) -> None:
         """Raises `Fenced` once it has moved. Meanwhile it says what it waits for."""
@@ -399,9 +404,10 @@ class Ownership:
         except Fenced:
             raise
         except Error as error:
-            id, epoch, why = tenure.job.id, tenure.epoch, str(error)
+            id, epoch, why, cause = tenure.job.id, tenure.epoch, str(error), cause_of(error)
             await self._commit(
-                tenure, lambda v: rules.conclude(v, id, epoch, "failed", why, time.time())
+                tenure,
+                lambda v: rules.conclude(v, id, epoch, "failed", why, time.time(), cause=cause),
             )
             raise Fenced(why) from error
 

@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from foresum.coordinator.catalog.receipts import intent_key
 from foresum.ledger import Change, View, require_fit, revision_of
 from foresum.model.catalog.entry import FENCE
+from foresum.model.causes import Cause
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Fenced, NotFound
 from foresum.model.job import Awaited, Job, JobState, Progress
@@ -162,10 +163,11 @@ def conclude(
     message: str,
     now: float,
     awaits: Awaited = "",
+    cause: Cause = "",
 ) -> Change | None:
     """End a job on its owner's word or, with "running", note what it waits for."""
     progress = progress_of(view, job)
-    news = {"epoch": epoch, "state": state, "message": message, "awaits": awaits}
+    news = {"epoch": epoch, "state": state, "message": message, "awaits": awaits, "cause": cause}
     if progress and progress == replace(progress, **news):
         return None
     ended = None if state == "running" else now

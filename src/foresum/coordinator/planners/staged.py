@@ -28,6 +28,7 @@ from foresum.coordinator.planners.calls import COMPILING, Meter
 from foresum.coordinator.planners.metering import LastStep
 from foresum.coordinator.planners.sending import RETRY_SECONDS
 from foresum.estimate.composing import StageAnswer, widest_error
+from foresum.model.causes import Sorted, cause_of
 from foresum.model.codec import ChunkSet, decode, table_from_bytes
 from foresum.model.config import Config
 from foresum.model.errors import Error, Fenced, JobStopped, Overloaded, QueryError, Unavailable
@@ -61,7 +62,7 @@ GROUP_BYTES = 1000
 log = logging.getLogger(__name__)
 
 
-class _Outgrown(QueryError):
+class _Outgrown(Sorted):
     """Stages have failed where fragments may not, as when a result is too large to pass on."""
 
 
@@ -185,8 +186,9 @@ class StagedJob:
         except Exception as error:
             if not isinstance(error, Error):
                 log.exception("the job failed", extra={"job": job.id})
-            cause = str(error) if isinstance(error, Error) else f"internal error: {error!r}"
-            await self._host.send(Conclude(job.id, epoch, "failed", cause.split("\n\nLINE ")[0]))
+            why = str(error) if isinstance(error, Error) else f"internal error: {error!r}"
+            why, _, _ = why.partition("\n\nLINE ")
+            await self._host.send(Conclude(job.id, epoch, "failed", why, cause=cause_of(error)))
 
     async def _run_stages(self) -> None:
         """If stages turn out not to serve, the job begins again as a graph of fragments."""
@@ -250,7 +252,7 @@ class StagedJob:
         ending = self._ending
         has_failed = ending and ending.state == "failed" and not ending.loss
         if ending and has_failed and (self._course.script.is_eager or self._job.unloads):
-            raise _Outgrown(ending.message)
+            raise _Outgrown(ending.message, ending.cause)
         while not ending and await self._take_results():
             if len(self.stages) < len(self._course.script.stages) or not self._course.names:
                 args = scripts.course_of, self._question, self._results

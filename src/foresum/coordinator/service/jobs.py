@@ -15,6 +15,7 @@ from foresum.coordinator.service.cancels import Cancels
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.model.catalog.access import Caller
 from foresum.model.catalog.withholding import HIDDEN_VIEW, Withholding
+from foresum.model.causes import DUCKDB_WORDS
 from foresum.model.codec import encode
 from foresum.model.errors import Denied, NotFound
 from foresum.model.job import Job, Progress, Request
@@ -171,9 +172,8 @@ class JobAnswers:
         """An error may quote the rows, and the spelled-out query."""
         may_quote = progress.message and progress.state in ("running", "failed")
         if may_quote and not self._access.may_know_plan(caller, job):
-            kind, mark, _ = progress.message.partition(" Error: ")
-            is_class = mark and len(kind.split()) <= 3  # as in DuckDB's "Out of Range Error"
-            progress = replace(progress, message=(kind + mark if is_class else "") + HIDDEN_VIEW)
+            kind = DUCKDB_WORDS.get(progress.cause)
+            progress = replace(progress, message=f"{kind}: {HIDDEN_VIEW}" if kind else HIDDEN_VIEW)
         if not (progress.message and self._access.is_limited(caller, job)):
             return progress
         may_read = self._access.may_read_job(caller, job)

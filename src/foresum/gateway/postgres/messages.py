@@ -4,50 +4,39 @@ After its opening packet, a message is a letter, a length that counts itself, an
 """
 
 import asyncio
-import re
 import struct
 import time
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 from foresum.model import errors
-from foresum.model.sql.statements import BY_SQL
+from foresum.model.causes import Cause, cause_of
 
 OPENING_BYTES = 10_000
 CHANGED = "cached plan must not change result type"
-STATES: dict[type, str] = {
-    errors.OutOfMemory: "53200",
-    errors.Crashed: "XX000",
-    errors.QueryError: "42000",
-    errors.Stale: "55000",
-    errors.TableError: "58030",
-    errors.NotFound: "42P01",
-    errors.Denied: "42501",
-    errors.Fenced: "40001",
-    errors.Overloaded: "53000",
-    errors.Refused: "54000",
-    errors.Unavailable: "57P03",
+STATES: dict[Cause, str] = {
+    "": "42000",
+    "query": "42000",
+    "syntax": "42601",
+    "unsupported": "0A000",
+    "column": "42703",
+    "table": "42P01",
+    "function": "42883",
+    "conversion": "22P02",
+    "range": "22003",
+    "division": "22012",
+    "read_only": "25006",
+    "memory": "53200",
+    "stale": "55000",
+    "files": "58030",
+    "denied": "42501",
+    "conflict": "40001",
+    "overload": "53000",
+    "limit": "54000",
+    "unavailable": "57P03",
+    "internal": "XX000",
 }
-"""Each error's SQLSTATE. A subclass comes before its base."""
-QUERY_STATES = {
-    BY_SQL: "25006",
-    "the answer is stale": "55000",
-    "Parser Error": "42601",
-    "is not supported": "0A000",
-    "or not supported": "0A000",
-    "no column": "42703",
-    "Referenced column": "42703",
-    "no table": "42P01",
-    "Table with name": "42P01",
-    "Function with name": "42883",
-    "No function matches": "42883",
-    "Conversion Error": "22P02",
-    "Out of Range Error": "22003",
-    "Division by zero": "22012",
-}
-"""By the first phrase in its message, which is all that SQL's `error()` gives."""
-IN_A_CAST = " is not supported over Postgres. "
-"""A translated query refuses a row by casting a text that says this, so it comes as a quote."""
+"""The SQLSTATE of each cause."""
 VIOLATION, UNSUPPORTED = "08P01", "0A000"
 
 
@@ -60,14 +49,7 @@ class SqlError(errors.Error):
 
 
 def state_of(error: Exception) -> str:
-    if isinstance(error, SqlError):
-        return error.state
-    if type(error) in (errors.QueryError, errors.JobStopped):
-        if IN_A_CAST in str(error):
-            return UNSUPPORTED
-        first = re.search("|".join(map(re.escape, QUERY_STATES)), str(error))
-        return QUERY_STATES[first[0]] if first else "42000"
-    return next((state for kind, state in STATES.items() if isinstance(error, kind)), "XX000")
+    return error.state if isinstance(error, SqlError) else STATES[cause_of(error)]
 
 
 class Fields:

@@ -14,6 +14,7 @@ from foresum.gateway.postgres.messages import SqlError
 from foresum.gateway.postgres.settings import SessionSettings
 from foresum.gateway.postgres.writes import Write
 from foresum.gateway.queries import QuerySession
+from foresum.model.causes import JobFailed
 from foresum.model.errors import Error, JobStopped, Unavailable
 from foresum.model.job import Request
 from foresum.model.messages.service import CancelByKey, Sent, label_of
@@ -178,4 +179,6 @@ async def _answer(
     if progress.state == "cancelled":
         raise SqlError(CANCELLED, why)
     how = f"job {id} {progress.state}: {progress.message}"
-    raise SqlError(CANCELLED, how) if progress.state == "stopped" else JobStopped(how)
+    if progress.state == "stopped":
+        raise SqlError(CANCELLED, how)
+    raise JobFailed(how, progress.cause)

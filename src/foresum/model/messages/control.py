@@ -8,6 +8,7 @@ import pyarrow as pa
 from msgspec import Struct
 from pyroaring import AbstractBitMap, FrozenBitMap
 
+from foresum.model.causes import Cause
 from foresum.model.job import Awaited, Job
 from foresum.model.snapshot import Manifest
 
@@ -158,6 +159,7 @@ class Conclude(Struct, frozen=True):
     awaits: Awaited = ""
     lacks_money: bool = False
     """Whether it was stopped for its `max_cost`."""
+    cause: Cause = ""
 
 
 class Bill(Struct, frozen=True):

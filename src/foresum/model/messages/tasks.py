@@ -11,6 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec import Struct
 
+from foresum.model.causes import Cause
 from foresum.model.codec import ChunkSet
 from foresum.model.messages.exchange import FragmentTask, TaskOutput
 from foresum.model.plan import Plan
@@ -480,6 +481,8 @@ class Failed(Outcome, frozen=True):
     """The holders that did not answer, and so may still have their runs."""
     may_recur: bool = False
     """Whether a transient fault names nothing that is away, and so may be the task's own doing."""
+    cause: Cause = ""
+    """Of a fault of the query's."""
 
 
 class Report(Struct, frozen=True):

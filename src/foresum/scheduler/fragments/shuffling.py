@@ -24,7 +24,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from foresum.model.errors import QueryError
+from foresum.model.causes import Sorted
 from foresum.model.messages.exchange import ByHash, ByRange, HotKey, Together
 from foresum.model.table import Column
 from foresum.model.tuning import ExchangeTuning
@@ -237,7 +237,7 @@ class Shuffle:
         which = f"the key {key} = {hot.text}" if hot and hot.text else f"one value of {key}"
         skew = f"{which} has {in_mb(hot.size if hot else size)} of rows, which cannot be split"
         if size > most:
-            raise QueryError(f"{skew}, and one worker takes at most {in_mb(most)}. Filter it out")
+            raise Sorted(f"{skew}, and one worker takes at most {in_mb(most)}. Filter it out")
         self._consumer.name_skew(skew)
         return skew
 

@@ -8,6 +8,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.machine import CLASSES, Hello
 from foresum.model.messages.control import Conclude, Loss
 from foresum.model.messages.tasks import Failed, Held, Scanned
+from foresum.model.tuning import Tuning
 from foresum.planner.scans.sweep import Sweep
 from simulation.counting import Query
 from tests.planner.rig import KEY, Rig
@@ -116,6 +117,9 @@ def test_it_fails_the_job_too_when_the_only_worker_that_has_not_tried_it_leaves(
     rig.planner.leave("b")
     rig.wait(7)
     assert rig.assignments("a") == [[0], [0]]
+    rig.cannot_read("a", 0)
+    assert rig.told[-1].awaits == "worker"  # as it may only be restarting
+    rig.wait(Tuning().state.reduce_patience - 7)
     rig.cannot_read("a", 0)
     assert rig.told[-1] == Conclude(
         "j", 1, "failed", "0.parquet is corrupt", Loss("t", 0), cause="files"

@@ -7,8 +7,7 @@
 **Cause:** The type of each sum was found by binding the whole FROM, which has a column for each of them.
 
 **Fix:** Sums of bare columns are typed by one binding, and 365 sums of integers are answered in 11 s on a busy machine.
-**Still open** for floats: 74 are answered, and 365 are not. Each is three terms of six parts, and a profile shows the time spread over
-all the passes that walk that tree.
+Floats, each of which is three terms of six parts, [were fixed later](bug-wide-pivots-took-each-measure-for-each-value.md).
 
 **Test:** `test_the_sums_of_a_wide_pivot_over_a_padded_join_are_typed_together`, in `tests/sql/test_nested.py`.
-In `tests/stages/test_wide_pivots.py`, 120 floats are expected to cost over twice as much as 120 integers. They cost eight times.
+In `tests/stages/test_wide_pivots.py`, 120 floats must cost less than twice as much as 120 integers.

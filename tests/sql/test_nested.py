@@ -291,18 +291,19 @@ def test_a_pivot_of_many_columns_keeps_each_measure(places, table):
     assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False)
 
 
-@pytest.mark.parametrize(
-    "measure",
-    [
-        *("sum(id)", "count(*)", "max(zip)"),
-        pytest.param("first(id)", marks=pytest.mark.xfail(strict=True, reason="it keeps nulls")),
-    ],
-)
+@pytest.mark.parametrize("measure", ["sum(id)", "count(*)", "max(zip)"])
 def test_a_pivot_of_a_lookup_has_no_filter_for_each_value(places, measure):
     """DuckDB's memory grows with the square of their number, and 365 pass a worker's ceiling."""
     desk, _ = places
     sql = f"FROM upload PIVOT ({measure} FOR id IN {tuple(range(100))} GROUP BY k)"
     assert "FILTER" not in cut_up(desk.engine, Request(sql), {}, desk.lookups, {}, 0.0).rest
+
+
+@pytest.mark.parametrize("measure", ["first(id)", "list(zip)", "count(DISTINCT id)"])
+def test_nor_has_it_for_a_measure_that_cannot_do_without(places, measure):
+    desk, _ = places
+    sql = f"FROM upload PIVOT ({measure} FOR id IN {tuple(range(100))} GROUP BY k)"
+    assert cut_up(desk.engine, Request(sql), {}, desk.lookups, {}, 0.0).rest.count("FILTER") == 1
 
 
 @pytest.mark.parametrize(

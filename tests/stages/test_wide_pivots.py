@@ -31,7 +31,6 @@ def test_a_padded_join_is_pivoted_by_many_days(pivoted):
     assert pivoted["n"][0] == list(DAYS) and pivoted["x"][0] == [day / 2 for day in DAYS]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="each sum of floats is 18 parts")
 def test_its_floats_cost_about_as_much_as_its_integers(pivoted):
     """Or those of a year come near the limit on compiling, and pass it on a slow machine."""
     assert pivoted["x"][1] < 2 * pivoted["n"][1]

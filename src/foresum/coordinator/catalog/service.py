@@ -86,8 +86,9 @@ class Catalog:
         """`seat` is this coordinator's place among the cluster's."""
         self._ledger, self._mirror = ledger, mirror
         self._workers, self._limits = workers, config.limits
-        self._entries, self.access = Entries(ledger, blobs), Access(mirror.records)
+        self.access = Access(mirror.records)
         self.columns = Columns(blobs, self.access)
+        self._entries = Entries(ledger, blobs, self.columns.errands)
         self.traffic = Traffic(config.tuning.rollups)
         self._upkeep = Upkeep(self._entries, workers, self.traffic)
         looker, lookups = Looker(workers), Lookups(self._entries, workers, config.limits.lookup_mb)

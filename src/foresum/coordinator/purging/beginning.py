@@ -210,7 +210,8 @@ class Beginning:
             unseen = np.union1d(unseen, await asyncio.to_thread(digests_in, table, purge.unseen))
             history = replace(history, unseen=await histories.store(unseen))
         elif old and old.lookup:
-            data = await asyncio.to_thread(rewritten, await self.entries.blobs.get(old.lookup))
+            rows = memoryview(await self.entries.blobs.get(old.lookup))
+            data = await self.entries.errands.run(user, rewritten, rows)
             old = replace(old, lookup=await self.entries.put(data))
         return old, purge, {history_key(name): encode(history)}
 

@@ -7,9 +7,11 @@ Metadata goes too, as Polars lists all of an Enum's values there.
 
 from foresum.coordinator.catalog.uploads import categories
 from foresum.coordinator.catalog.uploads.trimming import trimmed
+from foresum.coordinator.errands import errand
 from foresum.model.codec import table_from_bytes, table_to_bytes
 
 
-def rewritten(data: bytes | memoryview) -> memoryview:
-    rows = categories.narrowed(table_from_bytes(data))
+@errand
+def rewritten(data: memoryview) -> memoryview:
+    rows = categories.narrowed(table_from_bytes(bytes(data)))  # which aligns it
     return table_to_bytes(trimmed(rows, range(rows.num_columns)).replace_schema_metadata())

@@ -53,6 +53,13 @@ def test_they_compare_in_their_order_also_once_saved(db, kind):
         assert back == (column.to_list() if is_polars else column.to_pylist())
 
 
+def test_so_they_do_in_a_tuple(db):
+    pair = pa.StructArray.from_arrays([PAIR, pa.array([1, 2])], ["", ""])
+    db.upload("nested_a", pa.table({"x": pair}))
+    sql = "SELECT min(x[1]) a, max(x)::TEXT b FROM nested_a"
+    assert db.submit(sql).result().to_pylist() == [{"a": "low", "b": "(high, 1)"}]
+
+
 def test_no_rows_are_taken_and_two_orders_are_refused(db):
     db.upload("nested_none", pl.DataFrame(schema={"x": pl.List(LEVEL)}))
     assert not db.submit("FROM nested_none").result()

@@ -46,10 +46,11 @@ def type_around(
     if is_map := pa.types.is_map(kind):
         pieces, stored = [children(entries) for (entries,) in pieces], stored.field(0).type
     is_list = not pa.types.is_struct(stored)
+    opening = "MAP(" if is_map else "STRUCT(" if is_list or any(stored.names) else "TUPLE("
     for n, member in enumerate(zip(*pieces, strict=True)):
         if not is_list:
-            yield ", " if n else "MAP(" if is_map else "STRUCT("
-            yield "" if is_map else f"{quote(stored.field(n).name)} "
+            yield ", " if n else opening
+            yield f"{quote(stored.field(n).name)} " if opening == "STRUCT(" else ""
         yield from type_around(name, pa.chunked_array(member), stored.field(n).type)
     yield f"[{getattr(stored, 'list_size', '')}]" if is_list else ")"
 

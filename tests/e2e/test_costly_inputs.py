@@ -21,8 +21,13 @@ MOST_SECONDS = 1.5
 
 
 @pytest.fixture(scope="module")
-def cluster():
-    with foresum.LocalCluster(workers=1, planners=1, gateways=1) as cluster:
+def out(tmp_path_factory):
+    return tmp_path_factory.mktemp("out")
+
+
+@pytest.fixture(scope="module")
+def cluster(out):
+    with foresum.LocalCluster(workers=1, planners=1, gateways=1, outputs=[out]) as cluster:
         with foresum.connect(cluster.url) as db:
             db.upload("codes", pa.table({"code": ["a1", "b"]}))
         yield cluster
@@ -92,10 +97,16 @@ def test_others_are_answered_beside(cluster, send):
 
 
 SLOW_TO_COMPILE = "SELECT * FROM codes LIMIT levenshtein(repeat('a', 400000), repeat('b', 400000))"
+COPY = pytest.param(
+    "COPY ({}) TO '{}/slow'",
+    marks=pytest.mark.xfail(
+        raises=psycopg.ProgrammingError, strict=True, reason="its submit is never cut short"
+    ),
+)
 
 
-@pytest.mark.parametrize("opening", ["", "EXPLAIN ", "CREATE VIEW slow AS "])
-def test_a_compile_ends_with_its_statement(cluster, opening):
+@pytest.mark.parametrize("form", ["{}", "EXPLAIN {}", "CREATE VIEW slow AS {}", COPY])
+def test_a_compile_ends_with_its_statement(cluster, out, form):
     main, used = psutil.Process(cluster.nodes[0].pids[0]), {}
 
     def gains():
@@ -107,7 +118,7 @@ def test_a_compile_ends_with_its_statement(cluster, opening):
 
     with psycopg.connect(cluster.postgres_url, autocommit=True) as db, ThreadPoolExecutor(1) as run:
         gains()
-        running = run.submit(db.execute, opening + SLOW_TO_COMPILE)
+        running = run.submit(db.execute, form.format(SLOW_TO_COMPILE, out))
         eventually(lambda: max(gains().values()) > 2)
         executor = max((gained := gains()), key=gained.get)
         db.cancel()

@@ -11,7 +11,7 @@ import socket
 import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from functools import partial
 from itertools import count
@@ -31,7 +31,7 @@ from faults.cluster import Cluster, Node, send, wait_until
 from faults.inject import isolated, killed, paused
 from faults.record import ANSWER, MISS, Asked, Fault, Record
 from faults.schedule import recover
-from faults.told import GIVING_UP, STEPS, Write
+from faults.told import STEPS, Write
 
 BUCKET = "logs/copies"
 SETTINGS = "planners = 1\nlimits.uploaded_tables = 10000\nlimits.uploaded_tables_per_user = 10000\n"
@@ -150,8 +150,7 @@ class Rounds:
         for write, fault in self._writes.items():
             write.look(db)
             what = f"{write.name}, {write.kind}, met `{fault}` {write.step}, and "
-            # A cancel is no cause for doubt, but a hold that outlasts the client's patience is.
-            is_evasive = fault == CANCEL and write.told == "unknown" and write.seconds < GIVING_UP
+            is_evasive = fault == CANCEL and write.is_evasive()
             lie = write.lie() or f"was left in doubt ({write.message})" * is_evasive
             outcome: Literal["wrong", "right"] = "wrong" if lie else "right"
             self._record.add(Asked(write.client, ANSWER, outcome, what + (lie or write.message)))
@@ -184,9 +183,15 @@ class Rounds:
             return [write for write in writes if self._dice.random() < share]
 
         blow, is_gentle = BLOWS[kind], kind in (CANCEL, HANG_UP)
+        for write in writes:
+            write.was_waiting = write.told == "nothing"
         with ThreadPoolExecutor(len(writes)) as threads:
-            for write in writes if is_gentle else some(0.2):
-                threads.submit(_quietly, write.hang_up if kind == HANG_UP else write.cancel)
+            sent = {
+                write: threads.submit(_quietly, write.hang_up if kind == HANG_UP else write.cancel)
+                for write in (writes if is_gentle else some(0.2))
+            }
+            if is_gentle:  # or a slow one finds its write gone. Python's may await the release.
+                wait(each for write, each in sent.items() if write.client == "Postgres")
             time.sleep(1)
             with blow.strike(self):
                 for write in [] if is_gentle else some(0.2):

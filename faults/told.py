@@ -28,6 +28,8 @@ UNKNOWN = None, "08007", "40003"
 """The first is a connection that was closed."""
 GIVING_UP = 10
 """The seconds for which a gateway keeps trying, as the manual says, and Python is told to."""
+HELD = "the ledger is not taking writes"
+"""What a client gives up with, when a hold has kept its write from the ledger."""
 
 
 def _around(*steps: str) -> list[str]:
@@ -60,6 +62,8 @@ class Write:
     message: str = ""
     seconds: float = 0.0
     """Until its client was told."""
+    was_waiting: bool = True
+    """Whether its client had not yet been told when the fault struck."""
     due: Rows = field(default_factory=lambda: NEW)
     """What it leaves if it takes effect."""
     seen: list[Rows] = field(default_factory=list)
@@ -99,6 +103,11 @@ class Write:
             "its rows" if r == self.due else "the old" if r == self.old else r for r in self.seen
         )
         return "" if is_true else f"was told {self.told} ({self.message}), and left {list(names)}"
+
+    def is_evasive(self) -> bool:
+        """A cancel is no cause for doubt. A long hold may be, but most writes outlast one."""
+        gave_up = self.seconds >= GIVING_UP and (HELD in self.message or not self.was_waiting)
+        return self.told == "unknown" and not gave_up
 
     def _sql(self) -> str:
         if self.place:

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from faults.told import STEPS
+from faults.told import HELD, STEPS, Write
 from tests.faults.harness import run
 
 pytestmark = pytest.mark.skipif(not shutil.which("weed"), reason="SeaweedFS is not installed")
@@ -23,3 +23,17 @@ def test_a_planted_late_commit_is_caught(chunks, tmp_path):
     lies = run(chunks, tmp_path, *options, command="commits")["broken"]["exact"]
     for kind in "a transaction", "a view", "a drop", "a COPY to a folder", "a COPY to S3":
         assert any(kind in lie and "told failed" in lie and "its rows" in lie for lie in lies), kind
+
+
+@pytest.mark.parametrize(
+    ("seconds", "message", "was_waiting", "is_evasive"),
+    [
+        (20, "canceled", True, True),
+        (2, HELD, False, True),
+        (20, HELD, True, False),
+        (20, "timed out", False, False),
+    ],
+)
+def test_only_a_hold_excuses_doubt_after_a_cancel(seconds, message, was_waiting, is_evasive):
+    write = Write("t", "a view", "", "Postgres", None, "unknown", message, seconds, was_waiting)
+    assert write.is_evasive() == is_evasive

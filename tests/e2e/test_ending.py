@@ -226,7 +226,7 @@ def test_so_are_the_rows_of_a_join_or_a_union(db, tmp_path, name, rows):
     [
         ("framed", "SELECT sum(i) OVER (PARTITION BY i % 1000) AS x FROM {}"),
         ("tied", "SELECT row_number() OVER (PARTITION BY i % 1000 ORDER BY i % 7) AS x FROM {}"),
-        ("grouped", "SELECT max(hash(i)) AS x FROM {} GROUP BY i"),
+        ("grouped", "SELECT max(hash(i)) AS x FROM {0} a JOIN {0} b USING (i) GROUP BY i"),
     ],
 )
 def test_and_those_of_a_window_or_of_groups(db, tmp_path, name, rows):

@@ -174,6 +174,9 @@ class JobAnswers:
         if may_quote and not self._access.may_know_plan(caller, job):
             kind = DUCKDB_WORDS.get(progress.cause)
             progress = replace(progress, message=f"{kind}: {HIDDEN_VIEW}" if kind else HIDDEN_VIEW)
+        elif progress.state == "stopped" and not self._access.may_know_plan(caller, job):
+            why, mark, _ = progress.message.partition(": ")  # and then what it said as it ran
+            progress = replace(progress, message=why + (mark and mark + HIDDEN_VIEW))
         if not (progress.message and self._access.is_limited(caller, job)):
             return progress
         may_read = self._access.may_read_job(caller, job)

@@ -1,14 +1,20 @@
-# An upgraded table's stored rows kept the times that 0.4.0 had rounded
+# An upgraded table kept the times that 0.4.0 had rounded
 
 **Found by:** An independent test of upgrades.
 
-**How it showed:** With a stated `TIMESTAMP_S`, a scan counted 800,000 rows before a day, and a join 720,000.
+**How it showed:** With a stated `TIMESTAMP_S`, a scan counted 800,000 rows before a day, and a join 720,000. A list that
+a new add refuses, `[1,b]` as `INTEGER[]`, still gave `[1, NULL]`.
 
-**Cause:** Such times are now cut and not rounded, but the rows that joins use had been stored by 0.4.0.
+**Cause:** Such times are now cut and not rounded, and a list's items are checked. But `table.EDITION` had not been
+raised, so all that 0.4.0 had derived was trusted.
 
-**Fix:** The stored rows of a table with a stated date or time are dropped once, and the next join reads the files.
+**First fix:** Only the stored rows of joins were dropped. That left rollups, shards, samples and summaries.
 
-**Left open:** Its rollups, shards and files' ranges are still those of 0.4.0, and a list that a new add would refuse is
-still read. Raising the edition would have every table built again, and there was no time to test that.
+**Fix:** The edition is 3. Files whose times may have been rounded become new chunks, so nothing that was derived from
+them is used. Text with a stated nested type, coarse time or `%n` format is inspected again. Other text is not, so that
+the new refusals of doubtful rows stop no table that is in use. A footer that the old summaries had disproved is
+corrected before they are set aside.
+
+**Cost:** Every table's rollups and shards are built again, once.
 
 **Test:** `tests/tables/test_converted_rows.py`.

@@ -4,15 +4,16 @@ Their chunks get new ids, so that nothing which was derived from those values is
 """
 
 from collections import defaultdict
+from collections.abc import Mapping
 
 import numpy as np
 from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.errors import TableError
-from foresum.model.table import EDITION, Chunk, Layout, Shape, Table
+from foresum.model.table import CUTTING, EDITION, Chunk, FileFormat, Layout, Shape, Table
 from foresum.tables import ambiguity, partitions, summaries
-from foresum.tables.conversion import FINE_DECIMAL, fitted, may_lose_fractions
+from foresum.tables.conversion import COARSE_TYPE, FINE_DECIMAL, fitted, may_lose_fractions
 from foresum.tables.sources.listing import set_aside
 from foresum.tables.stores.storage import is_conclusive
 from foresum.tables.text import copies
@@ -23,9 +24,13 @@ FITTING = 2
 
 def was_misread(layout: Layout, shape: Shape, is_logged: bool) -> bool:
     """In a table with a log, the samples of any struct may lack a field that has come back."""
-    if shape.edition >= FITTING:
+    if shape.edition >= CUTTING:
         return False
     types = {column.name.lower(): column.type for column in layout.columns}
+    if _may_have_rounded_times(layout.format, shape, types):
+        return True
+    if shape.edition >= FITTING:
+        return False
     if layout.format != "parquet":
         return copies.is_needed(layout.format, shape, types)
     return any(
@@ -35,6 +40,15 @@ def was_misread(layout: Layout, shape: Shape, is_logged: bool) -> bool:
         for column in shape.columns
         if (kind := types.get(column.name.lower()))
     )
+
+
+def _may_have_rounded_times(form: FileFormat, shape: Shape, types: Mapping[str, str]) -> bool:
+    if any("%n" in spelt for _, spelt in shape.dialect.date_formats):
+        return True
+    pairs = [(column.type, types.get(column.name.lower(), "")) for column in shape.columns]
+    if form != "parquet":
+        return any(COARSE_TYPE.search(kind) for _, kind in pairs)
+    return any("TIME" in kind and fitted("x", stored, kind) != "x" for stored, kind in pairs)
 
 
 def _may_have_rounded(stored: str, kind: str) -> bool:

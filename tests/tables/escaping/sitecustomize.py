@@ -2,7 +2,7 @@
 
 from foresum.model import table
 
-table.EDITION = 1
+table.EDITION = table.CUTTING = 1
 table.INSPECTED = dict.fromkeys(table.INSPECTED, 1)
 
 from foresum.tables import conversion, misreading  # noqa: E402

@@ -4,7 +4,7 @@ import re
 
 from foresum.model import table
 
-table.EDITION = 1
+table.EDITION = table.CUTTING = 1
 
 from msgspec.structs import replace  # noqa: E402
 

@@ -10,7 +10,6 @@ could count it, but the next job looks for it again.
 """
 
 import asyncio
-import re
 import time
 from contextlib import suppress
 from math import inf
@@ -36,7 +35,6 @@ from foresum.tables import misreading
 from foresum.tables.parquet import durations
 
 RETRY_SECONDS = 30.0
-TIMES = re.compile("TIME|DATE")
 HASHING_SECONDS = 2.0
 """How long an upgrade waits for `hashing.fill_in`, so that a small table changes only once."""
 UNASKED_AT_ONCE = 4
@@ -113,7 +111,6 @@ class Upgrades:
         try:
             await self._set_aside(entry.name)
             await self._drop_untyped_rows(entry.name)
-            await self._drop_converted_rows(entry.name)
             await self._refresher.mend(entry.name)
             are_all_near = await self._outdate_suspects(entry.name)
             table, outdated = await self._outdated(entry.name)
@@ -211,25 +208,15 @@ class Upgrades:
             if await self._entries.write(entry, revision):
                 return
 
-    async def _drop_converted_rows(self, name: str) -> None:
-        """Once. 0.4.0 rounded the times that it converted to a stated unit."""
-        while True:
-            entry, revision = await self._entries.require(name)
-            if entry.is_retyped or not (entry.table and entry.lookup):
-                return
-            layout = (await self._entries.load(entry.table, Table)).layout
-            if not any(c.name in layout.stated and TIMES.search(c.type) for c in layout.columns):
-                return
-            entry = replace(entry, lookup=None, is_deferred=True, is_retyped=True)
-            if await self._entries.write(replace(entry, surveys=entry.surveys + 1), revision):
-                return
-
     async def _set_aside(self, name: str) -> None:
         while True:
             entry, revision = await self._entries.require(name)
             stored = await self._entries.synopsis_of(entry)
             if stored is None or stored.edition == EDITION:
                 return
+            is_sound = stored.edition >= misreading.FITTING
+            if is_sound and (await self._refresher.correct(entry)).table != entry.table:
+                continue  # only its summaries knew that a footer is false
             table = await self._entries.load(entry.table, Table)
             rest = await self._entries.store_synopsis(trusted(stored, table), table, None)
             entry = replace(entry, synopsis=rest, sampled=False)

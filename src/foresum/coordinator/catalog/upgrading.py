@@ -22,7 +22,7 @@ from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.sources import hashing
 from foresum.coordinator.catalog.sources.refreshing import Refresher
 from foresum.coordinator.catalog.sources.surveying import await_workers, inspect_chunks
-from foresum.coordinator.catalog.uploads import retyping
+from foresum.coordinator.catalog.uploads.errands import renewed
 from foresum.coordinator.workers import Workers
 from foresum.model.arrow.crossing import needs_note, stored_types
 from foresum.model.catalog.entry import Entry
@@ -73,8 +73,8 @@ class Upgrades:
         is_known = entry.is_retyped or is_given(entry.name) or entry.lookup in self._current
         if is_known or not entry.lookup:
             return entry
-        old = await self._entries.blobs.get(entry.lookup)
-        if (data := await asyncio.to_thread(retyping.renewed, old)) is None:
+        old = memoryview(await self._entries.blobs.get(entry.lookup))
+        if (data := await self._entries.errands.run("", renewed, old)) is None:
             self._current[entry.lookup] = set()
             return entry
         while True:

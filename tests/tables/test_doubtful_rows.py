@@ -102,6 +102,15 @@ def test_the_margin_that_pandas_labels_all_is_refused(engine, tmp_path):
     assert len(contents(engine, table_of(engine, tmp_path, "k,n\na,120\nb,35\nAll,7\n"))) == 3
 
 
+@pytest.mark.parametrize(
+    "text", ["id,k\n1,Kids\n2,Adults\n3,All\n", ",k,n\n0,a,5\n1,b,9\n2,c,4\n3,All,12\n"]
+)
+def test_a_rows_own_number_is_no_sum(engine, tmp_path, text):
+    assert len(contents(engine, table_of(engine, tmp_path, text))) == text.count("\n") - 1
+    with pytest.raises(TableError, match="so n would be counted twice"):
+        table_of(engine, tmp_path, "id,k,n\n1,a,5\n2,b,9\n3,All,14\n")
+
+
 def test_a_firm_named_total_is_kept_if_its_numbers_are_stated_to_be_text(engine, tmp_path):
     table = table_of(engine, tmp_path, "k,n\nAral,1\nEsso,2\nTotal,3\n", types={"n": "VARCHAR"})
     assert contents(engine, table) == [("Aral", "1"), ("Esso", "2"), ("Total", "3")]

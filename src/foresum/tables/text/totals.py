@@ -113,6 +113,12 @@ def _far_from_sums(file: TextFile, values: list[tuple[str, str, str]], labelled:
     return far
 
 
+def _numbers_rows(file: TextFile, shape: Shape, name: str, value: str) -> bool:
+    """Whether it is a first column of 1, 2 and 3, whose last is a sum only by chance."""
+    is_run = f"min({value}) IN (0, 1) AND max({value}) - min({value}) + 1 = count(*)"
+    return name == shape.columns[0].name and bool(file.aggregate(is_run))
+
+
 def _summed(file: TextFile, shape: Shape, texts: list[str], label: str) -> tuple[str, Match] | None:
     """A row is one of totals if it is labelled so, and has the sum of the others in a column.
 
@@ -124,6 +130,8 @@ def _summed(file: TextFile, shape: Shape, texts: list[str], label: str) -> tuple
     labels = f"count_if({labelled})"
     values = list(_values(file, shape))
     verdicts = dict.fromkeys(_far_from_sums(file, values, labelled), int(Match.NO))
+    if label == ANY_TOTAL and values and _numbers_rows(file, shape, *values[0][:2]):
+        verdicts[values[0][0]] = Match.NO
     for name, value, digits in (each for each in values if each[0] not in verdicts):
         rest, places = f"sum({value}) FILTER (NOT {labelled})", f"max(length({digits}))"
         own, parts = (f"count(*) FILTER ({value} != 0 AND {n} {labelled})" for n in ("", "NOT"))

@@ -13,7 +13,7 @@ returns, its missing originals are named again, and are judged as any others. If
 disk, an operator may only have cleared it for a new start. The replicas then keep the files, and the table is stale
 until the operator decides.
 
-**Cost:** About 25 bytes for each such file, until the worker returns or the file goes. The record ends with its table,
-so after a drop and an add the file still counts.
+**Cost:** About 25 bytes for each such file, until the worker returns or the file goes. For a drop and an add, see
+bug-forgotten-worker-after-a-drop.md.
 
 **Test:** `tests/repair/test_forgetting.py`.

@@ -10,7 +10,7 @@ mounted. Fresh answers then counted them beside the new file.
 **Fix:** The table remembers them with their folders, as it does for a forgotten worker. Once one of those folders is
 there again, they are judged anew.
 
-**Cost:** As for a forgotten worker. A pinned table does not remember them, and a disk that comes back with no file is
-not noticed. In both, the files count until `refresh(remove=...)`.
+**Cost:** As for a forgotten worker. A disk that comes back with no file is not noticed, so its files count until
+`refresh(remove=...)`. For pinned tables, see bug-late-mount-on-a-pinned-table.md.
 
 **Test:** `test_a_deletion_counts_when_its_disk_is_mounted_late`, in `tests/repair/test_forgetting.py`.

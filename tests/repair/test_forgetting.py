@@ -49,18 +49,30 @@ def test_a_deletion_and_a_rename_count_when_a_forgotten_worker_returns(pool, pin
     assert pool.total() == 110
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only the old table knew its files")
-def test_a_deletion_on_a_forgotten_worker_counts_in_a_new_table(pool):
+def drop_forgotten(pool):
     table = forget_first(pool)
     shelves = [Shelf(PieceStore(worker.folder).of(LEASE)) for worker in pool.workers[1:]]
     eventually(
         lambda: not any(r.label and "worker-0" in r.label.homes for s in shelves for r in s.stock())
     )
     table.drop()
+
+
+def test_a_deletion_on_a_forgotten_worker_counts_in_a_new_table(pool):
+    drop_forgotten(pool)
     table = pool.add(forget_absent=True)
     pool.path(0).unlink()
     pool.start_all()
     table.refresh()
+    assert pool.total() == 110
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no table was there to judge it")
+def test_a_deletion_counts_when_a_forgotten_worker_returns_between_a_drop_and_an_add(pool):
+    drop_forgotten(pool)
+    pool.path(0).unlink()
+    pool.start_all()
+    pool.add().refresh()
     assert pool.total() == 110
 
 
@@ -77,6 +89,23 @@ def test_a_deletion_counts_when_its_disk_is_mounted_late(pool):
     table.refresh().refresh()
     assert pool.total() == 11
     disk.rename(data)
+    table.refresh()
+    assert pool.total() == 10
+
+
+def test_a_deletion_counts_in_a_pinned_table_when_its_disk_is_mounted_late(pool):
+    pool.put([0], x=[1])
+    pool.put([0], "b.parquet", x=[10])
+    table = pool.add(copies=2, pinned=True)
+    pool.heal()
+    pool.lose(0, with_disk=False)
+    pool.path(0).unlink()
+    disk = (data := pool.workers[0].folder / "chunks").rename(data.with_name("disk"))
+    data.mkdir()
+    pool.start_all()
+    eventually(lambda: not pool.replicated())
+    disk.rename(data)
+    eventually(lambda: pool.originals() <= pool.replicated())
     table.refresh()
     assert pool.total() == 10
 

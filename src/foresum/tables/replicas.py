@@ -62,6 +62,9 @@ class Label(Struct, frozen=True, array_like=True):
     """The id of its chunk, and a coordinator's time at which a table had that. A file that comes
     back has another id, so its labels are later than any record of its end."""
 
+    forgotten: dict[str, Home] = {}
+    """The homes on forgotten workers. Only a table that has taken it back asks about them."""
+
     def shelved(self) -> "Label":
         """No table takes it back, and no later file in its folder shows that it was deleted."""
         homes = {name: Home(home.stamp, {}) for name, home in self.homes.items()}
@@ -205,7 +208,16 @@ def label_of(chunk: Chunk, places: Places) -> Label:
     facts = chunk.path, chunk.fingerprint, chunk.size, homes, wanted(chunk)
     written, doubted_on = min(chunk.stamps, default=0), places.doubted.get(chunk.id, "")
     label = Label(*facts, written=written, content=chunk.content, doubted_on=doubted_on)
-    return replace(label, chunk=chunk.id, counted=time.time())
+    forgotten = forgotten_homes(chunk, places)
+    return replace(label, chunk=chunk.id, counted=time.time(), forgotten=forgotten)
+
+
+def forgotten_homes(chunk: Chunk, places: Places) -> dict[str, Home]:
+    return {
+        name: Home(then.originals[chunk.id][0], notes_on(chunk.path, then.folders))
+        for name, then in places.given_up.items()
+        if chunk.id in then.originals and not then.is_disk
+    }
 
 
 def family_of(table: str) -> str:
@@ -269,12 +281,14 @@ def relocated(chunks: list[Chunk], newer: Table) -> list[Chunk]:
 
 
 def carried_over(before: Table, after: Table) -> Table:
-    """What a survey made of `before`, with the replicas of the chunks that it kept."""
+    """What a survey made of `before`, with the replicas of the files whose bytes are the same."""
     changed = {}
     for chunk in after.chunks if before.is_local else ():
         if (old := before.by_path.get(chunk.path)) and old != chunk:
             old = old if old.holders == chunk.holders else with_piece(before.name, old)
-            piece, replicas = (old.piece, old.replicas) if old.id == chunk.id else ("", ())
+            is_touched = bool(old.replicas and old.content) and old.content == chunk.content
+            is_same = old.id == chunk.id or (is_touched and old.fingerprint == chunk.fingerprint)
+            piece, replicas = (old.piece, old.replicas) if is_same else ("", ())
             new = replace(chunk, wanted=wanted(old), piece=piece)
             changed[chunk.id] = with_holders(new, (), replicas)
     return with_chunks(after, changed)

@@ -50,6 +50,7 @@ from foresum.tables.replicas import (
     RemoveReplicas,
     Replica,
     family_of,
+    forgotten_homes,
     label_of,
     pieces_of,
 )
@@ -147,6 +148,8 @@ class Sweeper:
                 homes = set(chunk.holders[: len(chunk.stamps)])
                 facts = homes, chunk.content, places[replica.family].doubted.get(chunk.id, "")
                 is_true = old and (set(old.homes), old.content, old.doubted_on) == facts
+                forgotten = forgotten_homes(chunk, places[replica.family])
+                is_true = is_true and old and old.forgotten.keys() == forgotten.keys()
                 added = entry.added or 0.0
                 is_current = old and old.chunk == chunk.id and old.counted >= added
                 if old is None or old.is_passed_over or not (is_true and is_current):

@@ -29,6 +29,8 @@ class FindApart(Struct, frozen=True):
     """Asks a worker which of these paths are not on its own folder's disk. The reply is a list."""
 
     paths: list[str]
+    stamps: list[int] = []
+    """Of their files. The reply leaves out those whose disks have been mounted ever since."""
 
 
 def find_apart(order: FindApart, base: Path, own: Path) -> list[str]:

@@ -13,6 +13,7 @@ A doubt ends when the file is put back or removed, or when an operator forgets w
 import asyncio
 from collections import defaultdict
 from collections.abc import Collection, Mapping
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -21,12 +22,14 @@ from foresum.coordinator.catalog.sources.looking import Differences, Looks, copy
 from foresum.coordinator.catalog.sources.losses import Checked, Lost, joined, note_folders
 from foresum.coordinator.workers import Workers
 from foresum.model.catalog.entry import GivenUp, Places
-from foresum.model.table import Table
-from foresum.tables import replicas
+from foresum.model.table import Chunk, Table
+from foresum.tables import Listed, replicas
+from foresum.tables.erased import Identify
 from foresum.tables.sources.listing import as_listed
-from foresum.tables.sources.mounts import TOP
+from foresum.tables.sources.mounts import TOP, notes_on
 from foresum.tables.sources.rewinding import FindApart
 from foresum.tables.sources.watching import Seen
+from foresum.tables.stores.storage import GROWN
 
 
 async def returned(workers: Workers, places: Places, looks: Looks) -> list[str]:
@@ -91,6 +94,18 @@ def given_up(
     return kept
 
 
+def with_disks_given_up(
+    before: Table, after: Table, places: Places, checked: Checked, lost: Lost
+) -> Places:
+    """Of a pinned table. Its lost files that have no other copy still need their folders' notes."""
+    folders = dict(places.folders)
+    for holder in lost:
+        folders[holder] = dict(checked.folders.get(holder, {}))
+        for chunk in (chunk for chunk in after.chunks if holder in as_listed(chunk)):
+            folders[holder] |= notes_on(chunk.path, places.folders.get(holder, {}))
+    return replace(places, folders=folders, given_up=given_up(before, after, places, (), lost))
+
+
 def with_their_disks(checked: Checked, rewound: Lost) -> Lost:
     """The lost files whose very disk may yet come back."""
     others = joined(checked.remade, rewound)
@@ -107,24 +122,40 @@ async def newest_missing(
 ) -> Lost:
     """A worker's record of its listings does not go back with any disk but its own."""
 
-    def find(holder: str) -> list[str]:
+    def find(holder: str) -> list[Listed]:
         ended = set(changes[holder].lost)
         held = [(c, copy) for c in table.chunks if (copy := as_listed(c).get(holder))]
         newest = max((f.stamp for _, f in held if f.path not in ended), default=0)
-        files = looks.seen[holder].files
-        paths, inodes = {f.path for f in files}, {(f.size, f.inode) for f in files if f.inode}
-        return [
-            f.path
-            for chunk, f in held
-            if chunk.replicas and f.stamp > newest
-            if f.path not in paths and (f.size, f.inode) not in inodes
-        ]
+        paths = {f.path for f in looks.seen[holder].files}
+        return [f for c, f in held if c.replicas and f.stamp > newest and f.path not in paths]
+
+    async def on(holder: str) -> dict[str, str]:
+        if not (files := {f.path: f for f in await asyncio.to_thread(find, holder)}):
+            return {}
+        order = FindApart(list(files), [f.stamp for f in files.values()])
+        (paths,) = await ask_each(workers, [(order, [holder], CALL_SECONDS)], list[str])
+        missing = [files[path] for path in paths]
+        moved = await _renamed(workers, table, holder, looks.seen[holder], missing)
+        return {path: "." for path in paths if path not in moved}
 
     names = [name for name in restarted if looks.seen[name].is_whole and changes[name].gone]
-    found = {name: paths for name in names if (paths := await asyncio.to_thread(find, name))}
-    asks = [(FindApart(paths), [name], CALL_SECONDS) for name, paths in found.items()]
-    replies = zip(found, await ask_each(workers, asks, list[str]), strict=True)
-    return {name: dict.fromkeys(paths, ".") for name, paths in replies}
+    return dict(zip(names, await asyncio.gather(*map(on, names)), strict=True))
+
+
+async def _renamed(
+    workers: Workers, table: Table, holder: str, seen: Seen, missing: list[Listed]
+) -> set[str]:
+    """An old disk gives the same inodes to new files, so only their bytes can tell."""
+    old = {(f.size, f.inode): table.by_path[f.path] for f in missing if f.inode}
+    alike = {f.path: old[f.size, f.inode] for f in seen.files if (f.size, f.inode) in old}
+    asks = [(Identify([path]), [holder], replicas.copying_seconds(c)) for path, c in alike.items()]
+    return {
+        was.path
+        for now in chain(*await ask_each(workers, asks, list[Chunk]))
+        if (was := alike[now.path]).fingerprint == now.fingerprint
+        or was.fingerprint.endswith(GROWN)
+        if was.content in ("", now.content)
+    }
 
 
 def passed_by(table: Table, places: Places, looks: Looks) -> Lost:

@@ -22,7 +22,7 @@ from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
 from foresum.coordinator.catalog.sources.losses import tenancy_of
 from foresum.coordinator.catalog.sources.retiring import Retirements
 from foresum.coordinator.workers import Workers
-from foresum.model.catalog.entry import Places
+from foresum.model.catalog.entry import GivenUp, Places
 from foresum.model.errors import TableError, Unavailable
 from foresum.model.table import POOL, Chunk, Table
 from foresum.tables import Findings, Inspect, Survey, replicas
@@ -218,7 +218,28 @@ async def take_back(
     after = replicas.with_chunks(after, taken)
     doubted = {id: at for id, c in taken.items() if (at := chosen[c.path].label.doubted_on)}
     places = replace(places, folders=folders, doubted=places.doubted | doubted)
+    labels = {id: chosen[chunk.path].label for id, chunk in taken.items()}
+    places = _with_given_up(places, labels, {*absent, *workers.live})
     return after, places, lacking - after.by_path.keys()
+
+
+def _with_given_up(places: Places, labels: Mapping[int, Label], known: set[str]) -> Places:
+    """The table does not await these files' other workers, but heeds their deletions.
+
+    The `labels` are by chunk id.
+    """
+    found = {
+        name: replace(each, folders=dict(each.folders), originals=dict(each.originals))
+        for name, each in places.given_up.items()
+    }
+    for id, label in labels.items():
+        for name, home in (label.forgotten | label.homes).items():
+            if name not in known and home.folders:
+                own = found.setdefault(name, GivenUp({}, {}))
+                if all(own.folders.get(key, n) == n for key, n in home.folders.items()):
+                    own.folders.update(home.folders)  # it was on the same disk as the others
+                    own.originals[id] = home.stamp, 0
+    return replace(places, given_up=found)
 
 
 async def _inspect(

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.catalog.history import Histories
+from foresum.coordinator.catalog.history import Histories, may_share_files
 from foresum.coordinator.catalog.lookups import Lookups
 from foresum.coordinator.catalog.renames import with_renames
 from foresum.coordinator.catalog.sources import outdating, reclaiming, surveying
@@ -243,8 +243,22 @@ class Refresher:
             self.looker, blank.name, blank.source, blank.reader, screen, not blank.samples
         )
         found = await self._with_reclaimed(blank.source, found, screen)
+        found = found._replace(table=await self._as_wanted_before(blank, found.table))
         entry = await self._uncommitted(blank, found)
         return await self.caught_up(entry, screen) if found.is_overtaken else entry
+
+    async def _as_wanted_before(self, blank: Entry, table: Table) -> Table:
+        """A file that was repaired in the table that this replaces still wants as many copies."""
+        old, _ = await self._entries.read(blank.name)
+        if not (old and old.table and may_share_files(old.source, blank.source)):
+            return table
+        with suppress(NotFound):  # a table whose blobs are lost is mended by replacing it
+            repaired = {c.path: c.wanted for c in (await self.table(old)).chunks if c.wanted}
+            kept = (c for c in table.chunks if repaired.get(c.path, 0) > replicas.wanted(c))
+            return replicas.with_chunks(
+                table, {chunk.id: replace(chunk, wanted=repaired[chunk.path]) for chunk in kept}
+            )
+        return table
 
     async def caught_up(self, entry: Entry, screen: Screen) -> Entry:
         """A first version that is not yet committed, with the changes since it was made."""

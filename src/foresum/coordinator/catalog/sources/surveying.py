@@ -264,6 +264,11 @@ async def without_lost(
     workers: Workers, table: Table, places: Places, looks: Looks
 ) -> tuple[Table, Places]:
     """The same files, without the copies that went with a disk and that they can do without."""
+    back = await doubting.returned(workers, places, looks)
+    disks = [name for name in back if places.given_up[name].is_disk]
+    table, places, looks, doubted = await asyncio.to_thread(
+        doubting.with_returned, table, places, looks, disks
+    )
     table = await asyncio.to_thread(outdating.with_regained, table, places, looks)
     held = await asyncio.to_thread(as_listings, table)
     gone = {h: set(differences(table, h, seen).gone) for h, seen in looks.seen.items()}
@@ -273,9 +278,13 @@ async def without_lost(
         for holder, seen in looks.seen.items()
     }
     checked = await losses.check_folders(workers, looks, held, now, places)
-    lost = losses.joined(await losses.rewound(workers, table, places, looks), checked.lost)
+    rewound = await losses.rewound(workers, table, places, looks)
+    lost = losses.joined(rewound, checked.lost, doubted)
     after, _ = await asyncio.to_thread(losses.sort_out, table, {}, lost, set(), set(workers.live))
-    return after, doubting.with_doubts(places, table, after, checked.remade, workers.live)
+    facts = table, after, places, checked, doubting.with_their_disks(checked, rewound)
+    places = await asyncio.to_thread(doubting.with_disks_given_up, *facts)
+    doubted = losses.joined(doubted, checked.remade)
+    return after, doubting.with_doubts(places, table, after, doubted, workers.live)
 
 
 def with_stored_digests(table: Table, seen: Seen) -> Seen:

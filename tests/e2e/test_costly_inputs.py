@@ -3,9 +3,11 @@
 What is measured is CPU, of its main process and of its gateway's loop, so load changes nothing.
 """
 
+import json
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
+from http.client import HTTPConnection
 
 import psutil
 import psycopg
@@ -47,6 +49,13 @@ def many_columns(cluster, db):
     db.table("wide").drop()
 
 
+def many_columns_purged(cluster, db):
+    names = pa.DictionaryArray.from_arrays([0], ["kept", "erased"])
+    db.upload("erased", pa.table({f"c{n}": names for n in range(3000)}))
+    db.purge("erased")
+    db.table("erased").drop()
+
+
 def many_parameters(cluster, db):
     sql = f"SELECT code FROM codes WHERE code IN ({','.join(['%s'] * 5000)})"
     with psycopg.connect(cluster.postgres_url) as postgres:
@@ -72,7 +81,8 @@ def vast_options(cluster, db):
 
 
 @pytest.mark.parametrize(
-    "send", [many_batches, many_columns, many_parameters, many_tokens, vast_options]
+    "send",
+    [many_batches, many_columns, many_columns_purged, many_parameters, many_tokens, vast_options],
 )
 def test_others_are_answered_beside(cluster, send):
     main = psutil.Process(cluster.nodes[0].pids[0])
@@ -105,8 +115,8 @@ COPY = pytest.param(
 )
 
 
-@pytest.mark.parametrize("form", ["{}", "EXPLAIN {}", "CREATE VIEW slow AS {}", COPY])
-def test_a_compile_ends_with_its_statement(cluster, out, form):
+def meter(cluster):
+    """It gives the CPU that each of the coordinator's children has used since it was first seen."""
     main, used = psutil.Process(cluster.nodes[0].pids[0]), {}
 
     def gains():
@@ -116,6 +126,12 @@ def test_a_compile_ends_with_its_statement(cluster, out, form):
                 used[each] = used.get(each, (now,))[0], now
         return {each: now - first for each, (first, now) in used.items()}
 
+    return gains
+
+
+@pytest.mark.parametrize("form", ["{}", "EXPLAIN {}", "CREATE VIEW slow AS {}", COPY])
+def test_a_compile_ends_with_its_statement(cluster, out, form):
+    gains = meter(cluster)
     with psycopg.connect(cluster.postgres_url, autocommit=True) as db, ThreadPoolExecutor(1) as run:
         gains()
         running = run.submit(db.execute, form.format(SLOW_TO_COMPILE, out))
@@ -125,4 +141,16 @@ def test_a_compile_ends_with_its_statement(cluster, out, form):
         with pytest.raises(psycopg.errors.QueryCanceled):
             running.result()
         eventually(lambda: gains() and not executor.is_running())
+    assert gains()[executor] < Limits().compile_seconds / 2
+
+
+def test_a_description_is_not_compiled_for_a_client_that_has_gone(cluster):
+    gains = meter(cluster)
+    with closing(HTTPConnection(cluster.url.removeprefix("http://"))) as client:
+        gains()
+        body, headers = json.dumps({"sql": SLOW_TO_COMPILE}), {"Content-Type": "application/json"}
+        client.request("POST", "/v1/describe", body, headers)
+        eventually(lambda: max(gains().values()) > 2)
+    executor = max((gained := gains()), key=gained.get)
+    eventually(lambda: gains() and not executor.is_running())
     assert gains()[executor] < Limits().compile_seconds / 2

@@ -127,6 +127,22 @@ def test_a_ctrl_c_that_is_too_late_for_a_write(shared_cluster, monkeypatch, name
     assert (done.exit_code, "too late" in done.stderr) == (status, not status)
 
 
+@pytest.mark.parametrize("is_early", [True, False])
+def test_so_is_one_that_comes_before_or_after_it_is_followed(
+    shared_cluster, monkeypatch, name, is_early
+):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    if is_early:  # as the display is imported
+        monkeypatch.delattr(foresum.cli, "display")
+        monkeypatch.setattr(foresum.cli, "__getattr__", interrupt, raising=False)
+    else:
+        monkeypatch.setattr(display, "write", interrupt)
+    done = command(shared_cluster, "query", f"CREATE VIEW {name} AS SELECT 1 AS x")
+    assert done.exit_code == 130 and "too late" in done.stderr
+
+
 def test_python_notes_that_an_interrupt_was_too_late(db, monkeypatch, name):
     monkeypatch.setattr(Job, "wait_exact", Mock(side_effect=KeyboardInterrupt))
     with pytest.raises(KeyboardInterrupt, match="too late"):

@@ -23,7 +23,7 @@ from rich.text import Text
 
 from foresum.cli.options import Output
 from foresum.client import Job, Snapshot, present
-from foresum.client.job import TOO_LATE, is_too_late, telling_outcome
+from foresum.client.job import TOO_LATE, ending_at_interrupt, is_too_late, telling_outcome
 from foresum.client.transport import ahead
 from foresum.model.arrow.export import AT_ONCE, Exporter, Format
 from foresum.model.errors import Error
@@ -214,7 +214,7 @@ def run(job: Job, output: Output, cancel: bool) -> bool:
                 return run(job, output, cancel=False)
             follower.best = job.snapshot() if job.progress.version else None
     if follower.best is not None:
-        with telling_outcome(job):
+        with ending_at_interrupt(job) if cancel else nullcontext(), telling_outcome(job):
             write(job, follower.best, output)
     if job.progress.state == "running":
         say(f"job {job.id} carries on")

@@ -122,11 +122,13 @@ def query(
     Ctrl-C stops the job and keeps the best answer so far.
     """
     from foresum.cli.session import Session
+    from foresum.client.job import ending_at_interrupt
 
     job = Session(address, embedded).submit(
         read_sql(sql), allow_stale=output.allow_stale, **options
     )
-    from foresum.cli import display
+    with ending_at_interrupt(job):  # the import is slow
+        from foresum.cli import display
 
     if not display.run(job, output, cancel=True):
         sys.exit(INTERRUPTED)

@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from foresum.client.job import TOO_LATE, Job, is_change, is_too_late
+from foresum.client.job import Job, ending_at_interrupt, is_change
 from foresum.client.present import harmless
 from foresum.client.snapshot import Snapshot, Store
 from foresum.client.transport import Reply, Transport, route
@@ -311,15 +311,10 @@ class Connection:
         Unless told `allow_stale=True`, it raises `Stale` for a stale one.
         """
         job = self.submit(sql, params=params, **{"stop_when_ready": True, **options})
-        try:
+        with ending_at_interrupt(job):
             is_early = job.request.stop_when_ready and not is_change(sql)
             last = job.wait_ready() if is_early else job.wait_exact()
             last = last if last.exact or last.manifest.is_enough else job.wait_exact()
-        except KeyboardInterrupt as interrupt:
-            job.cancel()
-            if is_too_late(job):
-                interrupt.add_note(TOO_LATE.format(job.id))
-            raise
         job.require_fresh(last)
         return last
 

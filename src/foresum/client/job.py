@@ -57,6 +57,19 @@ def is_too_late(job: "Job") -> bool:
 
 
 @contextmanager
+def ending_at_interrupt(job: "Job") -> Iterator[None]:
+    """A Ctrl-C cancels the job, or gets a note that it is too late for its write."""
+    try:
+        yield
+    except KeyboardInterrupt as interrupt:
+        if job.progress.state == "running":
+            job.cancel()
+        if is_too_late(job):
+            interrupt.add_note(TOO_LATE.format(job.id))
+        raise
+
+
+@contextmanager
 def telling_outcome(job: "Job") -> Iterator[None]:
     """To lose sight of a job does not undo its write, though an error would seem to say so."""
     try:

@@ -45,6 +45,7 @@ from foresum.unload.committing import close_staging, open_staging, place_files, 
 from foresum.wire import WHILE_ALIVE, Handlers, Link, Ping
 from foresum.worker.host import WorkerHost
 from foresum.worker.sources.holder import Holder
+from foresum.worker.sources.mounting import Mountings
 from foresum.worker.sources.sightings import Sightings
 from foresum.worker.sources.tracing import trace
 from foresum.worker.sources.watches import Watches
@@ -56,7 +57,7 @@ HASHES = 1 << 14
 
 def handlers(host: WorkerHost) -> Handlers:
     watches, holder = Watches(host.name, host.data), Holder(host.data, host.folder)
-    sightings = Sightings(host.folder)
+    sightings, mountings = Sightings(host.folder), Mountings(host.folder, host.data)
 
     async def look(link: Link, order: Look) -> Seen:
         seen = await watches.look(link, order)
@@ -109,7 +110,7 @@ def handlers(host: WorkerHost) -> Handlers:
         CheckFolders: lambda _, order: asyncio.to_thread(check_folders, order, host.data),
         FindFilled: lambda _, order: asyncio.to_thread(find_filled, order, host.data),
         FindRewound: lambda _, order: asyncio.to_thread(rewound, order),
-        FindApart: lambda _, order: asyncio.to_thread(find_apart, order, host.data, host.folder),
+        FindApart: lambda _, order: asyncio.to_thread(mountings.may_have_gone_back, order),
         Trace: lambda _, order: asyncio.to_thread(trace, order, host.name, host.data, rewound),
         Identify: lambda _, order: read("", order, _call, identify_all),
         ReadDeletes: lambda _, order: run("deletes/", _call, read_deletes, order),

@@ -135,7 +135,7 @@ class Engine:
         self._remembered_bytes = 0
         self._predicates: dict[str, tuple[str, Callable[[pa.ChunkedArray], pa.Array]]] = {}
         """By name, the type and test of each that is in force."""
-        self._has_task = self._is_used = self._is_outgrown = False
+        self._has_task = self._is_used = self._is_outgrown = self._is_frugal = False
         self._connect()
 
     def perform(self, task: Callable[[], T]) -> T:
@@ -171,6 +171,20 @@ class Engine:
             else:
                 self._db.execute(f"SET memory_limit = '{memory_mb}MiB'")
 
+    @contextmanager
+    def frugally(self) -> Iterator[None]:
+        """Its operators spill at half their memory. With one thread, DuckDB otherwise doubles a
+        hash table of groups until that fails."""
+        self._is_frugal = True
+        try:
+            yield
+        finally:
+            self._is_frugal = False
+
+    def _limit_operators(self, db: duckdb.DuckDBPyConnection) -> None:
+        limit = f"'{self._memory_mb // 2}MiB'" if self._is_frugal else "NULL"
+        db.execute(f"SET operator_memory_limit = {limit}")
+
     def expect(self, folders: tuple[str, ...]) -> None:
         """Allow these too, if that is still free."""
         if not self._is_locked and not self.readable:
@@ -202,7 +216,7 @@ class Engine:
         self.use_time_zone(time_zone or "UTC")
 
     def _connect(self) -> None:
-        self._is_locked, self._declared = False, set[str]()
+        self._is_locked, self._declared, self._was_frugal = False, set[str](), False
         self._db = duckdb.connect(
             config={
                 "threads": 1,
@@ -238,7 +252,7 @@ class Engine:
         self._db.execute(
             f"{_CHECK_SPILLS}; SET temp_directory = {literal(str(self._spill))};"
             f"SET allowed_directories = [{folders}]; SET enable_external_access = false;"
-            "SET allowed_configs = ['TimeZone', 'disabled_optimizers'];"
+            "SET allowed_configs = ['TimeZone', 'disabled_optimizers', 'operator_memory_limit'];"
             "SET lock_configuration = true"
         )
         self._is_locked = True
@@ -346,6 +360,8 @@ class Engine:
     def _stream(self, sql: str, rows: int, tables: dict[str, Any]) -> Iterator[pa.Table]:
         with self._session({}), self._db.cursor() as cursor:
             cursor.execute(f"SET TimeZone = {literal(self._time_zone)}")
+            if self._is_frugal:
+                self._limit_operators(cursor)
             for name, table in tables.items():
                 _register(cursor, name, table)
             crossing, reader = _begin(cursor, sql, rows, self._binds_once)
@@ -399,6 +415,10 @@ class Engine:
         try:
             if self._is_confined and not self._is_locked:
                 self._lock()
+            if self._is_frugal or self._was_frugal:
+                self._was_frugal = True  # even if this is interrupted
+                self._limit_operators(self._db)
+                self._was_frugal = self._is_frugal
             for name, table in tables.items():
                 _register(self._db, name, table)
             yield

@@ -164,4 +164,5 @@ def _order(work: Work, begun: Slice, is_behind: bool) -> Order[Any]:
         return Order(
             job.name, job.spec, task, work.inputs, work.run, cuts_first, ahead, job.is_frugal
         )
-    return Order(work.job.name, work.job.spec, work.task, work.inputs)
+    is_frugal = work.job.is_frugal and work.failures == 1  # later tries have all the memory again
+    return Order(work.job.name, work.job.spec, work.task, work.inputs, is_frugal=is_frugal)

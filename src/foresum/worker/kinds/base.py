@@ -68,7 +68,7 @@ class Order(Generic[T]):
     ahead: Sequence[Chunk] = ()
     """The scan's next chunks, if they are worth fetching early."""
     is_frugal: bool = False
-    """Whether a scan lists only a few rows at a time."""
+    """Whether a scan lists only a few rows at a time, or a fragment spills early."""
 
 
 class Kind(Generic[T]):

@@ -52,7 +52,10 @@ class FragmentKind(_Producing[RunFragment]):
         buffer = min(int(context.memory_mb * BUFFER_SHARE) << 20, MOST_BUFFER)
         reading = scan and context.reading(scan.layout, scan.chunks, scan.columns)
         shards = HeldShards(engine, context.folder / "packs", (context.memory_mb << 20) // 4)
-        with reading or nullcontext(context.source) as source:
+        with (
+            reading or nullcontext(context.source) as source,
+            engine.frugally() if order.is_frugal else nullcontext(),
+        ):
             space = exchange.Workspace(
                 pieces, inputs.parts, inputs.lookups, source, buffer, inputs.at_hand, shards
             )

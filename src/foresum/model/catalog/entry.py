@@ -99,6 +99,8 @@ class Places(Struct, frozen=True):
     """By id, the chunks that replicas keep though a user may have ended them, and where."""
     heard: dict[str, int] = {}
     """By worker, the latest time in its `Seen.left` that has been gone through."""
+    unread: list[str] = []
+    """The pending paths whose files were still changing, so that no fault was found with them."""
 
 
 class View(Struct, frozen=True):

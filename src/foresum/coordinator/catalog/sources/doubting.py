@@ -159,10 +159,11 @@ async def _renamed(
 
 
 def passed_by(table: Table, places: Places, looks: Looks) -> Lost:
-    """The replicated files at whose paths a worker has had another, which no survey saw."""
+    """The replicated files at whose paths a worker has had another, which no survey could judge."""
     found = Lost()
     for holder, seen in looks.seen.items():
-        paths = table.by_path.keys() & seen.left.keys() - set(places.pending.get(holder, ()))
+        refused = set(places.pending.get(holder, ())).difference(places.unread, places.proving)
+        paths = table.by_path.keys() & seen.left.keys() - refused
         unseen = (path for path in paths if not copy_of(table, holder, path))
         found[holder] = {path: "." for path in unseen if table.by_path[path].replicas}
     return found

@@ -254,6 +254,10 @@ async def resurvey(
     ]
     is_settling = not (left_out or unsure) and _is_settling(places, seen)
     is_settling = is_settling and found.uncounted.isdisjoint(busy)
+    unread = {p for h, paths in notes.pending.items() if h not in seen for p in paths}
+    unread &= set(notes.unread)
+    unread |= found.uncounted if found.is_overtaken or _is_settling(places, seen) else set()
+    places = replace(places, unread=sorted(unread))
     gone, gained = basis.everything - after.everything, after.everything - basis.everything
     is_partial = bool((found.uncounted and gone) or (found.outlived and gained))
     problems = left_out + found.left_out, unsure + found.unsure

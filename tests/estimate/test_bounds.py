@@ -6,9 +6,11 @@ import numpy as np
 import pytest
 from scipy.stats import gamma as gamma_law
 
+from foresum.engine import Engine
 from foresum.estimate import gamma
 from foresum.estimate.reach import Design
 from foresum.model.job import Tolerance
+from foresum.sql.postgres import translate
 
 SURE = 0.9999
 """So that one fixed seed can stand for all."""
@@ -234,6 +236,16 @@ def test_an_absolute_target_serves_a_growth_rate_near_zero(shop, last):
     assert not run.chunks
     assert rows[0]["v1"] is None
     assert all(-0.3 < row["lo1"] < 0 < row["hi1"] < 0.3 for row in rows[1:])
+
+
+def test_a_growth_rate_with_postgress_check_of_its_divisor_is_ready_as_soon(shop, last):
+    growth = "sum(price) / lag(sum(price)) OVER (ORDER BY day)"
+    sql = f"SELECT day, {growth} AS growth FROM sales GROUP BY day"
+    columns = {"sales": {"day": "DATE", "price": "DOUBLE"}}
+    checked = translate(Engine(), sql, (), columns).sql
+    (_, plain), (estimate, run) = last(sql, 0.5), last(checked, 0.5)
+    assert checked != sql and estimate.answer.ready
+    assert len(run.chunks) == len(plain.chunks) < len(shop.table.ids)
 
 
 def test_a_lag_is_open_while_an_unseen_group_could_come_between(shop):

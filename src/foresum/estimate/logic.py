@@ -96,12 +96,13 @@ def is_null(x: Range) -> Range:
 def case(condition: Range, x: Range, *rest: Range) -> Range:
     y, condition = case(*rest) if len(rest) > 1 else rest[0], truth_of(condition)
     must, cannot = condition.low > 0, condition.high == 0
+    has_only_nulls = x.is_null & y.is_null
     found = Range(
         np.where(must | (condition.value > 0) & ~cannot, x.value, y.value),
         np.where(must, x.low, np.where(cannot, y.low, np.minimum(x.low, y.low))),
         np.where(must, x.high, np.where(cannot, y.high, np.maximum(x.high, y.high))),
-        condition.is_settled & (cannot | x.is_settled) & (must | y.is_settled),
-        is_null=condition.is_settled & (cannot | x.is_null) & (must | y.is_null),
+        condition.is_settled & (cannot | x.is_settled) & (must | y.is_settled) | has_only_nulls,
+        is_null=condition.is_settled & (cannot | x.is_null) & (must | y.is_null) | has_only_nulls,
         may_vanish=~cannot & x.may_be_null | ~must & y.may_be_null,
         is_wild=~cannot & x.is_wild | ~must & y.is_wild,
     )

@@ -13,6 +13,13 @@ select g::text from generate_series('2024-11-02 01:30'::timestamptz, '2024-11-03
 select generate_series::text from generate_series('2024-11-04 01:30'::timestamptz, '2024-11-01', '-1 day')
 select g::date, count(id) from generate_series('2024-01-30'::date, '2024-02-01'::date, interval '1' day) g left join t on d = g group by 1 order by 1
 select max(f / j) filter (where j <> 0), sum(case when j <> 0 then f / j end), count(nullif(f, f) / j) from t
+select j, sum(f / j) from t group by 1 having j <> 0 and count(*) > 0 order by 1
+select j, count(*) from t where f / j > 0 group by 1 having j <> 0 order by 1
+select j, 1.0 / j from t group by 1, 2 having j <> 0 order by 1
+coalesce(f, f / j), coalesce(n, f / j), case when j <> 0 then f / j end
+select sum(coalesce(f, f / j)), sum(coalesce(n, f / j)) from t
+select o, avg(f / id) > 1 or count(*) > 2 from t group by 1 having count(*) > 1 and sum(f / id) > 0 order by 1
+sum(f / id) over (order by id) > 2 and rank() over (order by id) > 1
 select id from t where j = 0 or f / j > 1 order by id
 select id from t where j <> 0 and f / j > 1 order by id
 select case when j <> 0 then q end from (select id, j, f / j as q from t) z order by id
@@ -23,6 +30,7 @@ select f / j from t limit 1
 case when j = 0 then 0 else f / j end, coalesce(j * 0, f / j), j <> 0 and f / j > 1, f / nullif(j, 0)
 select stddev_pop(f * 'infinity'::float8)::text, var_pop(f) from t where id = 1
 x::numeric * x::numeric, (x || '')::numeric * (id || '.0000000001')::numeric
+(x || '')::numeric * (id || '.0000000001')::numeric / 7
 select covar_samp(j, cot(j))::text, corr(j, cot(j))::text, regr_intercept(cot(j), j)::text, corr(j, 1) from t where id < 5
 '\x3132' in (x::bytea, '\x3132'), ts > '2024-01-01 10:00+02', '2024-01-01 10:00+02' || s
 select sum(case when o then i::numeric(38,0) else i::numeric(38,0) * 0.4 end) from t

@@ -106,6 +106,7 @@ def test_a_view_keeps_the_meaning_of_the_port_that_made_it(pg, db):
         "SELECT round(COLUMNS('^[fn]$') / 2.0) FROM pg_meant LIMIT 1",
         "SELECT list_transform(l, lambda x: round(x / 2.0)), f.round() FROM pg_meant LIMIT 1",
         "SELECT round(f) AS k, k / 2, count(*) FROM pg_meant GROUP BY ALL ORDER BY ALL DESC",
+        "SELECT o, sum(f / id) AS total FROM pg_meant GROUP BY ALL HAVING total > 0",
     ],
 )
 def test_duckdbs_own_forms_still_run(pg, sql):
@@ -201,6 +202,11 @@ def test_a_query_of_the_catalog_divides_integers_as_postgres_does(pg):
         "select count(*) from t where id > 1 and f / j > 1",
         "select sum(n) / sum(j) from t group by id",
         "select 1.0 / 0",
+        "select sum(f / j) from t group by id having id > 1",
+        "select sum(f / j) as total from t group by id having count(*) > 0 and grouping(id) = 0",
+        "select coalesce(o::int, f / j) from t group by coalesce(o::int, f / j)",
+        "select sum(f / j) from t group by rollup (id) having id is null",
+        "coalesce(f / nullif(j, 0), f / j)",
     ],
 )
 def test_a_division_by_zero_fails(pg, line):
@@ -217,6 +223,12 @@ def test_a_parameter_of_zero_may_be_kept_from_dividing(pg):
 def test_so_does_one_in_a_subquery(pg):
     with pytest.raises(psycopg.errors.DivisionByZero):
         run(pg, "select q from (select f / j as q from t) z")
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.ProgramLimitExceeded, reason="it is repeated")
+def test_the_check_of_a_divisor_takes_no_query_past_its_size(pg):
+    sql = f"select count(*) from t where s <> '{'x' * 40_000}' and f / id > 1"
+    assert run(pg, sql).fetchall() == [(1,)]
 
 
 @pytest.mark.xfail(strict=True, reason="a quotient is a DOUBLE")

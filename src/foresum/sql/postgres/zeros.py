@@ -8,7 +8,9 @@ not checked at all, as Postgres works out only those of its values that the read
 import re
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import partial
 from itertools import pairwise, takewhile
+from operator import is_not
 
 from foresum.sql.postgres.binding import loose_shape
 from foresum.sql.postgres.reading import LITERALS, Reading, form_of, operands, with_operands
@@ -29,7 +31,8 @@ def checked(reading: Reading) -> Iterator[tuple[Node, Node]]:
             else:
                 keys[loose_shape(node)].append((node, _guards(reading, node)))
     for twins in keys.values():
-        if all(guards == [] for _, guards in twins) or (len(twins) == 1 and twins[0][1]):
+        shapes = {None if own is None else tuple(map(loose_shape, own)) for _, own in twins}
+        if len(shapes) == 1 and None not in shapes:
             yield from ((node, _checked(reading, node, guards or [])) for node, guards in twins)
 
 
@@ -56,12 +59,23 @@ def _is_of_rows(reading: Reading, node: Node) -> bool:
 def _guards(reading: Reading, node: Node) -> list[Node] | None:
     """What holds on each row that Postgres divides on. None if that is not known."""
     guards, around = list[Node](), [node, *reading.above(node)]
+    is_folded = False  # what surrounds an aggregate or a window keeps no row from it
     for inner, outer in pairwise(around):
+        is_folded |= is_aggregate(inner) or inner.get("class") == "WINDOW"
         if form_of(outer) in _UNREPEATED or ("cte_map" in outer and _stops_early(outer)):
             return None
         if "cte_map" in inner and id(inner) not in map(id, outer.get("children", ())):
             return None
-        if outer.get("filter") or outer.get("filter_expr"):
+        if "from_table" in outer:
+            if not _is_planned_alike(reading, outer, inner):
+                return None
+            if _is_of_rows(reading, node) or not (inner is outer["having"] or _folds(node)):
+                guards += (tests := _tests_of_keys(outer))
+                if _may_read_items(outer, tests):
+                    return None
+        elif is_folded:
+            continue
+        elif outer.get("filter") or outer.get("filter_expr"):
             condition = outer.get("filter") or outer["filter_expr"]
             guards += [condition] * (inner is not condition)
         elif form_of(outer) == "CONJUNCTION":
@@ -69,11 +83,34 @@ def _guards(reading: Reading, node: Node) -> list[Node] | None:
             if outer["type"] == "CONJUNCTION_OR":
                 others = [reading.write("_0 IS NOT TRUE", x) for x in others]
             guards += others
-        elif "from_table" in outer and not _is_planned_alike(reading, outer, inner):
-            return None
-    parts = (form_of(x) for each in (node, *guards) for x in walk(each))
-    is_circular = any(form_of(x) == "/" for each in guards for x in walk(each))
-    return None if is_circular or not set(parts).isdisjoint(_UNREPEATED) else guards
+        elif form_of(outer) == "OPERATOR_COALESCE":  # DuckDB works out a repeated part beforehand
+            earlier = takewhile(partial(is_not, inner), outer["children"])
+            guards += [reading.write("_0 IS NULL", x) for x in earlier if _can_guard(x)]
+    is_repeatable = not any(form_of(x) in _UNREPEATED for x in walk(node))
+    return guards if is_repeatable and all(map(_can_guard, guards)) else None
+
+
+def _can_guard(condition: Node) -> bool:
+    """A quotient's own check could be circular."""
+    return not any(form_of(x) in ("/", *_UNREPEATED) for x in walk(condition))
+
+
+def _folds(node: Node) -> bool:
+    return any(is_aggregate(x) or form_of(x) == "GROUPING_FUNCTION" for x in walk(node))
+
+
+def _tests_of_keys(select: Node) -> list[Node]:
+    """The terms of its HAVING that Postgres moves to its WHERE."""
+    having = select["having"] if len(select["group_sets"]) < 2 else None
+    terms = having["children"] if having and having["type"] == "CONJUNCTION_AND" else [having]
+    return [term for term in terms if term and not _folds(term)]
+
+
+def _may_read_items(select: Node, tests: list[Node]) -> bool:
+    """DuckDB lets a HAVING name an item, which no row has."""
+    columns = (x for test in tests for x in walk(test) if form_of(x) == "COLUMN_REF")
+    names = {table_key(column["column_names"][0]) for column in columns}
+    return any(table_key(item["alias"]) in names for item in select["select_list"])
 
 
 def _stops_early(query: Node) -> bool:

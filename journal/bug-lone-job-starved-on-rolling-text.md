@@ -10,7 +10,15 @@ version has lost one before it is committed.
 
 **Test:** `test_new_versions_are_held_while_an_old_job_loses_files`, in `tests/tables/test_holding.py`.
 
-**Left open:** That was not the whole cause. In a second run of ten minutes, with a load of about 100 on 32 cores, the same
-source, CSV files on a worker's own disk, had one job still running after 180 s. A join to it was then refused for 320 s,
-as "its files go as they are read". The other twelve sources passed both runs. The cause is not known, and only
-`python -m faults.steady` has shown it.
+**That was not the whole cause.** In a second run, with a load of about 100 on 32 cores, CSV files on a worker's own disk
+again had a job running after 180 s. A review repeated that with five sources on one core beside two busy loops, and logged
+which files were held at each read. One worker inspects all those files, so a version took 20 s, and a file lived for 24.
+
+- A file was held only once its version had been committed, and by then it had gone. Files that are being taken are now
+  held from their listing on. That leaves out objects, whose ETags are not yet known.
+- A loss was forgotten after 30 s, while its job still waited for the next version, so holding began late or never. It is
+  now remembered for as long as the job waits.
+- Only the newest version was held, and not the one whose rows a join was reading. Both now are.
+- A join's rows were read at their paths, so a held file that went during the read failed it. They are now read from what is held.
+
+**Tests:** the three that follow that one in `tests/tables/test_holding.py`.

@@ -1,18 +1,23 @@
 """A file that a worker holds can be read once it has gone, and only as it was."""
 
 import time
+from math import inf
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from foresum.coordinator.catalog.sources.racing import Races
+from foresum.model.catalog.entry import Entry
 from foresum.model.catalog.purge import DropDrafts
 from foresum.model.errors import ChunkError
 from foresum.model.table import Chunk
 from foresum.scan.source import ChunkSource
+from foresum.system import Background
+from foresum.tables import SHARED, list_files
 from foresum.tables.stores import downloads, holding, storage
 from foresum.tables.stores.holding import HoldFiles, Holdings, key_of
 from foresum.worker.storage import inventory
+from tests.durability.rig import until
 from tests.tables.rig import add, write
 
 
@@ -103,6 +108,46 @@ def test_new_versions_are_held_while_an_old_job_loses_files(monkeypatch):
         follower.entry = Mock(lineage="t", table=version, pinned=False)
         races.meet_loss(follower)
     assert enter.call_args.args[1]() == (["b"], 2)
+
+
+def test_a_joins_rows_are_read_though_a_held_file_goes_meanwhile(engine, tmp_path):
+    table = add(engine, path := write(tmp_path / "a.parquet", {"x": [1, 2]}))
+    source = ChunkSource(tmp_path).holding(hold(table, tmp_path).loan._replace(is_eager=True))
+    with source.open(engine, table.layout, table.chunks, ["x"]) as rows:
+        path.unlink()
+        assert engine.query(f"SELECT sum(x) FROM {rows.sql}")[0][0].as_py() == 3
+
+
+async def test_a_file_that_goes_before_its_version_is_committed_is_held(engine, tmp_path):
+    table = add(engine, path := write(tmp_path / "a.parquet", {"x": [1, 2]}))
+    held, worker, background = Holdings(), AsyncMock(), Background()
+    worker.link.call.side_effect = lambda order, *_: held.hold(order, tmp_path, tmp_path)
+    entries = Mock(load=AsyncMock(return_value=Mock(chunks=[])))
+    races = Races(entries, Mock(live={"w": worker}), background)
+    follower = Mock(used=0, lost_at=0, arriving={SHARED: list_files(str(path), tmp_path)})
+    for version in "ab":
+        follower.entry = Entry(name="t", source=str(path), lineage="t", table=version)
+        races.meet_loss(follower)
+    await until(lambda: held.loan)
+    background.cancel()
+    path.unlink()
+    assert total(engine, table, tmp_path, held.loan) == 3
+
+
+def test_versions_are_held_however_slowly_they_come(monkeypatch):
+    """The first loss is remembered while a job waits, and a join's own version is held."""
+    monkeypatch.setattr(races := Races(Mock(), Mock(), Mock()), "_enter", enter := Mock())
+    first, second, third = (Entry(name="t", lineage="t", table=version) for version in "abc")
+    races.meet_loss(follower := Mock(used=-inf, lost_at=-inf, entry=first))
+    with races.recovering(first):
+        races._met.clear()  # as time does
+    follower.entry = second
+    races.meet_loss(follower)
+    follower.entry, wanted = third, enter.call_args.args[1]
+    races._met.clear()
+    with races.reading(second):
+        assert wanted()[0] == ["c", "b"]
+    assert not wanted()[0]
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="workers hold only so many")

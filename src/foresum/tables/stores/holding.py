@@ -28,13 +28,14 @@ MOST_COPIED_BYTES, PIECE_BYTES = 512 << 20, 8 << 20
 
 class Key(NamedTuple):
     path: str
-    fingerprint: str
+    etag: str
     size: int
     stamps: tuple[int, ...]
 
 
 def key_of(chunk: Chunk) -> Key:
-    return Key(chunk.path, chunk.fingerprint, chunk.size, chunk.stamps)
+    """A file's has only what a listing tells, so that it can be held before it is inspected."""
+    return Key(chunk.path, chunk.fingerprint * s3.is_url(chunk.path), chunk.size, chunk.stamps)
 
 
 class HoldFiles(Struct, frozen=True):
@@ -59,6 +60,8 @@ class Loan(NamedTuple):
 
     process: int
     files: Mapping[Key, _Held]
+    is_eager: bool = False
+    """Whether it also stands in for files that are still there, as they may go during a read."""
 
     def stands_in(self, chunk: Chunk, folder: str) -> bool:
         """Whether it has a copy, or the file itself, which has left its path unwritten."""
@@ -66,7 +69,7 @@ class Loan(NamedTuple):
             if held := self.files.get(key_of(chunk)):
                 status = self._link(held).stat()
                 is_gone = not (status.st_nlink and Path(folder, chunk.path).exists())
-                return is_gone and _facts(status) == held.facts
+                return (is_gone or self.is_eager) and _facts(status) == held.facts
         return False
 
     @contextmanager
@@ -146,7 +149,7 @@ class Holdings:
 
 def _copy(key: Key, base: Path, copy: IO[bytes]) -> None:
     if s3.is_url(key.path):
-        version = s3.Version(key.path, key.fingerprint, key.size)
+        version = s3.Version(key.path, key.etag, key.size)
         for start in range(0, key.size, PIECE_BYTES):
             copy.write(s3.read(version, start, min(start + PIECE_BYTES, key.size)))
     else:

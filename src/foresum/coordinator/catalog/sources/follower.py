@@ -40,7 +40,7 @@ from foresum.model.catalog.entry import Entry, Places
 from foresum.model.errors import Error, HasDeletes, NotFound, TableError, Unavailable
 from foresum.model.table import Table
 from foresum.system import wait_for
-from foresum.tables import ON_WORKERS, SHARED
+from foresum.tables import ON_WORKERS, SHARED, Listed
 from foresum.tables.replicas import unmatched
 from foresum.tables.sources.mounts import lacks_disks
 from foresum.wire import Link
@@ -107,6 +107,8 @@ class Follower:
         """Names the replicas that are set aside under the table's name."""
         self.unclaimed: set[str] = set()
         """The paths of those whose files it should have, and could not take back."""
+        self.arriving: dict[str, list[Listed]] = {}
+        """By holder, the files that are being taken."""
         self._keepers: set[str] = set()
         self._examined: dict[str, Link | None] = {}
         """By holder, the link over which all its files, folders and replicas were gone through."""
@@ -463,6 +465,7 @@ class Follower:
         listed = places.listed or table.holders
         may_wait = self.began < self._unsettled_since + UNSETTLED_SECONDS
         busy = {p for p, at in self._unfinished.items() if self.began > at + UNSETTLED_SECONDS}
+        self.arriving = {holder: seen.files for holder, seen in looks.seen.items()}
         try:
             taken = await self._refresher.take(entry, looks, listed, may_wait, busy)
         except Unsettled:
@@ -472,6 +475,8 @@ class Follower:
         except TableError as error:
             self.doubts |= dict.fromkeys(looks.seen, str(error))
             return looks._replace(seen={})
+        finally:
+            self.arriving = {}
         if taken is None:
             await self._is_newest(entry)
             return None

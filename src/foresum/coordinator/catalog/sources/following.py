@@ -13,6 +13,7 @@ import asyncio
 import time
 import zlib
 from collections.abc import Collection, Mapping
+from contextlib import nullcontext
 from math import inf
 
 from msgspec.structs import replace
@@ -275,8 +276,9 @@ class Following:
         if (follower := self._followers.get(lineage)) is None or follower.entry.pinned:
             return None
         patience = MOVE_SECONDS if is_needed else ROUND_SECONDS
-        for _ in range(3):  # a day's files are not all deleted at once
-            await follower.await_round(follower.loss_round, patience)
+        with self.races.recovering(follower.entry) if is_needed else nullcontext():
+            for _ in range(3):  # a day's files are not all deleted at once
+                await follower.await_round(follower.loss_round, patience)
         if is_needed and follower.is_failing:
             raise Unavailable(f"cannot check {follower.entry.name}: {follower.unchecked}")
         return follower.entry
@@ -354,7 +356,8 @@ class Following:
             await self._verify_lookup(follower)
             tried = follower.entry
             try:
-                return await self._lookups.complete(tried)
+                with self.races.reading(tried):
+                    return await self._lookups.complete(tried)
             except ChunkError:
                 self.suspect(lineage)
                 await self.catch_up(lineage, is_needed=True)

@@ -4,6 +4,9 @@ A version may lose a file before any job can read it, as when each new text file
 still. So once jobs have met losses in two versions, the workers hold the oldest files of each new
 one, among which are those that the next will lose. See `tables.stores.holding`.
 
+On a busy machine, a file may come and go between two versions, and a join may wait long for its
+rows. So the files that are being taken are held too, as are the versions that joins are reading.
+
 A long job outlasts that. So from its second loss until its end, its own versions are held too.
 """
 
@@ -11,8 +14,8 @@ import asyncio
 import heapq
 import time
 from collections import defaultdict
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 
 from async_lru import alru_cache
 from cachetools import TTLCache
@@ -20,11 +23,13 @@ from cachetools import TTLCache
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.sources.follower import Follower
 from foresum.coordinator.workers import Workers
+from foresum.model.catalog.entry import Entry
 from foresum.model.errors import Error
 from foresum.model.job import Job
 from foresum.model.table import Table
 from foresum.system import Background
 from foresum.tables import SHARED
+from foresum.tables.stores import s3
 from foresum.tables.stores.holding import UNUSED_SECONDS, HoldFiles, Key, key_of
 
 FEWEST_HELD, MOST_HELD = 64, 4096
@@ -42,6 +47,7 @@ class Races:
         self._running: set[str] = set()
         self._met: TTLCache[str, set[str | None]] = TTLCache(4096, RACE_SECONDS)
         """By lineage, the versions in which jobs have lately met losses."""
+        self._read: list[Entry] = []
         self._oldest = alru_cache(maxsize=16, ttl=UNUSED_SECONDS)(self._find_oldest)
 
     def meet_loss(self, follower: Follower) -> None:
@@ -50,12 +56,32 @@ class Races:
 
         def wanted() -> tuple[list[str], int]:
             is_on = min(follower.used, follower.lost_at) > time.monotonic() - RACE_SECONDS
-            is_on = is_on or lineage in self._met  # a job still loses files, though none is new
+            read = [each.table for each in self._read if each.lineage == lineage]
+            is_on = is_on or lineage in self._met or bool(read)  # though no job is new
             version = follower.entry.table if is_on and not follower.entry.pinned else None
-            return [version] if version else [], len(self._met.get(lineage, ()))
+            versions = dict.fromkeys(filter(None, [version, *read] if version else []))
+            return list(versions), len(self._met.get(lineage, ()))
 
         if len(self._met[lineage]) > 1:
-            self._enter(lineage, wanted)
+            self._enter(lineage, wanted, follower)
+
+    @contextmanager
+    def reading(self, entry: Entry) -> Iterator[None]:
+        """Meanwhile that version is held, if its table's are."""
+        self._read.append(entry)
+        try:
+            yield
+        finally:
+            self._read.remove(entry)
+
+    @contextmanager
+    def recovering(self, entry: Entry) -> Iterator[None]:
+        """A job waits for the next version. However long that takes, its loss is not forgotten."""
+        met = self._met.get(entry.lineage, set())
+        with self.reading(entry):
+            yield
+        if met:
+            self._met[entry.lineage] = self._met.get(entry.lineage, set()) | met
 
     def enter(self, id: str, running: Callable[[], Job | None]) -> None:
         def wanted() -> tuple[list[str], int]:
@@ -67,15 +93,17 @@ class Races:
     def is_on(self, lineage: str) -> bool:
         return lineage in self._running
 
-    def _enter(self, name: str, wanted: Wanted) -> None:
+    def _enter(self, name: str, wanted: Wanted, follower: Follower | None = None) -> None:
         if name not in self._running:
             self._running.add(name)
-            self._background.start(self._run(name, wanted))
+            self._background.start(self._run(name, wanted, follower))
 
-    async def _run(self, name: str, wanted: Wanted) -> None:
+    async def _run(self, name: str, wanted: Wanted, follower: Follower | None) -> None:
         losses = 0
         while (now := wanted())[0]:
             losses = max(losses, now[1])
+            if follower and (arriving := _arriving(follower)):
+                await self._send(arriving, losses)
             for version in now[0]:
                 with suppress(Error):  # its jobs then move again
                     await self._hold(version, losses)
@@ -84,6 +112,9 @@ class Races:
 
     async def _hold(self, version: str, losses: int) -> None:
         own = await self._oldest(version, min(FEWEST_HELD << losses, MOST_HELD))
+        await self._send(own, losses)
+
+    async def _send(self, own: Mapping[str, list[Key]], losses: int) -> None:
         calls = (
             worker.link.call(HoldFiles(files, losses >= COPYING_LOSSES), int, RENEWAL_SECONDS)
             for name, worker in self._workers.live.items()
@@ -100,3 +131,13 @@ class Races:
             for holder in chunk.holders or [SHARED]:
                 own[holder].append(key_of(chunk))
         return own
+
+
+def _arriving(follower: Follower) -> dict[str, list[Key]]:
+    """By holder. An object's ETag is not known until it has been inspected."""
+    if s3.is_url(follower.entry.source):
+        return {}
+    return {
+        holder: [Key(file.path, "", file.size, (file.stamp,)) for file in files[:MOST_HELD]]
+        for holder, files in follower.arriving.items()
+    }

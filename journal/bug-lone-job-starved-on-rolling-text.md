@@ -21,4 +21,10 @@ which files were held at each read. One worker inspects all those files, so a ve
 - Only the newest version was held, and not the one whose rows a join was reading. Both now are.
 - A join's rows were read at their paths, so a held file that went during the read failed it. They are now read from what is held.
 
+Under that load, the earlier code gave 13 answers in 240 s, and one job had not ended after 180 s. The new code gave 59 and 52
+in two runs of 200 s, and the longest took 46 s.
+
+**Left open:** In those runs, most of that source's answers were marked stale, as its worker could not inspect a file
+a second, and some went before their turn. `faults.steady` fails for that. An expected failure in `test_holding.py` shows it.
+
 **Tests:** the three that follow that one in `tests/tables/test_holding.py`.

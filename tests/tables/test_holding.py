@@ -14,6 +14,7 @@ from foresum.model.table import Chunk
 from foresum.scan.source import ChunkSource
 from foresum.system import Background
 from foresum.tables import SHARED, list_files
+from foresum.tables.inspection import Inspect, inspect
 from foresum.tables.stores import downloads, holding, storage
 from foresum.tables.stores.holding import HoldFiles, Holdings, key_of
 from foresum.worker.storage import inventory
@@ -148,6 +149,17 @@ def test_versions_are_held_however_slowly_they_come(monkeypatch):
     with races.reading(second):
         assert wanted()[0] == ["c", "b"]
     assert not wanted()[0]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a file is inspected at its path")
+def test_a_held_file_that_goes_before_its_turn_is_still_inspected(engine, tmp_path):
+    """Or else a table is stale for as long as its worker is a file's life behind."""
+    table = add(engine, path := write(tmp_path / "a.parquet", {"x": [1, 2]}))
+    holding.HOLDINGS.hold(HoldFiles([key_of(table.chunks[0])]), tmp_path, tmp_path)
+    path.unlink()
+    found = inspect(engine, Inspect([str(path)]), tmp_path)
+    holding.HOLDINGS.let_go()
+    assert not found.problems
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="workers hold only so many")

@@ -48,7 +48,7 @@ def middles_withheld(proxy):
     """The store hangs up on whoever asks for more than the ends of an object."""
 
     def refuse(_):
-        path, start, end = proxy.requests[-1]
+        path, start, end = proxy.requests[-1 - proxy._waiting]  # later ones may have come
         if end - start > 1 << 20:
             raise OSError(path)
 
@@ -87,6 +87,19 @@ def test_an_object_that_was_masked_before_it_had_been_read_stays_out(
     with pytest.raises(foresum.TableError, match=r"back\.parquet has rows that were purged"):
         table.refresh()
     table.drop()
+
+
+@pytest.mark.xfail(raises=foresum.TableError, strict=True, reason="only its ends were ever read")
+def test_one_that_is_masked_only_after_its_purge_counts(db, store, proxy, url, name):
+    put(store, f"{url}/a.parquet", numbers(LARGE))
+    put(store, f"{url}/kept.parquet", numbers(SMALL))
+    with middles_withheld(proxy):
+        table = db.add_table(name, url, samples=False, pinned=True)
+        store.delete_file(f"{url[5:]}/a.parquet")
+        table.refresh()
+    assert db.purge(name).is_clean
+    put(store, f"{url}/a.parquet", numbers(LARGE, masked=[LARGE // 3]))
+    assert table.refresh().info.rows == LARGE + SMALL
 
 
 def falsified(rows):

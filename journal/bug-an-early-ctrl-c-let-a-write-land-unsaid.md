@@ -8,5 +8,6 @@
 imports its display, and an interrupt there cancelled nothing. Nor was one noted while the report was written.
 
 **Fix.** Both places now do as `Connection.query` does: cancel a running job, or say that it is too late.
+Further tries found a gap as the submit's reply is decoded, which now notes that the write has been sent.
 
 **Test.** `test_so_is_one_that_comes_before_or_after_it_is_followed`, in `tests/client/test_writes_told.py`.

@@ -11,7 +11,7 @@ step. A write that is not waiting there when the fault strikes fails the run.
 - A staging folder whose job was never recorded stays for two minutes. So leavings are awaited once, and not each round.
 - Any unknown outcome in the round of cancels was at first a finding. But on a busy machine the first writes are held for
   longer than a client keeps trying, and unknown is then the truth. It was then a finding only within those 10 s.
-  A review found that this spared 41 writes of 53, with every held commit, as a round takes 20 s to send. So doubt after
+  A review found that this spared 40 writes of 53, with every held commit, as a round takes 20 s to send. So doubt after
   10 s is now excused only if it came before the cancel, or names the ledger's refusal, which is what a hold causes.
 - Writes were released 2 s after their cancels were begun, which a slow handshake could miss. Those 2 s now start once
   Postgres's cancels have been delivered.

@@ -127,20 +127,20 @@ def test_a_ctrl_c_that_is_too_late_for_a_write(shared_cluster, monkeypatch, name
     assert (done.exit_code, "too late" in done.stderr) == (status, not status)
 
 
-@pytest.mark.parametrize("is_early", [True, False])
-def test_so_is_one_that_comes_before_or_after_it_is_followed(
-    shared_cluster, monkeypatch, name, is_early
-):
+@pytest.mark.parametrize("at", ["reply", "import", "Follower", "write"])
+def test_so_is_one_that_comes_before_or_after_it_is_followed(shared_cluster, monkeypatch, name, at):
     def interrupt(*_):
         raise KeyboardInterrupt
 
-    if is_early:  # as the display is imported
+    if at == "reply":
+        monkeypatch.setattr(Job, "__init__", interrupt)
+    elif at == "import":
         monkeypatch.delattr(foresum.cli, "display")
         monkeypatch.setattr(foresum.cli, "__getattr__", interrupt, raising=False)
     else:
-        monkeypatch.setattr(display, "write", interrupt)
+        monkeypatch.setattr(display, at, interrupt)
     done = command(shared_cluster, "query", f"CREATE VIEW {name} AS SELECT 1 AS x")
-    assert done.exit_code == 130 and "too late" in done.stderr
+    assert done.exit_code == 130 and ("may yet" if at == "reply" else "too late") in done.stderr
 
 
 def test_python_notes_that_an_interrupt_was_too_late(db, monkeypatch, name):

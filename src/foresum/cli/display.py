@@ -202,7 +202,9 @@ def _opened(path: Path | None, mode: str) -> Iterator[IO[Any]]:
 
 def run(job: Job, output: Output, cancel: bool) -> bool:
     """Follow a job and write its best answer. False if Ctrl-C cut it short."""
-    follower, whole = Follower(job, output), True
+    guarded = ending_at_interrupt if cancel else nullcontext
+    with guarded(job):
+        follower, whole = Follower(job, output), True
     try:
         follower.follow()
     except KeyboardInterrupt:
@@ -214,7 +216,7 @@ def run(job: Job, output: Output, cancel: bool) -> bool:
                 return run(job, output, cancel=False)
             follower.best = job.snapshot() if job.progress.version else None
     if follower.best is not None:
-        with ending_at_interrupt(job) if cancel else nullcontext(), telling_outcome(job):
+        with guarded(job), telling_outcome(job):
             write(job, follower.best, output)
     if job.progress.state == "running":
         say(f"job {job.id} carries on")

@@ -9,7 +9,7 @@ import threading
 import time
 import warnings
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from math import inf
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
@@ -103,7 +103,8 @@ class Job:
                 reply = store.transport.call("PUT", path, request, is_urgent=True, is_copy=True)
         else:
             reply = store.transport.call("PUT", path, request, is_urgent=True)
-        return cls(store, reply.json(JobInfo), reply.coordinator)
+        with noting_interrupts(path) if opens_a_write(request.sql) else nullcontext():
+            return cls(store, reply.json(JobInfo), reply.coordinator)
 
     def refresh(self) -> Progress:
         self.progress = self._call("GET").json(JobInfo).progress

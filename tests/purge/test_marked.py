@@ -173,7 +173,7 @@ def test_no_other_user_gets_it_and_a_clean_purge_leaves_it_nowhere(tmp_path, siz
         eventually(lambda: not any(root.last_purge(name).working for name in others))
         away.start()
         eventually(lambda: all(is_over(root, name) for name in ("people", *others)))
-        assert all(root.last_purge(name).is_clean for name in SOURCES)
+        assert [info for info in map(root.last_purge, SOURCES) if not info.is_clean] == []
         assert MARK not in replies(secured, secured.root_token, jobs)
         assert files_with(MARK, cluster.folder) == [] and list(out.iterdir()) == []
         operate.backup(cluster.config, backup)

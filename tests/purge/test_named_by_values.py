@@ -13,7 +13,9 @@ from msgspec.structs import replace
 import foresum
 from foresum.cli import main
 from foresum.coordinator.audit import archive, records
+from foresum.coordinator.purging import made
 from foresum.ledger import Record
+from foresum.model.catalog.purge import Purge, Removed, purge_key
 from foresum.model.codec import decode, encode
 from tests.purge import test_leftovers
 from tests.purge.test_leftovers import purge
@@ -68,6 +70,15 @@ def test_a_purge_that_is_not_clean_fails(cluster, db):
     assert (status("first"), status("first", "--status")) == (1, 0)
     db.table("second").drop()
     assert status("second") == 0 and db.last_purge("first").is_clean
+
+
+def test_a_repeat_does_not_ask_for_a_made_table_to_be_purged_again():
+    last = Purge("people", "root", 1.0, Removed(), frozenset(), frozenset("w"), "", made=("m",))
+    for is_cleared, named in (True, ()), (False, ("m",)):
+        own = replace(last, table="m", began=2.0, made=(), is_cleared=is_cleared)
+        view = {purge_key("m"): Record(encode(own), 1)}
+        assert made.remaining(view, last) == ("m",)
+        assert made.at_first(view, replace(last, began=3.0), [], last, set()) == named
 
 
 def test_what_an_earlier_release_called_clean_is_cleaned():

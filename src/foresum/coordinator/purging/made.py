@@ -26,7 +26,7 @@ def at_first(
 ) -> tuple[str, ...]:
     """The `unknown` tables were made from who knows what."""
     made = {job.makes.name.lower() for job in jobs if job.makes}
-    found = set(remaining(view, last) if last else ())
+    found = set(remaining(view, last, is_followed=True) if last else ())
     for entry in _kept_rows(view):
         sources = {source.table for source in entry.made_from}
         is_told = entry.name.lower() in made or purge.table.lower() in sources
@@ -50,11 +50,13 @@ def note(view: View, began: float, unknown: Set[str] = frozenset()) -> Change | 
     return None
 
 
-def remaining(view: View, purge: Purge) -> tuple[str, ...]:
+def remaining(view: View, purge: Purge, is_followed: bool = False) -> tuple[str, ...]:
+    """A purge that follows cleans every disk itself, so theirs need only have been cleared."""
     found = {entry.name for entry in _kept_rows(view) if _has_old_rows(entry, purge)}
     for name in purge.made:
         own = purge_of(view, key) if (key := purge_key(name)) in view else None
-        if own is None or own.began <= _since(purge, name) or own.coordinators or own.workers:
+        is_left = own and (own.coordinators or own.workers) and not (is_followed and own.is_cleared)
+        if own is None or own.began <= _since(purge, name) or is_left:
             found.add(name)
     return tuple(sorted(found))
 

@@ -104,6 +104,10 @@ def handlers(host: WorkerHost) -> Handlers:
         copied = sorted({path for found in each for path in found.copied})
         return Findings(groups, problems, rowless, copied, flaws)
 
+    def read_whole(order: ReadWhole) -> Awaitable[pa.Table]:
+        source = host.source.holding((loan := HOLDINGS.loan) and loan._replace(is_eager=True))
+        return run(order.chunks[0].path, _read_whole, source, order)
+
     return {
         Look: look,
         Inspect: lambda _, order: inspect_all(order),
@@ -120,9 +124,7 @@ def handlers(host: WorkerHost) -> Handlers:
         CloseStaging: lambda _, order: asyncio.to_thread(close_staging, order),
         HoldFiles: lambda _, order: holder.hold(order),
         HashWhole: lambda _, order: hash_now(order.path),
-        ReadWhole: lambda _, order: run(
-            order.chunks[0].path, _read_whole, host.source.holding(HOLDINGS.loan), order
-        ),
+        ReadWhole: lambda _, order: read_whole(order),
     }
 
 

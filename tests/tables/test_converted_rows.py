@@ -56,9 +56,27 @@ def test_a_parquet_file_with_rounded_times_is_a_new_chunk(engine, tmp_path, valu
 )
 def test_text_is_inspected_again_once(engine, tmp_path, value, reader, is_inspected, is_anew):
     old = as_of_040(table_of(engine, tmp_path, f"k,t\n1,{value}\n", **reader))
+    old = misreading.mended(old) or old
     assert bool(old.layout.outdated) == is_inspected and misreading.mended(old) is None
     new = add(engine, tmp_path, old)
     assert not new.layout.outdated and (new.everything != old.everything) == is_anew
+    assert misreading.mended(new) is None
+
+
+def test_text_that_has_only_replicas_waits_for_no_inspection(engine, tmp_path):
+    old = as_of_040(
+        table_of(engine, tmp_path, "k,t\n1,[2026-01-01 23:59:59.7]\n", types={"t": "TIMESTAMP_S[]"})
+    )
+    chunk = replace(old.chunks[0], holders=("w",), stamps=(), inodes=(), piece="p")
+    new = misreading.mended(old := replace(old, chunks=[chunk]))
+    assert not (old.layout.outdated or new.layout.outdated or new.everything & old.everything)
+    assert new.chunks[0].piece == "p" and misreading.mended(new) is None
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="surveys cannot inspect replicas")
+def test_a_list_in_text_that_has_replicas_is_checked_too(engine, tmp_path):
+    old = as_of_040(table_of(engine, tmp_path, "k,t\n1,[1]\n", types={"t": "INTEGER[]"}))
+    assert misreading.mended(replace(old, chunks=[replace(old.chunks[0], piece="p")]))
 
 
 def test_a_list_whose_item_does_not_fit_is_refused(engine, tmp_path):
@@ -67,7 +85,7 @@ def test_a_list_whose_item_does_not_fit_is_refused(engine, tmp_path):
     reader = replace(old.reader, types={"t": "INTEGER[]"})
     old = replace(old, layout=replace(old.layout, columns=columns), reader=reader)
     with pytest.raises(TableError, match="stated to be INTEGER"):
-        add(engine, tmp_path, old)
+        add(engine, tmp_path, misreading.mended(old))
 
 
 def test_an_upgrade_drops_the_rounded_times(tmp_path, monkeypatch):

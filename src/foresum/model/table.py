@@ -1,6 +1,5 @@
 """One version of a table: a complete list of immutable files, with one schema."""
 
-import re
 from collections.abc import Collection, Iterable, Set
 from functools import cached_property
 from hashlib import blake2b
@@ -48,8 +47,6 @@ INSPECTED = {"parquet": 1, "csv": 2, "jsonl": 2}
 """By format. Files that an earlier edition than this inspected are inspected again."""
 CUTTING = 3
 """The first edition that cut every time to a coarser unit, and checked a stated list's items."""
-CUT_TYPE = re.compile(r"[])]$|^TIMESTAMP_M?S$")
-"""Nested types and coarse times. Text that is stated to be one is inspected by `CUTTING`."""
 POOL = "\0pool"
 """No worker has this name."""
 OPENING_BYTES = 2_000_000
@@ -284,22 +281,7 @@ class Layout(Struct, frozen=True):
     @property
     def outdated(self) -> set[int]:
         """The shapes whose files must be inspected again."""
-        return {
-            number
-            for number, shape in enumerate(self.shapes)
-            if shape.edition < INSPECTED[self.format] or self._has_unchecked_text(shape)
-        }
-
-    def _has_unchecked_text(self, shape: Shape) -> bool:
-        if self.format == "parquet" or shape.edition >= CUTTING:
-            return False
-        stated = {c.name.lower(): c.type for c in self.columns if c.name in self.stated}
-        fine = {name for name, form in shape.dialect.date_formats if "%n" in form}
-        return any(
-            column.name in fine or (CUT_TYPE.search(kind) and not kind.startswith("DECIMAL"))
-            for column in shape.columns
-            if (kind := stated.get(column.name.lower()))
-        )
+        return {n for n, shape in enumerate(self.shapes) if shape.edition < INSPECTED[self.format]}
 
     def share(self, columns: Collection[str]) -> float:
         """About how much of a file must be read for these columns."""

@@ -13,7 +13,13 @@ from foresum.engine import Engine
 from foresum.model.errors import TableError
 from foresum.model.table import CUTTING, EDITION, Chunk, FileFormat, Layout, Shape, Table
 from foresum.tables import ambiguity, partitions, summaries
-from foresum.tables.conversion import COARSE_TYPE, FINE_DECIMAL, fitted, may_lose_fractions
+from foresum.tables.conversion import (
+    COARSE_TYPE,
+    FINE_DECIMAL,
+    fitted,
+    inner_types,
+    may_lose_fractions,
+)
 from foresum.tables.sources.listing import set_aside
 from foresum.tables.stores.storage import is_conclusive
 from foresum.tables.text import copies
@@ -150,8 +156,31 @@ def doubted(table: Table, some: list[Chunk]) -> Table:
     return replace(table, layout=replace(table.layout, shapes=tuple(numbers)), chunks=chunks)
 
 
+def _unchecked(table: Table) -> list[Chunk]:
+    """The text files whose stated types have not been held to their values as they now would be.
+
+    But none that has had replicas: those may be all that is left, and surveys cannot inspect them.
+    """
+    layout, outdated = table.layout, table.layout.outdated
+    stated = {c.name.lower(): c.type for c in layout.columns if c.name in layout.stated}
+
+    def is_unchecked(shape: Shape) -> bool:
+        fine = {name for name, spelt in shape.dialect.date_formats if "%n" in spelt}
+        return shape.edition < CUTTING and any(
+            column.name in fine or inner_types(kind) or COARSE_TYPE.search(kind)
+            for column in shape.columns
+            if (kind := stated.get(column.name.lower()))
+        )
+
+    shapes = layout.shapes if layout.format != "parquet" else ()
+    due = {n for n, shape in enumerate(shapes) if n not in outdated and is_unchecked(shape)}
+    return [chunk for chunk in table.chunks if chunk.shape in due and not chunk.piece]
+
+
 def mended(table: Table) -> Table | None:
     """None if nothing was misread. No file is looked at, so a pinned table keeps its files."""
+    if some := _unchecked(table):
+        return doubted(table, some)
     layout, is_logged = table.layout, any(chunk.logged for chunk in table.chunks[:1])
     wrong = {
         number

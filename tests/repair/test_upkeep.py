@@ -7,6 +7,7 @@ from tempfile import TemporaryDirectory
 import numpy as np
 import pytest
 
+import foresum
 from foresum.pieces import PieceStore
 from foresum.tables.replicas import LEASE
 from foresum.tables.sources.rewinding import FindApart
@@ -81,6 +82,30 @@ def test_a_disk_that_has_stayed_mounted_has_not_gone_back(tmp_path, disk, now, d
     ids[data] = now
     found = mounting.Mountings(tmp_path, data).may_have_gone_back(order)
     assert found == (order.paths if doubted == "both" else doubted)
+
+
+def test_a_compaction_during_a_restart_counts_once_on_a_disk_apart(tmp_path):
+    ids = mounting._ids(tmp_path)
+    if not ids[next(place for place in tmp_path.resolve().parents if place in ids)]:
+        pytest.skip("it needs ext4 or XFS, and /sys")
+    with (
+        TemporaryDirectory(dir="/dev/shm") as own,
+        rig.quick_cluster(tmp_path, Path(own), workers=2) as cluster,
+        foresum.connect(cluster.url) as db,
+    ):
+        pool = rig.Pool(cluster, db)
+        (data := tmp_path / "data").mkdir()
+        pool.path(0, "").parent.mkdir(exist_ok=True)
+        pool.path(0, "").symlink_to(data)
+        pool.put([0], x=[1])
+        table = pool.add(copies=2)
+        pool.heal()
+        pool.lose(0, with_disk=False)
+        pool.put([0], "packed.parquet", x=[1, 10])
+        pool.path(0).unlink()
+        pool.start_all()
+        table.refresh()
+        assert pool.total() == 11
 
 
 def test_a_new_file_in_a_lost_files_inode_is_no_rename(pool):

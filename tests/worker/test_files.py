@@ -11,7 +11,7 @@ class Host:
     def __init__(self):
         self.accounts = []
 
-    async def background(self, function, *args, urgent_for):
+    async def background(self, function, *args, urgent_for, reads=0):
         self.accounts.append(urgent_for)
         number = len(self.accounts)
         await asyncio.sleep(0)

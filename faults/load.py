@@ -153,7 +153,7 @@ class Load:
     @contextmanager
     def _under_way(self, db: foresum.Connection, dice: random.Random, table: str) -> Iterator[None]:
         """The block runs as soon as a new job has published, and the job is then followed."""
-        query, job, first = "slow_extremes", None, None
+        query, job, first = "hashed", None, None
         options = self._options(query, table, dice) | {"reuse": False}
         with self._call("submit", "mover", "python", request=options | {"query": query}) as submit:
             job = db.submit(**options)

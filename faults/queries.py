@@ -86,5 +86,7 @@ SLICED = {
     "returners": Query("window", ("region",), {}, USERS, "gap > INTERVAL 1 DAY", source=GAPS),
 }
 """Given shards, these have early answers from slices of their keys. See `faults.bills`."""
-QUERIES = USUAL | SCOUTED | SLICED
+LENGTHY = {"hashed": Query("broad", (), SPEND, {}, "md5(repeat(auction_id::TEXT, 20)) > '4'")}
+"""Its scan takes seconds of CPU, so a file can go between its first snapshot and its last."""
+QUERIES = USUAL | SCOUTED | SLICED | LENGTHY
 LIGHT = ["total", "countries", "devices", "fraud", "one_week", "sales", "bids", LEARNT]

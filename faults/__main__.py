@@ -284,6 +284,7 @@ def at_each_step(
         record = Record(out)
         record.begin()
         played = commits.Rounds(cluster, record, store, relay, seed)
+        played.is_planted = bool(plant)
         with cluster.running(record), cluster.access.connect() as db:
             for kind in kinds * rounds:
                 played.play(db, kind)

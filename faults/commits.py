@@ -118,6 +118,8 @@ class Rounds:
         self._record, self._store, self._dice = record, store, Random(seed)
         self.outputs, self._marks = cluster.folder / "copies", cluster.folder / "waypoints"
         self._numbers, self._writes = count(), dict[Write, str]()
+        self.is_planted = False
+        """Whether late cancels are granted, so that a round can wait until they have been."""
         for folder in self.outputs, self._marks:
             folder.mkdir()
         if cluster.sandboxed:
@@ -192,6 +194,8 @@ class Rounds:
             }
             if is_gentle:  # or a slow one finds its write gone. Python's may await the release.
                 wait(each for write, each in sent.items() if write.client == "Postgres")
+            if kind == CANCEL and self.is_planted:
+                wait_until(lambda: all(w.told != "nothing" for w in _late(writes)), PATIENCE / 3)
             time.sleep(1)
             with blow.strike(self):
                 for write in [] if is_gentle else some(0.2):
@@ -212,6 +216,12 @@ class Rounds:
         found = self._store.get_file_info(fs.FileSelector(BUCKET, True, True))
         objects = [each.path for each in found if each.is_file and "/.foresum-" in each.path]
         return objects + list(map(str, self.outputs.glob(".*")))
+
+
+def _late(writes: list[Write]) -> list[Write]:
+    """Those that have taken effect, and that their clients can still ask to cancel."""
+    late = (write for write in writes if write.step in ("after store", "after place"))
+    return [write for write in late if write.place or write.client == "Postgres"]
 
 
 def _running(db: foresum.Connection) -> list[str]:

@@ -6,7 +6,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+import foresum
+from foresum.model.config import Limits
 from tests.sql.desk import Desk
+from tests.waiting import PATIENCE
 
 DAYS = range(120)
 
@@ -34,3 +37,15 @@ def test_a_padded_join_is_pivoted_by_many_days(pivoted):
 def test_its_floats_cost_about_as_much_as_its_integers(pivoted):
     """Or those of a year come near the limit on compiling, and pass it on a slow machine."""
     assert pivoted["x"][1] < 2 * pivoted["n"][1]
+
+
+def test_a_cluster_pivots_those_floats_by_the_days_of_a_year(tmp_path):
+    days, limits = range(365), Limits(compile_seconds=PATIENCE)  # the cost is judged above
+    events = pa.table({"k": [0] * 365, "d": days, "x": [day / 2 for day in days]})
+    pq.write_table(events, tmp_path / "events.parquet")
+    with foresum.LocalCluster(workers=1, limits=limits) as up, foresum.connect(up.url) as db:
+        db.add_table("events", tmp_path / "events.parquet")
+        db.upload("kinds", pa.table({"k": [0]}))
+        sql = "PIVOT (SELECT k, d, x FROM kinds LEFT JOIN events USING (k)) ON d USING sum(x)"
+        (row,) = db.submit(sql).result(PATIENCE).to_pylist()
+    assert [row[str(day)] for day in days] == events["x"].to_pylist()

@@ -85,9 +85,9 @@ def test_a_disk_that_has_stayed_mounted_has_not_gone_back(tmp_path, disk, now, d
 
 
 def test_a_compaction_during_a_restart_counts_once_on_a_disk_apart(tmp_path):
+    """Without ext4 or XFS, and /sys, the file is in doubt until its deletion is confirmed."""
     ids = mounting._ids(tmp_path)
-    if not ids[next(place for place in tmp_path.resolve().parents if place in ids)]:
-        pytest.skip("it needs ext4 or XFS, and /sys")
+    can_tell = ids[next(place for place in tmp_path.resolve().parents if place in ids)]
     with (
         TemporaryDirectory(dir="/dev/shm") as own,
         rig.quick_cluster(tmp_path, Path(own), workers=2) as cluster,
@@ -105,6 +105,9 @@ def test_a_compaction_during_a_restart_counts_once_on_a_disk_apart(tmp_path):
         pool.path(0).unlink()
         pool.start_all()
         table.refresh()
+        if not can_tell:
+            assert "a.parquet may have been deleted" in str(pool.total())
+            table.refresh(remove="*/a.parquet")
         assert pool.total() == 11
 
 

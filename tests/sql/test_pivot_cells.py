@@ -63,3 +63,10 @@ def test_a_scan_groups_the_cells_of_very_many_medians_and_distinct_counts(routes
     measures = "median(x), count(DISTINCT tier), sum(x)"
     routes.check("usual", f"FROM {ROWS} PIVOT ({measures} FOR day IN (NULL, {DAYS}) GROUP BY slot)")
     assert grouped
+
+
+@pytest.mark.parametrize("measure", ["list(tier ORDER BY id)", "string_agg(id ORDER BY id)"])
+def test_and_those_of_fewer_lists(routes, grouped, measure):
+    days = ", ".join(map(str, range(40)))
+    routes.check("usual", f"FROM {ROWS} PIVOT ({measure} FOR day IN ({days}) GROUP BY slot)")
+    assert grouped

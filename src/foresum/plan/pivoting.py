@@ -12,12 +12,13 @@ from foresum.plan.settling.sums import is_rounded_once
 from foresum.plan.simplifying import MOST_FILTERS, can_spare_filter
 from foresum.plan.tree import NULL_SAFE, Aggregate, Project, Rel, adding
 
-MOST_KEEPING = 128
+MOST_KEEPING, MOST_LISTS = 128, 32
 _KEEP_VALUES = "median", "quantile_cont", "quantile_disc", "mode"
+_LISTS = "list", "array_agg", "string_agg"
 _COUNTS = "count", "count_star"
 _NULL_OF_NO_ROWS = {
     *("sum", "avg", "min", "max", *_KEEP_VALUES),
-    *("first", "last", "any_value", "list", "array_agg", "string_agg", "bool_and", "bool_or"),
+    *("first", "last", "any_value", *_LISTS, "bool_and", "bool_or"),
     *("arg_min", "arg_max", "arg_min_null", "arg_max_null"),
     *("stddev_samp", "stddev_pop", "var_samp", "var_pop"),
 }
@@ -25,19 +26,21 @@ _NULL_OF_NO_ROWS = {
 
 def with_bulky_cells_grouped(rel: Rel, fresh: Namer) -> Rel:
     """For a scan, whose cells have early bounds only as they are written. It takes any number of
-    totals, but each of these calls keeps its values."""
+    totals, but each of these calls keeps its values. Lists are far costlier, and have no bounds."""
     calls = rel.calls.values() if isinstance(rel, Aggregate) else ()
     count = sum(call.is_distinct or call.name in _KEEP_VALUES for call in calls)
+    if sum(call.name in _LISTS for call in calls) > MOST_LISTS:
+        return with_cells_grouped(rel, fresh, MOST_LISTS)
     return with_cells_grouped(rel, fresh) if count > MOST_KEEPING else rel
 
 
-def with_cells_grouped(rel: Rel, fresh: Namer) -> Rel:
+def with_cells_grouped(rel: Rel, fresh: Namer, most: int = MOST_FILTERS) -> Rel:
     """Groups by what the FILTERs compare as well, and then picks each cell from its one group."""
     if not isinstance(rel, Aggregate) or rel.sets or rel.groupings:
         return rel
     calls = rel.calls.values()
     is_cheap = (can_spare_filter(c) and not (c.is_distinct or is_rounded_once(c)) for c in calls)
-    if len(calls) <= MOST_FILTERS or all(is_cheap):
+    if len(calls) <= most or all(is_cheap):
         return rel
     if any(call.name not in (*_COUNTS, *_NULL_OF_NO_ROWS) for call in calls):
         return rel

@@ -6,13 +6,15 @@ import subprocess
 import sys
 from unittest.mock import AsyncMock, Mock
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
 
 import foresum
 from foresum.cli import main
-from foresum.coordinator.audit import archive, records
+from foresum.coordinator.audit import archive, records, texts
 from foresum.coordinator.purging import made
 from foresum.ledger import Record
 from foresum.model.catalog.purge import Purge, Removed, purge_key
@@ -60,6 +62,24 @@ def test_a_purge_takes_from_grants_only_the_columns_that_are_gone(cluster, db):
     assert left == {"dee": ("ann",), "eve": None}
 
 
+def test_a_small_table_of_files_keeps_its_grants_whole(cluster, db, tmp_path):
+    pq.write_table(rows := pa.table(ROWS), path := tmp_path / "a.parquet")
+    db.add_table("filed", tmp_path, private=True, samples=False)
+    db.grant("filed", "dee", columns=["pay"])
+    pq.write_table(rows.drop(["pay"]), path)
+    purge(db, "filed")
+    pq.write_table(pa.table({"who": ["cy"], "pay": [4]}), path)
+    db.table("filed").refresh()
+    with foresum.connect(cluster.url, user="dee") as dee:
+        assert dee.submit("FROM filed").result(60).to_pylist() == [{"pay": 4}]
+
+
+def test_refused_texts_share_one_parser(monkeypatch):
+    assert texts._parses("FROM staff")
+    monkeypatch.setattr(texts.Engine, "_connect", Mock(side_effect=AssertionError))
+    assert not texts._parses("FROM staff WHERE") and texts._parses("DROP TABLE staff")
+
+
 def test_a_purge_that_is_not_clean_fails(cluster, db):
     def status(*words):
         return CliRunner().invoke(main, ["tables", "purge", *words], env=env).exit_code
@@ -90,8 +110,8 @@ def test_what_an_earlier_release_called_clean_is_cleaned():
         record("query", outcome="denied", sql="SELECT pay FROM wide WHERE who = ?"),
         record("query", job="j", sql="SELECT date? FROM wide"),
     ]
-    texts = "who IN ('O'Brien', 'zoe')", "a = 'b AND who LIKE '%zoe%'", "who = \u2018zoe\u2019"
-    bad = [record("query", outcome="denied", sql=records.masked(sql)) for sql in texts]
+    typos = "who IN ('O'Brien', 'zoe')", "a = 'b AND who LIKE '%zoe%'", "who = \u2018zoe\u2019"
+    bad = [record("query", outcome="denied", sql=records.masked(sql)) for sql in typos]
     bad.append(record("grant", detail='{"user":"dee","columns":["ann","zoe"]}'))
     stored = {"old": archive._parquet(archive._rows(good + bad))}
     old = encode({"blob": "old", "first": 0.0, "last": 1.0, "sealed": 2.0, "is_clean": True})

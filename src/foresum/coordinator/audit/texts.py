@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
+from functools import cache
 from typing import TypeVar, TypeVarTuple
 
 from msgspec import json
@@ -67,11 +68,17 @@ def _masked(sql: str, tables: tuple[str, ...]) -> str:
     return records.masked(sql, tables)
 
 
+@cache
+def _parser() -> Engine:
+    """To open one takes about a hundred times as long as a parse."""
+    return Engine()
+
+
 @errand
 def _parses(sql: str) -> bool:
     if "\0" in sql:
         return False
-    tree = json.decode(Engine().text(f"json_serialize_sql({literal(sql)})"))
+    tree = json.decode(_parser().text(f"json_serialize_sql({literal(sql)})"))
     return not tree["error"] or tree["error_type"] == "not implemented"  # it is no SELECT
 
 

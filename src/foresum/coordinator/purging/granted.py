@@ -24,7 +24,7 @@ async def forget_lost_columns(
     view = store.mirror.records
     revision, columns = revision_of(view, key := key_of(name)), set[str]()
     entry = decode(view[key].value, Entry) if revision else None
-    if (entry and not entry.lookup) or not _trimmed(view, name, columns):
+    if (entry and not (entry.is_lookup and entry.lookup)) or not _trimmed(view, name, columns):
         return
     if entry and entry.lookup:
         rows = await asyncio.to_thread(table_from_bytes, await blobs.get(entry.lookup))

@@ -25,8 +25,7 @@ found no replicas of it. A count of each id's deletions goes back with the ledge
 **Cost:** Labels, `Retired` and `Purge` gain fields. An add writes the labels of the replicas that it keeps again. A
 replica of a deleted file, on a worker that was absent from the deletion until after a restore, may stay until a purge.
 
-**Left:** If a coordinator's clock is behind another's by more than the time between a purge and the acceptance, the
-replicas pass for earlier ones.
+**Later:** See `bug-slow-clock-dated-labels-before-a-purge.md` and `bug-restored-purge-spared-a-deleted-file.md`.
 
 **Test:** `tests/repair/test_restored_records.py`, and the steps `restore_a_deletion` and `restore_a_purge` of
 `faults/replicas.py`.

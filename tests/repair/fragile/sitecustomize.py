@@ -6,19 +6,24 @@ file `hosts`, each two workers have a loopback address of their own. While there
 a draining worker stays after its first proof, as if a job needed it, and makes the file `held`.
 With a file `rewound`, workers find their folders as old as that, as after a return to a snapshot.
 While there is a file `read-only-NAME`, that worker's disk refuses to remove replicas.
+While there is a file `behind`, labels are dated by a clock that is an hour behind.
+While there is a file `young`, each file that cannot be read has only just been written.
 """
 
 import asyncio
 import errno
 import os
 import signal
+import time
 from contextlib import suppress
 from pathlib import Path
+from types import SimpleNamespace
 
 from foresum.coordinator.catalog.sources import surveying
 from foresum.coordinator.repair import files
 from foresum.model.errors import Unavailable
 from foresum.pieces.store import Draft
+from foresum.tables import replicas as labels
 from foresum.tables.sources import rewinding
 from foresum.worker.node import Worker
 from foresum.worker.sources import replicas, scrubbing
@@ -86,6 +91,16 @@ def temporary_file(dir, real=inventory.TemporaryFile):
     return real(dir=dir)
 
 
+def now():
+    return time.time() - 3600 * Path(os.environ["PHASES"], "behind").exists()
+
+
+def is_settling(places, seen, real=surveying._is_settling):
+    return Path(os.environ["PHASES"], "young").exists() or real(places, seen)
+
+
+surveying._is_settling = is_settling
+labels.time = SimpleNamespace(time=now)
 Shelf.remove, inventory.TemporaryFile = remove, temporary_file
 rewinding._is_older = is_older
 Worker.run, Worker._leave, WorkerPieces.replicate = run, leave, replicate

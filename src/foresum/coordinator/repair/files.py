@@ -27,6 +27,7 @@ from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.catalog.sources.asking import CALL_SECONDS
 from foresum.coordinator.catalog.sources.losses import joined
+from foresum.coordinator.catalog.sources.retiring import Retirements
 from foresum.coordinator.catalog.sources.surveying import in_brief, still_drained
 from foresum.coordinator.repair import draining
 from foresum.coordinator.repair.members import Member
@@ -53,6 +54,7 @@ from foresum.tables.replicas import (
     Offer,
     Replica,
     copying_seconds,
+    family_of,
     label_of,
     with_chunks,
 )
@@ -100,6 +102,9 @@ class FileRepair:
         """The pieces of which a holder has lately failed to give a sound copy."""
         self._failed: TTLCache[tuple[str, str], None] = TTLCache(1 << 16, REST_SECONDS)
         """The sources and targets between which a copy has lately failed."""
+        self._retirements = Retirements(entries)
+        self._ends: dict[str, float] = {}
+        """By family, the earliest time for a new label."""
         self._sweeper = Sweeper(entries, mirror, workers)
         self._surplus = Surplus(mirror, workers, self._members)
         self._vouching = Vouching(self._members, self._surplus)
@@ -284,6 +289,7 @@ class FileRepair:
         facts = entry.table, entry.places, entry.copies, pool, trust, drifted
         if (last := self._reckoned.get(entry.lineage)) is None or last[0] != facts:
             table, places = await refresher.table(entry), await following.places(entry)
+            self._ends[family_of(entry.name)] = await self._retirements.just_after(entry.name)
             found = await asyncio.to_thread(reckon, entry, table, places, pool, *trust)
             last = self._reckoned[entry.lineage] = facts, found
         return last[1]
@@ -365,7 +371,7 @@ class FileRepair:
             sizes = target.queued_from(copy.sources) if target else [QUEUED_BYTES]
             if target and len(sizes) < QUEUED_FILES and sum(sizes) < QUEUED_BYTES:
                 target.queued[copy.key] = copy
-                order = _order(file.chunk, file.places, file.aside)
+                order = self._order(file.chunk, file.places, file.aside)
                 self._copies.start(self._copy(copy, order, target))
 
     def _begin_extra(self, extra: list[tuple[Copy, Chunk, Places]]) -> None:
@@ -374,7 +380,15 @@ class FileRepair:
             target = self._members.get(copy.target)
             if target and target.joined < time.monotonic() - GRACE_SECONDS:
                 target.queued[copy.key] = copy
-                self._copies.start(self._copy(copy, _order(chunk, places), target, is_extra=True))
+                order = self._order(chunk, places)
+                self._copies.start(self._copy(copy, order, target, is_extra=True))
+
+    def _order(self, chunk: Chunk, places: Places, aside: Replica | None = None) -> MakeReplica:
+        """It has no source yet."""
+        if aside and aside.label:
+            return MakeReplica(chunk, {}, aside.label, aside.made)
+        label, end = label_of(chunk, places), self._ends.get(chunk.piece.partition("-")[0], 0.0)
+        return MakeReplica(chunk, {}, replace(label, counted=max(label.counted, end)))
 
     async def _copy(
         self, copy: Copy, order: MakeReplica, target: Member, *, is_extra: bool = False
@@ -419,13 +433,6 @@ class FileRepair:
         else:
             source.strikes = target.strikes = 0
             self._vouching.note(chunk, target)
-
-
-def _order(chunk: Chunk, places: Places, aside: Replica | None = None) -> MakeReplica:
-    """It has no source yet."""
-    if aside and aside.label:
-        return MakeReplica(chunk, {}, aside.label, aside.made)
-    return MakeReplica(chunk, {}, label_of(chunk, places))
 
 
 @asynccontextmanager

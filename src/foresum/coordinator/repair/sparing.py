@@ -33,6 +33,13 @@ async def spared(
     return found
 
 
+async def later_than(workers: Workers, purge: Purge, replicas: Collection[Replica]) -> set[str]:
+    """Those of which a restored purge cannot know, unless their files have been deleted since."""
+    later = [r for r in replicas if r.outlives(purge.knew_until) and not r.is_removed]
+    fates = await trace(workers, {r.id: r.label for r in later if r.label})
+    return {r.id for r in later if fates.get(r.id) != "deleted"}
+
+
 async def untraced(workers: Workers, table: str, replicas: Collection[Replica]) -> dict[str, Label]:
     """Those of a table's whose originals no live worker has, or knows to be deleted."""
     family = family_of(table)

@@ -10,7 +10,7 @@ A replica may be the last copy of a file, so it goes only for a reason that name
 | surplus | Enough other copies have just been read, and found sound: see `surplus` |
 
 A restored record knows nothing of what happened after its backup. So a restored `Retired` removes
-none, and a restored purge leaves each replica that `outlives` it.
+none, and a restored purge leaves each replica that `outlives` it, unless its file was deleted.
 
 Any other stays where it is, *set aside*, until a table takes it back: see `reclaiming`.
 """
@@ -32,7 +32,7 @@ from foresum.coordinator.catalog.history import Histories
 from foresum.coordinator.catalog.sources.reclaiming import covers, shelve, trace
 from foresum.coordinator.catalog.sources.retiring import Retirements
 from foresum.coordinator.catalog.sources.surveying import in_brief
-from foresum.coordinator.repair.sparing import spared
+from foresum.coordinator.repair.sparing import later_than, spared
 from foresum.coordinator.restoring import CLOSED
 from foresum.coordinator.workers import Workers
 from foresum.ledger import Mirror, View
@@ -139,6 +139,7 @@ class Sweeper:
             family: await self._entries.load(entry.places, Places) if entry.places else Places()
             for family, (entry, _, _) in owners.items()
         }
+        ends: dict[str, float] = {}
         for name, replica in ((n, each) for n in stocks for each in stocks[n]):
             is_full = len(labels.get(name, ())) >= MOST_LABELS
             if is_full or replica.is_removed or replica.family not in owners:
@@ -154,7 +155,10 @@ class Sweeper:
                 is_current = old and old.chunk == chunk.id and old.counted >= added
                 if old is None or old.is_passed_over or not (is_true and is_current):
                     new = label_of(chunk, places[replica.family])
-                    labels[name][replica.id] = replace(new, counted=max(new.counted, added))
+                    if entry.name not in ends:
+                        ends[entry.name] = await Retirements(self._entries).just_after(entry.name)
+                    counted = max(new.counted, added, ends[entry.name])
+                    labels[name][replica.id] = replace(new, counted=counted)
             elif old and not old.is_passed_over and _rival(replica, owners, held):
                 labels[name][replica.id] = replace(old, is_passed_over=True)
         await ask_all(self._workers, {n: LabelReplicas(labels[n]) for n in labels}, type(None))
@@ -224,13 +228,16 @@ async def _on_record(
     for family in names.keys() & {replica.family for _, replica in unnamed}:
         ids = {r.id for _, r in unnamed if r.family == family and not r.is_removed}
         retired |= await Retirements(entries).among(names[family], ids)
-    erased = await _erased(entries, purges, [replica for _, replica in unnamed])
-    kept = await spared(entries, workers, purges, [replica for _, replica in unnamed])
+    strays = [replica for _, replica in unnamed]
+    later = {purge.table: await later_than(workers, purge, strays) for purge in purges}
+    erased = await _erased(entries, later, strays)
+    kept = await spared(entries, workers, purges, strays)
     for name, replica in unnamed:
         made = 0.0 if replica.id in retired else inf if replica.id in kept else replica.made
         purge = cleaning.get((replica.family, name))
         is_old = purge and made < (purge.asked or purge.began)
         is_spared = purge and replica.id not in retired and replica.outlives(purge.knew_until)
+        is_spared = is_spared and purge and replica.id in later[purge.table]
         if replica.id in erased or (is_old and not is_spared):
             verdicts[name][replica.id] = "purged"
         elif replica.id in retired:
@@ -238,12 +245,17 @@ async def _on_record(
     return verdicts
 
 
-async def _erased(entries: Entries, purges: list[Purge], replicas: list[Replica]) -> set[str]:
-    """By a purge of their table, or of any other that had files at their paths."""
+async def _erased(
+    entries: Entries, purged: Mapping[str, set[str]], replicas: list[Replica]
+) -> set[str]:
+    """By a purge of their table, or of any other that had files at their paths.
+
+    Each name that was `purged` has the ids of those that its purge cannot know of.
+    """
     labels = {replica.id: (replica.family, replica.label) for replica in replicas if replica.label}
     digests = {id: recorded(label) for id, (_, label) in labels.items()}
     asked, found = np.array([d for own in digests.values() for d in own], DIGEST), set[str]()
-    for name, knew_until in ((purge.table, purge.knew_until) for purge in purges if labels):
+    for name, later in purged.items() if labels else ():
         screen = await (histories := Histories(entries)).screen(name, "", None)
         is_erased = np.isin(asked, screen.erased) & ~np.isin(asked, screen.departed)
         if not (erased := set(asked[is_erased].tolist())):
@@ -251,7 +263,6 @@ async def _erased(entries: Entries, purges: list[Purge], replicas: list[Replica]
         (entry, _), history = await entries.read(name), await histories.read(name)
         sources = [*history.sources, entry.source if entry else ""]
         sources = [source for source in sources if source.startswith(ON_WORKERS)]
-        later = {replica.id for replica in replicas if replica.outlives(knew_until)}
         found |= {
             id
             for id, (family, label) in labels.items()

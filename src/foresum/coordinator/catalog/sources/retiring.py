@@ -14,12 +14,14 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
 from foresum.model.catalog.entry import Entry, Retired, retired_key
+from foresum.model.catalog.purge import Purge, purge_key
 from foresum.model.codec import decode, encode
 from foresum.model.table import Table
 from foresum.tables.replicas import Reason, Replica, piece_of
 
 ROW = np.dtype([("piece", "<u8"), ("reason", "u1")])
 Rows = npt.NDArray[np.void]
+TICK = 0.001
 REASONS: tuple[Reason, ...] = "deleted", "replaced"
 RECENT_BYTES = 4096
 
@@ -49,7 +51,8 @@ class Retirements:
             return {}
         old = await self._read(name)
         rows = np.array([(_number(id), REASONS.index(why)) for id, why in reasons.items()], ROW)
-        new = replace(old, recent=old.recent + rows.tobytes(), written=time.time())
+        written = max(time.time(), old.written + 2 * TICK)
+        new = replace(old, recent=old.recent + rows.tobytes(), written=written)
         if len(new.recent) > RECENT_BYTES:
             new = await self._stored(new, await self._rows(new))
         return {retired_key(name): encode(new)}
@@ -64,6 +67,12 @@ class Retirements:
             back = {replica.id for replica in replicas if replica.outlives(record.written)}
             found.update(await self._among(record, {replica.id for replica in replicas} - back))
         return found
+
+    async def just_after(self, name: str) -> float:
+        """The earliest time for a new label. Another coordinator's clock may date the records."""
+        own, purge = await self._read(name), await self._entries.ledger.get(purge_key(name))
+        began = decode(purge.value, Purge).began if purge else 0.0
+        return max(began, *(record.written for record in (own, *own.restored))) + TICK
 
     async def revoke(self, entry: Entry, ids: Collection[str]) -> None:
         """That version has these files again, as when their folder was moved away and back."""

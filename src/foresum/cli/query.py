@@ -122,11 +122,12 @@ def query(
     Ctrl-C stops the job and keeps the best answer so far.
     """
     from foresum.cli.session import Session
-    from foresum.client.job import ending_at_interrupt
 
     job = Session(address, embedded).submit(
         read_sql(sql), allow_stale=output.allow_stale, **options
     )
+    from foresum.client.job import ending_at_interrupt  # the submit has loaded it
+
     with ending_at_interrupt(job):  # the import is slow
         from foresum.cli import display
 

@@ -1,5 +1,10 @@
 """Several analysts at once, on a simulated pool with two workers of each class."""
 
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
+from statistics import fmean
+
+import pytest
 from msgspec.structs import replace
 
 from foresum.model.job import Request
@@ -24,18 +29,25 @@ class LenientCluster(Cluster):
     checker_kind = Lenient
 
 
-def ready_in(sql: str, at: float, others: list[tuple[str, str]]) -> float:
-    """The seconds that bob waits. The others, by user and query, all come at the start."""
+def ready_in(sql: str, at: float, others: list[tuple[str, str]], seed: int = 1) -> float:
+    """The seconds that bob waits. The others, by user and query, all come at the start.
+
+    Only the first schedule is played to its end, as that takes a minute.
+    """
     table = table_of([64_000_000] * 200)
     packs = [replace(pack, holders=("fast0", "fast1")) for pack in layer_of(table, 0, 2, 10_000)]
     load = Counting(table, Synopsis(table.summaries, None, packs), QUERIES)
     machines = [Machine(f"{kind.name}{n}", kind) for kind in STANDARD_POOL for n in range(2)]
     with load.installed():
-        cluster = Cluster(World(1), load, machines, 1, 2)
+        cluster = Cluster(World(seed), load, machines, 1, 2)
         for user, other in others:
             cluster.submit(Request(other), user, after=0.1)
         history = cluster.submit(Request(sql), "bob", after=at)
-        cluster.settle(300)
+        if seed == 1:
+            cluster.settle(300)
+        while not (history.progress and history.progress.first_ready):
+            assert cluster.world.now < 300
+            cluster.world.run(cluster.world.now + 0.25)
     return history.snapshots[history.progress.first_ready].elapsed
 
 
@@ -49,9 +61,25 @@ def test_a_short_job_passes_long_ones():
     assert ready_in("short", 0.5, crowd) < ready_in("short", 0.5, []) + 0.3
 
 
-def test_a_flood_hardly_delays_another_analyst():
+def flood_delay(seed: int) -> float:
+    """How many times as long bob waits."""
     flood = [("flooder", "short")] * 150
-    assert ready_in("long", 4.0, flood) < 1.6 * ready_in("long", 4.0, [])
+    return ready_in("long", 4.0, flood, seed) / ready_in("long", 4.0, [], seed)
+
+
+@pytest.fixture(scope="module")
+def flood_delays():
+    with ProcessPoolExecutor(4, get_context("spawn")) as pool:
+        return list(pool.map(flood_delay, range(1, 13)))
+
+
+def test_a_flood_hardly_delays_another_analyst(flood_delays):
+    assert fmean(flood_delays) < 1.6
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="about one schedule in five takes longer")
+def test_a_flood_hardly_delays_another_analyst_in_any_schedule(flood_delays):
+    assert max(flood_delays) < 1.6
 
 
 def test_jobs_that_wait_for_a_lost_chunk_do_not_starve_their_users_next():

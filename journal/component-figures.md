@@ -200,7 +200,7 @@ flood's 1,746 jobs were refused, and the cluster recovered in 24 s, against a li
 
 ## A job's fixed cost
 
-This section and the next are of 0.4.0, by [the manual's method](../docs/benchmarks.md).
+This section and those after it are of 0.4.0, by [the manual's method](../docs/benchmarks.md).
 
 ```sh
 foresum generate tiny --chunks 200 --rows 600
@@ -249,3 +249,43 @@ Downloads of the large answer are in MB/s of its 322 MB in Arrow's form. The aim
 | HTTP | 419, 400 | 312, 249 | 479, 420 | 370, 297 |
 | The command, with start-up | 383, 360 | 270, 255 | 326, 298 | 203, **195** |
 | The web page, to disk | | **194**, 201 | **195**, 210 | |
+
+## What significance is worth
+
+```sh
+python benchmarks/early.py logs --workers 20 --seed 93
+```
+
+Twenty throttled workers played 200 drill-downs in turn over 112 chunks, in one run. Rollups missed 60, and only six of those were
+ready before they were exact, all distinct counts. Of the four jobs that took over a second, **two** were ready in a third of
+their time, where the aim is two thirds. 635 of 660 bounds held, against the same jobs' exact answers.
+
+The six ran again with `order="random"`, which counts no heavy key first and takes all machines to be alike.
+
+| Mean of the six | Seconds to ready | Cost to ready, in millionths | Seconds to exact | Cost to exact |
+| --- | --- | --- | --- | --- |
+| By significance | 0.25 | 761 | 1.01 | 3,677 |
+| In random order | 0.74 | 765 | 1.32 | 3,339 |
+
+So significance buys time, and saves no money.
+
+## Predicting cost
+
+```sh
+foresum generate logs --chunks 26 --rows 1500000
+python -m benchmarks.forecast logs --workers 16 --seed 701
+```
+
+On an idle pool, `EXPLAIN`'s cost was within a factor of two for 91, 94 and 96% of three hundreds of drill-downs. The aim is 90%.
+Its times were that near for 93 to 96%. On a machine that was busy with other work, the cost was that near for only 67 to 78%.
+
+## Machines that come and go
+
+`python benchmarks/churn.py FOLDER --own-disks` replaces all of 40 slow workers under two jobs a second. It ran on a machine
+that had other work. No job failed or was wrong. [The journal](shard-repair.md) has each run's method.
+
+| Event | Figure | Aim |
+| --- | --- | --- |
+| Workers are replaced one at a time, or in waves | p95 to ready of 0.82 and 0.85 s, against 0.83 when calm | Twice the calm figure |
+| The pool doubles, with 5 million rows a worker | 1.77, **1.68** and 1.74 times the jobs a second | 1.7 |
+| The same, with 0.75 million | **1.12** and **1.03** | 1.7 |

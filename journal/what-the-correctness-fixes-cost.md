@@ -31,3 +31,17 @@ An add now hashes every byte, so from a cold disk or S3 it takes as long as read
 
 Before these, another rewritten query had gone from 108, 100 and 100 ms to 226, 187 and 182, and an add with `samples=False` from 693, 458 and 448 to 787, 737 and 725.
 On a busy machine, a `COPY` of 2 million rows into 2,000 partitions took 13 to 14 s, against 5.4.
+
+## The last of them
+
+The same command and machine, with 684d67d0. The host had other tenants, and the cores waited 18 to 160 s for it in a run.
+
+| | b381b0fb | 684d67d0 |
+| --- | --- | --- |
+| Alone, median to ready | 61, 34, 46 | 45, 43, 43 |
+| Crowd, median to ready | 1,390, 1,023, 1,130 | 1,063, 1,004, 1,074 |
+| Crowd, p95 to ready | 1,804, 1,349, 1,509 | 1,460, 1,425, 1,475 |
+| Crowd, planners' CPU for a job | 26.3, 23.6, 24.4 | 25.7, 25.7, 27.0 |
+
+The noise is larger than the 5 to 9% above, so this shows only that the job has not become much slower. Heavy adds now hash in the
+background. Their other costs were not timed, and each fix's entry names its own.

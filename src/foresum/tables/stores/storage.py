@@ -137,6 +137,11 @@ def fingerprint(path: Path, whole: bool = False) -> str:
     return digest.hexdigest()[:24]
 
 
+def fingerprint_of(data: bytes) -> str:
+    """Of a small file with these bytes."""
+    return hashlib.sha256(str(len(data)).encode() + data).hexdigest()[:24]
+
+
 def outline(size: int, read: Callable[[int, int], bytes]) -> str:
     """What a large file shares with all that have its bytes, wherever they lie."""
     ends = read(0, END_BYTES), read(size - END_BYTES, size)

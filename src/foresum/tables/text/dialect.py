@@ -97,10 +97,13 @@ def read_head(path: Path, compression: str, stated: ReaderOptions, is_tsv: bool 
     return Head(dialect, _tidy(names), *quoted, rows[0])
 
 
+ARCHIVES = {b"\x1f\x8b\x08": "gzip", b"\x28\xb5\x2f": "zstd"}
+
+
 def compression_of(path: Path) -> str:
     """By its first bytes. Firehose passes on compressed records under names that do not say so."""
     with path.open("rb") as file:
-        return {b"\x1f\x8b\x08": "gzip", b"\x28\xb5\x2f": "zstd"}.get(file.read(3), "none")
+        return ARCHIVES.get(file.read(3), "none")
 
 
 def verify_archive(path: Path, compression: str) -> None:

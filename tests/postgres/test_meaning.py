@@ -210,7 +210,7 @@ def test_a_query_of_the_catalog_divides_integers_as_postgres_does(pg):
     ],
 )
 def test_a_division_by_zero_fails(pg, line):
-    with pytest.raises(psycopg.errors.DivisionByZero):
+    with pytest.raises(psycopg.errors.DivisionByZero, match=r"by zero\. Write [^.]*nullif[^.]*\.$"):
         run(pg, line)
 
 
@@ -225,10 +225,16 @@ def test_so_does_one_in_a_subquery(pg):
         run(pg, "select q from (select f / j as q from t) z")
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.ProgramLimitExceeded, reason="it is repeated")
 def test_the_check_of_a_divisor_takes_no_query_past_its_size(pg):
     sql = f"select count(*) from t where s <> '{'x' * 40_000}' and f / id > 1"
     assert run(pg, sql).fetchall() == [(1,)]
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="65536 bytes"):
+        run(pg, sql.replace("x" * 40_000, "x" * 65_600))
+
+
+def test_an_error_target_may_begin_with_its_point(pg):
+    pg.execute("SET foresum.error = .1")
+    assert len(run(pg, "select count(*) from t").description) == 3
 
 
 @pytest.mark.xfail(strict=True, reason="a quotient is a DOUBLE")

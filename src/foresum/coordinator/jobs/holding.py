@@ -83,7 +83,7 @@ class Holding:
         if any(map(held.is_of, (*reads, *below))):
             raise QueryError(f"The view {held.name} would read itself.")
         view, guard = View(held.view, tuple(reads), {}), Guard("uncommitted", caller.user, True)
-        return Entry(name=held.name, uploader=caller.user, view=view, guard=guard)
+        return Entry(name=held.name, uploader=caller.user, view=view, guard=guard, kinds=())
 
     def _job(self, held: Uncommitted) -> Job:
         if (status := self._store.jobs.get(held.job)) is None:

@@ -68,6 +68,8 @@ from foresum.model.unload import Destination
 from foresum.sql.syntax.parse import table_key
 from foresum.wire import WHILE_ALIVE
 
+REWRITTEN = 4
+"""By so many times may a Postgres client's query outgrow `query_bytes` as it is rewritten."""
 JOB_ID = re.compile(r"[A-Za-z0-9_-]{1,64}")
 WORD = re.compile(r"\w+")
 PIVOT = re.compile(r"(?i)\bpivot(_wider)?\b")
@@ -131,8 +133,7 @@ class Submits:
     ) -> Status:
         if not JOB_ID.fullmatch(id):
             raise Refused("a job's id is up to 64 letters, digits, hyphens and underscores")
-        if len(request.sql.encode()) > self._limits.query_bytes:
-            raise Refused(f"a query may take {self._limits.query_bytes} bytes at most")
+        self._require_short(request.sql, REWRITTEN if sent.series else 1)
         admit = cache(partial(self._admission.admit, id, caller.user))  # once for all its tries
         query, change, destination, is_explained, _ = await self._read(caller.user, request.sql)
         written, request = request, replace(request, sql=query)
@@ -253,20 +254,28 @@ class Submits:
                 outline = await sketch(await self._pinned("", caller, request, entries))
         return replace(outline, tables=tuple(entries))
 
+    def _require_short(self, sql: str, times: int = 1) -> None:
+        if len(sql.encode()) > (most := self._limits.query_bytes * times):
+            what = "a query" if times == 1 else "once it has Postgres's meaning, a query"
+            raise Refused(f"{what} may take {most} bytes at most")
+
     async def translate(self, ask: Translate) -> Translation:
         """A table that the caller cannot read is left out, for the query's own submit to refuse."""
-        planners, columns, views, made = self._ownership.planners, {}, {}, {}
+        self._require_short(ask.sql)
+        planners, columns, views, made, earlier = self._ownership.planners, {}, {}, {}, []
         names = await planners.tables_mentioned(ask.caller.user, ask.sql)
         await self._store.mirror.sync()
         for name in (due := list(set(map(table_key, names)))):
             with suppress(Denied, NotFound, QueryError, TableError):
                 columns[name] = await self._types_in(ask.caller, name)
                 entry = None if is_given(name) else await self._resolver.entry(ask.caller, name)
-                made[name] = dict(entry.kinds if entry else ())
+                made[name] = dict(entry.kinds or ()) if entry else {}
+                if entry and entry.kinds is None and (entry.view or entry.origins is not None):
+                    earlier.append(name)
                 if entry and entry.view:
                     views[name] = entry.view.sql
                     due += set(map(table_key, entry.view.reads)).difference(due)
-        ask = replace(ask, columns=columns, views=views, made=made)
+        ask = replace(ask, columns=columns, views=views, made=made, earlier=earlier)
         return await planners.least_busy().link.call(ask, Translation, WHILE_ALIVE)
 
     async def _types_in(self, caller: Caller, name: str) -> dict[str, str]:

@@ -10,7 +10,6 @@ import gc
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
-from functools import partial
 from typing import TypeVar, cast
 from weakref import WeakKeyDictionary
 
@@ -82,8 +81,8 @@ from foresum.planner.job import RunningJob
 from foresum.planner.outlet import WorkerOrder
 from foresum.planner.partials import Recorder, keep
 from foresum.planner.passing import would_pass
-from foresum.sql.postgres import translate
 from foresum.sql.postgres.compared import compared_types
+from foresum.sql.postgres.earlier import translate_and_warn
 from foresum.sql.syntax.hiding import spell_out_granted
 from foresum.sql.syntax.reads import tables_mentioned
 from foresum.system import Background
@@ -384,10 +383,10 @@ class PlannerProcess:
         return await self.compile("", ask.caller.user, evaluate, args)
 
     async def _translate(self, _: Link, ask: Translate) -> Translation:
-        args = ask.sql, ask.params, ask.columns
-        meant = partial(translate, views=ask.views, made=ask.made, makes=ask.makes)
-        function = compared_types if ask.is_for_types else meant
-        return await self.compile("", ask.caller.user, function, args)
+        if ask.is_for_types:
+            args = ask.sql, ask.params, ask.columns
+            return await self.compile("", ask.caller.user, compared_types, args)
+        return await self.compile("", ask.caller.user, translate_and_warn, (ask,))
 
     async def _name_tables(self, _: Link, order: NameTables) -> list[str]:
         return await self.compile("", order.user, tables_named, (order.sql,))

@@ -150,6 +150,8 @@ def _request(values: dict[str, str], sql: str) -> Request:
     words = {"on": "true", "off": "false"}
     given = ((option, values[OURS + option].lower()) for option in OPTIONS)
     options: dict[str, Any] = {name: words.get(word, word) for name, word in given if word}
+    for name, word in options.items():  # as JSON spells a number
+        options[name] = re.sub(r"^(?=\.\d)", "0", word.removeprefix("+"))
     if re.fullmatch(r"0+\.?0*|\.0+", options.get("error", "")):
         del options["error"]
     if options.get("headline", "").isdecimal():

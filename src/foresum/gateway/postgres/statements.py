@@ -160,7 +160,7 @@ class StatementRunner:
         """Add to what the transaction is to commit. Gives the statement's tag and its warnings."""
         async with self._renewing(change.name), self._outcomes.stoppable():
             write = await self._write(change, tokens, arguments)
-            effect, tag, warnings = write.effect, change.tag, tuple[str, ...]()
+            effect, tag, warnings = write.effect, change.tag, write.warnings
             session = self._plain.seeing(effect)
             may_be_idle = change.verb == "create" and change.is_lenient and not effect.drops
             if may_be_idle or tag != "CREATE TABLE":
@@ -176,7 +176,7 @@ class StatementRunner:
             else:
                 made = await self._outcomes.answer(session, write.request, write.since)
                 effect = replace(effect, job=made.job)
-                tag, warnings = f"SELECT {made.num_rows}", made.warnings
+                tag, warnings = f"SELECT {made.num_rows}", (*made.warnings, *warnings)
         self._transaction.write = write._replace(effect=effect, answered=time.monotonic())
         return tag, warnings
 
@@ -189,9 +189,10 @@ class StatementRunner:
         async with self._outcomes.stoppable() as deadline:
             params = await self._settled(await aside(len(tokens), _query_in, tokens), arguments)
             tokens = await self._with_user(tokens, params, _query_in)
-            request, _ = await self._meant(await self._request(tokens, params))
+            request, meant = await self._meant(await self._request(tokens, params))
         manifest = await self._outcomes.unload(self._plain, request, deadline)
-        return f"COPY {manifest.values(manifest.answer.cells)['rows'][0]}", manifest.warnings
+        rows = manifest.values(manifest.answer.cells)["rows"][0]
+        return f"COPY {rows}", (*manifest.warnings, *meant.warnings)
 
     async def commit(self, sent_after: float) -> None:
         """Unless it was sent after the reply to its write, both may have been held up together."""
@@ -223,7 +224,8 @@ class StatementRunner:
             since = self.dates.of(change.name)
         kinds = tuple(meant.kinds.items())
         effect = Uncommitted(change.name, bool(held and held.effect.drops), kinds=kinds)
-        return Write(joined, replace(request, sql=sql, stop_when_ready=False), effect, since)
+        request = replace(request, sql=sql, stop_when_ready=False)
+        return Write(joined, request, effect, since, warnings=tuple(meant.warnings))
 
     @asynccontextmanager
     async def _renewing(self, name: str) -> AsyncIterator[None]:
@@ -369,9 +371,8 @@ class StatementRunner:
             await patiently(lambda: require(is_due))
 
         headings = _headings(manifest.names, kinds, bounded)
-        return _with_numerics(
-            ResultSet(headings, pieces, manifest.warnings, require_access), meant.numerics
-        )
+        warnings = (*manifest.warnings, *meant.warnings)
+        return _with_numerics(ResultSet(headings, pieces, warnings, require_access), meant.numerics)
 
 
 def _headings(names: list[str], kinds: list[pa.DataType], bounded: list[int]) -> list[Heading]:

@@ -187,9 +187,10 @@ class Entry(Struct, frozen=True, kw_only=True):
     """If a query made it, the private tables and columns that went into it. A `*` is unknown."""
     origins: dict[str, float] | None = None
     """If a query made it, as `Job.origins`. 0.3.0 kept none."""
-    kinds: tuple[tuple[str, str], ...] = ()
+    kinds: tuple[tuple[str, str], ...] | None = None
     """If a query made it over Postgres, columns with the kind of number that each is there. A mean
-    is stored as a DOUBLE, but rounds as a `numeric` does."""
+    is stored as a DOUBLE, but rounds as a `numeric` does. It is None in a made table or a view only
+    if 0.4.0 or earlier made that."""
     copies: int | None = None
     """How many live copies of each file the workers' own disks should have, if that is stated."""
     added: float | None = None

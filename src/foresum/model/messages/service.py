@@ -127,6 +127,7 @@ class Translation(Struct, frozen=True):
     """By parameter, the type of each thing that it is compared with, if that was asked."""
     kinds: dict[str, str] = {}
     """If the query makes a table, its `Entry.kinds`."""
+    warnings: list[str] = []
 
 
 class Translate(UsersAsk[Translation], frozen=True):
@@ -144,6 +145,8 @@ class Translate(UsersAsk[Translation], frozen=True):
     """And the `Entry.kinds` of its tables."""
     makes: str = ""
     """Whether it is to become a "table" or a "view"."""
+    earlier: list[str] = []
+    """Those of its views and made tables that an earlier release made."""
 
 
 class CancelByKey(Ask[None], frozen=True):

@@ -241,6 +241,12 @@ class Shape(Struct, frozen=True, array_like=True):
     """Of Parquet: whether it has maps, and they are known to have been searched for repeats."""
     key_types: tuple[Column, ...] = ()
     """Of Parquet that COPY wrote: the types that its footer gives to `partitions`."""
+    index: str = ""
+    """Of Parquet that pandas wrote: the name of a column that only the footer holds, as a range."""
+
+    @property
+    def with_index(self) -> tuple[Column, ...]:
+        return (*self.columns, Column(self.index, "BIGINT")) if self.index else self.columns
 
     def quirks_of(self, column: str) -> set[Quirk]:
         return {quirk for name, quirk in self.quirks or () if name == column}

@@ -22,7 +22,7 @@ from foresum.model.rows import Rows
 from foresum.model.table import Chunk, Layout
 from foresum.pieces import LeasedPieces
 from foresum.tables.lakes.deletes import positions
-from foresum.tables.parquet import footers, splitting
+from foresum.tables.parquet import footers, indexes, splitting
 from foresum.tables.parquet.checksums import verify_pages
 from foresum.tables.parquet.footers import Wanted
 from foresum.tables.relation import ROW_NUMBER, LocalChunk, hides, relation
@@ -100,6 +100,9 @@ class ChunkSource:
                     part, shape = LocalChunk(chunk, path, chosen), layout.shapes[chunk.shape]
                     if shape.has_deletes and chunk.logged:
                         part = part._replace(deleted=positions(chunk.logged.deletes))
+                    if shape.index and shape.index.lower() in wanted:
+                        _, labels = indexes.named_range(footers.read_footer(path))
+                        part = part._replace(labels=labels)
                     if is_copied(chunk.shape) and layout.format == "parquet":
                         part = kept.enter_context(splitting.readable(engine, part, shape, types))
                     elif is_copied(chunk.shape):

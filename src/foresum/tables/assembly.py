@@ -459,7 +459,7 @@ class Survey:
             members = np.flatnonzero(fresh_shapes == shape)
             found = pa.concat_tables(self._summaries[shape], promote_options="permissive")
             taken = found.combine_chunks().take(np.array(rows)[members])
-            pieces.append(converted([fresh[n] for n in members], taken, shapes[shape].columns))
+            pieces.append(converted([fresh[n] for n in members], taken, shapes[shape].with_index))
             places.append(members + len(kept))
         if not chunks:
             pieces.append(summaries.convert(engine, summaries.of_nothing(), (), columns, is_text))

@@ -37,7 +37,7 @@ from foresum.tables.flaws import Flaw, Flawed
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.lakes.deletes import positions
 from foresum.tables.lakes.evolution import given_keys, renamed, require_nested_keys
-from foresum.tables.parquet import footers, maps, proving, splitting
+from foresum.tables.parquet import footers, indexes, maps, proving, splitting
 from foresum.tables.parquet.quirks import OldFields, find_quirks, is_from_spark, with_instants
 from foresum.tables.partitions import key_types, partition_keys, quirks_of
 from foresum.tables.relation import ROW_NUMBER, hides, reader
@@ -176,7 +176,7 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
         except QueryError as error:
             problems[path] = storage.explain(path, error)
         else:
-            keys = partition_keys(path, shape.columns, row.pop("worded", ()))
+            keys = partition_keys(path, shape.with_index, row.pop("worded", ()))
             quirks = shape.quirks or ()
             if order.declared:
                 file = replace(file, logged=order.logged[path])
@@ -435,6 +435,11 @@ def _read_footer(
     if hides(columns, ROW_NUMBER):
         row |= {"blocks": 1, "block_rows": row["rows"]}
     if order.declared is None:
+        name, values = indexes.named_range(footer)
+        if name and not hides(columns, name.lower()):
+            if hides(columns, ROW_NUMBER):
+                raise ValueError(f"it has pandas' index {name}, and a column named {ROW_NUMBER}")
+            shape, row = replace(shape, index=name), row | indexes.summarise(shape, values)
         return replace(shape, key_types=key_types(footer.metadata)), row
     if (key := f"{schema} renamed") not in described:
         described[key] = renamed(engine, order.declared, footer.schema.to_arrow_schema(), columns)

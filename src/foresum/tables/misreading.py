@@ -4,7 +4,7 @@ Their chunks get new ids, so that nothing which was derived from those values is
 """
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 import numpy as np
 from msgspec.structs import replace
@@ -126,10 +126,24 @@ def refuse_changed(before: Table, after: Table) -> None:
             raise TableError(f"{old.path} has changed, so it cannot be inspected again")
 
 
-def suspects(table: Table) -> list[Chunk]:
+def examples(table: Table, live: Collection[str]) -> list[Chunk]:
+    """The first and the last file at hand of each shape in which no pandas index was looked for."""
+    layout, alike = table.layout, defaultdict[int, list[Chunk]](list)
+    shapes = layout.shapes if layout.format == "parquet" else ()
+    old = {n for n, shape in enumerate(shapes) if shape.edition < CUTTING} - layout.outdated
+    for chunk in table.chunks if old else ():
+        if chunk.shape in old and chunk.stamps and not chunk.logged:
+            near = tuple(h for h in chunk.holders[: len(chunk.stamps)] if h in live)
+            if near or not chunk.holders:
+                alike[chunk.shape][1:] = [replace(chunk, holders=near)]
+    return [chunk for ends in alike.values() for chunk in ends]
+
+
+def suspects(table: Table, indexed: Collection[Shape] = ()) -> list[Chunk]:
     """The files that should be inspected again, though their shapes are not outdated.
 
     0.3.0 took Flink's folder of nulls for a value, and the first value of a map's repeated key.
+    0.4.0 did not read pandas' ranges, which some files of the `indexed` shapes are known to have.
     """
     shapes, found = table.layout.shapes, list[Chunk]()
     is_parquet, outdated = table.layout.format == "parquet", table.layout.outdated
@@ -142,7 +156,7 @@ def suspects(table: Table) -> list[Chunk]:
         if not (chunk.logged or chunk.shape in outdated):
             keys = shape.partitions if partitions.FLINK_NULL in chunk.path else ()
             unnoted = set(partitions.quirks_of(chunk.path, keys)).difference(shape.quirks or ())
-            if unnoted or has_old_maps[chunk.shape]:
+            if unnoted or has_old_maps[chunk.shape] or (indexed and shape in indexed):
                 found.append(chunk)
     return found
 

@@ -44,6 +44,8 @@ class LocalChunk(NamedTuple):
     """Whether `path` is that of a plain copy."""
     deleted: BitMap | None = None
     """The numbers of the rows that do not count. It must be given if its shape has deletes."""
+    labels: range = range(0)
+    """The values of `Shape.index`. They must be given if that is read."""
 
 
 def hides(columns: Sequence[Column], virtual: str) -> bool:
@@ -144,7 +146,7 @@ def relation(layout: Layout, parts: Sequence[LocalChunk], columns: Sequence[str]
             continue  # an empty text file
         values = folders(chunk, layout.shapes[chunk.shape], as_text)
         is_alone = part.blocks is not None or apart[chunk.shape]
-        alike = chunk.shape, part.is_copy, *values.values()
+        alike = chunk.shape, part.is_copy, part.labels, *values.values()
         batches.setdefault(number if is_alone else alike, []).append(part)
     selects = [_select(layout, batch, columns, types, as_text) for batch in batches.values()]
     if not selects:
@@ -172,6 +174,9 @@ def _select(
             values[key] = converted(column, quirks, types[key], key in stated, own.type)
         else:
             values[key] = _parsed(column, layout.format, shape.dialect, types[key])
+    if labels := first.labels:
+        label = f"({labels.start} + {labels.step} * {ROW_NUMBER}::HUGEINT)::BIGINT"
+        values[shape.index.lower()] = f"({label})"
     for key, value in folders(first.chunk, shape, as_text).items():
         values[key.lower()] = given(value, types[key.lower()])
     outputs = [
@@ -199,6 +204,6 @@ def _select(
             f"unnest([{quote(c.name)}]) AS {quote(c.name)}" if c.name in doubted else quote(c.name)
             for c in stored.values()
         ]
-        inner += [FILE_NUMBER] * (len(ids) > 1) + [ROW_NUMBER] * bool(spans)
+        inner += [FILE_NUMBER] * (len(ids) > 1) + [ROW_NUMBER] * bool(spans or labels)
         files = f"(SELECT {', '.join(inner)} FROM {files})"
     return f"SELECT {', '.join(outputs)} FROM {files}"

@@ -166,7 +166,7 @@ def unify(
     holders: dict[str, list[_Holder]] = {}
     for shape, path in examples.items():
         overridden = {key.lower() for key in shape.partitions}
-        for column in shape.columns:
+        for column in shape.with_index:
             found = holders.setdefault(column.name.lower(), [])
             if column.name.lower() not in overridden:
                 found.append(_Holder(column, shape.quirks_of(column.name), path))

@@ -28,7 +28,7 @@ from foresum.model.arrow.crossing import needs_note, stored_types
 from foresum.model.catalog.entry import Entry
 from foresum.model.codec import ChunkSet, table_from_bytes
 from foresum.model.errors import Error, Fenced, NotFound, TableError, Unavailable
-from foresum.model.table import EDITION, NO_TABLE, Chunk, Table
+from foresum.model.table import EDITION, NO_TABLE, Chunk, Shape, Table
 from foresum.synopses.lifecycle import trusted
 from foresum.system import Background
 from foresum.tables import misreading
@@ -37,6 +37,7 @@ from foresum.tables.parquet import durations
 RETRY_SECONDS = 30.0
 HASHING_SECONDS = 2.0
 """How long an upgrade waits for `hashing.fill_in`, so that a small table changes only once."""
+EXAMPLE_SECONDS = 5.0
 UNASKED_AT_ONCE = 4
 """Of tables that no job waits for. Or else a job would wait behind them all."""
 
@@ -112,7 +113,9 @@ class Upgrades:
             await self._set_aside(entry.name)
             await self._drop_untyped_rows(entry.name)
             await self._refresher.mend(entry.name)
-            are_all_near = await self._outdate_suspects(entry.name)
+            indexed = await self._find_indexed(entry.name)
+            are_all_near = await self._outdate_suspects(entry.name, indexed or set())
+            are_all_near &= indexed is not None
             table, outdated = await self._outdated(entry.name)
             if outdated:
                 await await_workers(self._workers, table.holders)
@@ -140,14 +143,30 @@ class Upgrades:
             task.add_done_callback(lambda _: self._hashing.discard(entry.lineage))
             await asyncio.wait([task], timeout=HASHING_SECONDS)
 
-    async def _outdate_suspects(self, name: str) -> bool:
+    async def _find_indexed(self, name: str) -> set[Shape] | None:
+        """The old shapes whose examples have a pandas index. None if those were not read in time.
+
+        To read every old footer would hold up the jobs of all tables, for the sake of a few.
+        """
+        table, _ = await self._outdated(name)
+        live = set(self._workers.live)
+        if not (some := await asyncio.to_thread(misreading.examples, table, live)):
+            return set() if live or not table.is_local else None
+        with suppress(Error, TimeoutError):
+            async with asyncio.timeout(EXAMPLE_SECONDS if live else 0):
+                found = durations.found_in(await inspect_chunks(self._workers, some, table.reader))
+            paths = {path for (path, _), shape in found.items() if shape.index}
+            return {table.layout.shapes[chunk.shape] for chunk in some if chunk.path in paths}
+        return None
+
+    async def _outdate_suspects(self, name: str, indexed: set[Shape]) -> bool:
         """Only those that can be inspected now, as an outdated file holds up every job.
 
         Gives whether none waits for an absent worker.
         """
         while (entry := (await self._entries.require(name))[0]).table:
             table = await self._entries.load(entry.table, Table)
-            suspects = await asyncio.to_thread(misreading.suspects, table)
+            suspects = await asyncio.to_thread(misreading.suspects, table, indexed)
             own = [replace(c, holders=c.holders[: len(c.stamps)]) for c in suspects if c.stamps]
             if not own:
                 break

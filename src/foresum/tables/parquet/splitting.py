@@ -38,7 +38,7 @@ def readable(
         yield part
         return
     spans = {block: rows for block, rows in (part.blocks or {}).items() if rows is not None}
-    spans = {} if part.deleted else spans  # so that each row keeps its number
+    spans = {} if part.deleted or part.labels else spans  # so that each row keeps its number
     with tempfile.NamedTemporaryFile(prefix="foresum-") as copy:
         _write(part.path, copy.name, list(spans or range(footer.num_row_groups)), numbers, columns)
         engine.allow([part.path, copy.name])

@@ -24,7 +24,6 @@ which files were held at each read. One worker inspects all those files, so a ve
 Under that load, the earlier code gave 13 answers in 240 s, and one job had not ended after 180 s. The new code gave 59 and 52
 in two runs of 200 s, and the longest took 46 s.
 
-**Left open:** In those runs, most of that source's answers were marked stale, as its worker could not inspect a file
-a second, and some went before their turn. `faults.steady` fails for that. An expected failure in `test_holding.py` shows it.
+In those runs, most of that source's answers were marked stale: see bug-file-went-before-its-inspection.md.
 
 **Tests:** the three that follow that one in `tests/tables/test_holding.py`.

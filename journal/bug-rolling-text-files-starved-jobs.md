@@ -17,6 +17,6 @@ copied, since holding those open keeps nothing. Network mounts were tested only 
 **Cost:** With a text file rolling each second, a job can take 13 s, as it waits for new versions. A deleted file keeps
 its room for 10 s after it was last wanted. Each worker may download 512 MB.
 
-**Left:** A job still starves if over 4,096 files, or 512 MB of objects, go before it reads them.
+A job still starved if over 4,096 files, or 512 MB of objects, went: see bug-held-files-had-a-fixed-cap.md.
 
 **Test:** `tests/tables/test_rolling.py` and `tests/tables/test_holding.py`.

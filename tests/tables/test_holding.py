@@ -13,10 +13,12 @@ from foresum.model.errors import ChunkError
 from foresum.model.table import Chunk
 from foresum.scan.source import ChunkSource
 from foresum.system import Background
-from foresum.tables import SHARED, list_files
-from foresum.tables.inspection import Inspect, inspect
+from foresum.tables import SHARED, Survey, list_files
+from foresum.tables.inspection import Inspect
+from foresum.tables.sources import unfinished
 from foresum.tables.stores import downloads, holding, storage
 from foresum.tables.stores.holding import HoldFiles, Holdings, key_of
+from foresum.worker.sources import files
 from foresum.worker.storage import inventory
 from tests.durability.rig import until
 from tests.tables.rig import add, write
@@ -62,8 +64,9 @@ def test_files_on_a_network_mount_are_copied_while_there_is_room(engine, tmp_pat
     monkeypatch.setattr(storage, "is_remote", lambda _: True)
     assert hold(table, tmp_path).loan is None
     loan = hold(table, tmp_path, may_copy=True).loan
-    monkeypatch.setattr(holding, "MOST_COPIED_BYTES", 10)
+    monkeypatch.setattr(holding, "FEWEST_COPIED_BYTES", 10)
     assert hold(table, tmp_path, may_copy=True).loan is None
+    assert Holdings().hold(HoldFiles([key_of(table.chunks[0])], True, 10), tmp_path, tmp_path)
     path.write_bytes(b"")
     assert total(engine, table, tmp_path, loan) == 3
 
@@ -151,21 +154,35 @@ def test_versions_are_held_however_slowly_they_come(monkeypatch):
     assert not wanted()[0]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a file is inspected at its path")
-def test_a_held_file_that_goes_before_its_turn_is_still_inspected(engine, tmp_path):
+@pytest.mark.parametrize("fate", ["deleted", "deleted at once", "renamed", "written to"])
+async def test_a_file_that_goes_before_its_turn_is_still_inspected(
+    engine, tmp_path, monkeypatch, fate
+):
     """Or else a table is stale for as long as its worker is a file's life behind."""
-    table = add(engine, path := write(tmp_path / "a.parquet", {"x": [1, 2]}))
-    holding.HOLDINGS.hold(HoldFiles([key_of(table.chunks[0])]), tmp_path, tmp_path)
-    path.unlink()
-    found = inspect(engine, Inspect([str(path)]), tmp_path)
-    holding.HOLDINGS.let_go()
-    assert not found.problems
+
+    async def in_its_turn(function, *args, **_):
+        time.sleep(0.05)
+        if fate == "written to":
+            path.write_text("x\n1\n3\n")
+        path.rename(tmp_path / "b") if fate == "renamed" else path.unlink()
+        return function(engine, *args)
+
+    (path := tmp_path / "a.csv").write_text("x\n1\n2\n")
+    table, listed = add(engine, path), list_files(str(path), tmp_path)
+    monkeypatch.setattr(unfinished, "UNKNOWN_SECONDS", 600 if "at once" in fate else 0.01)
+    survey = Survey("t", {SHARED: listed})
+    host = Mock(data=tmp_path, folder=tmp_path, background=in_its_turn)
+    found = await files.handlers(host)[Inspect](None, survey.order(listed))
+    assert bool(found.problems) == (fate != "deleted")
+    if fate == "deleted":
+        survey.receive(SHARED, found)
+        assert survey.table(engine).chunks == table.chunks
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="workers hold only so many")
 async def test_a_job_that_keeps_losing_files_has_all_of_them_held():
     """Or else it starts again for as long as more than those go before it reads them."""
     chunks = [Chunk(n, f"{n}.parquet", "", 1, stamps=(n,)) for n in range(5000)]
     entries, worker = Mock(load=AsyncMock(return_value=Mock(chunks=chunks))), AsyncMock()
     await Races(entries, Mock(live={"w": worker}), Mock())._hold("version", losses=999)
     assert len(worker.link.call.call_args.args[0].files) == len(chunks)
+    assert worker.link.call.call_args.args[0].doublings > 20

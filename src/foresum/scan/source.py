@@ -28,7 +28,7 @@ from foresum.tables.parquet.footers import Wanted
 from foresum.tables.relation import ROW_NUMBER, LocalChunk, hides, relation
 from foresum.tables.stores import s3, storage
 from foresum.tables.stores.downloads import Window
-from foresum.tables.stores.holding import Loan
+from foresum.tables.stores.holding import Loan, key_of
 from foresum.tables.text import copies
 
 ChooseBlocks = Callable[[Chunk, int], Sequence[int]]
@@ -159,7 +159,7 @@ class ChunkSource:
             for chunk in chunks:
                 with storage.blame(chunk.path, chunk.id):
                     if self._held and self.has_outlived(chunk):
-                        path = str(kept := copied.enter_context(self._held.copied(chunk)))
+                        path = str(kept := copied.enter_context(self._held.copied(key_of(chunk))))
                         _check_held(kept, chunk, wanted(chunk) if verifies else None)
                     elif s3.is_url(chunk.path):
                         path = download(own if blocks else self._window or own, chunk)

@@ -10,6 +10,7 @@ import time
 from collections.abc import Container, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from functools import partial
+from itertools import chain
 from math import inf
 from pathlib import Path
 from typing import Any
@@ -46,6 +47,7 @@ from foresum.tables.sources import unfinished
 from foresum.tables.sources.listing import SIDE_FOLDERS, Listed, kind_of, of_object, of_status
 from foresum.tables.stores import s3, storage
 from foresum.tables.stores.downloads import Copy, SmallThreads, pieces
+from foresum.tables.stores.holding import Key, Loan
 from foresum.tables.text import delimited, jsonl
 from foresum.tables.text.dialect import compression_of, verify_archive
 from foresum.tables.text.rotation import was_copied
@@ -92,6 +94,12 @@ class Inspect(Struct, frozen=True):
     """Whether nobody waits for it, so that jobs go first."""
     reads: int = 0
     """The bytes, if it is to have the time that so many may take."""
+
+    @property
+    def holdable(self) -> dict[str, Key]:
+        """By path, the listed files that are worth holding until their turn."""
+        closed = (f for f in self.listed.values() if not (f.is_open or s3.is_url(f.path)))
+        return {f.path: Key(f.path, "", f.size, (f.stamp,)) for f in closed if not f.logged}
 
     def puts_off(self, path: str, size: int) -> bool:
         is_wanted = self.is_only_proof and not s3.is_url(path)
@@ -142,14 +150,16 @@ class Findings(Struct, frozen=True):
     flaws: dict[str, Flaw] = {}
 
 
-def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
+def inspect(engine: Engine, order: Inspect, folder: Path, loan: Loan | None = None) -> Findings:
     engine.use_time_zone("UTC")
     described: dict[str, tuple[Column, ...]] = {}
     found: dict[Shape, list[tuple[Listed, str, dict[str, Any]]]] = {}
     problems, contents, flaws = dict[str, str](), dict[str, str](), dict[str, Flaw]()
     stated, outlines = stated_types(engine, order.reader.types), dict[str, str]()
     old_fields = OldFields(engine, [folder / p for p in order.paths if not s3.is_url(p)])
-    for path, held in _each_held(order, folder):
+    for path, held in chain(_each_held(order, folder), _outlived(engine, order, loan, problems)):
+        problems.pop(path, None)
+        flaws.pop(path, None)
         try:
             form, compression = kind_of(path, order.reader.format)
             with storage.blame(path), _hint(path, form), held as (local, file, fingerprint):
@@ -343,6 +353,25 @@ def _each_held(order: Inspect, folder: Path) -> Iterator[tuple[str, AbstractCont
             for url in filter(s3.is_url, order.paths)
         }
         yield from ((path, arrival(path)) for path in order.paths)
+
+
+def _outlived(
+    engine: Engine, order: Inspect, loan: Loan | None, failed: Container[str]
+) -> Iterator[tuple[str, AbstractContextManager[Held]]]:
+    """The finished files that `failed` as they had been deleted since the listing.
+
+    Without them, a worker that is a file's life behind would never make a whole version.
+    """
+
+    @contextmanager
+    def copied(loan: Loan, key: Key) -> Iterator[Held]:
+        with loan.copied(key) as copy:
+            engine.allow([copy])
+            yield copy, order.listed[key.path], storage.fingerprint(copy)
+
+    for path, key in order.holdable.items():
+        if loan and path in failed and loan.lay_still(key) >= unfinished.UNKNOWN_SECONDS:
+            yield path, copied(loan, key)
 
 
 @contextmanager

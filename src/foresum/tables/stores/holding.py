@@ -23,7 +23,7 @@ from foresum.model.table import Chunk
 from foresum.tables.stores import s3, storage
 
 UNUSED_SECONDS = 10.0
-MOST_COPIED_BYTES, PIECE_BYTES = 512 << 20, 8 << 20
+FEWEST_COPIED_BYTES, PIECE_BYTES = 512 << 20, 8 << 20
 
 
 class Key(NamedTuple):
@@ -43,6 +43,8 @@ class HoldFiles(Struct, frozen=True):
 
     files: list[Key]
     may_copy: bool = False
+    doublings: int = 0
+    """Of the room for copies."""
 
 
 class _Held(NamedTuple):
@@ -72,10 +74,19 @@ class Loan(NamedTuple):
                 return (is_gone or self.is_eager) and _facts(status) == held.facts
         return False
 
+    def lay_still(self, key: Key) -> float:
+        """For how long a file had not changed when it was deleted. 0 unless it was, and is held."""
+        with suppress(OSError):
+            if (held := self.files.get(key)) and not held.is_copy:
+                status = self._link(held).stat()
+                if not status.st_nlink and _facts(status) == held.facts:
+                    return (status.st_ctime_ns - max(key.stamps)) / 1e9
+        return 0.0
+
     @contextmanager
-    def copied(self, chunk: Chunk) -> Iterator[Path]:
+    def copied(self, key: Key) -> Iterator[Path]:
         """Readers need a path."""
-        held = self.files[key_of(chunk)]
+        held = self.files[key]
         with tempfile.NamedTemporaryFile(prefix="foresum-") as copy:
             with self._link(held).open("rb") as file:
                 if _facts(os.fstat(file.fileno())) == held.facts:
@@ -100,6 +111,11 @@ class Holdings:
     def loan(self) -> Loan | None:
         return Loan(os.getpid(), self._held.copy()) if self._held else None
 
+    def loan_with(self, other: "Holdings", keys: Iterable[Key]) -> Loan | None:
+        """Of those of these files that either has."""
+        files = {key: at for key in keys if (at := self._held.get(key) or other._held.get(key))}
+        return Loan(os.getpid(), files) if files else None
+
     def hold(self, order: HoldFiles, base: Path, scratch: Path) -> int:
         """Those that are as they were inspected, while there is room. It lets unwanted ones go."""
         now = time.monotonic()
@@ -107,7 +123,7 @@ class Holdings:
         self._wanted_at = recent | dict.fromkeys(order.files, now)
         self.let_go(but=self._wanted_at)
         most = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4
-        room = self._make_room(scratch)
+        room = self._make_room(scratch, FEWEST_COPIED_BYTES << order.doublings)
         is_far = cache(lambda folder: s3.is_url(folder) or storage.is_remote(str(base / folder)))
         for key in order.files:
             if key in self._held or len(self._held) >= most:
@@ -128,7 +144,7 @@ class Holdings:
             with suppress(OSError, KeyError):  # another thread may come first
                 os.close(self._held.pop(key).descriptor)
 
-    def _make_room(self, scratch: Path) -> int:
+    def _make_room(self, scratch: Path, most: int) -> int:
         """The bytes left for copies. Jobs need that disk too, even to read a copy.
 
         So copies take a quarter of what would be free, and all go if they come to be over half.
@@ -139,7 +155,7 @@ class Holdings:
             free = shutil.disk_usage(scratch).free
         if copied > free:
             self.let_go(but=(key for key in held if not held[key].is_copy))
-        return min(MOST_COPIED_BYTES, (free + copied) // 4) - copied
+        return min(most, (free + copied) // 4) - copied
 
     def _keep(self, key: Key, file: IO[bytes], is_copy: bool) -> None:
         status = os.fstat(file.fileno())

@@ -40,7 +40,7 @@ from foresum.tables.sources.mounts import CheckFolders, FindFilled, check_folder
 from foresum.tables.sources.rewinding import FindApart, FindRewound, find_apart, find_rewound
 from foresum.tables.sources.watching import Look, Seen
 from foresum.tables.stores import s3, storage
-from foresum.tables.stores.holding import HOLDINGS, HoldFiles
+from foresum.tables.stores.holding import HOLDINGS, HoldFiles, Holdings, Loan
 from foresum.unload.committing import close_staging, open_staging, place_files, prepare_files
 from foresum.wire import WHILE_ALIVE, Handlers, Link, Ping
 from foresum.worker.host import WorkerHost
@@ -90,9 +90,22 @@ def handlers(host: WorkerHost) -> Handlers:
             status = await asyncio.to_thread((host.data / path).stat)
         return await hash_once(path, (status.st_ino, status.st_ctime_ns))
 
+    async def inspect_held(order: Inspect) -> Findings:
+        """Its files may go before their turn."""
+        own, keys = Holdings(), list(order.holdable.values())
+        opening = asyncio.ensure_future(
+            asyncio.to_thread(own.hold, HoldFiles(keys), host.data, host.folder)
+        )
+        try:
+            await asyncio.shield(opening)
+            loan = own.loan_with(HOLDINGS, keys)
+            return await read(min(order.paths, default=""), order, _inspect, loan)
+        finally:
+            opening.add_done_callback(lambda _: own.let_go())
+
     async def inspect_all(order: Inspect, is_retry: bool = False) -> Findings:
         try:
-            return await read(min(order.paths, default=""), order, _inspect)
+            return await inspect_held(order)
         except (Crashed, OutOfMemory) as error:
             if is_retry:
                 return Findings([], {path: f"cannot read {path}: {error}" for path in order.paths})
@@ -132,9 +145,9 @@ def _call(_: Engine, function: Callable[..., T], *args: object) -> T:
     return function(*args)
 
 
-def _inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
+def _inspect(engine: Engine, loan: Loan | None, order: Inspect, folder: Path) -> Findings:
     engine.allow(folder / path for path in order.paths if not s3.is_url(path))
-    return inspect(engine, order, folder)
+    return inspect(engine, order, folder, loan)
 
 
 def _read_whole(engine: Engine, source: ChunkSource, order: ReadWhole) -> pa.Table:

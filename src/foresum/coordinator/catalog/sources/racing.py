@@ -32,10 +32,11 @@ from foresum.tables import SHARED
 from foresum.tables.stores import s3
 from foresum.tables.stores.holding import UNUSED_SECONDS, HoldFiles, Key, key_of
 
-FEWEST_HELD, MOST_HELD = 64, 4096
-"""Of one version's files. Each loss doubles the number."""
+FEWEST_HELD, MOST_DOUBLINGS = 64, 32
+"""Of one version's files. Each loss doubles the number, until it has them all."""
+MOST_ARRIVING = 4096
 COPYING_LOSSES = 3
-"""After so many, files that cannot be held open are copied."""
+"""After so many, files that cannot be held open are copied. Each further one doubles their room."""
 RACE_SECONDS, RENEWAL_SECONDS = 30.0, UNUSED_SECONDS / 10
 Wanted = Callable[[], tuple[list[str], int]]
 """Gives the versions to hold, and how many losses have been met. With none, the race is over."""
@@ -111,12 +112,13 @@ class Races:
         self._running.remove(name)
 
     async def _hold(self, version: str, losses: int) -> None:
-        own = await self._oldest(version, min(FEWEST_HELD << losses, MOST_HELD))
+        own = await self._oldest(version, FEWEST_HELD << min(losses, MOST_DOUBLINGS))
         await self._send(own, losses)
 
     async def _send(self, own: Mapping[str, list[Key]], losses: int) -> None:
+        copying = losses >= COPYING_LOSSES, min(max(losses - COPYING_LOSSES, 0), MOST_DOUBLINGS)
         calls = (
-            worker.link.call(HoldFiles(files, losses >= COPYING_LOSSES), int, RENEWAL_SECONDS)
+            worker.link.call(HoldFiles(files, *copying), int, RENEWAL_SECONDS)
             for name, worker in self._workers.live.items()
             if (files := own.get(SHARED) or own.get(name))
         )
@@ -138,6 +140,6 @@ def _arriving(follower: Follower) -> dict[str, list[Key]]:
     if s3.is_url(follower.entry.source):
         return {}
     return {
-        holder: [Key(file.path, "", file.size, (file.stamp,)) for file in files[:MOST_HELD]]
+        holder: [Key(file.path, "", file.size, (file.stamp,)) for file in files[:MOST_ARRIVING]]
         for holder, files in follower.arriving.items()
     }

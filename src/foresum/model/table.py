@@ -119,6 +119,8 @@ class Chunk(Struct, frozen=True, array_like=True, omit_defaults=True):
     middle, and the second's depends on how it was put. 0.4.0 stored none."""
     outline: str = ""
     """Until a large Parquet file has been read whole: a hash of its size and its two ends."""
+    unpacked: str = ""
+    """If it is compressed text: a hash of all that it unpacks to. 0.4.0 stored none."""
 
     @property
     def replicas(self) -> tuple[str, ...]:

@@ -69,6 +69,7 @@ class _Copy(NamedTuple):
     inode: int
     content: str = ""
     outline: str = ""
+    unpacked: str = ""
 
     def at(self, path: str) -> Listed:
         return Listed(path, self.size, self.stamp, self.logged, self.inode)
@@ -133,7 +134,7 @@ class Survey:
         known = {
             (holder, c.path): _Copy(
                 c.size, stamp, c.fingerprint, c.shape, None, c.logged, inode, c.content, c.outline
-            )
+            )._replace(unpacked=c.unpacked)
             for c in self._old.values()
             for holder, stamp, inode in c.copies
         }
@@ -192,6 +193,7 @@ class Survey:
                 copy = _Copy(
                     file.size, file.stamp, fingerprint, shape, row, file.logged, file.inode
                 )._replace(content=group.contents.get(file.path, ""))
+                copy = copy._replace(unpacked=group.unpacked.get(file.path, ""))
                 if not copy.content:
                     copy = copy._replace(outline=group.outlines.get(file.path, ""))
                 self._copies[file.path][holder] = self._updated(
@@ -411,6 +413,7 @@ class Survey:
             inodes=inodes if any(inodes) else (),
             content=first.content,
             outline=first.outline,
+            unpacked=first.unpacked,
         )
         return chunk, None if same else first.row
 

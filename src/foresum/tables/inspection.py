@@ -49,8 +49,9 @@ from foresum.tables.stores import s3, storage
 from foresum.tables.stores.downloads import Copy, SmallThreads, pieces
 from foresum.tables.stores.holding import Key, Loan
 from foresum.tables.text import delimited, jsonl
-from foresum.tables.text.dialect import compression_of, verify_archive
+from foresum.tables.text.dialect import ARCHIVES, compression_of, verify_archive
 from foresum.tables.text.rotation import was_copied
+from foresum.tables.text.unpacked import unpacked_of
 
 MOST_COPIED = 16 << 20
 """A larger Parquet object is read in parts, as the worker's disk may have no room for it."""
@@ -136,7 +137,8 @@ class Group(Struct, frozen=True):
     """A row for each file, with columns numbered as in the shape."""
     contents: dict[str, str] = {}
     outlines: dict[str, str] = {}
-    """These two are by path, as `Chunk.content` and `Chunk.outline`."""
+    unpacked: dict[str, str] = {}
+    """These three are by path, as `Chunk.content`, `Chunk.outline` and `Chunk.unpacked`."""
 
 
 class Findings(Struct, frozen=True):
@@ -156,6 +158,7 @@ def inspect(engine: Engine, order: Inspect, folder: Path, loan: Loan | None = No
     found: dict[Shape, list[tuple[Listed, str, dict[str, Any]]]] = {}
     problems, contents, flaws = dict[str, str](), dict[str, str](), dict[str, Flaw]()
     stated, outlines = stated_types(engine, order.reader.types), dict[str, str]()
+    unpacked: dict[str, str] = {}
     old_fields = OldFields(engine, [folder / p for p in order.paths if not s3.is_url(p)])
     for path, held in chain(_each_held(order, folder), _outlived(engine, order, loan, problems)):
         problems.pop(path, None)
@@ -169,6 +172,7 @@ def inspect(engine: Engine, order: Inspect, folder: Path, loan: Loan | None = No
                 else:
                     compression = compression_of(local) if compression == "none" else compression
                     verify_archive(local, compression)
+                    unpacked[path] = unpacked_of(local, compression) if order.is_hashed else ""
                     facts = engine, local, compression, order.reader, stated
                     is_tsv = ".tsv" in Path(path.lower()).suffixes
                     shape, row = (
@@ -201,7 +205,8 @@ def inspect(engine: Engine, order: Inspect, folder: Path, loan: Loan | None = No
         names = dict.fromkeys(name for row in rows for name in row)
         summaries = pa.table({name: _array([row.get(name) for row in rows]) for name in names})
         marks = (
-            {f.path: by[f.path] for f in files if by.get(f.path)} for by in (contents, outlines)
+            {f.path: by[f.path] for f in files if by.get(f.path)}
+            for by in (contents, outlines, unpacked)
         )
         groups.append(Group(shape, files, fingerprints, summaries, *marks))
     local_problems = [path for path in problems if not s3.is_url(path)]
@@ -320,12 +325,28 @@ def identify(path: str, folder: Path) -> Chunk:
         with storage.blame(path):
             version = s3.current(path)
             outline = _outline_of(version) if version.size > storage.HASHED_WHOLE else ""
-            content = _object_content(version)
-            return Chunk(0, path, version.etag, version.size, content=content, outline=outline)
+            chunk = Chunk(0, path, version.etag, version.size, content=_object_content(version))
+            return replace(chunk, outline=outline, unpacked=_unpacked_if_sound(version))
     with storage.blame(path), _held_still(path, folder) as (local, file, fingerprint):
         content = content_of(local) if needs_content(path, file.size) else ""
         chunk = Chunk(0, path, fingerprint, file.size, stamps=(file.stamp,), content=content)
-        return replace(chunk, outline=content and _outline_of(local))
+        outline = content and _outline_of(local)
+        return replace(chunk, outline=outline, unpacked=_unpacked_if_sound(local))
+
+
+def _unpacked_if_sound(source: s3.Version | Path) -> str:
+    if isinstance(source, Path):
+        try:
+            verify_archive(source, compression := compression_of(source))
+        except ValueError:
+            return ""
+        return unpacked_of(source, compression)
+    if source.size < 3 or s3.read(source, 0, 3) not in ARCHIVES:
+        return ""
+    with Copy(source.url, source) as copy:
+        copy.start(None)
+        copy.wait()
+        return _unpacked_if_sound(Path(copy.path))
 
 
 def hash_whole(path: str, folder: Path) -> Hashed:

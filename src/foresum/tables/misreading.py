@@ -170,11 +170,8 @@ def doubted(table: Table, some: list[Chunk]) -> Table:
     return replace(table, layout=replace(table.layout, shapes=tuple(numbers)), chunks=chunks)
 
 
-def _unchecked(table: Table) -> list[Chunk]:
-    """The text files whose stated types have not been held to their values as they now would be.
-
-    But none that has had replicas: those may be all that is left, and surveys cannot inspect them.
-    """
+def unchecked(table: Table) -> list[Chunk]:
+    """The text files whose stated types have not been held to their values as they now would be."""
     layout, outdated = table.layout, table.layout.outdated
     stated = {c.name.lower(): c.type for c in layout.columns if c.name in layout.stated}
 
@@ -188,12 +185,15 @@ def _unchecked(table: Table) -> list[Chunk]:
 
     shapes = layout.shapes if layout.format != "parquet" else ()
     due = {n for n, shape in enumerate(shapes) if n not in outdated and is_unchecked(shape)}
-    return [chunk for chunk in table.chunks if chunk.shape in due and not chunk.piece]
+    return [chunk for chunk in table.chunks if chunk.shape in due]
 
 
 def mended(table: Table) -> Table | None:
-    """None if nothing was misread. No file is looked at, so a pinned table keeps its files."""
-    if some := _unchecked(table):
+    """None if nothing was misread. No file is looked at, so a pinned table keeps its files.
+
+    A file that has had replicas is left to `rechecking`, as surveys cannot inspect those.
+    """
+    if some := [chunk for chunk in unchecked(table) if not chunk.piece]:
         return doubted(table, some)
     layout, is_logged = table.layout, any(chunk.logged for chunk in table.chunks[:1])
     wrong = {

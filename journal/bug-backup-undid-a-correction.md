@@ -10,7 +10,7 @@ rows, and the correction's replicas were removed.
 **Fix:** Where only replicas are left of a file, a copy with other bytes and an earlier modification time is outdated
 (`outdating.restored`). The table keeps the correction and is stale. To take the copy after all, `touch` it.
 
-**Cost:** Restored files of the right size are read once more. A backup that does not keep modification times still
-passes for a rewrite, as it leaves what a rewrite does.
+**Cost:** Restored files of the right size are read once more. For a backup that does not keep modification times,
+see bug-backup-without-times-undid-a-correction.md.
 
 **Test:** `test_a_backup_on_a_new_disk_does_not_undo_a_correction`, in `tests/repair/test_old_disks.py`.

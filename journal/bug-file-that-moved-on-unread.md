@@ -13,7 +13,6 @@ file that could not be read as it was still changing is pending too.
 **Cost:** If an unreadable file at such a path is deleted within 10 s of being written, the table stays stale until a
 refresh with `forget_absent` or `remove`.
 
-**Left:** A file that has been reported as unreadable for longer, and is then finished and moved between two looks. It has a
-strict expected failure, in which a fresh answer has both files.
+For a file that has been unreadable for longer, see bug-refused-file-was-finished-unseen.md.
 
 **Test:** `tests/repair/test_passing_files.py`.

@@ -11,6 +11,6 @@ its files, and fresh answers still had that file.
 into `Places.given_up`, so the worker's return is judged as in the old table. No sweep reads the field: among the
 label's `homes`, it would let a worker that was cleared for a new start have the last copies removed.
 
-**Still open:** If the worker returns between the drop and the add, the file counts until `refresh(remove=...)`.
+For a return between the drop and the add, see bug-forgotten-worker-returned-to-no-table.md.
 
 **Test:** `test_a_deletion_on_a_forgotten_worker_counts_in_a_new_table`, in `tests/repair/test_forgetting.py`.

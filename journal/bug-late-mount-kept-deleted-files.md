@@ -10,7 +10,7 @@ mounted. Fresh answers then counted them beside the new file.
 **Fix:** The table remembers them with their folders, as it does for a forgotten worker. Once one of those folders is
 there again, they are judged anew.
 
-**Cost:** As for a forgotten worker. A disk that comes back with no file is not noticed, so its files count until
-`refresh(remove=...)`. For pinned tables, see bug-late-mount-on-a-pinned-table.md.
+**Cost:** As for a forgotten worker. For a disk with no file left, see bug-emptied-disk-was-mounted-unnoticed.md.
+For pinned tables, see bug-late-mount-on-a-pinned-table.md.
 
 **Test:** `test_a_deletion_counts_when_its_disk_is_mounted_late`, in `tests/repair/test_forgetting.py`.

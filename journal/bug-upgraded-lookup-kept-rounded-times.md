@@ -15,9 +15,8 @@ them is used. Text with a stated nested type, coarse time or `%n` format is insp
 the new refusals of doubtful rows stop no table that is in use. A footer that the old summaries had disproved is
 corrected before they are set aside.
 
-**Left open:** A text file that has had replicas gets a new chunk, but no inspection. A first version of this fix asked
-for one, which would have stopped every job of a table with a file that has only replicas. So an item that does not fit
-its stated list is still null there, and the file's range of a `%n` time may be a microsecond late.
+**Left open:** A text file that has had replicas gets a new chunk with its old summary, so its range of a `%n` time may be
+a microsecond late. For its lists, see bug-upgrade-did-not-check-replicated-lists.md.
 
 **Cost:** Every table's rollups and shards are built again, once.
 

@@ -67,13 +67,47 @@ def test_a_deletion_on_a_forgotten_worker_counts_in_a_new_table(pool):
     assert pool.total() == 110
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no table was there to judge it")
 def test_a_deletion_counts_when_a_forgotten_worker_returns_between_a_drop_and_an_add(pool):
     drop_forgotten(pool)
     pool.path(0).unlink()
     pool.start_all()
-    pool.add().refresh()
+    table = pool.add()
     assert pool.total() == 110
+    table.refresh()
+    assert pool.total() == 110
+
+
+@pytest.mark.parametrize("is_new", [False, True])
+def test_one_that_returns_with_no_files_between_a_drop_and_an_add_deletes_none(pool, is_new):
+    drop_forgotten(pool)
+    shutil.rmtree(pool.workers[0].folder if is_new else pool.path(0, ""))
+    pool.start_all()
+    table = pool.add()
+    if not is_new:
+        assert "a.parquet" in (why := str(pool.total())) and "may have been deleted" in why
+        table.refresh(forget_absent=True)
+    assert pool.total() == 111
+
+
+@pytest.mark.parametrize("pinned", [False, True])
+def test_a_disk_that_is_mounted_late_with_no_file_left_puts_them_in_doubt(pool, pinned):
+    pool.put([0], x=[1])
+    pool.put([1], "b.parquet", x=[10])
+    table = pool.add(copies=2, pinned=pinned)
+    pool.heal()
+    pool.lose(0, with_disk=False)
+    pool.path(0).unlink()
+    disk = (data := pool.workers[0].folder / "chunks").rename(data.with_name("disk"))
+    data.mkdir()
+    pool.start_all()
+    eventually(lambda: "worker-0" not in dict(pool.replicated()))
+    assert pool.total() == 11
+    disk.rename(data)
+    if pinned:
+        table.refresh()
+    eventually(lambda: "a.parquet may have been deleted on worker-0" in str(pool.total()))
+    table.refresh(remove="*/a.parquet")
+    assert pool.total() == 10
 
 
 def test_a_deletion_counts_when_its_disk_is_mounted_late(pool):

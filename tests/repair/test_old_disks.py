@@ -238,8 +238,43 @@ def test_a_backup_on_a_new_disk_does_not_undo_a_correction(pool, tmp_path, is_la
     eventually(lambda: pool.total() == 11)
 
 
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_backup_with_new_times_is_known_by_its_bytes(pool, is_late):
+    pool.put([0], x=[1])
+    pool.put([0], "other.parquet", x=[10])
+    table = pool.add(copies=2)
+    pool.put([0], x=[2])
+    table.refresh()
+    pool.heal()
+    pool.lose(0)
+    if is_late:
+        pool.start_all()
+        table.refresh()
+    pool.put([0], x=[1])
+    pool.put([0], "other.parquet", x=[20])
+    pool.start_all()
+    for _ in range(2):
+        table.refresh()
+        last = pool.db.submit(f"SELECT sum(x) FROM {pool.name} WHERE sin(x) < 2").wait_exact(90)
+        assert last.values[0].to_pylist() == [22] and "touch it" in str(last.stale)
+        pool.path(0).chmod(0o640)
+    pool.path(0).touch()
+    eventually(lambda: pool.total() == 21)
+
+
+def test_a_correction_may_be_taken_back_on_a_disk_that_has_lost_nothing(pool):
+    pool.put([0], x=[1])
+    table = pool.add()
+    pool.put([0], x=[2])
+    retire(pool, 0)
+    pool.put([1], x=[1])
+    table.refresh()
+    assert pool.total() == 1
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a rewrite leaves just the same")
 def test_a_backup_with_new_times_does_not_undo_a_correction(pool):
+    """The table never had the old bytes."""
     pool.put([0], x=[2])
     table = pool.add(copies=2)
     pool.heal()

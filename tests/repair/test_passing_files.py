@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 import foresum
+from faults.inject import paused
 from foresum.coordinator.catalog.sources.surveying import SETTLING_SECONDS
 from tests.repair import rig
 from tests.repair.test_last_copies import retire
@@ -36,18 +37,27 @@ def test_the_file_that_it_covered_is_in_doubt(pool, request):
     assert pool.total() == 20
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its going passes for a deletion")
 def test_it_is_in_doubt_though_the_other_had_long_been_unreadable(pool):
+    """But not if that is deleted as it was."""
     pool.put([0], x=[1])
+    pool.put([0], "kept.parquet", x=[100])
+    pool.put([0], "ended.parquet", x=[1000])
     pool.put([1], "b.parquet", x=[10])
     table = pool.add()
     retire(pool, 0)
     whole, draft = pool.path(1, "b.parquet").read_bytes(), pool.path(1, ".moving")
-    pool.path(1).write_bytes(whole[:20])
+    for name in "a", "kept", "ended":
+        pool.path(1, f"{name}.parquet").write_bytes(whole[:20])
     time.sleep(SETTLING_SECONDS + 1)
     with pytest.raises(foresum.TableError):
         table.refresh()
     pool.path(1).rename(draft).write_bytes(whole)
     draft.rename(pool.path(1, "c.parquet"))
+    pool.path(1, "kept.parquet").unlink()
+    with paused(pool.workers[1].pids):
+        pool.path(1, "ended.parquet").write_bytes(whole)
+        pool.path(1, "ended.parquet").unlink()
     table.refresh()
-    assert "a.parquet" in str(pool.total())
+    assert "/a.parquet" in (why := str(pool.total())) and "/ended.parquet" in why
+    table.refresh(remove="*/[ae]*.parquet")
+    assert pool.total() == 120

@@ -1,7 +1,8 @@
 """A byte rots in the middle of a large original, which keeps its stamp and its fingerprint."""
 
 import mmap
-from tempfile import TemporaryDirectory
+from contextlib import ExitStack
+from tempfile import TemporaryDirectory, mkdtemp
 
 import numpy as np
 import pytest
@@ -66,3 +67,24 @@ def test_a_drain_does_not_rest_on_a_copy_that_nobody_has_read(pool, mapped):
     mapped[MIDDLE] ^= 8
     assert not drain(pool, 1)
     assert sound_replicas(pool) == [True]
+
+
+def test_a_drain_reads_every_copy_that_stays(pool):
+    """Whichever of two it would read alone, one file's is rotten."""
+    with TemporaryDirectory(dir="/dev/shm") as disk, ExitStack() as stack:
+        for worker in 0, 1:
+            (link := pool.path(worker, "")).parent.mkdir(exist_ok=True)
+            link.symlink_to(mkdtemp(dir=disk))
+            stack.callback(link.unlink)
+        maps = []
+        for worker, name in enumerate(["b.parquet", "a.parquet"]):
+            pool.put([0, 1, 2], name, x=VALUES)
+            file = stack.enter_context(pool.path(worker, name).open("r+b"))
+            maps.append(pages := stack.enter_context(mmap.mmap(file.fileno(), 0)))
+            pages[MIDDLE] = pages[MIDDLE]
+        pool.sound = pool.path(2).read_bytes()
+        pool.add(copies=2)
+        for pages in maps:
+            pages[MIDDLE] ^= 8
+        assert not drain(pool, 2)
+        assert sound_replicas(pool) == [True, True]

@@ -73,10 +73,10 @@ def test_text_that_has_only_replicas_waits_for_no_inspection(engine, tmp_path):
     assert new.chunks[0].piece == "p" and misreading.mended(new) is None
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="surveys cannot inspect replicas")
 def test_a_list_in_text_that_has_replicas_is_checked_too(engine, tmp_path):
     old = as_of_040(table_of(engine, tmp_path, "k,t\n1,[1]\n", types={"t": "INTEGER[]"}))
-    assert misreading.mended(replace(old, chunks=[replace(old.chunks[0], piece="p")]))
+    old = replace(old, chunks=[replace(old.chunks[0], piece="p")])
+    assert misreading.unchecked(old) == old.chunks
 
 
 def test_a_list_whose_item_does_not_fit_is_refused(engine, tmp_path):

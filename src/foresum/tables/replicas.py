@@ -19,6 +19,7 @@ from foresum.model.codec import encode
 from foresum.model.pieces import Lease
 from foresum.model.table import POOL, Chunk, Table
 from foresum.tables.inspection import Inspect
+from foresum.tables.sources.listing import Listed
 from foresum.tables.sources.mounts import notes_on
 from foresum.tables.stores.storage import is_conclusive
 
@@ -194,9 +195,9 @@ def disks(chunk: Chunk) -> dict[str, object]:
     return {h: (stamp, inode) if inode else h for h, stamp, inode in chunk.copies if h != POOL}
 
 
-def copying_seconds(chunk: Chunk) -> float:
+def copying_seconds(file: Chunk | Listed) -> float:
     """At most."""
-    return CALL_SECONDS + chunk.size / SLOWEST_BYTES_S
+    return CALL_SECONDS + file.size / SLOWEST_BYTES_S
 
 
 def label_of(chunk: Chunk, places: Places) -> Label:

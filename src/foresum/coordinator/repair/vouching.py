@@ -1,7 +1,8 @@
-"""A worker may leave only once, of each of its files, a copy that stays has been read whole.
+"""A worker may leave only once, of each of its files, the copies that stay have been read whole.
 
-A replica that is made meanwhile has been. For any other file, one holder must prove its copy.
-If that fails, the file is short, and is repaired while the leaving worker still has it.
+A replica that is made meanwhile has been. Each other holder must prove its copy. If that fails, the
+file is short, and is repaired while the leaving worker still has it. A holder that does not answer
+is waited for only if no other has the file.
 """
 
 import asyncio
@@ -20,13 +21,13 @@ from foresum.tables.safety import Safety
 class Vouching:
     def __init__(self, members: Mapping[str, Member], surplus: Surplus) -> None:
         self._members, self._surplus = members, surplus
-        self._read: dict[str, Member] = {}
-        """By the id of a file's replicas, a worker whose copy was read during a drain."""
+        self._read: dict[str, set[Member]] = {}
+        """By the id of a file's replicas, the workers whose copies were read during a drain."""
         self._busy: set[Member] = set()
 
     def note(self, chunk: Chunk, holder: Member) -> None:
         if any(member.is_leaving for member in self._members.values()):
-            self._read[chunk.piece] = holder
+            self._read[chunk.piece] = self._read.get(chunk.piece, set()) | {holder}
 
     def forget_if_idle(self) -> None:
         if not any(member.is_leaving for member in self._members.values()):
@@ -43,15 +44,16 @@ class Vouching:
         def choose() -> list[str]:
             paths = []
             for old in (c for c in table.chunks if name in c.holders and c.path not in passed):
-                if self._read.get((chunk := with_piece(table.name, old)).piece) in witnesses:
-                    continue
+                chunk = with_piece(table.name, old)
+                read = self._read.get(chunk.piece, set()) & witnesses
                 holders = [holder for holder in safety.sound(chunk) if holder in staying]
                 is_unhashed = needs_content(chunk.path, chunk.size) and not chunk.content
                 able = [staying[h] for h in holders if h in chunk.replicas or not is_unhashed]
-                if able:
-                    best = min(able, key=lambda m: (not m.worker.is_answering, len(due[m])))
-                    due[best].append(chunk)
-                if able or not holders:
+                unread = [m for m in able if m not in read and m.worker.is_answering]
+                unread = unread if unread or read else able[:1]
+                for member in unread:
+                    due[member].append(chunk)
+                if unread or not (holders or read):
                     paths.append(chunk.path)
             return paths
 

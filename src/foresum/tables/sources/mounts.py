@@ -55,6 +55,8 @@ class Folders(Struct, frozen=True):
     """The emptied folders whose files are lost, each with the top folder of the missing disk."""
     remade: list[str] = []
     """Those of them where only a plain folder has given way to an empty one, on the same disk."""
+    found: list[str] = []
+    """The others of which the nearest folder that is left is the very one that was noted."""
 
 
 class FindFilled(Struct, frozen=True):
@@ -96,7 +98,7 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
         return is_same(str(Path(folder).parent)) and not (base / folder).is_symlink()
 
     def stand_in(chain: list[str]) -> str | None:
-        nearest = next((f for f in chain if os.path.isdir(base / f)), chain[-1])  # noqa: PTH112
+        nearest = _nearest(base, chain)
         is_cleared = is_same(nearest) or ("=" in Path(nearest).name and is_in_place(nearest))
         return None if is_cleared or has_files(base / nearest) else nearest
 
@@ -122,7 +124,12 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
         there = (f for f, file in order.holding.items() if os.path.isfile(base / file))  # noqa: PTH113
         left = set(folders).difference(with_parents(there))
         now |= _notes_of(left, noted)
-    return Folders(now, lost, list(remade))
+    found = [f for f, chain in chains.items() if f not in lost and is_same(_nearest(base, chain))]
+    return Folders(now, lost, list(remade), found)
+
+
+def _nearest(base: Path, chain: list[str]) -> str:
+    return next((f for f in chain if os.path.isdir(base / f)), chain[-1])  # noqa: PTH112
 
 
 def lacks_disks(noted: Mapping[str, int]) -> bool:

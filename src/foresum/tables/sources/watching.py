@@ -88,6 +88,8 @@ class Seen(Struct, frozen=True):
     """Whether the doubt is that other workers see files in a `bare` folder."""
     left: dict[str, int] = {}
     """On a worker's own disk, the files that were heard to go, if only unlisted, and when."""
+    touched: list[str] = []
+    """Those of them that were written to or moved since the known listing, and not just deleted."""
 
 
 class Stirred(Struct, frozen=True):
@@ -170,6 +172,10 @@ class Watch:
         self._created: deque[tuple[str, float]] = deque(maxlen=MOST_CREATED)
         """The latest files and folders to be made, and when. One that was moved here may be old."""
         self._left: deque[tuple[str, int]] = deque(maxlen=MOST_DELETED)
+        self._touched: deque[tuple[str, int]] = deque(maxlen=MOST_DELETED)
+        """The latest files to be written to or moved, each with the `_changes` at that time."""
+        self._changes = 0
+        """How many entries the history has had."""
         self._sure_until = inf
         self._has_new_folder = False
         self._footing: object = None
@@ -232,11 +238,11 @@ class Watch:
         self._take(self._listings.release(), self._latest_times, TORN)
 
     def seen(self, order: Look, asked: float) -> Seen:
-        paths, digest = set(order.paths), self._digest
+        paths, digest, since = set(order.paths), self._digest, self._changes
         for earlier, changed in reversed(self._history):
             if digest == order.known:
                 break
-            digest = earlier
+            digest, since = earlier, since - 1
             paths.update(changed)
         if is_whole := digest != order.known:
             paths = set(self._files)
@@ -248,8 +254,9 @@ class Watch:
         bare = self._walking.bare if self._walking and self._is_shared else []
         created = self._ages(files)
         left = {path: at for path, at in self._left if at > order.heard and path not in self._files}
+        touched = {path for path, at in self._touched if at >= since and path in left}
         rest = self._doubt, deleted, bare, created
-        return Seen(self._digest, files, gone, *facts, *rest, left=left)
+        return Seen(self._digest, files, gone, *facts, *rest, left=left, touched=list(touched))
 
     def hear(self, folder: str, name: str, mask: int) -> None:
         walk = self._walking
@@ -271,6 +278,9 @@ class Watch:
                 self._heard.append((None if is_folder else path, mask))
                 if mask & DEPARTURES and not (is_folder or self._is_shared):
                     self._left.append((path, time.time_ns()))
+                is_repeat = self._touched and self._touched[-1] == (path, self._changes)
+                if not (mask & (flags.DELETE | flags.ATTRIB) or is_repeat or self._is_shared):
+                    self._touched.append((path, self._changes))
                 self._stir(path in self._listings.latest or bool(is_folder and not mask & ARRIVALS))
 
     def close(self) -> None:
@@ -357,6 +367,7 @@ class Watch:
         old, new = (int(each.digest, 16) if each else 0 for each in (self._declared, declared))
         if new != old:
             self._history.append((self._digest, ()))
+            self._changes += 1
             self._digest = (self._digest + new - old) % 2**64
         self._declared = declared
 
@@ -364,6 +375,7 @@ class Watch:
         changed = [path for path, file in changes.items() if file != self._files.get(path)]
         if changed:
             self._history.append((self._digest, changed))
+            self._changes += 1
         for path in changed:
             change = _hash(changes[path]) - _hash(self._files.get(path))
             self._digest = (self._digest + change) % 2**64

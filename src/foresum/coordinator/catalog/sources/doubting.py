@@ -3,7 +3,7 @@
 | What was seen | It was ended, or else |
 | --- | --- |
 | Its folder has given way to an empty one | It is to be put back, as a disk would be |
-| A forgotten worker is back, with none of its files | Its disk was cleared for a new start |
+| A forgotten worker, or a lost disk, is back without files | It was cleared for a new start |
 | A restarted worker lacks just its newest files, on a disk apart | That disk is a snapshot |
 | A file came to the path of one that has only replicas, and went | That copy was given up |
 
@@ -19,20 +19,33 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
 from foresum.coordinator.catalog.sources.looking import Differences, Looks, copy_of
-from foresum.coordinator.catalog.sources.losses import Checked, Lost, joined, note_folders
+from foresum.coordinator.catalog.sources.losses import (
+    Checked,
+    Lost,
+    joined,
+    note_folders,
+    tenancy_of,
+)
 from foresum.coordinator.workers import Workers
 from foresum.model.catalog.entry import GivenUp, Places
 from foresum.model.table import Chunk, Table
 from foresum.tables import Listed, replicas
 from foresum.tables.erased import Identify
 from foresum.tables.sources.listing import as_listed
-from foresum.tables.sources.mounts import TOP, notes_on
+from foresum.tables.sources.mounts import (
+    TOP,
+    CheckFolders,
+    FindFilled,
+    Folders,
+    folder_of,
+    notes_on,
+)
 from foresum.tables.sources.rewinding import FindApart
 from foresum.tables.sources.watching import Seen
 from foresum.tables.stores.storage import GROWN
 
 
-async def returned(workers: Workers, places: Places, looks: Looks) -> list[str]:
+async def returned(workers: Workers, table: Table, places: Places, looks: Looks) -> list[str]:
     """The forgotten workers that are back, and those that have folders of a lost disk again."""
     records = {name: places.given_up[name] for name in places.given_up.keys() & looks.seen.keys()}
     disks = looks._replace(
@@ -46,7 +59,32 @@ async def returned(workers: Workers, places: Places, looks: Looks) -> list[str]:
         same = dict(new & records[name].folders.items())
         return any(key + TOP not in records[name].folders for key in same)
 
-    return [name for name, record in records.items() if not record.is_disk or is_back(name)]
+    back = [name for name, record in records.items() if not record.is_disk or is_back(name)]
+    return back + await back_empty(workers, table, places, disks.seen.keys() - back)
+
+
+async def back_empty(
+    workers: Workers, table: Table, places: Places, names: Collection[str]
+) -> list[str]:
+    """Those of these workers whose lost disks are back with none of the files, which no listing
+    shows. With any of them, the next listing will."""
+
+    def paths_on(name: str) -> list[str]:
+        return [table.by_id[id].path for id in places.given_up[name].originals if id in table.by_id]
+
+    async def is_back(name: str) -> bool:
+        paths, noted = await asyncio.to_thread(paths_on, name), places.given_up[name].folders
+        folders = await asyncio.to_thread(lambda: sorted(set(map(folder_of, paths))))
+        order = CheckFolders({}, folders, noted, tenancy_of(workers, name))
+        (reply,) = await ask_each(workers, [(order, [name], CALL_SECONDS)], Folders)
+        if not reply.found:
+            return False
+        (there,) = await ask_each(workers, [(FindFilled(paths), [name], CALL_SECONDS)], list[str])
+        return not there
+
+    losers = [n for n, each in places.given_up.items() if each.is_disk and n in names]
+    found = await asyncio.gather(*map(is_back, losers))
+    return [name for name, is_so in zip(losers, found, strict=True) if is_so]
 
 
 def with_returned(
@@ -159,11 +197,14 @@ async def _renamed(
 
 
 def passed_by(table: Table, places: Places, looks: Looks) -> Lost:
-    """The replicated files at whose paths a worker has had another, which no survey could judge."""
+    """The replicated files at whose paths a worker has had another, which no survey could judge.
+
+    One that was refused has been judged, if it was then deleted just as it was.
+    """
     found = Lost()
     for holder, seen in looks.seen.items():
         refused = set(places.pending.get(holder, ())).difference(places.unread, places.proving)
-        paths = table.by_path.keys() & seen.left.keys() - refused
+        paths = table.by_path.keys() & seen.left.keys() - refused.difference(seen.touched)
         unseen = (path for path in paths if not copy_of(table, holder, path))
         found[holder] = {path: "." for path in unseen if table.by_path[path].replicas}
     return found

@@ -21,6 +21,7 @@ from math import inf
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.catalog.sources.doubting import back_empty
 from foresum.coordinator.catalog.sources.looking import (
     LOOK_SECONDS,
     Looker,
@@ -395,7 +396,7 @@ class Follower:
                 await self._compare(entry, looks)
                 return looks
             self._refreshed = self.began
-            if not self._is_news(entry, places, looks):
+            if not (self._is_news(entry, places, looks) or await self._back_empty(entry, looks)):
                 self.doubts = {h: why for h, why in self.doubts.items() if h not in looks.seen}
                 self._unsettled_since = inf
                 return looks
@@ -435,6 +436,12 @@ class Follower:
             s.is_whole or s.left or s.digest != places.digests.get(h) or h not in listed
             for h, s in looks.seen.items()
         )
+
+    async def _back_empty(self, entry: Entry, looks: Looks) -> list[str]:
+        if not (places := await self._refresher.places(entry)).given_up:
+            return []
+        table = await self._refresher.table(entry)
+        return await back_empty(self._looker.workers, table, places, looks.seen)
 
     async def _take(self, entry: Entry, places: Places, looks: Looks) -> Looks | None:
         """None if the table has been surveyed since `entry`, which is then learnt.

@@ -2,14 +2,16 @@
 
 A copy that is struck off out of sight, or refused, leaves two *marks* in `Places.struck`. One is of
 its stamp. The other is of its inode, and outlasts a change of its owner or its rights.
+One that is refused leaves a third, by which a later `touch` is known to be meant.
 """
 
 import asyncio
-from collections.abc import Collection, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from hashlib import blake2b
 from itertools import chain
 from math import inf
 
+import numpy as np
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
@@ -20,7 +22,7 @@ from foresum.model.catalog.entry import Places
 from foresum.model.codec import encode
 from foresum.model.table import POOL, Chunk, Table
 from foresum.tables import Listed, replicas
-from foresum.tables.erased import Identify
+from foresum.tables.erased import NONE, Digests, Identify, matching
 from foresum.tables.replicas import ListReplicas, Replica, WhenWritten
 from foresum.tables.sources.listing import as_listed
 from foresum.tables.sources.mounts import CheckFolders, Folders, folder_of
@@ -28,6 +30,8 @@ from foresum.tables.stores.storage import GROWN
 
 Copies = dict[tuple[str, str], Listed]
 """By holder and path."""
+Departed = Callable[[], Awaitable[Digests]]
+"""Gives those of the files that have left the table."""
 UNKNOWN_LISTING = -1
 """No listing has this digest, so its holder's next one is sent whole."""
 
@@ -58,12 +62,25 @@ async def outdated(workers: Workers, table: Table, places: Places, looks: Looks)
 
 
 async def restored(
-    workers: Workers, table: Table, places: Places, looks: Looks, restarted: Collection[str]
+    workers: Workers,
+    table: Table,
+    places: Places,
+    looks: Looks,
+    restarted: Collection[str],
+    departed: Departed | None,
 ) -> Copies:
     """The copies from a backup that would undo a correction of which only replicas are left.
 
     Each stands where no original is left, has other bytes, and was written before the table's file.
+    But a backup may keep no times. So on a new disk, the bytes of a `departed` file are old too.
     """
+
+    def may_be_restored(holder: str, file: Listed, at: int) -> bool:
+        id, record = table.by_path[file.path].id, places.given_up.get(holder)
+        if _refusal(holder, file) in places.struck:  # a touch sets both of a file's times
+            return at != file.stamp and _marks(holder, file)[0] not in places.struck
+        has_lost = (record and id in record.originals) or places.doubted.get(id) == holder
+        return bool(has_lost or copy_of(table, holder, file.path) or holder not in places.digests)
 
     def find(holder: str) -> tuple[list[Listed], list[Listed]]:
         new, changed = list[Listed](), list[Listed]()
@@ -90,16 +107,24 @@ async def restored(
         old = {
             f.path: f for f, at in zip(files, times, strict=True) if 0 < at < written[f.path] < inf
         }
-        alike = [c for path in old if (c := table.by_path[path]).size == old[path].size]
-        reads = [(Identify([c.path]), [holder], replicas.copying_seconds(c)) for c in alike]
-        for now in chain(*await ask_each(workers, reads, list[Chunk])):
+        young = {
+            f.path: f
+            for f, at in zip(files, times, strict=True)
+            if f.path not in old and may_be_restored(holder, f, at)
+        }
+        ended = await departed() if young and departed else NONE
+        due = [f for f in old.values() if table.by_path[f.path].size == f.size]
+        due += young.values() if len(ended) else ()
+        reads = [(Identify([f.path]), [holder], replicas.copying_seconds(f)) for f in due]
+        read = list(chain(*await ask_each(workers, reads, list[Chunk])))
+        known = set((own := matching(read))[np.isin(own, ended)].tolist())
+        for now in read:
+            if now.path in young and not known.isdisjoint(matching([now]).tolist()):
+                old[now.path] = young[now.path]
             was = table.by_path[now.path]
-            is_whole = was.fingerprint.endswith(GROWN)
-            if (is_whole or now.fingerprint == was.fingerprint) and was.content in (
-                "",
-                now.content,
-            ):
-                del old[now.path]
+            is_alike = was.fingerprint.endswith(GROWN) or now.fingerprint == was.fingerprint
+            if is_alike and now.size == was.size and was.content in ("", now.content):
+                old.pop(now.path, None)
         return {(holder, path): file for path, file in old.items()}
 
     holders = [name for name, seen in looks.seen.items() if seen.files and table.is_local]
@@ -151,7 +176,7 @@ def with_regained(table: Table, places: Places, looks: Looks) -> Table:
 
 
 def with_refused(places: Places, copies: Mapping[tuple[str, str], Listed]) -> Places:
-    marks = (mark for (holder, _), file in copies.items() for mark in _marks(holder, file))
+    marks = (m for (h, _), file in copies.items() for m in (*_marks(h, file), _refusal(h, file)))
     return replace(places, struck=dict.fromkeys(marks, -1) | places.struck)
 
 
@@ -177,12 +202,19 @@ def with_struck(
                     loners.add(holder)
     for new in after.chunks if struck else ():
         for copy in as_listed(new).items() if new != before.by_path.get(new.path) else ():
-            for mark in _marks(*copy):
+            for mark in *_marks(*copy), _refusal(*copy):
                 struck.pop(mark, None)
     return replace(places, struck=struck, loners=sorted(loners), digests=digests)
 
 
 def _marks(holder: str, file: Listed) -> list[int]:
     """They are digests, as a path may hold a value that is purged."""
-    facts = (file.path, file.stamp), (file.path, holder, file.inode, file.size)
-    return [int.from_bytes(blake2b(encode(each), digest_size=8).digest()) for each in facts]
+    return [_mark(file.path, file.stamp), _mark(file.path, holder, file.inode, file.size)]
+
+
+def _refusal(holder: str, file: Listed) -> int:
+    return _mark(file.path, holder, file.inode, file.size, "refused")
+
+
+def _mark(*facts: object) -> int:
+    return int.from_bytes(blake2b(encode(facts), digest_size=8).digest())

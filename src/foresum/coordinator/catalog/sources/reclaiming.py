@@ -8,7 +8,8 @@ it, unless a user has since deleted the file or put another there, or a purge ha
 import asyncio
 import os
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
+from itertools import chain
 from pathlib import Path
 from typing import NamedTuple, get_args
 
@@ -105,6 +106,7 @@ async def search(
     held = [(name, replica) for name, replica in held if replica.id not in gone]
     if not all(replica.label for _, replica in held):
         held = await _labelled(workers, Histories(entries), table.name, held)
+    held = await _with_returned(workers, held, chain(*stocks))
     ended = await Retirements(entries).ended_in_backups(table.name, [r for _, r in held])
     purge = await Histories(entries).last_purge(table.name) if held else None
     later = {r.id for _, r in held if purge and r.outlives(purge.knew_until)}
@@ -140,6 +142,27 @@ async def _labelled(
             due[name][replica.id] = known[replica.id]
     await ask_all(workers, {n: replicas.LabelReplicas(due[n]) for n in due}, type(None))
     return [(name, replace(r, label=r.label or known.get(r.id))) for name, r in held]
+
+
+async def _with_returned(
+    workers: Workers, held: list[tuple[str, Replica]], every: Iterable[Replica]
+) -> list[tuple[str, Replica]]:
+    """Heeds the deletions on forgotten workers that are back, as a table would have.
+
+    One with none of its files left may only have been cleared, so those are in doubt.
+    """
+    names = {name for _, r in held if r.label for name in r.label.forgotten} & workers.live.keys()
+    labels = {r.id: r.label for r in (every if names else ()) if r.label and r.label.forgotten}
+    for name in names:
+        own = {id: each.forgotten[name] for id, each in labels.items() if name in each.forgotten}
+        fates = await trace(workers, {id: replace(labels[id], homes={name: own[id]}) for id in own})
+        has_some = "there" in fates.values()
+        for id, fate in fates.items():
+            if fate == "deleted" and has_some:
+                labels[id] = replace(labels[id], homes=labels[id].homes | {name: own[id]})
+            elif fate in ("deleted", "taken away"):
+                labels[id] = replace(labels[id], doubted_on=name)
+    return [(name, replace(r, label=labels.get(r.id, r.label))) for name, r in held]
 
 
 def _is_later(replica: Replica, label: Label, table: Table) -> bool:

@@ -8,8 +8,9 @@ so an older view of the files never replaces a newer one.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Collection, Set
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Set
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from functools import partial
 from weakref import WeakValueDictionary
 
 from async_lru import alru_cache
@@ -22,6 +23,7 @@ from foresum.coordinator.catalog.lookups import Lookups
 from foresum.coordinator.catalog.renames import with_renames
 from foresum.coordinator.catalog.sources import outdating, reclaiming, surveying
 from foresum.coordinator.catalog.sources.looking import Looker, Looks
+from foresum.coordinator.catalog.sources.rechecking import rechecked
 from foresum.coordinator.catalog.sources.retiring import Retirements, retirements
 from foresum.coordinator.catalog.sources.surveying import Surveyed, in_brief
 from foresum.model.catalog.entry import Entry, Places, key_of
@@ -30,7 +32,7 @@ from foresum.model.messages.api import NO_WAIVER, Waiver
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.tables import ON_WORKERS, amending, misreading, replicas
-from foresum.tables.erased import Screen
+from foresum.tables.erased import Digests, Screen
 from foresum.tables.parquet import proving
 from foresum.tables.stores import s3
 
@@ -111,9 +113,7 @@ class Refresher:
         before, places = await self.table(entry), await self.places(entry)
         screen = await self.histories.screen(entry.name, entry.source, before)
         facts = entry.source, before, places, looks, listed, screen
-        found = await surveying.resurvey(
-            self._workers, *facts, is_hasty=True, busy=busy, proves=not entry.samples
-        )
+        found = await self._survey(entry)(*facts, is_hasty=True, busy=busy)
         if found.is_settling and found.is_partial and may_wait and not entry.refresh_problem:
             raise Unsettled(f"its files are changing: {found.problem}")
         is_stale = entry.refresh_problem and not _has_taken_all(places, found)
@@ -123,6 +123,13 @@ class Refresher:
         if _is_same(before, found.table) and not is_news:
             return entry
         return await self._commit(entry, found, None)
+
+    def _survey(self, entry: Entry) -> Callable[..., Awaitable[Surveyed]]:
+        async def departed() -> Digests:
+            return await self.histories.departed(await self.histories.read(entry.name))
+
+        proves = not entry.samples
+        return partial(surveying.resurvey, self._workers, proves=proves, departed=departed)
 
     async def mend(self, name: str) -> None:
         """Make a new version, if an older release misread some files or counted spare copies."""
@@ -134,7 +141,8 @@ class Refresher:
             table = await asyncio.to_thread(misreading.without_copies, before, entry.source)
             if table is None:
                 await asyncio.to_thread(misreading.refuse_misread_folders, before, entry.source)
-                if (table := await asyncio.to_thread(misreading.mended, before)) is None:
+                table = await rechecked(self._workers, entry.source, before)
+                if (table := table or await asyncio.to_thread(misreading.mended, before)) is None:
                     return
             await self.amend(entry, table)
 
@@ -282,7 +290,7 @@ class Refresher:
             await surveying.await_workers(self._workers, awaited)
             looks = await self.looker.look_thoroughly(source, places)
             facts = source, table, places, looks, (), screen, waiver
-            found = await surveying.resurvey(self._workers, *facts, proves=not entry.samples)
+            found = await self._survey(entry)(*facts)
             if not found.is_overtaken:
                 break
             table, places = found.table, found.places

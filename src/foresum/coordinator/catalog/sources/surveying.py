@@ -136,13 +136,14 @@ async def resurvey(
     is_hasty: bool = False,
     busy: Collection[str] = (),
     proves: bool = False,
+    departed: outdating.Departed | None = None,
 ) -> Surveyed:
     """The table as its source now stands, as far as that can be known.
 
     Holders that were not `seen` are taken to hold what they did, and are absent unless they are
     `listed`. Their files, and those that went with a disk, stay unless the `waiver` forgets them.
     """
-    back = await doubting.returned(workers, places, looks)
+    back = await doubting.returned(workers, previous, places, looks)
     previous, places, looks, doubted = await asyncio.to_thread(
         doubting.with_returned, previous, places, looks, back
     )
@@ -153,7 +154,8 @@ async def resurvey(
     first, outdated = previous, await outdating.outdated(workers, previous, places, looks)
     rewound = await losses.rewound(workers, previous, places, looks)
     restarted = losses.restarted(workers, previous, places, looks)
-    outdated |= (old := await outdating.restored(workers, previous, places, looks, restarted))
+    old = await outdating.restored(workers, previous, places, looks, restarted, departed)
+    outdated |= old
     rewound = losses.joined(rewound, outdating.in_place(previous, old))
     for holder, file in ((h, f) for h in rewound for f in seen[h].files if f.path in rewound[h]):
         if len(previous.by_path[file.path].holders) > 1:  # an old copy is where one was lost
@@ -240,10 +242,10 @@ async def resurvey(
     places = replace(places, drained=drained, loners=sorted(set(places.loners) - dropped))
     places = _examined(places, workers, seen)
     diskless = doubting.with_their_disks(checked, rewound)
-    departed = await asyncio.to_thread(doubting.given_up, first, table, notes, dropped, diskless)
+    noted = await asyncio.to_thread(doubting.given_up, first, table, notes, dropped, diskless)
     doubted = losses.joined(doubted, checked.remade, doubting.passed_by(first, notes, looks))
     places = doubting.with_doubts(places, first, table, doubted, workers.live)
-    places = replace(places, given_up=departed, doubted={} if forgets else places.doubted)
+    places = replace(places, given_up=noted, doubted={} if forgets else places.doubted)
     left_out, unsure = told_lost(kept) + denied, _doubts(seen) + told_doubted(places, table)
     unsure += [
         f"{in_brief(untaken)} on {holder} could not be taken"
@@ -252,6 +254,7 @@ async def resurvey(
         if holder not in seen
         and (untaken := set(pending).difference(places.proving, kept.get(holder, ())))
     ]
+    unsure += _told_outdated(table, places, outdated, workers.live) if found.unsure else []
     is_settling = not (left_out or unsure) and _is_settling(places, seen)
     is_settling = is_settling and found.uncounted.isdisjoint(busy)
     unread = {p for h, paths in notes.pending.items() if h not in seen for p in paths}
@@ -268,7 +271,7 @@ async def without_lost(
     workers: Workers, table: Table, places: Places, looks: Looks
 ) -> tuple[Table, Places]:
     """The same files, without the copies that went with a disk and that they can do without."""
-    back = await doubting.returned(workers, places, looks)
+    back = await doubting.returned(workers, table, places, looks)
     disks = [name for name in back if places.given_up[name].is_disk]
     table, places, looks, doubted = await asyncio.to_thread(
         doubting.with_returned, table, places, looks, disks
@@ -351,6 +354,17 @@ def told_doubted(places: Places, table: Table) -> list[str]:
         "it back, or refresh with remove to delete it, or with forget_absent to keep it)"
         for holder, paths in doubting.by_holder(places, table).items()
     ]
+
+
+def _told_outdated(
+    table: Table, places: Places, copies: outdating.Copies, live: Collection[str]
+) -> list[str]:
+    """Of those that would take the place of replicas."""
+    refused = {(h, path) for h, paths in places.pending.items() for path in paths} & copies.keys()
+    chunks = (table.by_path.get(p) for p in {path for _, path in refused} - set(places.proving))
+    paths = [c.path for c in chunks if c and not any(name in live for name, _, _ in c.copies)]
+    advice = "delete the old copy, or touch it to have it count"
+    return [f"{in_brief(paths)} has been rewritten, and an old copy is back: {advice}"] * any(paths)
 
 
 def _told_denied(denials: Mapping[tuple[str, str], str]) -> list[str]:

@@ -17,17 +17,17 @@ Later, small objects came to be proved as they are added, and so did large files
 in S3). With no samples, the other objects are proved in the background, a row group at a time, which downloads them once
 more. See `tests/tables/test_unread.py`.
 
-**What stays open:** The time until a heavier add's files have been sampled or read. A range is a claim about every
-value, so only reading them all disproves it. Two complete fixes exist, and each gives up something else that is promised:
+That left the time until a heavier add's files have been sampled or read. A range is a claim about every
+value, so only reading them all disproves it. There are two complete fixes, and the second was taken: see
+bug-unproved-footer-was-believed.md.
 
 | Way | Gives up |
 | --- | --- |
 | Read every file when it is added. Tried: that file took 0.36 s of CPU for 0.014 s, and from S3 it is a whole download. | A table that can be queried at once |
-| Believe no footer until then. Tried: a narrow range of a 238 MB file took 0.17 s of CPU for 0.008 s, and one column's sum 0.083 s for 0.049 s (medians of 5, on a busy machine). Nothing yet gives a footer its trust back. | Pruning, and bounds from footers, on a new table and on any without samples |
+| Believe no footer until then. Tried: a narrow range of a 238 MB file took 0.17 s of CPU for 0.008 s, and one column's sum 0.083 s for 0.049 s (medians of 5, on a busy machine). | Pruning, and bounds from footers, on a new table |
 
 Page headers and page indexes are no second witness: they come from the same writer, and many files have neither.
 
 **Test:** `test_a_small_files_range_is_held_to_its_rows`,
 `test_a_large_files_range_is_dropped_once_its_samples_disprove_it`, `test_so_is_the_range_of_one_row_group` and
-`test_a_build_disproves_only_a_false_row_group`, in `tests/tables/test_proving.py`. Still
-failing: `test_a_large_files_false_range_is_not_believed_before_it_has_samples`.
+`test_a_build_disproves_only_a_false_row_group`, in `tests/tables/test_proving.py`.

@@ -36,7 +36,7 @@ def test_some_blocks_have_their_own_labels(engine, tmp_path, is_split):
     options = {"use_byte_stream_split": is_split, "use_dictionary": False}
     frame.to_parquet(tmp_path / "a.parquet", row_group_size=2, **options)
     table = add(engine, tmp_path)
-    shapes = tuple(proving._distrusting(shape, {"d"}) for shape in table.layout.shapes)
+    shapes = tuple(proving.distrusting(shape, {"d"}) for shape in table.layout.shapes)
     for each in table, replace(table, layout=replace(table.layout, shapes=shapes)):
         assert ask(engine, each, "SELECT k, d FROM t", blocks=lambda *_: [1]) == [(12, 2), (13, 3)]
 

@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 import foresum
 from foresum.coordinator.catalog.builds import upkeep
@@ -19,6 +20,7 @@ from foresum.synopses.reading import read_chunk
 from foresum.synopses.samples.calls import Reading
 from foresum.tables import Survey
 from foresum.tables.parquet import proving
+from foresum.tables.parquet.unproved import as_proved
 from foresum.tables.stores import storage
 from tests.tables.rig import PLAIN, SOURCE, add, ask, flip, summary, write
 from tests.tables.test_freshness import answer
@@ -113,11 +115,27 @@ def test_a_build_disproves_only_a_false_row_group(
     assert (proving.corrected(table, found.summary) is not None) == is_false
 
 
-@pytest.mark.xfail(reason="only reading every value disproves a footer", strict=True)
 def test_a_large_files_false_range_is_not_believed_before_it_has_samples(engine, tmp_path):
     path = write(tmp_path / "a.parquet", {"x": np.arange(1_200_000)}, row_group_size=2**21, **PLAIN)
     falsify(path, struct.pack("<q", 1_199_999), struct.pack("<q", 1000))
-    assert ask(engine, add(engine, path), "SELECT count(*) FROM t WHERE x > 5000") == [(1_194_999,)]
+    table, _ = as_proved(add(engine, path), None)
+    assert ask(engine, table, "SELECT count(*) FROM t WHERE x > 5000") == [(1_194_999,)]
+
+
+def test_only_what_an_unproved_footer_claims_is_set_aside(engine, tmp_path, monkeypatch):
+    monkeypatch.setattr(proving, "is_proved", lambda path, _: "k=0" in path)
+    for k in range(4):
+        write(tmp_path / f"k={k}/a.parquet", {"x": [k]} | {"y": [1]} if k else {"x": [0]})
+    table = add(engine, tmp_path)
+    counted = table.summaries.append_column("id", pa.array([None, None, 2, 3], pa.uint32()))
+    counted = counted.append_column("is_disproved", [[None, None, False, True]])
+    taken, synopsis = as_proved(table, Synopsis(counted))
+    for each in taken, replace(taken, summaries=synopsis.summaries):
+        assert summary(each, "max", "x") == [0, None, 2, None]
+        assert summary(each, "nulls", "y") == [1, None, 0, None]
+        assert summary(each, "max", "k") == [0, 1, 2, 3]
+    doubted = [proving.distrusted(taken.layout.shapes[chunk.shape]) for chunk in taken.chunks]
+    assert doubted == [set(), {"x", "y"}, set(), {"x", "y"}]
 
 
 def test_a_file_that_has_been_replaced_is_no_problem_of_the_samples(engine, tmp_path):

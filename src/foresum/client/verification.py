@@ -31,6 +31,7 @@ from foresum.model.table import Chunk, Table
 from foresum.model.units import units_of
 from foresum.sql.pruning.listing import Contest
 from foresum.synopses.shards.recounting import states_in
+from foresum.tables.parquet.unproved import as_proved
 
 AT_ONCE, CHUNKS_A_TASK, MEMORY_MB = 32, 4, 16_384
 TOLERANCE = 1e-7
@@ -54,6 +55,7 @@ class Verification:
         self._table = load(self._blob, job.table, Table)
         self._lookups = {name: table_from_bytes(self._blob(id)) for name, id in job.lookups.items()}
         synopsis = load(self._blob, job.synopsis, Synopsis) if job.synopsis else None
+        self._table, synopsis = as_proved(self._table, synopsis)
         self._synopsis, self._summaries = synopsis, (synopsis or self._table).summaries
         self._estimator = Estimator(
             self._engine, plan, job.request, self._table, synopsis, self._lookups, seed=0

@@ -121,6 +121,8 @@ class Chunk(Struct, frozen=True, array_like=True, omit_defaults=True):
     """Until a large Parquet file has been read whole: a hash of its size and its two ends."""
     unpacked: str = ""
     """If it is compressed text: a hash of all that it unpacks to. 0.4.0 stored none."""
+    is_unproved: bool = False
+    """Whether it is Parquet whose statistics are left to its samples, or a later read, to prove."""
 
     @property
     def replicas(self) -> tuple[str, ...]:
@@ -322,6 +324,11 @@ class Table(Struct, frozen=True, dict=True, weakref=True):
     @cached_property
     def sizes(self) -> npt.NDArray[np.float64]:
         return np.array([chunk.size for chunk in self.chunks], np.float64)
+
+    @cached_property
+    def unproved(self) -> npt.NDArray[np.intp]:
+        """The places of those chunks."""
+        return np.flatnonzero([chunk.is_unproved for chunk in self.chunks])
 
     @cached_property
     def by_id(self) -> dict[int, Chunk]:

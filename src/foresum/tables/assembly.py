@@ -70,6 +70,7 @@ class _Copy(NamedTuple):
     content: str = ""
     outline: str = ""
     unpacked: str = ""
+    is_unproved: bool = False
 
     def at(self, path: str) -> Listed:
         return Listed(path, self.size, self.stamp, self.logged, self.inode)
@@ -134,7 +135,7 @@ class Survey:
         known = {
             (holder, c.path): _Copy(
                 c.size, stamp, c.fingerprint, c.shape, None, c.logged, inode, c.content, c.outline
-            )._replace(unpacked=c.unpacked)
+            )._replace(unpacked=c.unpacked, is_unproved=c.is_unproved)
             for c in self._old.values()
             for holder, stamp, inode in c.copies
         }
@@ -194,6 +195,7 @@ class Survey:
                     file.size, file.stamp, fingerprint, shape, row, file.logged, file.inode
                 )._replace(content=group.contents.get(file.path, ""))
                 copy = copy._replace(unpacked=group.unpacked.get(file.path, ""))
+                copy = copy._replace(is_unproved=file.path in group.unproved)
                 if not copy.content:
                     copy = copy._replace(outline=group.outlines.get(file.path, ""))
                 self._copies[file.path][holder] = self._updated(
@@ -414,6 +416,7 @@ class Survey:
             content=first.content,
             outline=first.outline,
             unpacked=first.unpacked,
+            is_unproved=first.is_unproved,
         )
         return chunk, None if same else first.row
 

@@ -139,6 +139,7 @@ class Group(Struct, frozen=True):
     outlines: dict[str, str] = {}
     unpacked: dict[str, str] = {}
     """These three are by path, as `Chunk.content`, `Chunk.outline` and `Chunk.unpacked`."""
+    unproved: list[str] = []
 
 
 class Findings(Struct, frozen=True):
@@ -159,6 +160,7 @@ def inspect(engine: Engine, order: Inspect, folder: Path, loan: Loan | None = No
     problems, contents, flaws = dict[str, str](), dict[str, str](), dict[str, Flaw]()
     stated, outlines = stated_types(engine, order.reader.types), dict[str, str]()
     unpacked: dict[str, str] = {}
+    unproved: set[str] = set()
     old_fields = OldFields(engine, [folder / p for p in order.paths if not s3.is_url(p)])
     for path, held in chain(_each_held(order, folder), _outlived(engine, order, loan, problems)):
         problems.pop(path, None)
@@ -169,6 +171,7 @@ def inspect(engine: Engine, order: Inspect, folder: Path, loan: Loan | None = No
                 own = _Bytes(order, path, (local, file, fingerprint))
                 if form == "parquet":
                     shape, row = _read_footer(engine, own, described, old_fields, order, path)
+                    unproved.update([path] * own.is_unproved)
                 else:
                     compression = compression_of(local) if compression == "none" else compression
                     verify_archive(local, compression)
@@ -208,7 +211,9 @@ def inspect(engine: Engine, order: Inspect, folder: Path, loan: Loan | None = No
             {f.path: by[f.path] for f in files if by.get(f.path)}
             for by in (contents, outlines, unpacked)
         )
-        groups.append(Group(shape, files, fingerprints, summaries, *marks))
+        group = Group(shape, files, fingerprints, summaries, *marks)  # type: ignore[arg-type]
+        doubted = [file.path for file in files if file.path in unproved]
+        groups.append(replace(group, unproved=doubted))
     local_problems = [path for path in problems if not s3.is_url(path)]
     rowless = [p for p in local_problems if unfinished.lacks_footer(folder / p)]
     copied = [old.path for old in order.emptied if was_copied(old, folder / old.path)]
@@ -261,6 +266,7 @@ class _Bytes:
         is_asked = order.is_only_proof and not (self._known or self._is_put_off)
         is_whole = not self._rest and proving.is_proved(str(self.local), file.size)
         self._is_proved = is_asked or is_whole
+        self.is_unproved = not (self._is_proved or (old and self._known and not old.is_unproved))
         self.is_read = self._is_proved and not self._rest
 
     def content(self) -> str:

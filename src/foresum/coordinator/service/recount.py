@@ -36,6 +36,7 @@ from foresum.model.synopses.synopsis import Pack, Synopsis
 from foresum.model.table import Table
 from foresum.sql.expressions.expression import column
 from foresum.tables import ON_WORKERS
+from foresum.tables.parquet.unproved import as_proved
 from foresum.tables.replicas import relocated
 from foresum.wire import WHILE_ALIVE
 
@@ -179,5 +180,5 @@ async def _inputs(blobs: Blobs, planners: Planners, encoded: bytes) -> Inputs:
         if job.synopsis:
             synopsis = await blobs.versions.load(job.synopsis, Synopsis)
             sharding = synopsis.shards.sharding if synopsis.shards else None
-            return Inputs(compiled, table, synopsis.packs, sharding)
-    return Inputs(compiled, table)
+            return Inputs(compiled, as_proved(table, synopsis)[0], synopsis.packs, sharding)
+    return Inputs(compiled, as_proved(table, None)[0])

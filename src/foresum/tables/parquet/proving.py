@@ -3,7 +3,7 @@
 A footer is only its writer's word, and only reading a column disproves it. A small file is read
 whole when it is inspected, as are a few large ones, so their footers are checked then. Any other is
 checked as its samples are built (see `synopses.witness`) or, with none, as it is hashed. A column
-that fails gets the quirk `statistics`.
+that fails gets the quirk `statistics`. Until then, see `unproved`.
 """
 
 from collections import Counter
@@ -107,7 +107,7 @@ def corrected(table: Table, counted: pa.Table) -> Table | None:
     summaries, places = table.summaries, np.arange(len(table.chunks))
     for offset, (place, numbers) in enumerate(wrong.items()):
         chunk, names = table.chunks[place], {table.layout.columns[i].name.lower() for i in numbers}
-        shape = _distrusting(table.layout.shapes[chunk.shape], names)
+        shape = distrusting(table.layout.shapes[chunk.shape], names)
         id = table.next_id + offset
         chunks.append(replace(chunk, id=id, shape=shapes.setdefault(shape, len(shapes))))
     for i in {i for numbers in wrong.values() for i in numbers}:
@@ -143,7 +143,7 @@ def distrusted(shape: Shape) -> set[str]:
     return {name for name, quirk in shape.quirks or () if quirk == "statistics"}
 
 
-def _distrusting(shape: Shape, names: set[str]) -> Shape:
+def distrusting(shape: Shape, names: set[str]) -> Shape:
     more: list[tuple[str, Quirk]] = [
         (column.name, "statistics") for column in shape.columns if column.name.lower() in names
     ]

@@ -61,7 +61,7 @@ class Following:
         self._upgrades = Upgrades(entries, looker.workers, refresher)
         self._followers: dict[str, Follower] = {}
         self._tasks: dict[str, asyncio.Task[None]] = {}
-        self._hashing: dict[str, tuple[str | None, asyncio.Task[None]]] = {}
+        self._hashing: dict[str, tuple[object, asyncio.Task[None]]] = {}
         """The latest reading of files whole, and the version for which it began."""
         self._proved: dict[str, int] = {}
         """The version whose samples its footers were last held to. These four are by lineage."""
@@ -81,11 +81,13 @@ class Following:
             if (follower := self._follower(entry)).newcomers():
                 follower.stir(())
             version, task = self._hashing.get(entry.lineage, (None, None))
-            is_due = version != entry.table and not entry.source.startswith(ON_WORKERS)
+            is_due = version != (entry.table, entry.samples)
+            is_due = is_due and not (entry.samples and entry.source.startswith(ON_WORKERS))
             if is_due and (task is None or task.done()):
                 delay = 0.0 if self._leads(entry) else hashing.LEADERS_SECONDS
                 work = hashing.fill_in(self._parts[0], self._refresher, entry, False, delay)
-                self._hashing[entry.lineage] = entry.table, self._background.start(work)
+                task = self._background.start(work)
+                self._hashing[entry.lineage] = (entry.table, entry.samples), task
 
     def learn(self, entry: Entry) -> None:
         if entry.source.startswith(ON_WORKERS):

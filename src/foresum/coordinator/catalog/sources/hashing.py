@@ -53,15 +53,21 @@ async def fill_in(
     a `delay`, nobody waits for it: it begins after so long, and gives way to jobs.
     """
     workers, read, false = refresher.looker.workers, dict[int, str](), set[int]()
+    proved: set[int] = set()
     while True:
         with suppress(Error):
             entry, _ = await entries.read(first.name)
             if entry is None or entry.lineage != first.lineage:
                 return
             table = await refresher.table(entry)
-            lacking = await asyncio.to_thread(_lacking, table, is_old)
+            proves = not entry.samples and table.layout.format == "parquet"
+            lacking = await asyncio.to_thread(_lacking, table, is_old, proves and delay is not None)
             if new := [
-                replace(c, content=read[c.id], outline="") for c in lacking if read.get(c.id)
+                now
+                for c in lacking
+                if read.get(c.id)
+                for doubt in [c.is_unproved and c.id not in proved]
+                if (now := replace(c, content=read[c.id], outline="", is_unproved=doubt)) != c
             ]:
                 table = replicas.with_chunks(table, {chunk.id: chunk for chunk in new})
                 is_false = pa.table({"is_disproved": [c.id in false for c in table.chunks]})
@@ -77,16 +83,15 @@ async def fill_in(
             near = [c for c in due if not c.holders or workers.live.keys() & _homes(c)]
             if near:  # at random, as each coordinator does this
                 some = random.sample(near, min(len(near), FILES_A_VERSION))
-                proves = not entry.samples and table.layout.format == "parquet"
                 found = await _read(workers, table, some, proves, delay is not None)
-                read, false = read | found[0], false | found[1]
+                read, false, proved = read | found[0], false | found[1], proved | found[2]
                 continue
         await asyncio.sleep(RETRY_SECONDS if workers.live else 0.2)
 
 
-def _lacking(table: Table, is_old: bool) -> list[Chunk]:
+def _lacking(table: Table, is_old: bool, proves: bool) -> list[Chunk]:
     if not is_old:
-        return [chunk for chunk in table.chunks if chunk.outline]
+        return [chunk for chunk in table.chunks if chunk.outline or (proves and chunk.is_unproved)]
     unknown = (chunk for chunk in table.chunks if not (chunk.content or chunk.outline))
     return [chunk for chunk in unknown if needs_content(chunk.path, chunk.size)]
 
@@ -97,12 +102,13 @@ def _homes(chunk: Chunk) -> tuple[str, ...]:
 
 async def _read(
     workers: Workers, table: Table, chunks: Iterable[Chunk], proves: bool, gives_way: bool
-) -> tuple[dict[int, str], set[int]]:
-    """Contents, which are empty for a file that is gone or may have changed, and false footers."""
+) -> tuple[dict[int, str], set[int], set[int]]:
+    """Contents, which are empty for a file that is gone or may have changed, the false footers, and
+    all that were tried."""
     alike, contents = defaultdict[tuple[str, ...], dict[str, Chunk]](dict), dict[int, str]()
     for chunk in chunks:
         alike[_homes(chunk)][chunk.path], contents[chunk.id] = chunk, ""
-    false = set[int]()
+    false, tried = set[int](), set[int]()
     for holders, own in alike.items():
         files, doubts = [Listed(c.path, c.size, 0) for c in own.values()], dict[str, int]()
         found, doubts = (
@@ -117,10 +123,11 @@ async def _read(
             is_untouched = s3.is_url(old.path) or now.stamps[0] in old.stamps
             if is_untouched and now.fingerprint == old.fingerprint:
                 contents[old.id] = now.content
+                tried.update([old.id] * (old.path in doubts))
                 if count := doubts.get(old.path):
                     known = proving.distrusted(table.layout.shapes[old.shape])
                     false.update([old.id] * (count > len(known)))
-    return contents, false
+    return contents, false, tried
 
 
 async def _proved(

@@ -86,6 +86,7 @@ from foresum.sql.postgres.earlier import translate_and_warn
 from foresum.sql.syntax.hiding import spell_out_granted
 from foresum.sql.syntax.reads import tables_mentioned
 from foresum.system import Background
+from foresum.tables.parquet.unproved import AsProved
 from foresum.tables.replicas import relocated
 from foresum.wire import Handlers, Link, dial, listen
 from foresum.wire.tls import node_context
@@ -105,7 +106,7 @@ class PlannerProcess:
         """By a job's id and epoch, a mark for each of its compilations. They may overlap."""
         self._recorders = WeakKeyDictionary[RunningJob, tuple[bytes, Recorder]]()
         """For each job that is to keep its runs, with its hint."""
-        self._versions = Versions(self.fetch)
+        self._versions, self._as_proved = Versions(self.fetch), AsProved()
         self._relocated = LRUCache[str, tuple[Table, int]](KEPT_BYTES, lambda kept: kept[1])
         """Versions of tables with their files' new holders, and the size of each."""
         self._lookups = LookupCache(config.limits.lookup_mb, self.fetch)
@@ -214,8 +215,9 @@ class PlannerProcess:
     async def load(self, table: str, synopsis: str | None) -> tuple[Table, Synopsis | None]:
         listed = await self.table(table)
         with suppress(NotFound):  # without one that is lost, every chunk is scanned
-            return listed, await self._versions.load(synopsis, Synopsis) if synopsis else None
-        return listed, None
+            if synopsis:
+                return self._as_proved(listed, await self._versions.load(synopsis, Synopsis))
+        return self._as_proved(listed, None)
 
     async def _source(self, job: Job) -> Source:
         table, synopsis = await self.load(job.table, job.synopsis)

@@ -14,5 +14,6 @@ which it first saw it (`worker/sources/mounting.py`). A file that came after tha
 
 **Cost that is left:** The doubt remains after a reboot or a new mount, on other file systems, without `/sys`, and for
 files that are older than the worker's first start on that mount.
+For those, see bug-compaction-across-a-reboot-was-in-doubt.md.
 
 **Test:** `tests/repair/test_upkeep.py`.

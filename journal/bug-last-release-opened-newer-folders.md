@@ -8,6 +8,7 @@ Found by an independent test on real processes.
 
 **Fix.** A coordinator's folder has format 4, and a worker's has 3.
 
-**Cost.** A rollback needs a backup.
+**Cost.** A rollback needs a backup, and last copies must be copied out by hand. No fix is possible: a folder that 0.4.0
+could open would have them deleted. `tests/repair/test_going_back.py` follows the manual's steps.
 
 **Test.** `tests/repair/test_old_disks.py`, and `tests/cluster/test_folders.py`.

@@ -13,6 +13,12 @@ a restore, a fresh answer lacked it. The restored purge had deleted its last cop
 **Cost:** Two reads of the ledger whenever the repair reckons a table anew or writes its labels again.
 
 **Left:** A label from a clock that is ahead passes for later than a purge that follows it closely. If its worker is
-absent from that purge until after a restore, the replica is kept, and the table is stale and names it. This was only read.
+absent from that purge until after a restore, the replica is kept, and the table is stale and names it. That has a
+strict expected failure in the same file, in which a second purge erases it.
+
+No sure fix was found. A restored purge must leave the replicas of a file that was accepted after its backup, which may be
+the last copies, and only the label's date tells those from erased ones. A label could name the last purge that its
+writer knew of. But one that is written by a new cluster before the restore knows of none, and two purges are ordered
+only by clocks. Either would have a last copy destroyed, where now an erased one is kept out, and named.
 
 **Test:** `test_a_file_that_came_back_is_kept_though_a_clock_was_behind`, in `tests/repair/test_restored_purges.py`.

@@ -70,3 +70,26 @@ def test_a_file_that_came_back_is_kept_though_a_clock_was_behind(pool, tmp_path,
     pool.db.table(pool.name).refresh(accept_erased=is_purge)
     eventually(lambda: not isinstance(pool.total(), tuple))
     assert pool.total() == 11
+
+
+@pytest.mark.xfail(raises=LookupError, strict=True, reason="it may be of a file that was accepted")
+def test_it_erases_an_absent_workers_replica_though_a_clock_was_ahead(pool, tmp_path):
+    (tmp_path / "ahead").touch()
+    pool.put([0], x=[1], who=["ed@erased.org"])
+    pool.put([0, 1, 2], "b.parquet", x=[10], who=["bob"])
+    table = pool.add(copies=2)
+    pool.heal()
+    pool.lose(pool.keepers()[0], with_disk=False)
+    pool.path(0).unlink()
+    table.refresh()
+    pool.db.purge(pool.name)
+    operate.backup(pool.cluster.config, tmp_path / "backup.tar")
+    pool.lose(0)
+    restore(pool, tmp_path / "backup.tar")
+    pool.start_all()
+    eventually(lambda: pool.db.last_purge(pool.name).is_clean)
+    if left := files_with("ed@erased.org", pool.cluster.folder):
+        eventually(lambda: "a.parquet" in str(pool.total()))
+        pool.db.purge(pool.name)
+        eventually(lambda: not files_with("ed@erased.org", pool.cluster.folder))
+        raise LookupError(f"only a second purge has erased {left}")

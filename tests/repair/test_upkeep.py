@@ -130,3 +130,28 @@ def test_a_new_file_in_a_lost_files_inode_is_no_rename(pool):
         table.refresh(remove="*/a.parquet")
         assert pool.total() == 10
         pool.path(0, "").unlink()
+
+
+@pytest.mark.parametrize("last", [100, 101])
+def test_files_whose_rows_are_in_a_new_one_are_in_no_doubt_on_any_disk(pool, last):
+    """Of those that are compacted, only the newest could have gone with a snapshot."""
+    with TemporaryDirectory(dir="/dev/shm") as disk:
+        pool.path(0, "").parent.mkdir(exist_ok=True)
+        pool.path(0, "").symlink_to(disk)
+        for number, name in enumerate(["a", "b", "c", "kept", "d", "e"]):
+            time.sleep(0.02)  # for a later stamp
+            pool.put([0], f"{name}.parquet", x=[[1, 1, 10, 1000, 10, 100][number]], s=[name])
+        table = pool.add(copies=2)
+        pool.heal()
+        pool.lose(0, with_disk=False)
+        pool.put([0], "packed.parquet", x=[last, 10, 10, 1, 1], s=[*"edcba"])
+        pool.put([0], "loaded.parquet", x=[10_000], s=["new"])
+        for name in "abcde":
+            pool.path(0, f"{name}.parquet").unlink()
+        pool.start_all()
+        table.refresh()
+        if last != 100:
+            assert "e.parquet may have been deleted" in str(pool.total())
+            table.refresh(remove="*/[de].parquet")
+        assert pool.total() == 11_022 + last
+        pool.path(0, "").unlink()

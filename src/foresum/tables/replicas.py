@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from foresum.model.catalog.entry import Places
 from foresum.model.codec import encode
 from foresum.model.pieces import Lease
-from foresum.model.table import POOL, Chunk, Table
+from foresum.model.table import POOL, Chunk, Layout, Table
 from foresum.tables.inspection import Inspect
 from foresum.tables.sources.listing import Listed
 from foresum.tables.sources.mounts import notes_on
@@ -123,6 +123,13 @@ class MakeReplica(Struct, frozen=True):
 class Prove(Struct, frozen=True):
     """Has a worker read its copy. Raises `ChunkError` unless that is sound."""
 
+    chunk: Chunk
+
+
+class HashRows(Struct, frozen=True):
+    """Asks a worker for the sum of the hashes of a file's rows, modulo 2**64."""
+
+    layout: Layout
     chunk: Chunk
 
 

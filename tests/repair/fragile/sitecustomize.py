@@ -7,6 +7,7 @@ a draining worker stays after its first proof, as if a job needed it, and makes 
 With a file `rewound`, workers find their folders as old as that, as after a return to a snapshot.
 While there is a file `read-only-NAME`, that worker's disk refuses to remove replicas.
 While there is a file `behind`, labels are dated by a clock that is an hour behind.
+While there is a file `ahead`, that clock is an hour ahead.
 While there is a file `young`, each file that cannot be read has only just been written.
 """
 
@@ -92,7 +93,8 @@ def temporary_file(dir, real=inventory.TemporaryFile):
 
 
 def now():
-    return time.time() - 3600 * Path(os.environ["PHASES"], "behind").exists()
+    is_ahead, is_behind = (Path(os.environ["PHASES"], n).exists() for n in ("ahead", "behind"))
+    return time.time() + 3600 * (is_ahead - is_behind)
 
 
 def is_settling(places, seen, real=surveying._is_settling):

@@ -8,6 +8,7 @@
 | A file came to the path of one that has only replicas, and went | That copy was given up |
 
 A doubt ends when the file is put back or removed, or when an operator forgets what is absent.
+There is none if its rows have come in other files: see `compacting`.
 """
 
 import asyncio

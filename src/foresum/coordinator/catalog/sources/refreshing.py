@@ -22,6 +22,7 @@ from foresum.coordinator.catalog.history import Histories, may_share_files
 from foresum.coordinator.catalog.lookups import Lookups
 from foresum.coordinator.catalog.renames import with_renames
 from foresum.coordinator.catalog.sources import outdating, reclaiming, surveying
+from foresum.coordinator.catalog.sources.compacting import compacted
 from foresum.coordinator.catalog.sources.looking import Looker, Looks
 from foresum.coordinator.catalog.sources.rechecking import rechecked
 from foresum.coordinator.catalog.sources.retiring import Retirements, retirements
@@ -113,7 +114,8 @@ class Refresher:
         before, places = await self.table(entry), await self.places(entry)
         screen = await self.histories.screen(entry.name, entry.source, before)
         facts = entry.source, before, places, looks, listed, screen
-        found = await self._survey(entry)(*facts, is_hasty=True, busy=busy)
+        survey = partial(surveying.resurvey, self._workers, *facts, is_hasty=True, busy=busy)
+        found = await self._survey(entry, before, places, survey)
         if found.is_settling and found.is_partial and may_wait and not entry.refresh_problem:
             raise Unsettled(f"its files are changing: {found.problem}")
         is_stale = entry.refresh_problem and not _has_taken_all(places, found)
@@ -124,12 +126,22 @@ class Refresher:
             return entry
         return await self._commit(entry, found, None)
 
-    def _survey(self, entry: Entry) -> Callable[..., Awaitable[Surveyed]]:
+    async def _survey(
+        self,
+        entry: Entry,
+        before: Table,
+        places: Places,
+        survey: Callable[..., Awaitable[Surveyed]],
+    ) -> Surveyed:
+        """It is made again if files that it has put in doubt prove to have been compacted."""
+
         async def departed() -> Digests:
             return await self.histories.departed(await self.histories.read(entry.name))
 
-        proves = not entry.samples
-        return partial(surveying.resurvey, self._workers, proves=proves, departed=departed)
+        found = await (survey := partial(survey, proves=not entry.samples, departed=departed))()
+        doubted = {id: at for id, at in found.places.doubted.items() if id not in places.doubted}
+        paths = await compacted(self._workers, before, found.table, doubted) if doubted else ()
+        return await survey(compacted=paths) if paths else found
 
     async def mend(self, name: str) -> None:
         """Make a new version, if an older release misread some files or counted spare copies."""
@@ -290,7 +302,8 @@ class Refresher:
             await surveying.await_workers(self._workers, awaited)
             looks = await self.looker.look_thoroughly(source, places)
             facts = source, table, places, looks, (), screen, waiver
-            found = await self._survey(entry)(*facts)
+            survey = partial(surveying.resurvey, self._workers, *facts)
+            found = await self._survey(entry, table, places, survey)
             if not found.is_overtaken:
                 break
             table, places = found.table, found.places

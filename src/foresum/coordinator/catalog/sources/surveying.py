@@ -137,6 +137,7 @@ async def resurvey(
     busy: Collection[str] = (),
     proves: bool = False,
     departed: outdating.Departed | None = None,
+    compacted: Collection[str] = (),
 ) -> Surveyed:
     """The table as its source now stands, as far as that can be known.
 
@@ -168,10 +169,12 @@ async def resurvey(
     vanished = {(holder, path) for holder, found in changes.items() for path in found.gone}
     removed = {
         chunk.path
-        for chunk in (previous.chunks if dropped or waiver.remove else ())
+        for chunk in (previous.chunks if dropped or waiver.remove or compacted else ())
         if chunk.replicas
         if all(h not in workers.live or (h, chunk.path) in vanished for h, _, _ in chunk.copies)
-        if dropped.issuperset(chunk.holders) or fnmatchcase(chunk.path, waiver.remove)
+        if dropped.issuperset(chunk.holders)
+        or fnmatchcase(chunk.path, waiver.remove)
+        or chunk.path in compacted
     }
     forgotten: Lost = defaultdict(dict)
     for chunk in previous.chunks if dropped else ():

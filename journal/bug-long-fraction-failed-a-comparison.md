@@ -24,3 +24,4 @@ So does a comparison in an `IN` list, with `COLUMNS`, of a literal with a minus 
 that loses nothing. `tests/postgres/test_keys.py` shows it. A long fraction times a large number needs over 38 digits.
 A `DOUBLE` would answer with 15 of them, so it stays an error, whose message says to cast to fewer places.
 A product of three such texts still fails, as the query must bind before it is rewritten.
+A fraction with no cast or with a minus sign is now shortened in a comparison too, as it is in an `IN` list.

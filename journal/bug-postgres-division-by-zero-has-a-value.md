@@ -15,7 +15,14 @@ whole engine, and so for other clients' views.
 **Cost.** Ratios keep the same bounds. But while some group's divisor is estimated at zero, there is no early answer. A
 quotient of columns is no longer plain arithmetic to the scan.
 
-**Still open.** In a subquery, a CTE or a view, Postgres works out only the values that the reader comes to, and DuckDB
-all of them. Nor is the order of a join's conditions known. A check there would fail queries that Postgres answers.
+**Later.** In a subquery, Postgres works out only the values that the reader comes to, and DuckDB all of them. So a subquery or a CTE
+that has one reader is checked under that reader's conditions, put in its own terms (`readers.py`). A join's conditions are checked under
+the join's others. And an infinity or a NaN in an exact answer fails the statement, if its column is made only of exact numbers and has a
+quotient (`finite.py`). That holds through views, joins and a `LIMIT`, as Postgres must have come to any value that is shown.
 
-**Test.** `tests/postgres/test_meaning.py`, with an expected failure for the subquery.
+**Still open.** In a view, beneath a join or a union, in a subquery that is read twice or gives a value, and under a `LIMIT` with no order:
+a quotient of stored floats, or one that a `min` or a comparison hides. A stored float may be infinite by itself, so the answer proves
+nothing. A check in a view's text cannot know its readers: it fails `CASE WHEN j <> 0 THEN q END`, which Postgres answers. Nor can the view
+be written into its reader, who may have no right to its tables.
+
+**Test.** `tests/postgres/test_meaning.py`, with an expected failure for floats beneath a join.

@@ -6,6 +6,6 @@
 
 **Cause.** DuckDB keeps the offset as it steps.
 
-**Fix.** A series of instants whose step is written in days or more is made as a list, and each but the first passes through its local time. Another step, such as a column or `1 day 1 hour`, may give too many rows for a list, and keeps DuckDB's.
+**Fix.** A series of instants whose step is written in days or more is made as a list, and each but the first passes through its local time. Another step, such as a column or `1 day 1 hour`, may give too many rows for a list. If it has days, each step is compared with Postgres's, and the series is refused if one differs.
 
 **Test.** `tests/postgres/test_meaning.py`.

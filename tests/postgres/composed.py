@@ -1,7 +1,8 @@
 """Random expressions of all that Postgres and Foresum share, each tried on a real PostgreSQL.
 
 Each must give Postgres's value, or an error. One that agrees becomes an operand of later ones, by
-itself or as a column of a subquery, a union or a view. For a long run:
+itself or as a column of a subquery, a union, a join or a view. It may also be a group's key, a
+join's key, a condition or an order, and have a typed parameter. For a long run:
 
     python -m tests.postgres.composed FIRST_SEED SEEDS EXPRESSIONS_OF_EACH
 """
@@ -17,8 +18,11 @@ from decimal import Decimal
 
 import psycopg
 import pyarrow as pa
+from psycopg.adapt import PyFormat, Transformer
+from psycopg.types.numeric import Float4, Int4, Int8
 
 from foresum.engine import Engine
+from foresum.gateway.postgres.types import argument
 from foresum.model.errors import QueryError
 from foresum.sql.postgres import translate
 from foresum.sql.postgres.functions import SHARED
@@ -39,6 +43,15 @@ LEAVES = {
     """'{"a": [1, 2], "g": 1.50}'::json""",
 }
 """By Postgres's letter for the family of their type."""
+TYPED = {
+    "N": [Int4(2), Int4(-1), Int8(3), Float4(0.1), 2.5, 0.1, Decimal("2.50"), Decimal("-0.125")],
+    "D": [dt.date(2024, 1, 31), dt.datetime(2024, 11, 3, 1, 30), dt.time(1, 2, 3)],
+    "T": [dt.timedelta(1), dt.timedelta(0, 5400.5)],
+    "B": [True],
+    "A": [[Int4(3), Int4(2)], [Int8(1), None]],
+    "U": [b"12"],
+}
+TYPED["D"].append(dt.datetime(2024, 3, 10, 7, tzinfo=dt.UTC))
 UNITS = "year quarter month week day hour minute second milliseconds microseconds decade century"
 TYPES = "int;bigint;float;float8;real;numeric;numeric(12, 1);text;varchar(2);date;timestamp;time"
 ANY_TYPE = "(_ = _);(_ < _);(_ in (_, _));(_ between _ and _);(_ is distinct from _);(_)::text;"
@@ -67,7 +80,22 @@ THROUGH = [
     "WITH q (c) AS ({inner}) SELECT {outer} FROM q ORDER BY id",
     "SELECT {outer} FROM ({inner} UNION ALL {inner} WHERE false) q ORDER BY id",
     "SELECT {outer} FROM seen ORDER BY id",
+    "SELECT {outer} FROM t LEFT JOIN (SELECT id + 1 AS id, c FROM ({inner}) p) q USING (id) "
+    "ORDER BY id",
 ]
+_SIDES = "(SELECT id, {0} AS k FROM t) y JOIN (SELECT id, {1} AS k FROM t) z"
+PLACES = [
+    "SELECT {0} FROM t GROUP BY 1 ORDER BY min(id)",
+    "SELECT {0} FROM t GROUP BY {0} HAVING count({0}) > 0 ORDER BY min(id)",
+    "SELECT sum(id) FROM t GROUP BY {0} ORDER BY 1",
+    "SELECT id FROM t ORDER BY {0} DESC, id",
+    "SELECT id FROM t WHERE {0} <= {1} ORDER BY id",
+    "SELECT k FROM (SELECT id, {0} AS k FROM t UNION ALL SELECT -id, {1} FROM t) q ORDER BY id",
+    f"SELECT y.id * 10 + z.id FROM {_SIDES} ON y.k = z.k ORDER BY 1",
+    f"SELECT y.id * 10 + z.id FROM {_SIDES.replace('JOIN', 'LEFT JOIN')} ON y.k < z.k ORDER BY 1",
+    f"SELECT k FROM {_SIDES.replace('JOIN', 'FULL JOIN')} USING (k) ORDER BY y.id, z.id",
+]
+"""For an expression that agrees by itself, and another of its family."""
 
 
 def calls(server):
@@ -103,6 +131,11 @@ def is_same(ours, theirs):
     return ours == theirs
 
 
+def as_received(value):
+    dumper = Transformer().get_dumper(value, PyFormat.BINARY)
+    return argument(dumper.oid, bytes(dumper.dump(value)), True)
+
+
 class Trial:
     def __init__(self, server):
         self.server, self.engine = server, Engine()
@@ -125,6 +158,7 @@ class Trial:
             if template.startswith(("regr_", "corr")):  # a constant's variance is noise in Postgres
                 parts = [choose("ijfrn") for _ in parts]
             spell, view, params = re.sub("{.}", "{}", template).format, "", []
+            slots = [(n, x) for n, x in enumerate(re.findall("{(.)}", template)) if x in TYPED]
             sql = f"SELECT {spell(*parts)} FROM t ORDER BY id"
             if parts and re.fullmatch("'[^']*'", parts[-1]) and choose([True, False]):
                 sql = f"SELECT {spell(*parts[:-1], '$1')} FROM t ORDER BY id"
@@ -134,8 +168,18 @@ class Trial:
                 sql = choose(THROUGH).format(inner=inner, outer=outer)
                 view = inner * ("seen" in sql)
             family = self.compare(sql, view, params)
+            if slots and not template.startswith(("regr_", "corr")) and not choose(range(5)):
+                at, own = choose(slots)
+                call = spell(*parts[:at], "$1", *parts[at + 1 :])
+                self.compare(f"SELECT {call} FROM t ORDER BY id", "", [choose(TYPED[own])])
+            if " over " in template and choose([True, False]):
+                call = spell(*parts).removesuffix(" over (order by id)")
+                self.compare(f"SELECT {call} FROM t GROUP BY id % 2 ORDER BY min(id)", "", [])
             is_small = len(text := spell(*parts)) < 70 and text.count("date_trunc") < 2
             if family in made and is_small and not re.search(" over |generate_series", text):
+                if not choose(range(3)):
+                    other = choose(choose([leaves, made])[family])
+                    self.compare(choose(PLACES).format(text, other), "", [])
                 made[family].append(text)
 
     def compare(self, sql, view, params):
@@ -167,6 +211,7 @@ class Trial:
         return self.families[kind.type_code] if agrees and is_small else None
 
     def answer(self, sql, view, params):
+        params = [x if isinstance(x, str) else as_received(x) for x in params]
         views = {"seen": self.meant(view, [], {})} if view else {}
         for name, text in views.items():
             self.engine.execute(f"CREATE OR REPLACE TEMP VIEW {name} AS {text}")

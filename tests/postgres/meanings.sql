@@ -167,8 +167,64 @@ select id, z.* from t, lateral (select f::int where f > 2.6) z order by t.f
 select count(*), o from t group by o order by count desc, o
 '2024-01-15T03:00:00+01' between tz and tz + interval '1 hour', '2024-01-31 +09' between e and d, '2000-01-01 00:00:00+09' between ts and ts
 select count(row_to_json(z)), count(a) from (select a.id from t a left join t u on a.i = u.j) z, t a
+select q from (select id, j, f / j as q from t) z where j <> 0 order by id
+select q from (select id, j + 1 as k, f / j as q from t) z where k <> 1 order by id
+select case when j <> 0 then q end from (select id, j, f / j as q from t) z order by id
+select count(*) from (select f / j as q from t) z
+select id from (select * from (select id, f / j as q from t) y) z order by id
+select q from (select * from (select id, j, f / j as q from t) y where id > 0) z where j > 0 order by id
+select sum(q) filter (where j <> 0) from (select j, f / j as q from t) z
+select count(*) from (select j, f / j as q from t) z where j = 0 or q > 1
+select count(*) from (select j, f / j as q from t) z where j <> 0 and q > 1
+select coalesce(f, q) from (select id, f, f / j as q from t) z order by id
+with c as (select id, sum(j) as k, sum(f) / sum(j) as q from t group by id) select q from c where k <> 0 order by id
+with c as (select j, sum(f / j) as q from t group by j) select q from c where j <> 0 order by j
+with c as (select j, sum(f / j) as q from t group by j) select j, max(q) from c group by j having j <> 0 order by j
+with c (k, q) as (select j, 1.0 / j from t group by 1, 2) select q from c where k <> 0 order by k
+with c as (select j, f / j as q from t) select q from c join (select 2 as j) u using (j)
+with c as (select j, f / j as q from t) select 1
+select q from (select id, n / j as q from t) z join t using (id) where t.j <> 0 order by id
+select q from (select f / j as q from t) z limit 1
+select count(*) from (select id, j from t where f / j > 1) z where j <> 0
+select count(*) from t a join t b on a.id = b.id and b.j <> 0 where b.f / b.j > 1
+select count(*) from t a join t b on a.id = b.id and a.f / b.j > 1 where b.j <> 0
+select count(*) from t a left join t b on a.id = b.id and b.j <> 0 where b.f / b.j > 1
+select count(*) from t a join t b on a.id = b.id + 3 where a.f / b.id > 0 and a.j <> 0
+select count(*) from t where j <> 0 and f / j > 0 and n / j > 0
+select f / id / id, count(*) from t group by f / id, id order by 1
+select f / id from t group by f / id having f / id > 0 and sum(f) / sum(id) > 0 order by 1
+select q from (select id, f / j as q, row_number() over (order by id) as rn from t) z where rn = 1 and q > 0
+select sum(f / id) / count(*) / max(id) from t
+select case when false then (select sum(f) / sum(j) from t where id = 3) end
+select exists (select q from (select f / j as q from t) z)
+select q from (select id, s, f / j as q from t) z where s like 'a\_b'
+select q from (select id, d, f / j as q from t) z where d > current_date - 100000 and id <> 3 order by id
+select q from (select id, f / j as q from t) z where id in (select 1)
+select q from (select id, f / j as q from t) z where id = any(array[1, 2]) order by id
+select q from (select distinct j, f / j as q from t where id <> 3) z order by j
+select sum(q) from (select j, f / j as q from t) z group by j having sum(j) > 0 and j <> 0 order by 1
+b * 10000000 > 0.3333333333333333333333333333
+b * 10000000 > -0.3333333333333333333333333333::numeric
+(array[3, null])[nullif(2.5, (n / 0.1)):extract(milliseconds from tm)]
+b * 10000000 > 0.3333333333333333333333333333, b * 10000000 > -0.3333333333333333333333333333::numeric
+substring(s from '(.*?)_.*'), regexp_replace(s, '(.*?)_(.*)', '<\1,\2>'), substring(s from '(\w+ )+'), regexp_replace(s, '(,\w*)+', '<\1>')
+substring(s from '(.*?)_(.*)')
+select g::text from t, generate_series(e, e + 2, '1 day') z (g) where id = 1 order by 1
+select g::text from generate_series('2024-10-02 01:30'::timestamptz, '2024-10-05', '1 day 1 hour') g
+select generate_series(tz, tz + interval '5 days', v)::text from t where id = 1 order by 1
+select extract(day from to_date('02-29', 'MM-DD')), extract(hour from to_timestamp('02-29 12', 'MM-DD HH'))
+select regr_sxx(1, x)::text, regr_syy(x, 1)::text, regr_r2(1, x), regr_slope(1, x)::text, regr_intercept(1, x)::text, corr(1, x), covar_pop(x, 1)::text from (select cot(j) as x from t where j = 0) z
+round((array[i / 2.0])[1]), round((array[f])[1]), (array[1, 2, 3])[nullif(2.5, n / 0.1):3], nullif('1.254', j::numeric(38))
+select v, o, f from (select id, v, o, f from t where id = 1 union all select 2, '1 d', 'f', '1e3') z order by id
+('0.' || repeat('1', 18) || '000')::numeric, (id || '.1234567890123456')::numeric
 
 -- These are refused.
+select avg(distinct v) from t
+array_to_string(array[n / 0.1], ',')
+select array_to_string(c, ',') from (select array[n, 1] as c from t) z
+nullif(n, extract(milliseconds from v))::numeric::text
+select d from t union all select '03/01/24'
+regexp_replace(s, '((a)|_)+', '\2')
 select count(z) from t a left join t z on a.i = z.j
 select id from t z where z is null
 regexp_replace(s, '^.', 'x', 'gn')
@@ -181,7 +237,6 @@ nullif('1:00 PM', ('{}'::json -> 'a' ->> 'b')::time)
 '{"a": 1, "a": 2}'::json ->> 'a'
 select k from (select id::numeric(38) k from t) a full join (select n k from t) z using (k)
 regexp_replace(s, '(a|ab)(bcd)?', 'X')
-substring(s from '(.*?)_(.*)')
 regexp_replace(s, 'l*', '-', 'g')
 regexp_split_to_array(s, ',?')
 regexp_replace(s, p || '|a', '')

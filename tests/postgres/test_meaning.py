@@ -61,6 +61,16 @@ def test_a_real_parameter_is_widened_beside_an_integer(pg):
     assert run(pg, sql, [Float4(0.5), [Float4(1e10)]]).fetchone() == (5000000000.5, False)
 
 
+def test_a_float_parameter_has_the_digits_of_postgress_numeric(pg):
+    found = run(pg, "%s::numeric, %s::numeric", [Float4(0.1), 0.1 + 0.2]).fetchone()
+    assert found == (Decimal("0.1"), Decimal("0.3"))
+
+
+def test_a_long_sum_is_not_too_deep_to_be_given_types(pg):
+    assert run(pg, " + ".join("f" * 120)).fetchone() == (300,)
+    assert run(pg, f"round({' + '.join('n' * 60)})").fetchone() == (603,)
+
+
 def test_a_parameter_may_be_nan(pg):
     sql = "select (i + %(x)s)::text, round(%(x)s)::text from t order by id"
     assert run(pg, sql, {"x": float("nan")}).fetchone() == ("NaN", "NaN")
@@ -207,6 +217,25 @@ def test_a_query_of_the_catalog_divides_integers_as_postgres_does(pg):
         "select coalesce(o::int, f / j) from t group by coalesce(o::int, f / j)",
         "select sum(f / j) from t group by rollup (id) having id is null",
         "coalesce(f / nullif(j, 0), f / j)",
+        "select q from (select f / j as q from t) z",
+        "select * from (select * from (select id, f / j as q from t) y) z order by id",
+        "with c as (select id, sum(f) / sum(j) as q from t group by id) "
+        "select * from c order by q desc",
+        "with c as (select id, j, f / j as q from t) select avg(q) from c where id > 1",
+        "with c as (select *, f / j as q from t) "
+        "select min(q) from c where c.id > 1 and s like 'a%'",
+        "with c as (select id, min(f / j) as q from t group by 1) select max(q) from c",
+        "select count(*) from (select f / j as q from t) z where q < 1",
+        "select count(*) from (select id from t where f / j > 1) z",
+        "select count(*) from t a join t b on a.id = b.id and a.f / b.j > 1",
+        "select count(*) from t a join t b using (id) where a.f / b.j < 1",
+        "select count(*) from t a, t b where a.id = b.id and a.f / a.j < 1",
+        "select count(*) from t where f / j > 0 and n / id > 0",
+        "select q from (select id, n / j as q from t) z join t using (id)",
+        "select (select sum(n) / sum(j) from t where id = 3)",
+        "select n / j from t limit 10",
+        "select sum(q) from (select i::float / j as q from t union all select 1) z",
+        "select f/id/id/id/id/id/id/id/id/id/id/id/id/id/id/j from t",
     ],
 )
 def test_a_division_by_zero_fails(pg, line):
@@ -219,10 +248,30 @@ def test_a_parameter_of_zero_may_be_kept_from_dividing(pg):
     assert run(pg, sql, {"by": 0}).fetchall() == [(None,)]
 
 
-@pytest.mark.xfail(strict=True, reason="DuckDB also divides on rows that Postgres passes over")
-def test_so_does_one_in_a_subquery(pg):
+def test_so_does_one_of_exact_numbers_in_a_view_that_was_made_over_postgres(pg, db):
+    query = "SELECT j, round(100.0 * i / j, 1) AS q, f / j AS r FROM pg_meant WHERE id < 4"
+    pg.execute(f"CREATE VIEW pg_rates AS {query}")
+    db.submit(f"CREATE VIEW pg_others AS {query}").result()
+    assert pg.execute("SELECT max(q) FROM pg_rates WHERE j <> 0").fetchone() == (700,)
+    assert pg.execute("SELECT max(q) FROM pg_others").fetchone() == (float("inf"),)
     with pytest.raises(psycopg.errors.DivisionByZero):
-        run(pg, "select q from (select f / j as q from t) z")
+        pg.execute("SELECT * FROM pg_rates")
+    for name in "pg_rates", "pg_others":
+        db.table(name).drop()
+
+
+@pytest.mark.xfail(strict=True, reason="DuckDB also divides on rows that Postgres passes over")
+def test_so_does_one_of_floats_beneath_a_join(pg):
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        run(pg, "select q from (select id, f / j as q from t) z join t using (id)")
+
+
+def test_a_long_divisor_keeps_its_bounds_and_a_long_chain_stays_short():
+    types = {"t": {"f": "DOUBLE", "g": "DOUBLE"}}
+    terms = " + ".join(f"sum(g * {n})" for n in range(50))
+    meant = translate(Engine(), f"SELECT sum(f) / ({terms}) FROM t", (), types)
+    assert "CASE" in meant.sql and "lambda" not in meant.sql and not meant.refusal
+    assert len(translate(Engine(), f"SELECT f{' / g' * 20} FROM t", (), types).sql) < 5000
 
 
 def test_the_check_of_a_divisor_takes_no_query_past_its_size(pg):
@@ -242,21 +291,31 @@ def test_a_quotient_has_all_its_digits(pg):
     assert run(pg, "(b * 100000000 + 1) / 1.0 - b * 100000000").fetchone() == (1,)
 
 
-NIGHTS = "generate_series('2024-11-02 01:30'::timestamptz, '2024-11-04', interval '1 day 1 hour')"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these have DuckDB's meaning")
-@pytest.mark.parametrize(
-    "line",
-    [
-        "select (regr_sxx(1, cot(j)) over ())::text = 'NaN' from t where j = 0",
-        f"select max(g) = '2024-11-03 07:30+00' from {NIGHTS} z (g)",
-        "select avg(distinct age(e, ts)) = avg(age(e, ts)) from t where id < 4",
-    ],
-)
-def test_rarer_forms_have_postgress_values(pg, line):
+def test_a_series_that_would_step_to_another_hour_is_refused(pg):
+    sql = "from generate_series('2024-11-02 01:30'::timestamptz, '2024-11-04', '1 day 1 h')"
+    assert len(pg.execute(sql).fetchall()) == 2
     pg.execute(f"SET TIME ZONE '{ZONE}'")
-    assert run(pg, line).fetchone() == (True,)
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="change of the clocks"):
+        pg.execute(sql)
+
+
+def test_a_text_is_not_rounded_to_be_a_numeric(pg):
+    with pytest.raises(psycopg.DataError, match="too many places"):
+        run(pg, "('0.' || repeat('1', 18) || id)::numeric")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refusal would fail most ratios")
+def test_nor_is_one_that_a_float_printed(pg):
+    found = run(pg, "('0.0001234567890123456' || id)::numeric").fetchone()
+    assert found == (Decimal("0.00012345678901234561"),)
+
+
+def test_the_order_of_text_is_told(pg):
+    assert pg.execute("SHOW lc_collate").fetchone() == ("C",)
+
+
+def test_a_long_fraction_with_no_cast_is_compared_with_a_large_number(pg):
+    assert run(pg, "b * 10000000 > %s", [Decimal(1) / 3]).fetchone() == (True,)
 
 
 def test_a_made_tables_numbers_keep_their_kinds(pg):

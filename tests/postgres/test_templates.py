@@ -45,7 +45,7 @@ def test_broken_calls_are_passed_on():
     for _ in range(5000):
         for tokens in statements(" ".join(dice.choices(words, k=dice.randint(1, 9)))):
             text = spell(respelled(tokens))
-            assert text == spell(tokens) or "'%d'" in text
+            assert text == spell(tokens) or "'%d'" in text or "'%d|%Y'" in text
 
 
 def test_twelve_with_no_meridiem_is_midnight(pg):

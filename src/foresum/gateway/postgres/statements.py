@@ -12,6 +12,7 @@ from functools import partial
 from typing import NamedTuple, cast
 
 import pyarrow as pa
+import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from foresum.gateway.postgres import (
@@ -364,7 +365,12 @@ class StatementRunner:
             raise Stale.of(manifest.stale, "SET foresum.allow_stale = on")
         bounded = manifest.measures if request.stop_when_ready else []
         kinds = manifest.values(manifest.answer.cells).schema.types
-        pieces = (_with_bounds(manifest, c, bounded) async for c in self._session.rows(manifest))
+        keys = (name.encode().lower().decode() for name in manifest.names)
+        finite = [place for place, key in enumerate(keys) if key in meant.finite]
+        pieces = (
+            _with_bounds(manifest, _divided(cells, finite * manifest.exact), bounded)
+            async for cells in self._session.rows(manifest)
+        )
         require = self._session.keeping_access(manifest.job)
 
         async def require_access(is_due: bool) -> None:
@@ -396,6 +402,14 @@ def _with_numerics(result: ResultSet, names: Container[str]) -> ResultSet:
         for h in result.headings
     ]
     return result._replace(headings=headings)
+
+
+def _divided(cells: pa.Table, finite: list[int]) -> pa.Table:
+    """They pass unless one of these columns shows a division by zero."""
+    for values in (cells[f"v{place}"] for place in finite):
+        if pa.types.is_floating(values.type) and pc.all(pc.is_finite(values)).as_py() is False:
+            raise QueryError("Division by zero")
+    return cells
 
 
 def _with_bounds(manifest: Manifest, cells: pa.Table, bounded: list[int]) -> pa.Table:

@@ -34,12 +34,15 @@ def respelled(tokens: list[Token]) -> list[Token]:
             is_call = name.kind == "word" and name.name in FUNCTIONS and comma.text == ","
             if is_call and template.text[0] == "'" and (format := _format(template.value)):
                 before, after = FUNCTIONS[name.name]
+                unsaid = {}
                 if name.name != "to_char" and "%I" in format and "%p" not in format:
-                    # Postgres takes 12 for midnight then, and DuckDB for noon.
-                    before, format = f"{before}(", f"{format} %p"
-                    tokens[at - 2] = comma._replace(text=") || ' AM',")
+                    unsaid["%p"] = "AM"  # Postgres takes 12 for midnight then, and DuckDB for noon
                 if name.name != "to_char" and "%Y" not in format and "%G" not in format:
-                    after = f" - to_years(1900){after}"  # Postgres takes 1 BC, and DuckDB 1900
+                    unsaid["%Y"] = "2000"  # Postgres takes 1 BC, which is a leap year too
+                    after = f" - to_years(2000){after}"
+                if unsaid:
+                    before, format = f"{before}(", "|".join((format, *unsaid))
+                    tokens[at - 2] = comma._replace(text=f") || '|{'|'.join(unsaid.values())}',")
                 tokens[start - 1] = name._replace(text=before)
                 tokens[at - 1] = template._replace(text=literal(format))
                 tokens[at] = token._replace(text=f"){after}")

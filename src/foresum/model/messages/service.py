@@ -126,7 +126,9 @@ class Translation(Struct, frozen=True):
     compared: dict[str, list[str]] = {}
     """By parameter, the type of each thing that it is compared with, if that was asked."""
     kinds: dict[str, str] = {}
-    """If the query makes a table, its `Entry.kinds`."""
+    """If the query makes a table or a view, its `Entry.kinds`."""
+    finite: list[str] = []
+    """The `table_key` of each column in which an infinity or a NaN shows a division by zero."""
     warnings: list[str] = []
 
 

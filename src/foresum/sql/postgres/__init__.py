@@ -34,7 +34,8 @@ from foresum.sql.postgres import (
     times,
     zeros,
 )
-from foresum.sql.postgres.kinds import TRACED, kinds_of_columns
+from foresum.sql.postgres.finite import finite_quotients
+from foresum.sql.postgres.kinds import LISTING, TRACED, kinds_of_columns
 from foresum.sql.postgres.origins import output_name
 from foresum.sql.postgres.reading import Reading, Rule, form_of, with_operands
 from foresum.sql.syntax.check import check
@@ -56,7 +57,7 @@ _RULES: list[Mapping[str, Rule]] = [
     literals.RULES,
     names.RULES,
 ]
-_TYPED = TRACED.union(*_RULES, places.FORMS)
+_TYPED = TRACED.union(*_RULES, places.FORMS, LISTING)
 
 
 def translate(
@@ -83,6 +84,7 @@ def translate(
         check(query := reading.query, also)
         is_renamed = names.uncover_tables(reading) | names.name_sought_items(reading)
         names.name_series(reading)
+        is_renamed |= lists.type_steps(reading)
         refusals: list[str] = []
         with _noting(sql, refusals):
             is_renamed |= names.put_keys_first(reading)
@@ -94,13 +96,15 @@ def translate(
             found = ((node, _rewritten(reading, node, refusals)) for node in layer)
             reading.change({id(node): new for node, new in found if new})
         numerics, doubt = numbers.numeric_items(reading), reading.doubt
-        numbered = list(kinds_of_columns(reading)) if makes == "table" else []
-        if makes != "view" and not is_tools:
-            changes |= {id(node): new for node, new in zeros.checked(reading)}
+        numbered = list(kinds_of_columns(reading)) if makes else []
+        finite = [] if makes or is_tools else list(finite_quotients(reading))
     with _noting(sql, refusals):
         for node, new in chain(ordering.nulls_first(reading), names.other_cases(reading)):
             changes[id(node)] = new
-    name_items(engine, [*numerics, *(x for _, x, _ in numbered if isinstance(x, dict))])
+    if makes != "view" and not is_tools:
+        changes |= {id(node): new for node, new in zeros.checked(reading)}
+    items = (each[1] for each in chain(numbered, finite))
+    name_items(engine, [*numerics, *(x for x in items if isinstance(x, dict))])
     keep_names(engine, query, lambda item: any(id(node) in changes for node in walk(item)))
     for node in (node for layer in layers for node in layer if id(node) in changes):
         become(node, changes[id(node)] | {key: node[key] for key in node.keys() & {"alias"}})
@@ -111,6 +115,7 @@ def translate(
         numerics=[item["alias"] for item in numerics],
         refusal=next(iter(refusals), doubt),
         kinds={name or output_name(item): kind.name for name, item, kind in numbered},
+        finite=[name or output_name(item) for name, item in finite],
     )
 
 

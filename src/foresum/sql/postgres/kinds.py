@@ -4,7 +4,7 @@ DuckDB's type does not settle it. `extract` gives an integer there and a `numeri
 a mean or a quotient of exact numbers is a DOUBLE there and a `numeric` in Postgres.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from enum import IntEnum
 
 from foresum.model.sql.types import INTEGERS
@@ -45,7 +45,10 @@ _UNTRACED = (
 )
 TRACED = _WIDEST | _FIRST | _MEANS | _REAL | {"sum"}
 """The forms whose kind turns on their operands'."""
-
+_OF_FIRST_LIST = _FIRST | _names("ARRAY_SLICE ARRAY_EXTRACT unnest array_agg list min max nullif")
+LISTING = _OF_FIRST_LIST | _names("""ARRAY_CONSTRUCTOR list_value array_append array_prepend
+    array_cat || greatest least CASE OPERATOR_COALESCE""")
+"""The forms that put values into an array, hand them on, or take them out."""
 
 AS_NUMERIC = "CAST(CAST({} AS DOUBLE) AS DOUBLE)"
 """A `numeric` that is held in a DOUBLE. The idle cast tells that to the readers of a view."""
@@ -63,6 +66,8 @@ def kind_of(reading: Reading, node: Source, outer: str = "") -> Kind:
         if (whole := reading.whole(node)) is not None:
             return Kind(1 + (abs(whole) >= 2**31) + (abs(whole) >= 2**63))
         return Kind.NUMERIC if node.get("literal", {}).get("kind") == "NUMERIC" else Kind.UNTYPED
+    if form in ("ARRAY_EXTRACT", "unnest") and type == "DOUBLE":
+        return Kind.NUMERIC if holds_numerics(reading, operands(node)[0]) else Kind.FLOAT
     if form == "date_part":
         return Kind.NUMERIC if reading.written(node).startswith("extract") else Kind.FLOAT
     if form == "CAST" and (_target(node) == "DECIMAL" or _is_marked(reading, node)):
@@ -72,6 +77,34 @@ def kind_of(reading: Reading, node: Source, outer: str = "") -> Kind:
     if form == "quantile_cont" and type.startswith("DECIMAL"):
         return Kind.FLOAT
     return _of_type("INTEGER" if type in _WIDE and form in _SHORT else type)
+
+
+def items_of(reading: Reading, array: Source) -> Iterator[tuple[Reading, Source]]:
+    """What gives its items, each with the query or view that has it. Some may be arrays still."""
+    parts: Sequence[Source]
+    if isinstance(array, Stored):
+        own = (view := reading.view(array.table)) or reading
+        parts = named(view.origins.columns(view.query), array.column) or () if view else ()
+    else:
+        own, parts, form = reading, reading.origins.sources(array), form_of(array)
+        if form in LISTING:
+            parts = operands(array)[: 1 if form in _OF_FIRST_LIST else None]
+    if not parts or reading.type_of(array) not in ("", "LIST"):
+        yield reading, array
+    else:
+        yield from (item for part in parts for item in items_of(own, part))
+
+
+def holds_numerics(reading: Reading, array: Node) -> bool:
+    kinds = {Kind.UNTYPED}
+    for own, item in items_of(reading, array):
+        if not (type := own.full_type_of(item)).endswith("[]"):
+            kinds.add(kind_of(own, item))
+        elif isinstance(item, dict) and "DECIMAL" in str(item.get("type_expr")):
+            kinds.add(Kind.NUMERIC)
+        else:
+            kinds.add(_of_type(type.rstrip("[]")))
+    return max(kinds) == Kind.NUMERIC
 
 
 def kinds_of_columns(reading: Reading) -> Iterator[tuple[str, Source, Kind]]:
@@ -91,7 +124,7 @@ def may_be_inexact(reading: Reading, node: Source) -> bool:
         return True
     if form == "CAST":
         return _target(node) == "DECIMAL" and not node["type_expr"]["children"]
-    parts = operands(node) if form in TRACED else []
+    parts = operands(node) if form in TRACED or form in LISTING - {"||"} else []
     return any(may_be_inexact(reading, part) for part in (*parts, *reading.origins.sources(node)))
 
 

@@ -1,9 +1,13 @@
 """Arrays, where they are null or empty, or are counted from their end."""
 
+import re
+
 from foresum.sql.postgres.mixed import widen_sought
+from foresum.sql.postgres.numbers import made_whole
 from foresum.sql.postgres.reading import Reading, Rule, form_of, operands, with_operands
 from foresum.sql.postgres.texts import spelled_items
-from foresum.sql.postgres.times import of_instants, stepped
+from foresum.sql.postgres.times import checked_series, of_instants, stepped
+from foresum.sql.syntax.drafting import become
 from foresum.sql.syntax.mistake import unsupported
 from foresum.sql.syntax.parse import Node, place, unnested, walk
 
@@ -38,7 +42,8 @@ def _subscript(reading: Reading, node: Node) -> Node | None:
         hint = "To count from the end, write list_extract(x, -1) or list_slice."
         raise unsupported("Over Postgres, a negative subscript", place(node), hint)
     before = "CASE WHEN _0 < 0 THEN 0 ELSE _0 END"
-    return with_operands(node, {id(at): reading.write(before, at) for at in unsure})
+    new = {id(at): reading.write(before, made_whole(reading, at) or at) for at in unsure}
+    return with_operands(node, new)
 
 
 def _is_computed(reading: Reading, at: Node) -> bool:
@@ -87,8 +92,20 @@ def _series(reading: Reading, node: Node) -> Node | None:
     may_be_rows = is_number or (reading.is_table_function(node) and not _is_named(reading))
     if may_be_rows and (items := stepped(reading, node)):
         return reading.write("unnest(_0)", items)
-    zoned = of_instants(reading, node)
+    zoned = (may_be_rows and checked_series(reading, node)) or of_instants(reading, node)
     return reading.write("unnest(_0)", (zoned or node) | {"alias": ""}) if is_number else zoned
+
+
+def type_steps(reading: Reading) -> bool:
+    """DuckDB finds no series of dates for a quoted step, so it is cast before any type is asked."""
+    calls = (x for x in walk(reading.query) if form_of(x) == "generate_series")
+    steps = [step for call in calls for step in operands(call)[2:3] if reading.is_quoted(step)]
+    steps = [step for step in steps if re.search("[a-zA-Z:]", reading.text(step) or "")]
+    for step in steps:
+        become(step, reading.write("CAST(_0 AS INTERVAL)", dict(step)))
+    if steps:
+        reading.note_new_items()
+    return bool(steps)
 
 
 def _is_named(reading: Reading) -> bool:

@@ -25,6 +25,10 @@ _NAIVE, _ZONED = (
 _AS_ISO = "Write it as 2026-03-01 13:00:00, with an offset or a place such as Europe/Paris if any."
 _FRACTION = re.compile(r"\s*([+-]?(?:\d+\.\d*|\.\d+))\s*")
 _NUMBER = re.compile(r"\s*[+-]?(\d+\.?\d*|\.\d+)\s*", re.A)
+_FLOAT = re.compile(r"\s*[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|nan|inf(inity)?)\s*", re.I)
+_TRUTH = re.compile("t|f|true|false|yes|no|y|n|1|0", re.I)
+_DATED = re.compile(r"\s*-?\d|(jan|feb|ma[ry]|apr|ju[nl]|aug|sep|oct|nov|dec)[a-z]*\W+\d", re.I)
+"""How a time or an interval may begin. A label such as `Total` stays text, as in DuckDB."""
 _HEX = re.compile(r"\\x((?:[0-9a-f]{2})*)", re.I)
 _ESCAPE = re.compile(r"\\(\\|[0-3][0-7][0-7])")
 _SURE = re.compile(r"[^\d\\]*|[+-]?\d+|\d{4}-\d\d-\d\d([ T]\d\d:\d\d(:\d\d(\.\d+)?)?)?")
@@ -41,15 +45,28 @@ def _in_column(reading: Reading, node: Node) -> Node | None:
     """In a union it has the other arms' type, where DuckDB would make text of them."""
     text = reading.text(node) or ""
     number, time = _NUMBER.fullmatch(text), re.fullmatch(_ZONED, text)
-    for other in reading.origins.beside(node) if number or time else ():
+    is_truth, is_dated = _TRUTH.fullmatch(text), _DATED.match(text)
+    may_be_value = is_truth or is_dated or time or _HEX.fullmatch(text) or _FLOAT.fullmatch(text)
+    for other in reading.origins.beside(node) if may_be_value else ():
         if reading.type_of(other) == "VARCHAR" or (
             isinstance(other, dict) and reading.is_quoted(other)
         ):
             continue
         if number and Kind.UNTYPED < kind_of(reading, other) < Kind.OTHER:
             return reading.write(text)
-        if time and _is_time(type := reading.type_of(other)):
+        if _is_time(type := reading.type_of(other)) and (time or is_dated):
+            if not time:
+                what = f"Over Postgres, the time {literal(text[:60])}"
+                raise unsupported(what, place(node), _AS_ISO)
             return reading.write(f"CAST({literal(text if 'ZONE' in type else time[1])} AS {type})")
+        if type == "BLOB" and (found := _HEX.fullmatch(text)):
+            return reading.write(f"unhex('{found[1]}')")
+        if (
+            (type == "INTERVAL" and is_dated)
+            or (type == "BOOLEAN" and is_truth)
+            or (type in FLOATS and _FLOAT.fullmatch(text))
+        ):
+            return reading.write(f"CAST({literal(text)} AS {type})")
     return None
 
 
@@ -110,6 +127,9 @@ def _nullif(reading: Reading, node: Node) -> Node | None:
     if len(parts := operands(node)) != 2 or reading.is_quoted(parts[1]):
         return None
     first, second = map(reading.type_of, parts)
+    text = reading.text(parts[0]) if reading.is_quoted(parts[0]) else None
+    if (found := _FRACTION.fullmatch(text or "")) and second.startswith("DECIMAL"):
+        return reading.write(f"nullif({found[1]}, _0)", parts[1])
     is_cast = second != "VARCHAR" if reading.is_quoted(parts[0]) else second == "DOUBLE"
     if not is_cast or first in FLOATS:
         return None

@@ -49,7 +49,7 @@ def split_lists(reading: Reading) -> bool:
 
 
 def _resolved(reading: Reading, node: Node, parts: list[Node], is_choice: bool) -> Node | None:
-    if not reading.may_have_reals:
+    if not reading.may_have_reals or all(map(reading.is_plain_number, parts)):
         return None
     reals = [x for x in parts if reading.type_of(x) == "FLOAT"]
     rest = [x for x in parts if reals and reading.type_of(x) != "FLOAT"]

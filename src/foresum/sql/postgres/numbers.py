@@ -38,6 +38,11 @@ _UNLESS_TINY = f"""CASE WHEN abs(round(TRY_CAST(_0 AS DOUBLE), {DIGITS}) - TRY_C
     > abs(TRY_CAST(_0 AS DOUBLE)) / 1e12 THEN _0 || ' has too many places. Cast it to float8'
     ELSE _0 END"""
 """A text whose first twelve digits would not survive fails its cast."""
+_FIGURES = r"trim(regexp_replace(CAST({} AS VARCHAR), '[eE].*|\D', '', 'g'), '0')".format
+_UNLESS_LONG = f"""CASE WHEN length(_0) > {DIGITS} AND length({_FIGURES("_0")}) > 17
+    AND {_FIGURES("_0")} <> {_FIGURES(f"TRY_CAST(_0 AS DECIMAL({MOST_DIGITS}, {DIGITS}))")}
+    THEN _0 || ' has too many places. State them, or cast it to float8' ELSE {_UNLESS_TINY} END"""
+"""So does one that would lose any digit, unless a float may have been printed so."""
 _DECIMAL = re.compile(r"DECIMAL\((\d+),(\d+)\)")
 
 
@@ -190,14 +195,25 @@ def _cast(reading: Reading, node: Node) -> Node | None:
             places = next(map(reading.whole, scale), 0) or 0
             return node | {"child": reading.write(_nudged("round", places), child)}
         case name, _ if re.fullmatch(r"(SMALL|BIG)?INT(EGER|[248])?", name):
-            is_rounded = form_of(child) in ROUNDINGS and len(operands(child)) == 1
-            if not is_rounded and _is_inexact_numeric(reading, child):
-                return node | {"child": reading.write(f"round({_nudged('round', 0)})", child)}
+            if whole := made_whole(reading, child):
+                return node | {"child": whole}
     return None
 
 
+def made_whole(reading: Reading, number: Node) -> Node | None:
+    """If DuckDB would round it otherwise as it becomes an integer."""
+    is_rounded = form_of(number) in ROUNDINGS and len(operands(number)) == 1
+    if is_rounded or not _is_inexact_numeric(reading, number):
+        return None
+    return reading.write(f"round({_nudged('round', 0)})", number)
+
+
 def _bare_cast(reading: Reading, node: Node) -> Node | None:
-    if constant := list(_numbers(_constant(reading, child := node["child"]))):
+    value = _constant(reading, child := node["child"])
+    is_real = form_of(child) == "PARAMETER" and reading.may_have_reals
+    is_real = is_real and reading.type_of(child) == "FLOAT"
+    value = f"{value:.15g}" if isinstance(value, float) else value  # as Postgres casts a float
+    if not is_real and (constant := list(_numbers(value))):
         type = _deciding(reading, node, constant[0]) or _holding(constant)
         return None if type == "DECIMAL" else _recast(reading, node, type)
     if (type := reading.type_of(child)) == "FLOAT":
@@ -208,7 +224,7 @@ def _bare_cast(reading: Reading, node: Node) -> Node | None:
         return reading.write("+_0", child) if "column_names" in child else child
     if type in (*INTEGERS, "BOOLEAN"):
         return _recast(reading, node, f"DECIMAL({MOST_DIGITS if 'HUGE' in type else 20}, 0)")
-    operand = _UNLESS_TINY if type == "VARCHAR" else "_0"
+    operand = "_0" if type != "VARCHAR" else _UNLESS_TINY if node["try_cast"] else _UNLESS_LONG
     return _recast(reading, node, f"DECIMAL({MOST_DIGITS}, {DIGITS})", operand) if type else None
 
 
@@ -259,6 +275,8 @@ def _deciding(reading: Reading, cast: Node, value: Decimal) -> str | None:
     exact numbers cannot tell apart two fractions that lie between the same two of their values.
     """
     outer = next(reading.above(cast))
+    if form_of(outer) == "-" and len(operands(outer)) == 1:
+        return _deciding(reading, outer, value)
     if form_of(outer) not in COMPARISONS or _holding([value]) == "DOUBLE":
         return None
     if (written := -int(value.as_tuple().exponent)) <= DIGITS:
@@ -277,6 +295,19 @@ def _deciding(reading: Reading, cast: Node, value: Decimal) -> str | None:
             break
         places += 1
     return f"DECIMAL({MOST_DIGITS}, {places})" if places < written else None
+
+
+def _long_fraction(reading: Reading, node: Node) -> Node | None:
+    """One that has no cast."""
+    text = "" if reading.is_quoted(node) else reading.text(node) or ""
+    if not re.fullmatch(rf"-?\d*\.\d{{{DIGITS + 1},}}", text):
+        return None
+    type = _deciding(reading, node, Decimal(text))
+    return reading.write(f"CAST({text} AS {type})") if type else None
+
+
+def _constant_number(reading: Reading, node: Node) -> Node | None:
+    return _exponent(reading, node) or _long_fraction(reading, node)
 
 
 def _shift(reading: Reading, node: Node) -> Node | None:
@@ -333,4 +364,5 @@ RULES: dict[str, Rule] = dict.fromkeys(ROUNDINGS, _round)
 RULES |= dict.fromkeys(CHOICES, _choice)
 RULES |= dict.fromkeys(("lag", "lead"), _neighbour)
 RULES |= {"*": _multiply, "/": _divide, ">>": _shift, "<<": _shift, "CAST": _cast}
-RULES |= {"CONSTANT": _exponent, "quantile_cont": _percentile, "median": _percentile}
+RULES |= {"CONSTANT": _constant_number, "PARAMETER": _long_fraction}
+RULES |= {"quantile_cont": _percentile, "median": _percentile}

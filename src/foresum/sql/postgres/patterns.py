@@ -9,6 +9,7 @@ see whether the two can differ. If so, the longer alternatives are put first and
 import math
 import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
+from contextlib import suppress
 from itertools import count, takewhile
 from typing import NamedTuple
 
@@ -78,12 +79,15 @@ def agreeing(text: str, flags: str, read: Set[int]) -> Pattern | None:
     written, reads_groups = _parsed(iter(parts), count(1)), bool(read)
     for piece in (x for x in _pieces(written) if x.times[1] > 1):  # Postgres splits it from its end
         is_read = any(x.number in read for x in _pieces(((piece,),)))
-        if is_read and len({n for x in piece.branches for n in _lengths(x)}) > 1:
+        if is_read and not _splits_one_way(piece.branches, lead + flags):
+            return None
+        if not read.isdisjoint(_optional(piece.branches)):  # DuckDB keeps an earlier round's text
             return None
     loose = (x for x in written if x and (x[0].atom not in _STARTS or "m" in lead))
     longest = max(_lengths(x)[1] for x in written)
     may_trail = longest > 0 and any(_lengths(x)[0] == 0 for x in loose)
-    for branches in written, *(_ordered(written, reads_groups, x) for x in (False, True)):
+    spellings = [written, *(_ordered(written, reads_groups, x) for x in (False, True))]
+    for branches in *spellings, *([_ending_soon(written)] if _is_lazy(written) else ()):
         groups: list[Branches] = [((x,),) for x in _pieces(branches) if x.branches and reads_groups]
         groups += [x.branches for x in _pieces(branches) if x.quantifier and reads_groups]
         try:
@@ -159,6 +163,18 @@ def _ordered(branches: Branches, reads_groups: bool, by_least: bool) -> Branches
         if any(lengths[a][0] <= lengths[b][1] for a, b in passed):
             return tuple(own)
     return tuple(own[n] for n in order)
+
+
+def _ending_soon(branches: Branches) -> Branches:
+    """With its last quantifier lazy, as that has the least say in where the groups lie."""
+    if len(branches) != 1 or not branches[0]:
+        return branches
+    *earlier, last = branches[0]
+    if not last.quantifier:
+        last = last._replace(branches=_ending_soon(last.branches))
+    elif not (last.is_lazy or last.branches):
+        last = last._replace(quantifier=f"{last.quantifier}?")
+    return ((*earlier, last),)
 
 
 def _is_lazy(branches: Branches) -> bool | None:
@@ -244,6 +260,35 @@ def _agrees(branches: Branches, flags: str) -> bool:
         return _never_differs(_Automaton(branches), _kinds(atoms, flags), bool(_is_lazy(branches)))
     except _TooLarge:
         return False
+
+
+def _splits_one_way(branches: Branches, flags: str) -> bool:
+    """Of a repeated group. It does if no match of it begins another, or if none ends another."""
+    if len({n for x in branches for n in _lengths(x)}) < 2:
+        return True
+    atoms = {x.atom for x in _pieces(branches) if not x.branches}.difference(_STARTS, _ENDS)
+    with suppress(_TooLarge, pa.ArrowInvalid):
+        kinds = _kinds(atoms, flags)
+        return any(_ends_once(_Automaton(x), kinds) for x in (branches, _backwards(branches)))
+    return False
+
+
+def _backwards(branches: Branches) -> Branches:
+    return tuple(
+        tuple(x._replace(branches=_backwards(x.branches)) for x in reversed(branch))
+        for branch in branches
+    )
+
+
+def _ends_once(automaton: _Automaton, kinds: set[frozenset[str]]) -> bool:
+    seen = set(due := [frozenset((automaton.start,))])
+    while due:
+        states = automaton.reached(due.pop(), (*_STARTS, *_ENDS))
+        if _MATCH in states and len(states) > 1:
+            return False
+        due += (new := {frozenset(automaton.after(states, kind)) for kind in kinds} - seen)
+        seen |= new
+    return True
 
 
 def _kinds(atoms: set[str], flags: str) -> set[frozenset[str]]:

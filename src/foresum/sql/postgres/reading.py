@@ -26,7 +26,9 @@ _UNBOUND = "Over Postgres, a query whose types cannot be found beforehand is not
 LITERALS = "CONSTANT", "PARAMETER"
 _UNPLANNED = "LAMBDA", "SHOW_REF", "typeof"
 _SLOT, _TEXT = re.compile(r"_(\d+)"), re.compile("'[^']*'")
+_OF_NUMBERS = *"+-*/", "sum", "avg", "min", "max", "abs", "nullif", "CASE", "OPERATOR_COALESCE"
 MOST_REPEATED = 150
+TURNS = 12
 
 
 def form_of(node: Node) -> str:
@@ -78,6 +80,10 @@ def _is_real(value: object) -> bool:
     return isinstance(value, list) and any(map(_is_real, value))
 
 
+def _height(node: Node) -> int:
+    return ("class" in node) + max(map(_height, children(node)), default=0)
+
+
 def _unites(query: Node) -> bool:
     """Whether its columns take their types from several arms or rows."""
     return "setop_type" in query or "values" in query.get("from_table", ())
@@ -117,6 +123,7 @@ class Reading:
 
     def note_new_items(self) -> None:
         self._parents = {id(child): node for node in walk(self.query) for child in children(node)}
+        self._plain: dict[int, bool] = {}
         self.origins.forget()
 
     def layers(self) -> list[list[Node]]:
@@ -249,6 +256,23 @@ class Reading:
     def may_have_decimals(self) -> bool:
         return self._mentions("DECIMAL", rb"(?i)numeric|dec|(\.|e-|\$)\d")
 
+    def is_plain_number(self, value: Node | Stored) -> bool:
+        """Whether it is seen to be a number, with no `real` in it. It binds nothing."""
+        if isinstance(value, Stored):
+            return bool(
+                re.fullmatch(r"DOUBLE|DECIMAL\(.*\)|U?[A-Z]*INT(EGER)?", self.type_of(value))
+            )
+        if id(value) not in self._plain:
+            parts = (
+                operands(value) if form_of(value) in _OF_NUMBERS else self.origins.sources(value)
+            )
+            is_sure = value.get("literal", {}).get("kind") in ("INTEGER", "NUMERIC")
+            is_sure |= form_of(value) in ("count", "count_star")
+            self._plain[id(value)] = is_sure or bool(
+                parts and all(map(self.is_plain_number, parts))
+            )
+        return self._plain[id(value)]
+
     def _mentions(self, type: str, pattern: bytes) -> bool:
         types = (each for table in self._tables[0].values() for each in table.values())
         return any(type in each for each in types) or bool(re.search(pattern, self._text))
@@ -260,13 +284,13 @@ class Reading:
                 return self.origin(source)
         return node
 
-    def write(self, template: str, *parts: Node) -> Node:
+    def write(self, template: str, *parts: Node, most: float = MOST_REPEATED) -> Node:
         """An expression in which `_0`, `_1`, ... are those very nodes, and change as they do.
 
         If it would repeat a large one, it names each once, or nested calls would multiply.
         """
         slots = Counter(map(int, re.findall(r"\b_(\d+)\b", _TEXT.sub("", template))))
-        if any(uses > 1 and self._size(parts[n]) > MOST_REPEATED for n, uses in slots.items()):
+        if any(uses > 1 and self._size(parts[n]) > most for n, uses in slots.items()):
             self._hidden |= {id(x): self.taken_as(x) for x in parts if self.is_quoted(x)}
             own = [f"_{n}" for n in slots if not self._is_untyped(parts[n])]
             fields = ", ".join(f"part{slot} := {slot}" for slot in own)
@@ -280,6 +304,15 @@ class Reading:
 
         item: Node = _replaced(parse(self._engine, f"SELECT {template}")["select_list"][0], part)
         return item
+
+    def copy(self, node: Node, new: Mapping[int, Node] = {}) -> Node:
+        """As it has been rewritten so far, with others for some parts. It changes no further."""
+
+        def rewritten(part: Node) -> Node | None:
+            changed = self.changes.get(id(part))
+            return new.get(id(part)) or (changed and _replaced(changed, rewritten))
+
+        return {**_replaced(node, rewritten), "alias": ""}
 
     def _size(self, node: Node) -> int:
         """Its expressions, once it has been rewritten."""
@@ -338,8 +371,20 @@ class Reading:
         asked = [(x, self.select_of(x)) for x in (*self._asked.values(), *texts)]
         known = *self._tables, self.changes, {id(x): self.text(x) or "" for x in texts}
         around = {id(x): outer for x in texts if "class" in (outer := next(self.above(x)))}
+
+        def types(some: list[tuple[Node, Node]]) -> dict[int, str]:
+            return operand_types(self._engine, self.query, some, self._params, *known, around)
+
         try:
-            return operand_types(self._engine, self.query, asked, self._params, *known, around)
+            try:
+                return types(asked)
+            except QueryError as error:
+                if "nesting depth" not in str(error):
+                    raise
+            turns = defaultdict[int, list[tuple[Node, Node]]](list)
+            for each in asked:  # marks add to a plan's depth, so each plan gets only some levels
+                turns[_height(each[0]) % TURNS].append(each)
+            return {at: type for some in turns.values() for at, type in types(some).items()}
         except QueryError as error:
             self.doubt = f"{_UNBOUND} DuckDB says: {error}"
             return {}

@@ -5,8 +5,7 @@ from collections.abc import Mapping, Sequence
 
 from foresum.engine import literal
 from foresum.model.sql.types import INTEGERS, decimal_scale
-from foresum.sql.postgres.functions import SHARED
-from foresum.sql.postgres.kinds import Kind, kind_of
+from foresum.sql.postgres.kinds import Kind, holds_numerics, items_of, kind_of
 from foresum.sql.postgres.numbers import CHOICES, MOST_DIGITS, ROUNDINGS, is_bare, is_in_double
 from foresum.sql.postgres.origins import Source, Stored, named
 from foresum.sql.postgres.patterns import PART, Pattern, agreeing
@@ -200,7 +199,8 @@ def _spelled(reading: Reading, value: Node) -> Node | None:
         if is_parsed and reading.text(origin["child"]) is not None:
             return reading.write("CAST(_0 AS VARCHAR)", origin["child"])
         varies = form_of(origin) in ROUNDINGS or _mixes_places(reading, origin)
-        if is_parsed or varies or (is_float and not is_cast):
+        was_float = is_cast and kind_of(reading, origin["child"]) == Kind.FLOAT
+        if is_parsed or varies or (is_float and not was_float):
             hint = "State its places, as in round(x, 2)::text."
             raise unsupported("Over Postgres, turning this numeric into text", place(value), hint)
         if re.fullmatch(r"DECIMAL\((\d+),\1\)|-?\.\d+", type or reading.text(value) or ""):
@@ -210,20 +210,25 @@ def _spelled(reading: Reading, value: Node) -> Node | None:
 
 def spelled_items(reading: Reading, items: Node) -> Node | None:
     """An array as one of Postgres's texts, if DuckDB's would differ."""
-    type, origin = reading.full_type_of(items), reading.origin(items)
-    if type.startswith("DECIMAL") and form_of(origin) not in ("COLUMN_REF", "array_agg", "list"):
-        is_listed = form_of(origin) == "ARRAY_CONSTRUCTOR" and not _differ(
-            reading, operands(origin)
-        )
-        if not is_listed and form_of(origin) in (*SHARED, *CHOICES, "ARRAY_CONSTRUCTOR"):
-            hint = "State their places, as in x::numeric(12, 2)[]."
-            raise unsupported("Over Postgres, turning these numerics into text", place(items), hint)
+    type = reading.full_type_of(items)
+    if (type == "DOUBLE[]" and holds_numerics(reading, items)) or (
+        type.startswith("DECIMAL") and _items_differ(reading, items)
+    ):
+        hint = "State their places, as in x::numeric(12, 2)[]."
+        raise unsupported("Over Postgres, turning these numerics into text", place(items), hint)
     text = {"FLOAT[]": _FLOAT_TEXT, "DOUBLE[]": _FLOAT_TEXT, "INTERVAL[]": _INTERVAL_TEXT}
     text["BOOLEAN[]"] = "left(CAST(_0 AS VARCHAR), 1)"
     if type not in text:
         return None
     each = text[type].replace("_0", "_item")
     return reading.write(f"list_transform(_0, lambda _item: {each})", items)
+
+
+def _items_differ(reading: Reading, array: Node) -> bool:
+    """Whether Postgres may give its numbers different places."""
+    items = list(items_of(reading, array))
+    places = {place for own, item in items for place in _places(own, [item])}
+    return len(places) > 1 or any(_differ(own, [item]) for own, item in items)
 
 
 def _to_json(reading: Reading, node: Node) -> Node | None:
@@ -259,9 +264,13 @@ def _differ(reading: Reading, numbers: Sequence[Source]) -> bool:
     for origin in map(reading.origin, parts):
         if any(map(is_bare, walk(origin))) or _mixes_places(reading, origin):
             return True
-    types = {type for type in map(reading.type_of, parts) if type}
-    written = (text.partition(".")[2] for text in map(reading.text, parts) if text)
-    return len({*map(decimal_scale, types), *map(len, written)}) > 1
+    return len(_places(reading, parts)) > 1
+
+
+def _places(reading: Reading, numbers: Sequence[Source]) -> set[int]:
+    types = {type.rstrip("[]") for type in map(reading.full_type_of, numbers) if type}
+    texts = (reading.text(each) for each in numbers if isinstance(each, dict))
+    return {*map(decimal_scale, types), *(len(text.partition(".")[2]) for text in texts if text)}
 
 
 def _format(reading: Reading, node: Node) -> None:

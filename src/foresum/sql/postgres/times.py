@@ -5,7 +5,7 @@ import re
 from foresum.engine import literal
 from foresum.sql.postgres.kinds import AS_NUMERIC, WHOLE, Kind, kind_of
 from foresum.sql.postgres.origins import Source, Stored
-from foresum.sql.postgres.reading import Reading, Rule, form_of, operands, with_operands
+from foresum.sql.postgres.reading import Reading, Rule, form_of, operands, refusing, with_operands
 from foresum.sql.syntax.mistake import unsupported
 from foresum.sql.syntax.parse import Node, place
 
@@ -59,6 +59,8 @@ def _shift(reading: Reading, node: Node) -> Node | None:
     If the days lead to an hour that the clocks show twice, Postgres takes the later one.
     """
     parts = operands(node)
+    if any(map(reading.is_plain_number, parts)):
+        return None
     if len(parts) != 2 or any(_is_by_the_clock(reading, part) for part in parts):
         return None
     by_type = {
@@ -66,13 +68,17 @@ def _shift(reading: Reading, node: Node) -> Node | None:
     }
     if by_type.keys() != {_INSTANT, "INTERVAL"}:
         return None
-    sign, span = form_of(node), "CAST(_1 AS INTERVAL)"
+    _, shifted = _shifted("_0", form_of(node), "CAST(_1 AS INTERVAL)")
+    return reading.write(shifted, by_type[_INSTANT], by_type["INTERVAL"])
+
+
+def _shifted(start: str, sign: str, span: str) -> tuple[str, str]:
+    """SQL for whether the span has no months or days, and for where it leads."""
     time = f"to_microseconds({_CLOCK.format(span)})"
     days = f"({span} - {time})"
     has_none = f"CAST({days} AS VARCHAR) = '00:00:00'"  # as intervals, a month equals 30 days
-    later = f"CAST(CAST(_0 {sign} {days} AS TIMESTAMP) AS TIMESTAMPTZ)"
-    shifted = f"CASE WHEN {has_none} THEN _0 ELSE {later} END {sign} {time}"
-    return reading.write(shifted, by_type[_INSTANT], by_type["INTERVAL"])
+    later = f"CAST(CAST({start} {sign} {days} AS TIMESTAMP) AS TIMESTAMPTZ)"
+    return has_none, f"CASE WHEN {has_none} THEN {start} ELSE {later} END {sign} {time}"
 
 
 def _is_by_the_clock(reading: Reading, node: Node) -> bool:
@@ -86,6 +92,8 @@ def _is_by_the_clock(reading: Reading, node: Node) -> bool:
 
 
 def _subtract(reading: Reading, node: Node) -> Node | None:
+    if any(map(reading.is_plain_number, operands(node))):
+        return None
     return _elapsed(reading, node) or _shift(reading, node)
 
 
@@ -140,8 +148,7 @@ def stepped(reading: Reading, series: Node) -> Node | None:
     """
     if len(parts := operands(series)) != 3 or not _is_of_days(reading, parts[2]):
         return None
-    types = set(map(reading.type_of, parts[:2]))
-    if _INSTANT not in types and not ("DATE" in types and types.isdisjoint(_NAIVE)):
+    if not _are_instants(reading, parts[:2]):
         return None
     span, end = "CAST(_2 AS INTERVAL)", "CAST(_1 AS TIMESTAMPTZ)"
     return reading.write(
@@ -154,13 +161,38 @@ def stepped(reading: Reading, series: Node) -> Node | None:
     )
 
 
+def checked_series(reading: Reading, series: Node) -> Node | None:
+    """One of instants with any other step. It fails if a step would lead Postgres elsewhere."""
+    if len(parts := operands(series)) != 3 or _is_by_the_clock(reading, parts[2]):
+        return None
+    if not _are_instants(reading, parts[:2]):
+        return None
+    has_none, shifted = _shifted("_at", "+", "_of[3]")
+    what = "A series whose step of days meets a change of the clocks"
+    refusal = refusing("_of[3]", what, "Write a step such as '1 day', or timestamps.", "INTERVAL")
+    ends = "CAST(_0 AS TIMESTAMPTZ), CAST(_1 AS TIMESTAMPTZ)"
+    return reading.write(
+        f"""generate_series({ends}, list_transform([({ends}, CAST(_2 AS INTERVAL))],
+        lambda _of: CASE WHEN len(list_filter(
+            generate_series(_of[1], CASE WHEN {has_none} THEN _of[1] ELSE _of[2] END, _of[3]),
+            lambda _at: _at + _of[3] <> {shifted})) > 0 THEN {refusal} ELSE _of[3] END)[1])""",
+        *parts,
+    )
+
+
+def _are_instants(reading: Reading, ends: list[Node]) -> bool:
+    types = set(map(reading.type_of, ends))
+    return _INSTANT in types or ("DATE" in types and types.isdisjoint(_NAIVE))
+
+
 def _is_of_days(reading: Reading, step: Node) -> bool:
     """Whether it is written in units of a day or more. Such a series is short enough for a list."""
     if form_of(step) == "CAST":
         return _is_of_days(reading, step["child"])
     unit = "(?i:day|week|mon|quarter|year|[dwy]$)[a-zA-Z]*"
     is_call = re.fullmatch(f"to_{unit}", form_of(step))
-    return bool(is_call or re.fullmatch(rf"(\s*-?\d+\s*{unit})+", reading.text(step) or ""))
+    text = (reading.text(step) or "").removesuffix(" 0 microseconds")  # as a parameter has
+    return bool(is_call or re.fullmatch(rf"(\s*-?\d+\s*{unit})+", text))
 
 
 def _extreme(reading: Reading, node: Node) -> Node | None:
@@ -178,11 +210,14 @@ def _extreme(reading: Reading, node: Node) -> Node | None:
 
 def _mean(reading: Reading, node: Node) -> Node | None:
     """Postgres rounds what is left of the months and of the days, where DuckDB cuts it off."""
-    if len(node["arguments"]) != 1 or node.get("distinct") or reading.is_pivoted(node):
+    if len(node["arguments"]) != 1 or reading.is_pivoted(node):
         return None
     span = operands(node)[0]
     if not _may_be_interval(reading, span) or reading.type_of(span) != "INTERVAL":
         return None
+    if node.get("distinct"):
+        hint = "Write the DISTINCT in a subquery."
+        raise unsupported("Over Postgres, avg(DISTINCT ...) of intervals", place(node), hint)
     fields = "date_part('year', _0) * 12 + date_part('month', _0)", "date_part('day', _0)"
     means = (
         with_operands(node, {id(span): reading.write(field, span)}) | {"alias": ""}

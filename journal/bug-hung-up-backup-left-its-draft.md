@@ -6,7 +6,7 @@
 
 **Cause.** Only SIGTERM and SIGINT unwound the command.
 
-**Fix.** SIGHUP and SIGQUIT do too, unless they are ignored, as under `nohup`. SIGKILL or a power cut still leaves the
-draft, which the manual now names.
+**Fix.** SIGHUP and SIGQUIT do too, unless they are ignored, as under `nohup`. SIGKILL has
+[its own fix](bug-killed-backup-left-its-draft.md).
 
 **Tests.** `test_a_backup_that_is_hung_up_on_leaves_no_draft`.

@@ -8,14 +8,15 @@ holds a `Dumped`.
 import asyncio
 import hashlib
 import io
+import os
 import secrets
 import tarfile
 import time
 from collections import deque
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, contextmanager
 from pathlib import Path
-from typing import TypeVar
+from typing import BinaryIO, TypeVar
 
 from msgspec import DecodeError
 from msgspec.structs import replace
@@ -53,12 +54,29 @@ BATCH_RECORDS, BATCH_BYTES = 100, 1 << 19
 def backup(config: Config, path: Path) -> Dumped:
     """Write the tables and jobs as they stand at one moment. Jobs may go on running."""
     try:
-        with drafted(path, durable=True) as draft:
-            draft.touch(0o600)
-            with tarfile.open(draft, "w") as tar:
-                return asyncio.run(_save(config, tar))
+        with (
+            drafted(path, durable=True) as draft,
+            _named_once_whole(draft) as file,
+            tarfile.open(fileobj=file, mode="w") as tar,
+        ):
+            return asyncio.run(_save(config, tar))
     except OSError as error:
         raise Error(f"cannot write {path}: {error}") from error
+
+
+@contextmanager
+def _named_once_whole(path: Path) -> Iterator[BinaryIO]:
+    """So that no kill can leave users' data in a hidden file. NFS has no files without names."""
+    try:
+        number = os.open(path.parent, os.O_TMPFILE | os.O_WRONLY, 0o600)
+    except OSError:
+        number = os.open(path, os.O_CREAT | os.O_WRONLY, 0o600)
+    with os.fdopen(number, "wb") as file:
+        yield file
+        file.flush()
+        os.fsync(number)
+        if not path.exists():  # Python follows the link only if it is given a descriptor
+            os.link(f"/proc/self/fd/{number}", path, src_dir_fd=number)
 
 
 def restore(config: Config, path: Path) -> Dumped:

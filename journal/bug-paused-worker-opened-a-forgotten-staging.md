@@ -7,8 +7,8 @@ it made three hidden folders, which stayed for good. They held no rows.
 
 **Cause.** Its orders were still in its socket. The coordinator had given up, and another worker had removed nothing.
 
-**Fix.** Once it has made the folder, the worker pings its caller, and removes the folder if the link has closed. A disk
-that holds up the order for over two minutes, on a link that lives, can still leave an empty folder.
+**Fix.** Once it has made the folder, the worker pings its caller, and removes the folder if the link has closed. A stalled
+disk on a link that lives has [its own fix](bug-stalled-disk-left-a-staging.md).
 
 **Cost.** One round trip for each `COPY`.
 

@@ -53,6 +53,7 @@ from foresum.model.unload import (
     StagedFile,
     Staging,
 )
+from foresum.system import Background
 from foresum.tables.sources.listing import CATALOG
 from foresum.wire import WHILE_ALIVE, Link
 
@@ -93,6 +94,7 @@ class Unloads:
     ) -> None:
         self._places, self._store, self._blobs = list(places), store, blobs
         self._access, self._workers, self._records = access, workers, store.mirror.records
+        self._background = Background()
         self._seen: dict[str, float] = {}
         """By key, when each staging was first seen here, by `time.monotonic`."""
         store.mirror.listeners.append(self._follow)
@@ -110,13 +112,32 @@ class Unloads:
         put = Change({key: 0}, {key: encode(staging)})
         await self._store.settle(lambda records: None if key in records else put)
         try:
-            order = OpenStaging(destination, await self._allowance())
-            await self._links()[0].call(order, type(None), SUBMIT_SECONDS)
+            await self._make(OpenStaging(destination, await self._allowance()))
         except Error as error:
             if not isinstance(error, Unavailable):
                 await self._forget(key)
             raise
         return destination
+
+    async def _make(self, order: OpenStaging) -> None:
+        """A stalled disk may make the folder after its record has gone, so the call is seen out."""
+        link = self._links()[0]
+        making = asyncio.ensure_future(link.call(order, type(None), WHILE_ALIVE))
+
+        async def undo() -> None:
+            with suppress(Error):  # then the worker has removed it
+                await making
+                await link.call(CloseStaging(order.destination), type(None), WHILE_ALIVE)
+
+        is_made_in_time = False
+        try:
+            is_made_in_time = bool((await asyncio.wait([making], timeout=SUBMIT_SECONDS))[0])
+        finally:
+            if not is_made_in_time:
+                self._background.start(undo())
+        if not is_made_in_time:
+            raise Unavailable(f"a worker's disk is stalled at {order.destination.path}")
+        making.result()
 
     async def resume(self, job: Job) -> Manifest | None:
         """As `decided`. A restored job must not run, as its folder may be another cluster's."""

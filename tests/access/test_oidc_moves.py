@@ -1,5 +1,6 @@
 """A provider's keys move, are withdrawn, and cannot be had."""
 
+import asyncio
 from types import SimpleNamespace
 
 import jwt
@@ -68,6 +69,14 @@ async def test_no_token_is_taken_over_five_minutes_into_an_outage(rig):
         await rig.user(late, at=340)
     rig.is_up = True
     assert await rig.user(late, at=350) == "ann@x.org"
+
+
+async def test_a_short_outage_is_not_felt_whenever_it_falls(rig):
+    await rig.user(token := rig.token(), at=250)
+    await asyncio.gather(*(t for t in asyncio.all_tasks() if "_fetch" in repr(t.get_coro())))
+    rig.is_up = False
+    for at in 290, 310, 400:
+        assert await rig.user(token, at) == "ann@x.org"
 
 
 @pytest.mark.parametrize("no", [False, "false", "False", 0])

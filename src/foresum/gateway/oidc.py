@@ -30,6 +30,8 @@ UNNAMED = "unnamed"
 SECONDS = 5.0
 CHECKED_SECONDS = 300.0
 """After so long a token is checked again, in case its key has been withdrawn."""
+RENEWAL_SECONDS = 60.0
+"""Keys that are in use are fetched again after so long, so that a short outage is not felt."""
 FETCH_GAP_SECONDS = 1.0
 """So that tokens of unknown keys cannot flood the provider."""
 LEEWAY_SECONDS = 60.0
@@ -72,7 +74,9 @@ class Provider:
 
     async def identify(self, token: str) -> Caller:
         """A token's check lasts only as long as the keys that it was made with."""
-        if self._fetched > time.monotonic() - CHECKED_SECONDS:
+        if (age := time.monotonic() - self._fetched) < CHECKED_SECONDS:
+            if age > RENEWAL_SECONDS:
+                self._fetch_once()
             return await self._checked(token, self._fetched)
         return await self._identify(token, self._fetched)
 
@@ -108,9 +112,14 @@ class Provider:
                 return key
             if self._fetched >= asked:
                 raise jwt.InvalidTokenError("the provider does not publish its signing key")
-            if self._fetching is None or self._fetching.done():
-                self._fetching = asyncio.create_task(self._fetch())
-            await asyncio.shield(self._fetching)
+            await asyncio.shield(self._fetch_once())
+
+    def _fetch_once(self) -> asyncio.Task[None]:
+        if self._fetching is None or self._fetching.done():
+            self._fetching = asyncio.create_task(self._fetch())
+            # Its failure matters only to those who wait for it.
+            self._fetching.add_done_callback(lambda task: task.cancelled() or task.exception())
+        return self._fetching
 
     async def _fetch(self) -> None:
         await asyncio.sleep(max(0, self._tried + FETCH_GAP_SECONDS - time.monotonic()))

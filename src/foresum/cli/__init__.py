@@ -5,6 +5,7 @@ the command that needs it, so that help is instant.
 """
 
 import _thread
+import errno
 import os
 import signal
 import sys
@@ -12,7 +13,7 @@ import threading
 import time
 import warnings
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import click
@@ -30,6 +31,8 @@ from foresum.cli import (
     tables,
 )
 from foresum.model.errors import Error
+
+NO_ROOM = errno.ENOSPC, errno.EDQUOT, errno.EFBIG
 
 
 @contextmanager
@@ -69,6 +72,13 @@ class Commands(click.Group):
                 failure.show()
                 ctx.exit(status)
             raise failure from error
+        except OSError as error:
+            if error.errno not in NO_ROOM:
+                raise
+            with suppress(OSError):  # or Python would try again as it exits, with a traceback
+                sys.stdout.close()
+            where = error.filename or "the output or a temporary file"
+            raise click.ClickException(f"cannot write {where}: {error.strerror}") from error
 
 
 @click.group(cls=Commands, context_settings={"help_option_names": ["-h", "--help"]})

@@ -107,12 +107,7 @@ def test_others_are_answered_beside(cluster, send):
 
 
 SLOW_TO_COMPILE = "SELECT * FROM codes LIMIT levenshtein(repeat('a', 400000), repeat('b', 400000))"
-COPY = pytest.param(
-    "COPY ({}) TO '{}/slow'",
-    marks=pytest.mark.xfail(
-        raises=psycopg.ProgrammingError, strict=True, reason="its submit is never cut short"
-    ),
-)
+COPY = "COPY ({}) TO '{}/slow'"
 
 
 def meter(cluster):

@@ -14,12 +14,12 @@ from typing import Any, Protocol, TypeVar, cast
 
 from foresum.blobs import BlobReader
 from foresum.blobs.versions import Versions
-from foresum.model.errors import NotFound, Unavailable
+from foresum.model.errors import NotFound, Unavailable, Unwanted
 from foresum.model.messages import service
 from foresum.model.messages.control import GetBlob
 from foresum.model.messages.service import Ask, IsWaiting, RunRecount, UploadTable, reply_of
 from foresum.model.messages.transactions import Interrupt
-from foresum.model.sql.statements import opens_a_change
+from foresum.model.sql.statements import opens_a_write
 from foresum.wire import WHILE_ALIVE, Handlers
 
 R = TypeVar("R")
@@ -68,7 +68,7 @@ class Tickets:
     @contextmanager
     def issue(self, is_waiting: Callable[[], bool]) -> Iterator[int]:
         if not is_waiting():
-            raise Unavailable("the caller has hung up")
+            raise Unwanted("the caller has hung up")
         self._open[ticket := next(self._numbers)] = is_waiting
         try:
             yield ticket
@@ -109,5 +109,5 @@ class Front:
 def _may_detour(ask: Ask[Any]) -> bool:
     """These asks are safe to repeat, and mean the same on any coordinator."""
     if isinstance(ask, service.Submit):
-        return not opens_a_change(ask.request.sql)
+        return not opens_a_write(ask.request.sql)
     return isinstance(ask, (*READS, service.CancelByKey))

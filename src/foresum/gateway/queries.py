@@ -58,6 +58,9 @@ class QuerySession:
     def seeing(self, held: Uncommitted | None) -> "QuerySession":
         return QuerySession(self.front, replace(self.caller, uncommitted=held), self._is_waiting)
 
+    def only_while(self, is_wanted: Callable[[], bool]) -> "QuerySession":
+        return QuerySession(self.front, self.caller, lambda: self._is_waiting() and is_wanted())
+
     async def follow(
         self, id: str, after: int = 0
     ) -> AsyncIterator[tuple[Manifest | None, Progress]]:

@@ -134,6 +134,10 @@ class Unavailable(Error):
     """A node or a quorum cannot be reached now. Trying again may help."""
 
 
+class Unwanted(Unavailable):
+    """The caller no longer waits, so this try at a write was given up before it took effect."""
+
+
 class DiskFull(Unavailable):
     """A worker has no room for what it was to keep. Another worker may have."""
 

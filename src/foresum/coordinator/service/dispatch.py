@@ -34,6 +34,7 @@ from foresum.model.errors import (
     Refused,
     TableError,
     Unavailable,
+    Unwanted,
 )
 from foresum.model.messages.service import (
     AboutJob,
@@ -74,7 +75,7 @@ class Visit(NamedTuple):
 
     async def require_caller(self, ticket: int) -> None:
         if not await self.link.call(IsWaiting(ticket), bool, WHILE_ALIVE):
-            raise Unavailable("the caller has hung up")
+            raise Unwanted("the caller has hung up")
         self.require_token()
 
 

@@ -8,6 +8,8 @@ import asyncio
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
+from itertools import count
+from math import inf
 from typing import TypeVar
 
 from foresum.gateway.postgres.messages import SqlError
@@ -15,7 +17,7 @@ from foresum.gateway.postgres.settings import SessionSettings
 from foresum.gateway.postgres.writes import Write
 from foresum.gateway.queries import QuerySession
 from foresum.model.causes import JobFailed
-from foresum.model.errors import Error, JobStopped, Unavailable
+from foresum.model.errors import Error, JobStopped, Unavailable, Unwanted
 from foresum.model.job import Request
 from foresum.model.messages.service import CancelByKey, Sent, label_of
 from foresum.model.snapshot import Manifest
@@ -96,8 +98,24 @@ class Outcomes:
     ) -> Manifest:
         """A cancel may come too late, so the job says how it ended."""
         id, sent = self._new_id(), Sent(series=self._label)
+        clock, tries = asyncio.get_running_loop().time, count()
+
+        def is_wanted() -> bool:
+            return not self.is_cancelled and clock() < (deadline or inf)
+
+        async def submit() -> None:
+            """Only the first try may be given up, as any before another may yet land."""
+            if next(tries):
+                await session.submit(id, request, sent)
+                return
+            try:
+                await session.only_while(is_wanted).submit(id, request, sent)
+            except Unwanted:
+                why = ASKED_TO_STOP if self.is_cancelled else TIMED_OUT
+                raise SqlError(CANCELLED, why) from None
+
         try:
-            await _settled(lambda: session.submit(id, request, sent), STATEMENT_UNKNOWN)
+            await _settled(submit, STATEMENT_UNKNOWN)
             try:
                 return await self._ending(session, id, deadline)
             except (SqlError, JobStopped):

@@ -3,6 +3,7 @@
 A file has a 64-bit *digest* of all its bytes. If it lies in `key=value` folders it has a second,
 which covers their values too, as those are part of its rows. A purge records the digests of the
 files that have left the table and are nowhere to be found. A `Screen` then keeps such files out.
+Compressed text has those of what it unpacks to as well, so it is known however it is packed.
 
 A worker that was forgotten may also return with files that the table never had. A *bar* keeps out
 those that are older than the purge which could not look at them. Its key is the worker's name.
@@ -71,7 +72,11 @@ def identify_all(order: Identify, folder: Path) -> list[Chunk]:
 def recorded(file: Known) -> list[int]:
     """The digests that are recorded when it leaves a table."""
     outline = file.outline if isinstance(file, Chunk) else ""
-    return digests_of(file.path, file.content or outline or file.fingerprint)
+    return digests_of(file.path, file.content or outline or file.fingerprint, _unpacked(file))
+
+
+def _unpacked(file: Known) -> str:
+    return file.unpacked if isinstance(file, Chunk) else ""
 
 
 def outlined(files: Iterable[Chunk]) -> Digests:
@@ -81,9 +86,8 @@ def outlined(files: Iterable[Chunk]) -> Digests:
 
 def matching(files: Iterable[Known]) -> Digests:
     """Those that any release may have recorded of these."""
-    return np.array(
-        [d for f in files for d in digests_of(f.path, f.fingerprint, f.content)], DIGEST
-    )
+    own = (digests_of(f.path, f.fingerprint, f.content, _unpacked(f)) for f in files)
+    return np.array([digest for digests in own for digest in digests], DIGEST)
 
 
 def digests_of(path: str, *fingerprints: str) -> list[int]:
@@ -164,9 +168,10 @@ class Screen:
         if not (len(self.erased) or self.bars):
             return {}
         files = [
-            (holder, file, (mark, *(by.get(file.path, "") for by in (g.contents, g.outlines))))
+            (holder, file, (mark, *(by.get(file.path, "") for by in others)))
             for holder, found in findings
             for g in found.groups
+            for others in [(g.contents, g.unpacked, g.outlines)]
             for file, mark, rows in zip(
                 g.files, g.fingerprints, g.summaries["rows"].to_pylist(), strict=True
             )
@@ -183,8 +188,12 @@ class Screen:
         present = among(digests_in(self.table)) - wide if self.table and is_doubted else set()
         counted = departed | present
         erased, suspects, known = among(self.erased) - departed, [], set(present)
-        for (holder, file, (fingerprint, content, _)), every in zip(files, own, strict=True):
+        for (holder, file, (fingerprint, content, unpacked, _)), every in zip(
+            files, own, strict=True
+        ):
             whole = set(digests_of(file.path, content or fingerprint))
+            if unpacked and not whole <= counted:
+                whole = set(digests_of(file.path, unpacked))
             digests = whole if whole <= counted else every
             is_found = departed.issuperset(digests_of(file.path, fingerprint))
             purged = 0.0 if is_found else in_folder(holder, folder_of(file.path))

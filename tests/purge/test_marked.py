@@ -19,7 +19,7 @@ from foresum.model.catalog import information, system
 from foresum.worker import folder
 from tests.access.conftest import Secured
 from tests.purge.test_leftovers import is_over, purge, stop
-from tests.tables.deleting import Delta
+from tests.tables.deleting import Delta, Iceberg
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*(may differ from its files|is waiting)")
@@ -34,11 +34,12 @@ USES = (
     "CREATE TABLE made AS PIVOT people ON who USING sum(n)",
     "CREATE VIEW wide AS FROM made",
     f"SELECT {MARK} FROM made",
+    f"PIVOT people ON who IN ({MARK}) USING sum(n)",
     "FROM information_schema.columns",
     "SELECT sql FROM system.jobs",
 )
 MISTYPED = f"SELECT sum(n) FROM people WHERE who IN ('O'Brien', '{MARK}')"
-SOURCES = "people", "lake", "bucket"
+SOURCES = "people", "lake", "berg", "bucket"
 
 
 @pytest.fixture
@@ -113,8 +114,9 @@ def test_no_other_user_gets_it_and_a_clean_purge_leaves_it_nowhere(tmp_path, siz
         eventually(lambda: root.system("tables")[0]["short_files"] == 0)
         rows, (source, rewrite) = pa.table({"who": ["ann", MARK], "n": [0, 1]}), objects
         (lake := Delta(tmp_path / "lake", rows.schema, "name")).append(rows)
+        (berg := Iceberg(tmp_path / "berg", rows.schema, "parquet")).append(rows)
         rewrite("ann", MARK)
-        for name, place in ("lake", lake.source), ("bucket", source):
+        for name, place in ("lake", lake.source), ("berg", berg.source), ("bucket", source):
             root.add_table(name, place, private=True).wait()
             root.grant(name, "eve", columns=["n"])
             for sql in USES[0], *USES[3:5]:
@@ -128,7 +130,7 @@ def test_no_other_user_gets_it_and_a_clean_purge_leaves_it_nowhere(tmp_path, siz
             dee.submit("CREATE VIEW dees AS SELECT ann FROM made").result(60)
             with pytest.raises(foresum.QueryError):
                 dee.submit(MISTYPED)
-        root.submit(f"COPY (FROM people) TO '{out}/all' (PARTITION_BY (who))").result(60)
+        root.submit(f"COPY (FROM people) TO '{out}/{MARK}' (PARTITION_BY (who))").result(60)
         with pytest.raises(foresum.Error, match=MARK):
             root.submit(
                 f"COPY (SELECT IF(who > 'z', who, '1')::INT AS n FROM people) TO '{out}/none'"
@@ -160,15 +162,15 @@ def test_no_other_user_gets_it_and_a_clean_purge_leaves_it_nowhere(tmp_path, siz
         stop(root, away)
         write(away, "ann")
         info = purge(root, "people")
-        assert info.made_tables == ("made",) and f"{out}/all" in info.written_results
-        shutil.rmtree(out / "all")
-        lake.delete({0: [1]}), rewrite("ann")
+        assert info.made_tables == ("made",) and f"{out}/{MARK}" in info.written_results
+        shutil.rmtree(out / MARK)
+        lake.delete({0: [1]}), berg.delete({0: [1]}), rewrite("ann")
         root.table("asked").drop()
         if size == 1:
             root.table("made").drop()
         else:
             root.submit("CREATE OR REPLACE TABLE made AS SELECT 1 AS ann").result(60)
-        for name in (others := ("lake", "bucket", "made", "asked")):
+        for name in (others := ("lake", "berg", "bucket", "made", "asked")):
             root._transport.write("POST", f"/v1/tables/{name}/purge")
         eventually(lambda: not any(root.last_purge(name).working for name in others))
         away.start()

@@ -1,7 +1,7 @@
 """What lies beyond a purge: logs, the audit log, the files of a COPY, and files it never had."""
 
-import gzip
 import logging
+import shutil
 import sys
 from pathlib import Path
 
@@ -9,6 +9,7 @@ import pyarrow as pa
 import pytest
 
 import foresum
+from faults.decoding import files_with
 from foresum.cluster import operate
 from foresum.coordinator.audit import records
 from foresum.model.catalog.access import Caller
@@ -96,14 +97,14 @@ def test_the_audit_log_has_no_value_of_a_partition():
     assert records.of_ask(ask).detail == '{"remove":"u=?/n=?/*"}'
 
 
-@pytest.mark.xfail(strict=True, reason="a purge is not told which rows were erased")
-def test_an_erased_file_comes_back_compressed(db, tmp_path):
-    (tmp_path / "a.csv").write_bytes(old := b"email,n\nzoe,1\nann,2\n")
-    db.add_table("packed", tmp_path, samples=False).drop()
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it is not told which rows went")
+def test_erased_rows_come_back_in_another_order(db, tmp_path):
+    (tmp_path / "a.csv").write_text("email,n\nzoe,1\nann,2\n")
+    db.add_table("sorted", tmp_path, samples=False).drop()
     (tmp_path / "a.csv").write_text("email,n\nann,2\n")
-    purge(db, "packed")
-    (tmp_path / "b.csv.gz").write_bytes(gzip.compress(old))
-    assert db.add_table("packed", tmp_path, samples=False).info.rows == 1
+    purge(db, "sorted")
+    (tmp_path / "b.csv").write_text("email,n\nann,2\nzoe,1\n")
+    assert db.add_table("sorted", tmp_path, samples=False).info.rows == 1
 
 
 def test_the_files_of_a_deleted_copy_are_named(db, tmp_path, out):
@@ -112,7 +113,52 @@ def test_the_files_of_a_deleted_copy_are_named(db, tmp_path, out):
     job.delete()
     db.submit(f"COPY (SELECT 1 AS n) TO '{out}/other'").result(60)
     for _ in range(2):
-        assert purge(db, "copied").written_results == (f"{out}/copied",)
+        info = purge(db, "copied")
+        assert info.written_results == (f"{out}/copied",) and not info.is_clean
+    (out / "copied").rename(tmp_path / "kept")
+    eventually(lambda: db.last_purge("copied").is_clean)
+    assert purge(db, "copied").is_clean
+
+
+def test_an_output_that_is_written_again_no_longer_counts(db, tmp_path, out):
+    db.add_table("daily", put(tmp_path / "a.parquet", ["zoe"]), samples=False)
+    db.query(copy := f"COPY (FROM daily) TO '{out}/daily'")
+    db.query("CREATE TABLE of_daily AS FROM daily")
+    db.query(f"COPY (FROM of_daily) TO '{out}/of_daily'")
+    put(tmp_path / "a.parquet", ["ann"])
+    assert purge(db, "daily").written_results == (f"{out}/daily", f"{out}/of_daily")
+    db.table("of_daily").drop()
+    assert purge(db, "of_daily").written_results == (f"{out}/of_daily",)
+    shutil.rmtree(out / "daily")
+    db.query(copy)
+    eventually(lambda: f"{out}/daily" not in db.last_purge("daily").written_results)
+    assert db.last_purge("daily").made_tables == ("of_daily",)
+    shutil.rmtree(out / "of_daily")
+    eventually(lambda: db.last_purge("daily").is_clean)
+    assert purge(db, "daily").written_results == (f"{out}/daily",)
+
+
+def test_a_purge_takes_values_that_pass_for_names_from_the_audit_log(cluster, db, tmp_path, out):
+    db.add_table("worded", put(tmp_path / "a.parquet", ["zzzoe"]), samples=False, private=True)
+    db.upload("apart", {"pay": [1]})
+    db.query(f"COPY apart TO '{out}/apart'")
+    shutil.rmtree(out / "apart")
+    db.query("PIVOT worded ON email IN (zzzoe) USING count(*)")
+    db.query(f"COPY (SELECT max(email)::TEXT AS zzzoe FROM worded) TO '{out}/for-zzzoe'")
+    with foresum.connect(cluster.url, user="eve") as eve, pytest.raises(foresum.Denied):
+        eve.submit("FROM worded WHERE email IN (zzzoe, Max) ORDER BY 1 LIMIT 5")
+    put(tmp_path / "a.parquet", ["ann"])
+    assert not purge(db, "worded").is_clean
+    assert "for-zzzoe" in str(db.submit("FROM system.audit").result(60).to_pydict())
+    shutil.rmtree(out / "for-zzzoe")
+    eventually(lambda: db.last_purge("worded").is_clean)
+    assert files_with("zzzoe", cluster.folder) == []
+    refused, copied, pivoted = db.audit(table="worded", action="query").to_pylist()
+    assert refused["sql"] == "FROM worded WHERE email IN (?, ?) ORDER BY 1 LIMIT 5"
+    assert copied["sql"] == "COPY (SELECT max(email)::TEXT AS ? FROM worded) TO ?"
+    assert pivoted["sql"] == "PIVOT worded ON email IN (?) USING count(*)"
+    assert copied["detail"] == f"{out}/?"
+    assert db.audit(table="apart", action="query")["detail"].to_pylist() == [f"{out}/apart"]
 
 
 def test_a_dropped_lake_is_purged_once_its_deletions_can_be_read(db, tmp_path):

@@ -50,10 +50,12 @@ def purge(address: Address, name: str, status: bool, yes: bool) -> None:
     if info.stray_folders:
         say(f"Not clean: a COPY before a restore may have left {', '.join(info.stray_folders)}.")
         say("Delete each .foresum folder there that no other cluster is writing.")
+    if info.written_results:
+        say(f"Not clean: a COPY may have left its old rows in {', '.join(info.written_results)}.")
+        say("Delete each, or move it away if it may be kept.")
     if info.is_clean:
         say("Every node's disk is clean.")
-    if info.written_results:
-        say(f"A COPY may have left its old rows in {', '.join(info.written_results)}.")
     say("Earlier backups, and the nodes' logs, are yours to delete.")
-    if not status and (info.made_tables or info.unseen_files or info.stray_folders):
+    left = info.made_tables, info.unseen_files, info.stray_folders, info.written_results
+    if not status and any(left):
         sys.exit(1)

@@ -19,6 +19,7 @@ import uvloop
 
 from foresum.blobs import Blobs, LocalBlobStore
 from foresum.coordinator.audit.archive import Archive
+from foresum.coordinator.audit.forgetting import Forgetting
 from foresum.coordinator.audit.recorder import Recorder
 from foresum.coordinator.backup import Backups
 from foresum.coordinator.catalog.entries import TABLES, Entries
@@ -156,9 +157,10 @@ class Coordinator:
         shared = entries, self.store, self.workers
         catalog = self.catalog
         self._archive = Archive(config.audit, self.mirror, self.blobs)
+        self._outputs = config.outputs
         purging = frozenset(members), catalog.enrol, self._archive, config.outputs
         beginning = Beginning(shared[0], self.store, catalog.refresher, *purging)
-        cleaning = Inspector(*shared), self.planners, self._sweep, self._scrub
+        cleaning = Inspector(*shared), self.planners, self._sweep, self._scrub, self._remask
         unlearning = Unlearning(*shared[:2], catalog.traffic, self.ownership)
         self._cleaner = Cleaner(name, folder, beginning, unlearning, *cleaning)
         self._repair = FileRepair(catalog, shared[0], self.mirror, self.workers, self._is_first_fit)
@@ -171,8 +173,12 @@ class Coordinator:
 
     async def _sweep(self) -> None:
         self.ownership.keeping.forget_all()
-        await self._archive.remask()
+        await self._remask()
         await self.retention.sweep(at_once=True)
+
+    async def _remask(self) -> None:
+        facts = self.mirror.records, self.catalog.columns, self._outputs
+        await self._archive.remask(await Forgetting.of(*facts))
 
     async def _scrub(self, purge: int) -> None:
         if self._etcd:

@@ -1,11 +1,14 @@
-"""Finds the staging folders under some places, of which a restored cluster may have no record."""
+"""Finds what COPYs have left: outputs, and stagings of which a restored cluster has no record."""
 
 import os
 import re
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from itertools import compress
 
-from foresum.model.catalog.purge import FindStagings
+from foresum.model.catalog.purge import FindOutputs, FindStagings
 from foresum.tables.stores import s3
+from foresum.unload.stores import CLAIM, REQUESTS, SUCCESS
 
 STAGING = re.compile(r".*?/\.foresum-[0-9a-f]{24}(-closed)?(?=/|$)")
 
@@ -13,6 +16,23 @@ STAGING = re.compile(r".*?/\.foresum-[0-9a-f]{24}(-closed)?(?=/|$)")
 def find_stagings(order: FindStagings) -> list[str]:
     paths = (path for place in order.places for path in _under(place))
     return sorted({found[0] for path in paths if (found := STAGING.match(path))})
+
+
+def find_outputs(order: FindOutputs) -> list[str]:
+    with ThreadPoolExecutor(REQUESTS) as threads:
+        return list(compress(order.paths, threads.map(_may_hold_rows, order.paths)))
+
+
+def _may_hold_rows(path: str) -> bool:
+    """So may one that cannot be read. A partition's folder is itself named by a value."""
+    try:
+        if s3.is_url(path):
+            names = [url.removeprefix(f"{path}/") for url, _, _ in s3.walk(path)]
+        else:
+            names = [entry.name for entry in os.scandir(path)]
+    except OSError as error:
+        return not isinstance(error, FileNotFoundError | NotADirectoryError)
+    return not {SUCCESS, CLAIM, ""}.issuperset(names)
 
 
 def _under(place: str) -> Iterator[str]:

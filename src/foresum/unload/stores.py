@@ -20,7 +20,7 @@ from foresum.model.errors import Refused
 from foresum.model.unload import Destination
 from foresum.tables.stores import s3
 
-SUCCESS = "_SUCCESS"
+SUCCESS, CLAIM = "_SUCCESS", "_CLAIM"
 PLACED, MADE = "placed", "made-"
 """Marks in a staging folder."""
 REQUESTS = 16
@@ -186,7 +186,7 @@ class Bucket:
         self._path, self._staging = destination.path, destination.staging
         self._token = destination.token.encode()
         self._open, self._placed = f"{self._staging}/open", f"{self._staging}/{PLACED}"
-        self._claim = f"{self._path}/_CLAIM"
+        self._claim = f"{self._path}/{CLAIM}"
 
     def success(self) -> bytes:
         return s3.contents(f"{self._path}/{SUCCESS}")

@@ -27,6 +27,7 @@ from msgspec import Struct, convert
 from msgspec.structs import asdict, replace
 
 from foresum.blobs import Blobs
+from foresum.coordinator.audit.forgetting import FORGOTTEN, Forgetting
 from foresum.coordinator.audit.recorder import REPEAT_SECONDS
 from foresum.coordinator.audit.records import OPEN, remasked, without_columns
 from foresum.coordinator.catalog.entries import OWNER
@@ -41,7 +42,7 @@ from foresum.model.errors import NotFound, Unavailable
 SEALED = "audit/sealed/"
 TICK, DAY = 2.0, 86_400.0
 MADE, *_ = WRITES = "create_table", "upload_table", "add_table"
-CLEANING = 1
+CLEANING = 2
 """Raise it when a purge learns to find more values, so that it looks through all records again."""
 OPEN_BYTES = 4 << 20
 OPEN_SECONDS = 3600.0
@@ -72,6 +73,8 @@ class Archive:
         self._open: dict[str, tuple[bytes, float]] = {}
         """Each with when it was first seen here, oldest first."""
         self._sealed: dict[str, Segment] = {}
+        self._turn = asyncio.Lock()
+        """Or it could seal what a purge is taking from the open records."""
         self._writes = alru_cache(1 << 14)(self._load_writes)
         self._copies = alru_cache(1 << 14)(self._load_copies)
         mirror.listeners.append(self._follow)
@@ -87,7 +90,8 @@ class Archive:
             await asyncio.sleep(TICK)
             try:
                 if is_mine() and self._is_due():
-                    await self.seal()
+                    async with self._turn:
+                        await self.seal()
             except Unavailable as error:
                 log.debug("the audit log will be sealed later: %s", error)
 
@@ -104,27 +108,40 @@ class Archive:
             for start in range(0, len(keys), MOST_KEYS):
                 await self._mirror.commit(Change({}, {}, keys[start : start + MOST_KEYS]))
 
-    async def remask(self) -> None:
+    async def remask(self, forget: Forgetting | None = None) -> None:
         """Rewrite the records that may hold values. A purge does this before it sweeps."""
-        view, clean = self._mirror.records, await self._cleaner()
-        for key in list(self._open):
-            if stored := view.get(key):
-                record = decode(stored.value, AuditRecord)
-                if (new := clean(record)) != record:
-                    await self._mirror.commit(Change({key: stored.revision}, {key: encode(new)}))
-        while key := next((key for key, each in self._sealed.items() if not each.is_clean), ""):
-            expect = {each: revision_of(view, each) for each in (FENCE, key)}
-            segment = replace(self._sealed[key], cleaning=CLEANING)
-            with suppress(NotFound):
-                old = await asyncio.to_thread(unsealed, await self._blobs.get(segment.blob))
-                if (records := await asyncio.to_thread(list, map(clean, old))) != old:
-                    rows = await asyncio.to_thread(_rows, records)
-                    blob = await self._blobs.put(await asyncio.to_thread(_parquet, rows), OWNER)
-                    segment = replace(segment, blob=blob)
-            if not await self._mirror.commit(Change(expect, {key: encode(segment)})):
-                await self._mirror.sync()
+        async with self._turn:
+            view, clean = self._mirror.records, await self._cleaner(forget)
+            opened = [(key, view[key]) for key in self._open if key in view]
+            changes = await asyncio.to_thread(_changes, opened, clean)
+            for start in range(0, len(changes), MOST_KEYS):
+                await asyncio.gather(*map(self._mirror.commit, changes[start : start + MOST_KEYS]))
+            while due := [k for k, s in [*self._sealed.items()] if await self._is_dirty(s, forget)]:
+                for key in filter(self._sealed.__contains__, due):
+                    await self._rewrite(key, clean)
 
-    async def _cleaner(self) -> Callable[[AuditRecord], AuditRecord]:
+    async def _is_dirty(self, segment: Segment, forget: Forgetting | None) -> bool:
+        if segment.is_clean and forget and any(p.copied_until for p in forget.purges.values()):
+            with suppress(NotFound):
+                return any(forget.is_gone(*copy) for copy in await self._copies(segment.blob))
+        return not segment.is_clean
+
+    async def _rewrite(self, key: str, clean: Callable[[AuditRecord], AuditRecord]) -> None:
+        expect = {each: revision_of(self._mirror.records, each) for each in (FENCE, key)}
+        segment = replace(self._sealed[key], cleaning=CLEANING)
+        try:
+            old = await asyncio.to_thread(unsealed, await self._blobs.get(segment.blob))
+        except NotFound:
+            self._copies.cache_invalidate(segment.blob)
+        else:
+            if (records := await asyncio.to_thread(list, map(clean, old))) != old:
+                rows = await asyncio.to_thread(_rows, records)
+                blob = await self._blobs.put(await asyncio.to_thread(_parquet, rows), OWNER)
+                segment = replace(segment, blob=blob)
+        if not await self._mirror.commit(Change(expect, {key: encode(segment)})):
+            await self._mirror.sync()
+
+    async def _cleaner(self, forget: Forgetting | None) -> Callable[[AuditRecord], AuditRecord]:
         writes, by_table = await self._open_writes(), defaultdict(list)
         for segment in [each for each in self._sealed.values() if not each.is_clean]:
             with suppress(NotFound):
@@ -137,7 +154,7 @@ class Archive:
                 earlier = bisect(own := by_table.get(table.lower(), []), (record.time, ""))
                 if earlier and own[earlier - 1][1] == MADE:
                     record = without_columns(record, table)
-            return remasked(record)
+            return forget(remasked(record)) if forget else remasked(record)
 
         return clean
 
@@ -173,15 +190,17 @@ class Archive:
         last = {table: action for _, table, action in sorted(writes)}
         return {table for table in tables if last.get(table) == MADE}
 
-    async def copies_of(self, table: str) -> list[str]:
-        """Where each COPY that read it was to write, newest first."""
+    async def copies(self) -> list[tuple[float, str, str]]:
+        """The time, table and destination of each COPY. Raises if the log changed meanwhile."""
         values, segments = [value for value, _ in self._open.values()], [*self._sealed.values()]
         copies = await asyncio.to_thread(lambda: _copies_in(_rows(_decoded(values))))
         for segment in segments:
-            with suppress(NotFound):
+            try:
                 copies += await self._copies(segment.blob)
-        own = sorted((copy for copy in copies if copy[1] == table.lower()), reverse=True)
-        return list(dict.fromkeys(path for *_, path in own))
+            except NotFound:
+                if segment not in self._sealed.values():
+                    raise Unavailable("the audit log is being rewritten") from None
+        return copies
 
     async def _load_copies(self, blob: str) -> list[tuple[float, str, str]]:
         data = await self._blobs.get(blob)
@@ -245,7 +264,19 @@ def _copies_in(rows: pa.Table) -> list[tuple[float, str, str]]:
     """The time, table and destination of each."""
     is_accepted = (pc.field("action") == "query") & (pc.field("outcome") == "ok")
     rows = rows.filter(is_accepted & (pc.field("detail") != ""))
-    return [(r["time"], t.lower(), r["detail"]) for r in rows.to_pylist() for t in r["tables"]]
+    known = (r for r in rows.to_pylist() if not r["detail"].endswith(FORGOTTEN))
+    return [(r["time"], t.lower(), r["detail"]) for r in known for t in r["tables"] or [""]]
+
+
+def _changes(
+    opened: list[tuple[str, Record]], clean: Callable[[AuditRecord], AuditRecord]
+) -> list[Change]:
+    records = ((key, stored, decode(stored.value, AuditRecord)) for key, stored in opened)
+    return [
+        Change({key: stored.revision}, {key: encode(new)})
+        for key, stored, record in records
+        if (new := clean(record)) != record
+    ]
 
 
 def _decoded(values: Iterable[bytes]) -> Iterable[AuditRecord]:

@@ -17,7 +17,9 @@ from foresum.model.catalog.purge import PURGE_BEGUN, PURGES, Purge, origin_key, 
 from foresum.model.codec import decode
 from foresum.model.job import Job
 
-QUOTING = "system.jobs", "system.tables", "information_schema.views", "information_schema.columns"
+AUDIT = "system.audit"
+QUOTING: tuple[str, ...] = AUDIT, "system.jobs", "system.tables"
+QUOTING += "information_schema.views", "information_schema.columns"
 """A job on these may hold other jobs' SQL, an error that quotes a file, or an ENUM's values."""
 
 

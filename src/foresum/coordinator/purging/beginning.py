@@ -25,6 +25,7 @@ from foresum.coordinator.jobs.changing import has_taken_effect
 from foresum.coordinator.jobs.doomed import purge_of
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.purging import erasing, made
+from foresum.coordinator.purging.outputs import Outputs
 from foresum.coordinator.purging.rewriting import rewritten
 from foresum.coordinator.purging.strays import stray_folders
 from foresum.coordinator.restoring import RESTORED
@@ -32,6 +33,7 @@ from foresum.coordinator.workers import NAMES
 from foresum.ledger import Change, revision_of
 from foresum.model.catalog.entry import FENCE, Entry, Places
 from foresum.model.catalog.purge import (
+    MOST_NAMED,
     PURGE_BEGUN,
     Purge,
     Removed,
@@ -49,7 +51,7 @@ from foresum.synopses.census import census
 from foresum.tables import SHARED, ambiguity
 from foresum.tables.erased import NONE, digests_in, without_deleted_values
 
-MOST_NAMED, JUST_REMOVED = 100, "(files that have just left the table)"
+JUST_REMOVED = "(files that have just left the table)"
 
 
 @dataclass
@@ -194,10 +196,9 @@ class Beginning:
         purge = erasing.with_bars(purge, last, source, forgotten, history.places)
         unknown = await self._of_unknown_origin()
         purge = replace(purge, made=made.at_first(view, purge, jobs, last, unknown))
-        written = await self.archive.copies_of(name) if self.archive else []
-        written += (job.unloads.path for job in jobs if job.unloads)
-        written += last.written if last and is_repeat else ()
-        purge = replace(purge, written=tuple(sorted([*dict.fromkeys(written)][:MOST_NAMED])))
+        if self.archive:
+            outputs = Outputs(self.archive, self.store, looker.workers)
+            purge = await outputs.noted_in(purge, last, jobs)
         if RESTORED in view:
             purge = replace(purge, strays=await stray_folders(looker.workers, view, self.outputs))
         erase, unseen = erasing.after_repeat if is_repeat else erasing.after_purge, NONE
@@ -223,7 +224,8 @@ class Beginning:
         nodes = self.coordinators, frozenset(await self.enrol())
         again = Purge(purge.table, purge.user, purge.began, Removed(), *nodes, purge.successor)
         again = replace(again, made=purge.made, noted=purge.noted, strays=purge.strays)
-        again = replace(again, written=purge.written)
+        again = replace(again, outputs=purge.outputs, copied_until=purge.copied_until)
+        again = replace(again, audit_step=purge.audit_step)
         return replace(again, is_of_lineage=True, barred=purge.bars(forgotten), source=purge.source)
 
     async def _taken(self, old: Entry) -> tuple[Table, Places]:

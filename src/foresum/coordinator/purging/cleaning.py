@@ -17,14 +17,15 @@ from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
+from foresum.coordinator import reach
 from foresum.coordinator.catalog.service import ROSTER
 from foresum.coordinator.catalog.sources.surveying import in_brief
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.doomed import QUOTING, is_earlier, purge_of
+from foresum.coordinator.jobs.doomed import AUDIT, QUOTING, is_earlier, purge_of
 from foresum.coordinator.jobs.unloading import STAGINGS, Staging, is_foreign
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.purging import clearing, erasing, granted
-from foresum.coordinator.purging.beginning import MOST_NAMED, Beginning
+from foresum.coordinator.purging.beginning import Beginning
 from foresum.coordinator.purging.inspecting import Inspector, Tell
 from foresum.coordinator.purging.unlearning import Unlearning
 from foresum.coordinator.repair.sparing import untraced
@@ -32,7 +33,7 @@ from foresum.coordinator.repair.strays import take_stock
 from foresum.coordinator.restoring import CLOSED, LEDGER_ID
 from foresum.ledger import BARRIERS, revision_of
 from foresum.model.catalog.entry import FENCE, key_of
-from foresum.model.catalog.purge import PURGE_CLEARED, PURGES, Purge
+from foresum.model.catalog.purge import MOST_NAMED, PURGE_CLEARED, PURGES, Purge, origin_key
 from foresum.model.codec import decode
 from foresum.model.errors import Error, TableError
 from foresum.system import drafted, files_under
@@ -56,6 +57,8 @@ class Cleaner:
     """Removes from this coordinator all blobs that the ledger does not name, and kept results."""
     scrub: Callable[[int], Awaitable[None]]
     """Removes from its ledger's files all that it has not held since a purge's revision."""
+    remask: Callable[[], Awaitable[None]]
+    """Takes from the audit log what may be values."""
     purges: dict[str, Purge] = field(default_factory=dict)
     """By key."""
 
@@ -96,6 +99,7 @@ class Cleaner:
     async def _clear_ledger(self, _: Tell) -> None:
         for key, purge in list(self.purges.items()):
             if purge.is_cleared:
+                await self._clear_audit(key)
                 continue
             jobs = await self.beginning.jobs_on(purge.table, *QUOTING)
             jobs = [job for job in jobs if job.id in self._store.jobs]
@@ -106,10 +110,23 @@ class Cleaner:
                     await self._store.settle(partial(rule, key=key))
             blobs, archive = self.beginning.entries.blobs, self.beginning.archive
             await granted.forget_lost_columns(purge.table, self._store, blobs, archive)
+            await self._clear_audit(key)
             await self.beginning.note_made(purge)
             await self._store.settle(
                 partial(clearing.mark_cleared, key=key, revision=purge.revision)
             )
+
+    async def _clear_audit(self, key: str) -> None:
+        while (purge := self.purges[key]).audit_step:
+            if purge.audit_step == "mask":
+                await self.remask()
+            else:
+                jobs, marks = self._store.jobs.values(), {AUDIT, origin_key(AUDIT)}
+                ids = [j.id for j, _ in jobs if marks & {*reach.names_of(j), *j.origins}]
+                rule = partial(clearing.delete_jobs, key=key, ids=ids)
+                while self.purges[key].audit_step and rule(self._view):
+                    await self._store.settle(rule)
+            await self._store.settle(partial(clearing.end_audit_step, key=key, old=purge))
 
     async def _list_holders(self, _: Tell) -> str | None:
         """Those that were absent, once they are back or forgotten. One table holds up no other."""
@@ -235,7 +252,11 @@ class Cleaner:
                 await self._store.settle(partial(rule, key=key, revision=purge.revision))
 
     def _cleared(self) -> dict[str, Purge]:
-        return {key: purge for key, purge in self.purges.items() if purge.is_cleared}
+        return {
+            key: purge
+            for key, purge in self.purges.items()
+            if purge.is_cleared and not purge.audit_step
+        }
 
     def _follow(self, changes: Mapping[str, object]) -> None:
         for key in changes:

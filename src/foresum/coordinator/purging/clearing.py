@@ -9,8 +9,8 @@ from foresum.coordinator.catalog.receipts import RECEIPTS, Receipt
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.doomed import purge_of
 from foresum.ledger import BARRIERS, Change, View
-from foresum.model.catalog.entry import TABLES, Entry, is_name, key_of
-from foresum.model.catalog.purge import PURGE_CLEARED, Purge
+from foresum.model.catalog.entry import FENCE, TABLES, Entry, is_name, key_of
+from foresum.model.catalog.purge import PURGE_BEGUN, PURGE_CLEARED, Purge
 from foresum.model.codec import ChunkSet, decode, encode
 
 AT_ONCE = 25
@@ -115,6 +115,28 @@ def note_aside(view: View, key: str, revision: int, paths: Set[str], most: int) 
     old = purge_of(view, key)
     aside = tuple(sorted({*old.aside, *paths})[:most])
     return _changed(view, key, revision, replace(old, aside=aside))
+
+
+def note_outputs(
+    view: View, key: str, old: Purge, outputs: dict[str, float], coordinators: frozenset[str]
+) -> Change | None:
+    """It has them clean their disks again. One that is at it now would strike itself off early."""
+    if purge_of(view, key) != old or old.coordinators:
+        return None
+    new = replace(old, outputs=outputs, coordinators=coordinators, audit_step="mask")
+    return _with(view, key, new, Change({}, {}))
+
+
+def end_audit_step(view: View, key: str, old: Purge) -> Change | None:
+    """The fence keeps a job that read the log before it was masked from being recorded later."""
+    purge = purge_of(view, key)
+    if any(getattr(purge, n) != getattr(old, n) for n in ("revision", "audit_step", "outputs")):
+        return None
+    if purge.audit_step == "mask":
+        fence = Change({}, {PURGE_BEGUN: b"", FENCE: b""})
+        return _with(view, key, replace(purge, audit_step="drop jobs"), fence)
+    mark = Change({}, {PURGE_CLEARED: b""} if purge.is_cleared else {})
+    return _with(view, key, replace(purge, audit_step=""), mark)
 
 
 def tell_waits(

@@ -56,7 +56,7 @@ def remaining(view: View, purge: Purge, is_followed: bool = False) -> tuple[str,
     for name in purge.made:
         own = purge_of(view, key) if (key := purge_key(name)) in view else None
         is_left = own and (own.coordinators or own.workers) and not (is_followed and own.is_cleared)
-        if own is None or own.began <= _since(purge, name) or is_left:
+        if own is None or own.began <= _since(purge, name) or is_left or own.outputs:
             found.add(name)
     return tuple(sorted(found))
 

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.purging import made
 from foresum.coordinator.purging.cleaning import Cleaner
+from foresum.coordinator.purging.outputs import Outputs
 from foresum.coordinator.purging.strays import stray_folders
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.service.pool import PoolAnswers
@@ -36,8 +37,11 @@ class PurgeAnswers:
     async def _info(self, name: str) -> PurgeInfo:
         pool = self.pool
         await pool.store.mirror.sync()
-        if (purge := self.cleaner.purges.get(purge_key(name))) is None:
+        if purge_key(name) not in self.cleaner.purges:
             raise NotFound(f"{name} has not been purged")
+        for table in name, *self.cleaner.purges[purge_key(name)].made:
+            await self._review_outputs(table)
+        purge = self.cleaner.purges[purge_key(name)]
         coordinators, workers = {pool.name, *pool.detector.fit}, set(pool.workers.live)
         unable = self.cleaner.inspector.unable
         stuck = purge.workers & workers.intersection(unable)
@@ -50,8 +54,14 @@ class PurgeAnswers:
         tables = made.remaining(pool.store.mirror.records, purge)
         files = await self.cleaner.beginning.unseen_files(purge)
         strays = await stray_folders(pool.workers, pool.store.mirror.records, purge.strays)
-        left = tables, files, strays, purge.written
+        left = tables, files, strays, tuple(sorted(purge.outputs))
         return PurgeInfo(*facts, working, absent, tuple(sorted(waits)), *left)
+
+    async def _review_outputs(self, name: str) -> None:
+        beginning, purges, key = self.cleaner.beginning, self.cleaner.purges, purge_key(name)
+        if key in purges and beginning.archive:
+            outputs = Outputs(beginning.archive, self.pool.store, self.pool.workers)
+            await outputs.review(purges[key], beginning.coordinators)
 
 
 def _require_operator(caller: Caller) -> None:

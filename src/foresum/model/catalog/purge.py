@@ -2,6 +2,7 @@
 
 from collections.abc import Set
 from hashlib import blake2b
+from typing import Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ PURGES = "catalog/purges/"
 PURGE_BEGUN, PURGE_CLEARED = "catalog/purge-begun", "catalog/purge-cleared"
 """Marks. Any purge writes one with its table's new entry, and the other once the ledger names
 nothing of the old files."""
+MOST_NAMED = 100
 UNMOUNTED = HISTORIES = "catalog/unmounted/"
 """By name, a `History`. The key is named for what 0.3.0 kept there."""
 
@@ -116,10 +118,19 @@ class Purge(Struct, frozen=True):
     """Some files of which it has left replicas, as their table ended before it saw them."""
     asked: float | None = None
     """When a user asked for it, if it has since repeated itself."""
-    written: tuple[str, ...] = ()
-    """As `PurgeInfo.written_results`."""
+    outputs: dict[str, float] = {}
+    """As `PurgeInfo.written_results`, each with the time of its audit record."""
+    copied_until: float = 0.0
+    """That time for the table's last COPY before it began."""
+    audit_step: Literal["mask", "drop jobs", ""] = ""
+    """What it has yet to do about the audit log, which jobs on `system.audit` have copied."""
     knew_until: float | None = None
     """If it came from a backup: it knows nothing of a file that has counted since this time."""
+
+    def outlived(self, at: float, path: str) -> bool:
+        """Whether it has seen that what a COPY of its table then wrote there is gone."""
+        is_whole = len(self.outputs) < MOST_NAMED
+        return is_whole and at <= self.copied_until and path not in self.outputs
 
     def bars(self, forgotten: Set[str]) -> dict[str, float]:
         """With those that are now forgotten, and have not been back since it began."""
@@ -146,11 +157,11 @@ class PurgeInfo(Struct, frozen=True):
     stray_folders: tuple[str, ...] = ()
     """The hidden folders of COPYs that a restore has forgotten. Delete each."""
     written_results: tuple[str, ...] = ()
-    """Where the last 100 COPYs of it wrote. Like downloads, those files are their users' own."""
+    """The first few folders in which earlier COPYs of it still lie. Delete or move each."""
 
     @property
     def is_clean(self) -> bool:
-        left = self.made_tables, self.unseen_files, self.stray_folders
+        left = self.made_tables, self.unseen_files, self.stray_folders, self.written_results
         return not (self.working or self.absent or any(left))
 
 
@@ -183,6 +194,12 @@ class FindStagings(Struct, frozen=True):
     """Asks a worker for the paths of all staging folders in or at these places."""
 
     places: list[str]
+
+
+class FindOutputs(Struct, frozen=True):
+    """Asks a worker which of these destinations of COPYs may still hold rows."""
+
+    paths: list[str]
 
 
 class ClearScratch(Struct, frozen=True):

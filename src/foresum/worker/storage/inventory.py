@@ -15,6 +15,7 @@ from foresum.executors import Executors
 from foresum.model.catalog.purge import (
     CheckDisk,
     DropDrafts,
+    FindOutputs,
     FindStagings,
     Inventory,
     TakeInventory,
@@ -23,7 +24,7 @@ from foresum.model.pieces import Lease
 from foresum.pieces import PieceStore
 from foresum.system import DRAFT, files_under
 from foresum.tables.stores.holding import HOLDINGS
-from foresum.unload.finding import find_stagings
+from foresum.unload.finding import find_outputs, find_stagings
 from foresum.wire import Handlers
 from foresum.worker.storage.pieces import WorkerPieces
 
@@ -43,6 +44,7 @@ def handlers(executors: Executors, pieces: WorkerPieces) -> Handlers:
         TakeInventory: take,
         CheckDisk: lambda _, __: asyncio.to_thread(_why_unwritable, folder),
         DropDrafts: lambda _, __: asyncio.to_thread(_drop_drafts, folder),
+        FindOutputs: lambda _, order: asyncio.to_thread(find_outputs, order),
         FindStagings: lambda _, order: asyncio.to_thread(find_stagings, order),
     }
 

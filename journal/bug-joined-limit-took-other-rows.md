@@ -16,5 +16,4 @@ many of a chunk's rows fill the limit, so that no more are sorted.
 
 **Test:** `tests/sql/test_joined_limits.py`.
 
-**Still open:** If a row has both several matches and an unnested list, and the limit ends within that row, the two
-routes may keep other parts of it.
+Rows that are joined to unnested lists needed [a further fix](bug-limit-ended-within-a-rows-items.md).

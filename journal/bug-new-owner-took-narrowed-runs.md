@@ -14,3 +14,5 @@ and its whole read, less the guesses at its size.
 
 **Test:** `tests/planner/test_shards.py::test_a_new_owner_takes_no_run_that_scouts_may_have_narrowed`. The
 simulation's plans never reached that guard. They now do, and `test_shard_plants.py` sees its removal caught.
+`tests/worker/test_scouts.py` shows that a worker never holds a scout's blank run, and `tests/e2e/test_shard_jobs.py` that no
+later job of the same groups takes what scouts have left.

@@ -8,7 +8,11 @@ row if it was run whole, over small tables. Over a large table it answered. Duck
 **Cause:** A tree that is run as written is printed with no guards. DuckDB merges the filters, and tries the cast first.
 
 **Fix:** `with_filters_guarded` merges the two filters, and puts each upper condition that may fail on usual values in a `CASE` of the
-lower ones. A filter over a join is left alone, as a `CASE` would hide its conditions from DuckDB's choice of joins. There such a
-query may still fail, as it does in DuckDB.
+lower ones. Over a join that may need the condition as its key, each side of a comparison is guarded by itself.
 
-**Test:** `test_a_subquerys_filter_guards_its_casts_from_a_filter_above`, in `tests/sql/test_routes.py`.
+DuckDB also takes a test down through a join, a union, a grouping or a sort. So `with_values_guarded` puts the guard in the
+cast's own column as well. Only the lowest such columns get one, or a chain of CTEs would double the test at each step.
+
+**Cost:** Over small tables, such a filter is evaluated twice.
+
+**Test:** `test_a_subquerys_filter_guards_its_casts_from_a_filter_above` and `..._across_a_join_too`, in `tests/sql/test_routes.py`.

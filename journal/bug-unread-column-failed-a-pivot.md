@@ -12,5 +12,8 @@
 
 **Test:** `test_a_pivot_of_a_top_runs_no_column_that_it_does_not_read`, in `tests/sql/test_copies.py`.
 
-**Still open:** The column is tried only if it is made just beneath the sort, and not in fragments. Nor is it
+**Beneath a join:** At first a column was tried only if it was made just beneath the sort. The tried copy now passes through
+filters, joins, subqueries and `unnest`. See `test_an_unread_column_beneath_a_join_...` in `tests/sql/test_routes.py`.
+
+**Still open:** It is not tried in fragments, or beneath a grouping, a union, a CTE or another sort. Nor is it
 tried if it [reads a window or a subquery](bug-pivot-of-a-share-failed.md).

@@ -20,6 +20,7 @@ so past 64 calls. A scan of a large table does so only past 128 quantiles or dis
 
 **Cost:** A pivot of a large table that is so rewritten may not be ready before it is exact.
 
-**Still open:** Measures whose value for no rows is not listed there, such as `entropy` and `corr`.
+**Rarer measures:** At first only listed measures were grouped, which left out `entropy` and `corr`. Now the few that are
+0 for no rows are listed, and a test asks DuckDB about every aggregate that a query may use.
 
 **Test:** `tests/sql/test_pivot_cells.py`, and `tests/stages/test_wide_pivots.py`.

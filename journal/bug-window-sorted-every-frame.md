@@ -18,4 +18,7 @@ how rows were divided.
 **Frames that slide:** `mode` and `entropy` are read off the frame's `histogram`, so they cost the rows times the
 frame's distinct values. A `product` takes, for each digit of the frame's length, so many stretches of that size.
 
-**Still open:** A `product` with an `EXCLUDE` costs the rows times the frame's width.
+**Frames with a hole:** A `product` with an `EXCLUDE` takes the stretches before the hole and those after it. Alike rows all
+leave out the first of them, or their bits would turn on which had which place.
+
+**Still open:** `mode` and `entropy` in a wide sliding frame of many distinct values.

@@ -12,5 +12,5 @@
 
 **Test:** `test_a_zero_that_stands_for_both_...` in `tests/sql/test_routes.py`.
 
-**Still open:** Equal intervals, and zeros inside lists and structs, may still show either spelling. To normalize
-intervals was rejected, as every `45 days` would become `1 month 15 days`.
+**Still open:** Zeros inside lists and structs may still show either sign. Intervals have
+[a fix of their own](bug-equal-intervals-had-either-spelling.md).

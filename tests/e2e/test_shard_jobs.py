@@ -75,3 +75,49 @@ def test_a_pinned_table_counts_only_its_own_files_from_its_shards(db, tmp_path):
     table.refresh()
     assert is_right(job := db.submit(sql, reuse=False), TOTALS, tmp_path)
     assert len(job.wait_exact().manifest.shards.chunks) >= LOG.chunks - 1
+
+
+def test_no_other_job_of_the_same_groups_takes_what_scouts_have_left(db, tmp_path):
+    """A scout's run is blank, and the read that it narrows has only the winners."""
+    added(db, tmp_path, "scouted")
+    job = db.submit(TOP.format("scouted"))
+    assert is_right(job, TOP, tmp_path) and has_logged(job, "counting only the 3 groups")
+    for rest in ("2 DESC, 1 LIMIT 9", "3 DESC, 1 LIMIT 3", "1"):
+        sql = TOP.replace("2 DESC LIMIT 3", rest)
+        assert is_right(db.submit(sql.format("scouted")), sql, tmp_path)
+
+
+@pytest.fixture(scope="module")
+def zeros(db, tmp_path_factory):
+    """Only in the file where `x` is always null is `b` ever 0."""
+    folder = tmp_path_factory.mktemp("zeros")
+    for number in range(6):
+        x, b = ("i", "i % 3 + 1") if number else ("NULL::BIGINT", "i % 3")
+        rows = f"SELECT i % 5000 AS user_id, {x} AS x, i AS a, {b} AS b FROM range(20000) r(i)"
+        duckdb.execute(f"COPY ({rows}) TO '{folder}/{number}.parquet'")
+    db.add_table("zeros", folder, seed=1).wait()
+    db.add_table("plain_zeros", folder, samples=False)
+    return folder
+
+
+WINDOWED = "SELECT sum(y) FROM (SELECT max(x + a // b) OVER (PARTITION BY user_id) AS y FROM {})"
+
+
+def test_a_division_that_a_files_nulls_spare_fails_no_job_of_shards(db, zeros):
+    job = db.submit((sql := "SELECT sum(x + a // b) FROM {}").format("zeros"))
+    assert is_right(job, sql, zeros) and has_logged(job, "the query failed on the shards")
+
+
+def test_in_a_window_it_has_one_outcome_from_shards_and_from_files(db, zeros):
+    def outcome(table):
+        try:
+            return db.submit(WINDOWED.format(table)).result()
+        except foresum.JobStopped as error:
+            return "Division by zero" in str(error)
+
+    assert outcome("zeros") == outcome("plain_zeros")
+
+
+@pytest.mark.xfail(raises=foresum.JobStopped, strict=True, reason="moved rows are mixed")
+def test_which_is_duckdbs(db, zeros):
+    assert is_right(db.submit(WINDOWED.format("plain_zeros")), WINDOWED, zeros)

@@ -65,10 +65,22 @@ def test_the_items_of_a_joined_rows_list_keep_their_order(duck, route):
     assert found["x"].to_pylist() == [first + 2, first]
 
 
-def test_a_limit_may_end_among_one_rows_matches_and_items(request, duck, route):
-    if isinstance(route, Desk):
-        why = "a stage has DuckDB's order within such a row"
-        request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason=why))
-    rows = "bids JOIN tags USING (slot) WHERE slot = 3"
-    found = route.answer(f"SELECT tag, unnest([id, id + 1]) AS x FROM {rows} LIMIT 3")
-    assert found["tag"].to_pylist() == ["q", "t", "y"]
+ITEMS = "unnest([id + 2, id, id + 1])"
+
+
+@pytest.mark.parametrize(
+    ("rows", "order"),
+    [
+        (f"SELECT tag, {ITEMS} AS x FROM bids JOIN tags USING (slot)", "(x - id + 1) % 3, tag"),
+        (f"SELECT tag, x FROM bids JOIN tags USING (slot), {ITEMS} u(x)", "(x - id + 1) % 3, tag"),
+        (f"SELECT x FROM bids LEFT JOIN {ITEMS} u(x) ON true", "(x - id + 1) % 3"),
+        (f"SELECT x FROM bids, {ITEMS} u(x) WHERE x IN (FROM range(9))", "(x - id + 1) % 3"),
+        ("SELECT id, tag FROM bids, LATERAL (FROM tags WHERE tags.slot >= bids.slot)", "tag"),
+        ("SELECT id, tag FROM bids JOIN (FROM tags ORDER BY tag DESC) USING (slot)", "tag"),
+    ],
+)
+def test_one_rows_parts_go_by_their_places_in_its_lists_and_then_by_value(duck, route, rows, order):
+    named = rows.replace(" FROM bids", ", id AS own FROM bids", 1)
+    sql = f"SELECT * EXCLUDE (own) FROM ({named}) ORDER BY own, {order.replace('id', 'own')}"
+    truth = duck.sql(f"{sql} LIMIT 20 OFFSET 1").to_arrow_table()
+    assert route.answer(f"{rows} LIMIT 20 OFFSET 1").to_pydict() == truth.to_pydict()

@@ -1,8 +1,12 @@
 """A PIVOT of many columns takes each measure once, and then picks its cells."""
 
+from contextlib import suppress
+
+import duckdb
 import pytest
 
 from foresum.plan import pivoting
+from foresum.sql.syntax.functions import AGGREGATES
 from tests.sql.test_routes import Routes
 
 ROWS = "(SELECT *, nullif(id % 90, 3) AS day, (id % 90)::TEXT AS word, price / 8 AS x FROM bids)"
@@ -70,3 +74,29 @@ def test_and_those_of_fewer_lists(routes, grouped, measure):
     days = ", ".join(map(str, range(40)))
     routes.check("usual", f"FROM {ROWS} PIVOT ({measure} FOR day IN ({days}) GROUP BY slot)")
     assert grouped
+
+
+@pytest.mark.parametrize("route", ["whole", "fragments"])
+def test_so_are_those_of_rarer_measures(routes, grouped, route):
+    measures = "entropy(tier), covar_pop(x, id), regr_count(tier, x), corr(id, price), bit_or(id)"
+    rows = f"(SELECT *, id < 0 AS one FROM {ROWS})"
+    routes.check(route, f"FROM {rows} PIVOT ({measures} FOR day IN ({DAYS}, 99) GROUP BY one)")
+    assert grouped
+
+
+def test_a_scan_groups_the_cells_of_very_many_entropies(routes, grouped):
+    days = ", ".join(map(str, range(130)))
+    routes.check("usual", f"FROM {ROWS} PIVOT (entropy(tier) FOR day IN ({days}) GROUP BY slot)")
+    assert grouped
+
+
+@pytest.mark.parametrize("name", sorted(AGGREGATES))
+def test_each_aggregates_value_for_no_rows_is_known(routes, name):
+    rows = "FROM (SELECT id AS x, id > 0 AS b FROM bids) WHERE x < 0"
+    for args in ("x", "b", "", "x, 1", "x, 0, 9"):
+        with suppress(duckdb.BinderException, duckdb.InvalidInputException):
+            assert routes.duck.sql(f"SELECT {name}({args}) {rows}").fetchall()[0] == (
+                0 if name in pivoting._ZERO_OF_NO_ROWS else None,
+            )
+            return
+    pytest.fail("no arguments suit it")

@@ -206,15 +206,45 @@ def test_a_query_of_a_view_keeps_the_brackets_between_its_clauses(routes, sql):
     assert not difference(routes.usual.answer(spelled), truth, is_ordered=True)
 
 
-@pytest.mark.xfail(strict=True, reason="a merge keeps whichever spelling it meets first")
-def test_a_key_of_equal_intervals_is_spelled_alike_whichever_comes_first(routes):
-    sql = "SELECT if(id {} 100, INTERVAL 1 DAY, INTERVAL 24 HOUR), count(*) FROM bids GROUP BY 1"
-    assert len({bits(routes.usual.answer(sql.format(first))) for first in ("<", ">=")}) == 1
+def twins(first):
+    return f"(SELECT slot, if(id {first} 100, INTERVAL 1 DAY, INTERVAL 24 HOUR) AS w FROM bids)"
 
 
-@pytest.mark.xfail(raises=QueryError, strict=True, reason="a stage's state passes through Arrow")
-def test_an_extreme_that_arrow_cannot_hold_may_be_shown_as_text(routes):
-    routes.check("usual", "SELECT max(to_hours(id * 100000))::TEXT FROM bids")
+@pytest.mark.parametrize("route", ["usual", "fragments"])
+@pytest.mark.parametrize("first", ["<", ">="])
+@pytest.mark.parametrize(
+    ("sql", "texts"),
+    [
+        ("SELECT w::TEXT FROM {} GROUP BY w", ["1 day"]),
+        ("SELECT w::TEXT FROM (SELECT DISTINCT w FROM {})", ["1 day"]),
+        ("SELECT w::TEXT FROM {} GROUP BY ROLLUP (w) ORDER BY w", ["1 day", None]),
+        ("SELECT w::TEXT FROM (SELECT w, slot FROM {} GROUP BY ALL) GROUP BY w", ["1 day"]),
+        ("SELECT unnest([min(w), any_value(w)])::TEXT FROM {}", ["1 day", "1 day"]),
+        ("SELECT unnest([max(w), max(w) FILTER (slot < 0)])::TEXT FROM {}", ["24:00:00", None]),
+        ("SELECT DISTINCT (max(w) OVER (PARTITION BY slot))::TEXT FROM {}", ["24:00:00"]),
+    ],
+)
+def test_a_key_or_an_extreme_of_equal_intervals_has_one_spelling(routes, route, first, sql, texts):
+    assert getattr(routes, route).answer(sql.format(twins(first)))[0].to_pylist() == texts
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a merge keeps the first it meets")
+def test_so_has_their_mode(routes):
+    answers = (routes.usual.answer(f"SELECT mode(w) FROM {twins(first)}") for first in ("<", ">="))
+    assert len(set(map(bits, answers))) == 1
+
+
+@pytest.mark.parametrize("route", ["usual", "fragments"])
+def test_an_interval_that_has_no_twin_keeps_its_spelling(routes, route):
+    w = "to_months(slot - 3) + to_days(tier * 45 - 90) + to_microseconds(price::BIGINT * -7777777)"
+    rows = f"(SELECT buyer, {w} AS w FROM bids)"
+    routes.check(route, f"SELECT w::TEXT, count(*) FROM {rows} GROUP BY w")
+    routes.check(route, f"SELECT buyer, min(w)::TEXT, max(w)::TEXT FROM {rows} GROUP BY 1")
+
+
+@each_route
+def test_an_extreme_that_arrow_cannot_hold_may_be_shown_as_text(routes, route):
+    routes.check(route, "SELECT max(to_hours(id * 100000))::TEXT FROM bids")
 
 
 @each_route
@@ -266,11 +296,27 @@ def test_a_sliding_aggregate_has_duckdbs_values(routes, route, x, frame):
     routes.check(route, f"SELECT id, {calls} FROM bids WINDOW w AS ({frame}) | ORDER BY {x}")
 
 
-@pytest.mark.xfail(strict=True, reason="a product is made only of one stretch of rows")
-def test_a_product_that_excludes_a_row_sorts_no_frame(routes):
-    sql = "SELECT product(tier) OVER (ORDER BY id ROWS 999 PRECEDING EXCLUDE CURRENT ROW) FROM bids"
+@pytest.mark.parametrize(
+    "frame",
+    [
+        "ORDER BY id ROWS BETWEEN 70 PRECEDING AND 9 FOLLOWING EXCLUDE CURRENT ROW",
+        "ORDER BY id ROWS BETWEEN 9 PRECEDING AND 2 PRECEDING EXCLUDE CURRENT ROW",
+        "PARTITION BY slot ORDER BY buyer RANGE BETWEEN 2 FOLLOWING AND 5 FOLLOWING EXCLUDE TIES",
+        "ORDER BY buyer RANGE BETWEEN 1 PRECEDING AND 2 FOLLOWING EXCLUDE GROUP",
+        "PARTITION BY buyer RANGE CURRENT ROW EXCLUDE CURRENT ROW",
+    ],
+)
+def test_a_product_that_excludes_a_row_sorts_no_frame(routes, frame):
+    sql = f"SELECT id, product(1 + tier / 9) FILTER (slot <> 3) OVER ({frame}) FROM bids"
     fragments = routes.fragments.plan(sql).fragments
     assert not any(re.search(r"product\(.* ORDER BY .*\) OVER", f.sql) for f in fragments)
+    routes.check("fragments", sql)
+
+
+def test_alike_rows_that_each_exclude_themselves_have_the_same_product(routes):
+    product = "product(1 + tier / 7) OVER (ORDER BY slot RANGE 1 PRECEDING EXCLUDE CURRENT ROW)"
+    found = routes.fragments.answer(f"SELECT DISTINCT slot, tier, {product} FROM bids")
+    assert len(found) == len(routes.duck.sql("SELECT DISTINCT slot, tier FROM bids"))
 
 
 def test_groups_that_are_sorted_in_ranges_go_by_the_instants_of_zoned_times(routes):
@@ -301,13 +347,27 @@ def test_a_pivoted_top_may_compute_with_a_subquery_or_a_window(routes, route, re
     check_pivot(routes, route, f"SELECT slot, buyer, {rest}")
 
 
-@pytest.mark.xfail(raises=QueryError, strict=True, reason="it is tried only just beneath the sort")
-def test_an_unread_column_beneath_a_join_does_not_fail_a_pivoted_top(routes):
-    rows = "(SELECT *, price::TINYINT AS idle FROM bids) JOIN notes USING (buyer)"
-    check_pivot(routes, "usual", f"SELECT slot, buyer, id AS x, idle FROM {rows} ORDER BY id")
+@pytest.mark.parametrize("route", ["usual", "whole"])
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "{} JOIN notes USING (buyer)",
+        "{} WHERE buyer IN (SELECT buyer FROM notes)",
+        "{}, unnest([1, 2])",
+        "bids LEFT JOIN (SELECT buyer, (buyer * 99)::TINYINT AS idle FROM notes) USING (buyer)",
+    ],
+)
+def test_an_unread_column_beneath_a_join_does_not_fail_a_pivoted_top(routes, route, rows):
+    rows = rows.format("(SELECT *, price::TINYINT AS idle FROM bids)")
+    check_pivot(routes, route, f"SELECT slot, buyer, id AS x, idle FROM {rows} ORDER BY id")
 
 
-@pytest.mark.xfail(raises=QueryError, strict=True, reason="it is refused as not a SELECT")
+def test_a_pivot_that_lists_its_values_by_a_subquery_is_told_what_to_write():
+    with pytest.raises(QueryError, match="List the values"):
+        read_statement("PIVOT bids ON slot IN (SELECT 1) USING max(id)")
+
+
+@pytest.mark.xfail(raises=QueryError, strict=True, reason="DuckDB makes two statements of it")
 def test_a_pivot_may_list_its_values_by_a_subquery(routes):
     sql = "PIVOT bids ON slot IN (SELECT 1 UNION SELECT 2 ORDER BY 1) USING max(id) GROUP BY buyer"
     truth = routes.duck.sql(sql).to_arrow_table()
@@ -329,8 +389,44 @@ def test_a_subquerys_filter_guards_its_casts_from_a_filter_above(routes, route):
     assert len(getattr(routes, route).answer(sql)) == len(truth)
 
 
-@pytest.mark.xfail(raises=QueryError, strict=True, reason="DuckDB must see a join's conditions")
-def test_a_subquerys_filter_over_a_join_guards_its_casts_too(routes):
-    texts = "SELECT if(slot = 1 AND note IS NULL, '1', 'a') AS s FROM bids JOIN notes USING (buyer)"
-    rows = f"SELECT s::INT AS n FROM ({texts}) WHERE ascii(s) - 49 IN (0, 1)"
-    assert len(routes.whole.answer(f"SELECT n FROM ({rows}) WHERE n IS NOT NULL"))
+TEXTS = "(SELECT buyer, if(slot = 1, '1', 'a') AS s FROM bids) t"
+GUARDED = "(SELECT s::INT AS n, t.buyer FROM {} WHERE ascii(s) - 49 IN (0, 1))"
+
+
+@each_route
+@pytest.mark.parametrize(
+    "rows",
+    [
+        GUARDED.format(f"{TEXTS} JOIN notes USING (buyer)"),
+        GUARDED.format(f"{TEXTS}, notes"),
+        f"{GUARDED.format(TEXTS)} JOIN notes USING (buyer)",
+        f"(SELECT n, count(*) FROM {GUARDED.format(TEXTS)} GROUP BY n)",
+        f"(FROM {GUARDED.format(TEXTS)} UNION ALL FROM {GUARDED.format(TEXTS)})",
+        f"(FROM {GUARDED.format(TEXTS)} WHERE buyer IN (SELECT buyer FROM notes))",
+    ],
+)
+def test_a_subquerys_filter_guards_its_casts_across_a_join_too(routes, route, rows):
+    sql = f"SELECT n FROM {rows} WHERE n IS NOT NULL"
+    truth = routes.duck.sql(sql.replace("'a'", "'7'")).to_arrow_table()
+    assert not difference(getattr(routes, route).answer(sql), truth, False)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "FROM {} a, bids b WHERE a.id + 1 = b.id + 1 AND a.slot = b.slot",
+        "FROM {} a, bids b WHERE a.id * 2 BETWEEN b.id * 2 - 1 AND b.id * 2 + 1",
+        "FROM {} a, bids b WHERE s::INT = b.id AND ascii(s) - 48 IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9)",
+        "FROM (SELECT s::INT AS n, b.id FROM {} a, bids b WHERE s <> 'a') WHERE n = id",
+        "FROM {} a, bids b, bids c WHERE a.id + 0 = b.id AND c.id = b.id * 1"
+        " AND a.slot IN (SELECT slot FROM bids)",
+    ],
+)
+def test_small_tables_are_joined_by_an_equality_that_may_fail(long_routes, sql):
+    """To try all pairs took over a minute."""
+    rows = "(SELECT *, if(slot = 1, 'a', id::TEXT) AS s FROM bids)"
+    began = time.process_time()
+    found = long_routes.whole.answer(sql.format(rows))
+    assert time.process_time() - began < 10
+    kept = "FROM bids WHERE slot <> 1" if "s::INT" in sql else "FROM bids"
+    assert len(found) == len(long_routes.duck.sql(kept))

@@ -91,7 +91,12 @@ def rows_sql(plan: Plan) -> str:
 def typed_groups(plan: Plan, name: str) -> str:
     """The Arrow table of groups called `name`, as a relation with DuckDB's own types."""
     types = group_types(plan) | {f"a{i}": a.type for i, a in enumerate(plan.aggregates)}
-    casts = [f"{from_state(column, kind)} AS {column}" for column, kind in types.items()]
+    values = {column: from_state(column, kind) for column, kind in types.items()}
+    for i, key in enumerate(plan.keys):
+        if key.spelling is not None:
+            own, spelled = values[f"k{i}"], from_state(values[f"a{key.spelling}"], key.type)
+            values[f"k{i}"] = f"CASE WHEN {spelled} = {own} THEN {spelled} ELSE {own} END"
+    casts = [f"{sql} AS {column}" for column, sql in values.items()]
     return f"(SELECT * REPLACE ({', '.join(casts)}) FROM {name})" if casts else name
 
 

@@ -30,6 +30,8 @@ PLACE_BITS = 32
 class Key(Struct, frozen=True):
     sql: str
     type: str
+    spelling: int | None = None
+    """Of an interval, the aggregate that has its least text: `1 day` equals `24:00:00`."""
 
 
 class Aggregate(Struct, frozen=True):
@@ -84,9 +86,8 @@ class Listing(Struct, frozen=True):
     """Only so many of the first rows are needed."""
     is_by_place: bool = False
     """Whether the rows' places decide which are in the answer, as under a LIMIT with no order."""
-    has_items: bool = False
-    """Whether what is joined to one row has an order of its own, as an unnested list has.
-    Otherwise one row's matches take their places by their values."""
+    items: tuple[str, ...] = ()
+    """What is joined to one row goes by these places in its unnested lists, and then by values."""
 
 
 class Plan(Struct, frozen=True):

@@ -99,6 +99,7 @@ ABOVE_THE_CUT = (
     | features("Output.", "name sql is_measure subtotal")
     | features("Order.", "sql descending nulls_first")
     | features("Aggregate.", "centre term")
+    | features("Key.", "spelling")
 )
 """These act on finished groups, so they cannot change what a chunk adds to them."""
 
@@ -110,7 +111,7 @@ _AGGREGATION = (
     | features("Aggregate.function=", "count_distinct quantile_cont quantile_disc")
 )
 _JOINS = features("Plan.", "joins lookups fanout lookup_ranges")
-_LISTING = features("Plan.", "listing") | features("Listing.", "order most is_by_place has_items")
+_LISTING = features("Plan.", "listing") | features("Listing.", "order most is_by_place items")
 _LISTING |= features("Aggregate.", "function=holistic formula finish")
 """The state lists rows, or values of any type."""
 

@@ -13,15 +13,13 @@ from foresum.plan.simplifying import MOST_FILTERS, can_spare_filter
 from foresum.plan.tree import NULL_SAFE, Aggregate, Project, Rel, adding
 
 MOST_KEEPING, MOST_LISTS = 128, 32
-_KEEP_VALUES = "median", "quantile_cont", "quantile_disc", "mode"
-_LISTS = "list", "array_agg", "string_agg"
-_COUNTS = "count", "count_star"
-_NULL_OF_NO_ROWS = {
-    *("sum", "avg", "min", "max", *_KEEP_VALUES),
-    *("first", "last", "any_value", *_LISTS, "bool_and", "bool_or"),
-    *("arg_min", "arg_max", "arg_min_null", "arg_max_null"),
-    *("stddev_samp", "stddev_pop", "var_samp", "var_pop"),
+_KEEP_VALUES = {
+    *("median", "quantile_cont", "quantile_disc", "approx_quantile", "approx_count_distinct"),
+    *("mode", "entropy", "histogram", "approx_top_k", "bit_and", "bit_or"),
 }
+_LISTS = "list", "array_agg", "string_agg"
+_ZERO_OF_NO_ROWS = "count", "count_star", "approx_count_distinct", "regr_count", "entropy"
+"""Any other aggregate is null then. A test tries each that a query may use."""
 
 
 def with_bulky_cells_grouped(rel: Rel, fresh: Namer) -> Rel:
@@ -42,8 +40,6 @@ def with_cells_grouped(rel: Rel, fresh: Namer, most: int = MOST_FILTERS) -> Rel:
     is_cheap = (can_spare_filter(c) and not (c.is_distinct or is_rounded_once(c)) for c in calls)
     if len(calls) <= most or all(is_cheap):
         return rel
-    if any(call.name not in (*_COUNTS, *_NULL_OF_NO_ROWS) for call in calls):
-        return rel
     parts = {column: _conjuncts(call.filter) for column, call in rel.calls.items()}
     fixed = [list(filter(None, map(_fixed_by, each))) for each in parts.values()]
     ons = [x for x in dict.fromkeys(fixed[0]) if all(x in each for each in fixed)]
@@ -63,7 +59,7 @@ def with_cells_grouped(rel: Rel, fresh: Namer, most: int = MOST_FILTERS) -> Rel:
         test = _all_of([_of_key(x, keys) for x in tests[column]])
         picks[value := fresh(call.type)] = Call("any_value", (only_if(test, measure),), call.type)
         zero = cast(Expr("0", "INTEGER"), call.type)
-        is_count = call.name in _COUNTS
+        is_count = call.name in _ZERO_OF_NO_ROWS
         values[column] = Expr("coalesce({}, {})", call.type, (value, zero)) if is_count else value
     # Otherwise a measure might be taken, and fail, on rows that only another's FILTERs admit.
     if len(measures) * len(cells) != len(calls) or len(measures) > MOST_FILTERS:

@@ -15,6 +15,7 @@ from foresum.model.table import Column, Layout
 from foresum.plan.checking import through
 from foresum.plan.cutting.cutter import SMALL_BYTES, cut
 from foresum.plan.reading.binder import Binder
+from foresum.plan.settling.intervals import with_extremes_spelled
 from foresum.plan.settling.serial import settle_calls, with_ties_fixed
 from foresum.plan.sharing import inlined, with_totals_as_windows
 from foresum.plan.tree import TableFacts, Tree
@@ -77,7 +78,8 @@ def written_tree(
         if pivots or tree.lists_values:  # The values must be those of the very rows that are used.
             tree = through(tree, with_ties_fixed)
         once = partial(inlined, most_uses=1)
-        return through(tree, with_totals_as_windows, once, trim, settle_calls)
+        tree = through(tree, with_totals_as_windows, once, trim)
+        return through(tree, with_extremes_spelled, settle_calls)
 
 
 @contextmanager

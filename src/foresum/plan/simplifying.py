@@ -2,10 +2,9 @@
 
 from collections.abc import Callable
 from dataclasses import replace
-from functools import reduce
 
-from foresum.plan.expressions import Call, Expr, both, columns_in, constant, not_null, only_if
-from foresum.plan.fallible import has_narrow_domain, may_fail
+from foresum.plan.expressions import Call, Expr, columns_in, constant, not_null, only_if
+from foresum.plan.fallible import may_fail
 from foresum.plan.settling.sums import is_rounded_once
 from foresum.plan.settling.windows import is_aggregate
 from foresum.plan.tree import (
@@ -20,7 +19,6 @@ from foresum.plan.tree import (
     Tree,
     Window,
     adding,
-    outer_columns,
 )
 
 MOST_FILTERS = 64
@@ -64,26 +62,10 @@ def with_filters_merged(rel: Rel) -> Rel:
 
     A task's DuckDB would merge the two as well, but might try the upper one first.
     """
-    return _merged(rel, lambda _, upper: upper if any(map(may_fail, upper)) else [])
+    return merged(rel, lambda _, upper: upper if any(map(may_fail, upper)) else [])
 
 
-def with_filters_guarded(rel: Rel) -> Rel:
-    """The same for a tree that is printed as written, and so must have the guard in its text.
-
-    Conditions over a join stay as they are, since DuckDB may need to join by them.
-    """
-
-    def guarded(lower: Filter, upper: list[Expr]) -> list[Expr]:
-        if not any(map(has_narrow_domain, upper)) or any(isinstance(r, Join) for r in lower.walk()):
-            return []
-        guard = reduce(both, lower.conditions, None)
-        return [only_if(guard, x) if has_narrow_domain(x) else x for x in upper]
-
-    is_own = isinstance(rel, Filter) and not outer_columns(rel)
-    return _merged(rel, guarded) if is_own else rel
-
-
-def _merged(rel: Rel, taken: Callable[[Filter, list[Expr]], list[Expr]]) -> Rel:
+def merged(rel: Rel, taken: Callable[[Filter, list[Expr]], list[Expr]]) -> Rel:
     """`taken` gives what a lower filter gains for the upper one's conditions, or else nothing."""
     if not isinstance(rel, Filter):
         return rel
@@ -94,10 +76,10 @@ def _merged(rel: Rel, taken: Callable[[Filter, list[Expr]], list[Expr]]) -> Rel:
         below = below.inputs[0]
     if not (isinstance(below, Filter) and (conditions := taken(below, conditions))):
         return rel
-    merged: Rel = Filter(below.inputs, below.conditions + conditions)
+    found: Rel = Filter(below.inputs, below.conditions + conditions)
     for projection in projections:
-        merged = projection.over(merged)
-    return merged
+        found = projection.over(found)
+    return found
 
 
 def with_conditions_in_joins(rel: Rel) -> Rel:

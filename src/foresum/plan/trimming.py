@@ -45,7 +45,8 @@ def _trimmed(rel: Rel, needed: set[Expr], used: defaultdict[int, set[Expr]]) -> 
         rel = replace(rel, position=None)
     match rel:
         case Scan():
-            return replace(rel, names=kept(rel.names))
+            is_by_chunk = rel.is_by_chunk and bool(rel.position)
+            return replace(rel, names=kept(rel.names), is_by_chunk=is_by_chunk)
         case Shared():
             used[rel.cte].update(kept(rel.names).values())
             return replace(rel, names=kept(rel.names))

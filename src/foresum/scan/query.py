@@ -119,12 +119,14 @@ def _joined_in_place(plan: Plan, relation: str) -> str:
     """DuckDB's joins do not keep the order of the rows, so their places are given after a sort."""
     assert plan.listing
     values = [from_state(name, kind) for name, kind in key_types(plan).items()][1:]
-    order = ", ".join(["_weight", *([] if plan.listing.has_items else values), "k0"])
-    rows = f"SELECT {_row_sql(plan)}, t._weight {plan.rows(_NUMBERED.format(relation))}"
+    places = {"_weight": "t._weight"} | {f"_item{i}": x for i, x in enumerate(plan.listing.items)}
+    order, own = ", ".join([*places, *values, "k0"]), ", ".join(places)
+    named = ", ".join(f"{sql} AS {name}" for name, sql in places.items())
+    rows = f"SELECT {_row_sql(plan)}, {named} {plan.rows(_NUMBERED.format(relation))}"
     if plan.listing.most is not None:
         rows = f"FROM ({rows}) ORDER BY {order} LIMIT {plan.listing.most}"
     place = f"(k0 >> {PLACE_BITS} << {PLACE_BITS}) + row_number() OVER (ORDER BY {order})"
-    return f"FROM (SELECT * EXCLUDE (_weight) REPLACE ({place} AS k0) FROM ({rows})) ORDER BY k0"
+    return f"FROM (SELECT * EXCLUDE ({own}) REPLACE ({place} AS k0) FROM ({rows})) ORDER BY k0"
 
 
 def _row_sql(plan: Plan) -> str:

@@ -219,7 +219,11 @@ def _unlisted(tokens: list[Token], start: int) -> Iterator[tuple[int, int]]:
             first, is_listed = at + 1, False
         if is_last or (word == "for" and depth == 1 and not is_on):  # the standard's own form
             return
-        is_listed |= is_on and depth == 0 and word == "in"
+        if is_on and depth == 0 and word == "in":
+            is_listed, following = True, [each.text.lower() for each in tokens[at + 1 : at + 3]]
+            if following in (["(", "select"], ["(", "from"], ["(", "with"]):
+                hint = "List the values, or leave out IN."
+                raise QueryError(f"A PIVOT with a subquery after IN is not supported. {hint}")
         if depth == 0 and not is_on:
             first, is_on = at + 1, word == "on" and joins <= 0
             joins += (word == "join") - (word in ("on", "using", "cross", "natural", "positional"))

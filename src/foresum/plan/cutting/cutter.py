@@ -35,6 +35,7 @@ from foresum.plan.expressions import (
 )
 from foresum.plan.pivoting import with_cells_grouped
 from foresum.plan.printer import to_sql
+from foresum.plan.settling.intervals import with_extremes_spelled
 from foresum.plan.settling.running import without_sorted_frames
 from foresum.plan.settling.sums import make_exact
 from foresum.plan.settling.ties import break_ties
@@ -74,6 +75,7 @@ def cut(
         with_strict_keys,
         with_exclusions_shared,
         with_only_asked_keys,
+        with_extremes_spelled,
         everywhere(partial(with_cells_grouped, fresh=tree.fresh)),
         partial(break_ties, is_unloaded=is_unloaded),
         with_totals_joined,

@@ -32,6 +32,8 @@ class Block:
     """The value of each of the tree's columns."""
     filter: list[Expr] = field(default_factory=list)
     joins: list[Join] = field(default_factory=list)
+    items: list[Expr] = field(default_factory=list)
+    """Under a LIMIT with no order, the place of each unnested item in its list."""
     cut: Cut | None = None
     """With one, `columns` and all that follows are over the groups."""
     keys: list[bound.Expr] = field(default_factory=list)
@@ -65,8 +67,8 @@ class Block:
         terms = tuple(Order(s.value.sql, s.descending, s.nulls_first) for s in order)
         most = None if self.limit is None else min(self.limit + self.offset, MOST_ROWS)
         is_by_place = self.is_limited and not order
-        has_items = is_by_place and any(join.lookup.source.args for join in self.joins)
-        cut.listing = Listing(terms, most, is_by_place, has_items)
+        items = tuple(x.sql for x in self.items) if is_by_place else ()
+        cut.listing = Listing(terms, most, is_by_place, items)
         if is_by_place:
             order = [Sort(cut.key(PLACE), descending=False, nulls_first=False)]
         columns = {column: cut.key(value) for column, value in self.columns.items()}

@@ -21,7 +21,8 @@ from foresum.plan.leaf.reduce import in_order, ties_of
 from foresum.plan.leaf.translator import Translator
 from foresum.plan.leaf.typer import Typer
 from foresum.plan.printer import renumbered, subquery_sql, unnest_items, with_names
-from foresum.plan.settling.serial import serial_sql
+from foresum.plan.settling.serial import serial_sql, with_item_places
+from foresum.plan.settling.ties import listed_scans
 from foresum.plan.tree import Rel, Tree
 from foresum.sql.expressions.expression import (
     TRUE,
@@ -50,6 +51,8 @@ class Flattener:
         self._engine, self._tree, self._table, self._lookups = engine, tree, table, lookups
         self.core: tuple[Rel, Block] | None = None
         """The highest operator so far whose rows are some of the first groups, and its block."""
+        limited = (rel.inputs[0] for rel in tree.walk() if isinstance(rel, rels.Limit))
+        self._is_by_place = any(scan for rel in limited for scan in listed_scans(tree, rel))
 
     def block(self, rel: Rel) -> Block:
         if isinstance(rel, rels.Scan):
@@ -132,10 +135,13 @@ class Flattener:
         """It is a join of each row to its own lists' items."""
         if block.cut:
             raise Tangled
+        if self._is_by_place:
+            rel = replace(rel, position=rel.position or self._tree.fresh("BIGINT"))
         own = [*rel.lists, *filter(None, [rel.position])]
         items = zip(unnest_items(rel).values(), own, strict=True)
         sql = f"(SELECT {', '.join(f'{sql} AS {c.sql}' for sql, c in items)})"
-        return _joined(block, _over("form", sql, block.columns), own)
+        joined = _joined(block, _over("form", sql, block.columns), own)
+        return replace(joined, items=[*block.items, *[joined.columns[own[-1]]] * self._is_by_place])
 
     def _subquery(self, rel: rels.Subquery, block: Block) -> Block:
         if block.cut or self._tree.reads_large(rel.inputs[1]):
@@ -149,7 +155,11 @@ class Flattener:
         if not rel.keeps_apart(side) or block.beneath:
             raise Tangled
         kind = rel.kind.replace("RIGHT", "LEFT")
-        joined = self._attach(block, rel.inputs[not side], kind, rel.conditions)
+        small, places = rel.inputs[not side], list[bound.Expr]()
+        if self._is_by_place and rel.is_lateral and kind in ("INNER", "LEFT"):
+            small, places = with_item_places(small, self._tree.fresh)
+        joined = self._attach(block, small, kind, rel.conditions)
+        joined = replace(joined, items=[*block.items, *(joined.columns[c] for c in places)])
         return self._sunk(block, joined) if block.cut else joined
 
     def _attach(self, block: Block, small: Rel, kind: str, conditions: list[bound.Expr]) -> Block:

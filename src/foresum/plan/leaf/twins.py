@@ -36,7 +36,7 @@ def with_signs(block: Block, plan: Plan) -> Block:
     """Each float that is picked gets its sign back. `plan` has all up to the block's groups."""
     assert block.cut
     signed = {}
-    for i, (asked, made) in enumerate(zip(block.cut.primitives, plan.aggregates, strict=True)):
+    for i, (asked, made) in enumerate(zip(block.cut.primitives, plan.aggregates, strict=False)):
         is_marked = asked.shown and made.argument.endswith(f"twin := signbit({asked.shown.sql}))")
         if is_marked and not asked.formula:
             x, is_minus = (Expr("field", name, (Expr("name", f"a{i}"),)) for name in ("x", "twin"))

@@ -59,11 +59,21 @@ class Typer:
         arguments = [p.argument.sql for p in calls]
         results = [f"({_call(p)} OVER ()){'[1]' * p.is_listed}" for p in calls]
         types = iter(self.types(keys + arguments + results))
-        typed_keys = tuple(Key(sql, next(types)) for sql in keys)
+        typed_keys = [Key(sql, next(types)) for sql in keys]
         argument_types = [next(types) for _ in arguments]
         filters = self.booleans([p.filter for p in calls])
         primitives = (p._replace(filter=f) for p, f in zip(calls, filters, strict=True))
-        return typed_keys, tuple(map(_aggregate, primitives, argument_types, types))
+        aggregates = list(map(_aggregate, primitives, argument_types, types))
+        for i, (x, key) in enumerate(zip(cut.keys, typed_keys, strict=True)):
+            if key.type == "INTERVAL" and not (cut.listing or self._has_one_spelling(x)):
+                typed_keys[i] = Key(key.sql, key.type, spelling=len(aggregates))
+                aggregates.append(Aggregate("min", cast(x, "VARCHAR").sql, "VARCHAR", "VARCHAR"))
+        return tuple(typed_keys), tuple(aggregates)
+
+    def _has_one_spelling(self, interval: Expr) -> bool:
+        """Whether it is the time between two moments."""
+        is_difference = interval.text == "-" and len(interval.args) == 2
+        return is_difference and all(map(is_moment, self.types([x.sql for x in interval.args])))
 
     def booleans(self, conditions: list[Expr]) -> list[Expr]:
         """With the cast that WHERE and FILTER imply, so that they can stand anywhere."""

@@ -10,12 +10,14 @@ from dataclasses import replace
 from foresum.plan.expressions import (
     Call,
     Expr,
+    Frame,
     Namer,
     SortKey,
     cast,
     constant,
     not_null,
     only_if,
+    values_of,
 )
 from foresum.plan.settling.choices import unsigned
 from foresum.plan.settling.order import Keys, sort_key, total
@@ -25,6 +27,7 @@ from foresum.plan.tree import Rel, Sort, Window, adding, keeping, numbered, show
 _RADIX, _LEVELS = 8, 11
 """A product is multiplied so many factors at a time, so often. No task holds a longer partition."""
 _HERE = Expr("CURRENT ROW", "")
+_WHOLE = Frame("ROWS", Expr("UNBOUNDED PRECEDING", ""), Expr("UNBOUNDED FOLLOWING", ""))
 _SPREAD = "(({2} - {1} * {1} / {0}) / {0})"
 _THIRD = "(({3} - 3 * {2} * {1} / {0} + 2 * pow({1}, 3) / pow({0}, 2)) / {0})"
 _FOURTH = (
@@ -81,13 +84,15 @@ def _way_of(call: Call) -> Callable[["_Steps"], Expr] | None:
         return None
     if call.name in _SHAPES:
         return _Steps.shape
-    if call.frame.exclusion and call.name == "product":
-        return None
     if call.name == "mode":
         (x,), (by, way) = call.args, call.order[0]
         is_own = {x, only_if(call.filter, x)} & {by, only_if(call.filter, by)}
         return _Steps.mode if is_own and way.startswith("ASC") else None
     return {"entropy": _Steps.entropy, "product": _Steps.product}.get(call.name)
+
+
+def _ends(place: Expr, only: Expr | None = None) -> list[Call]:
+    return [Call(name, (place,), "BIGINT", only) for name in ("min", "max")]
 
 
 def _gaps(level: int) -> list[Expr]:
@@ -133,9 +138,10 @@ class _Steps:
     def product(self) -> Expr:
         """Which factors are multiplied first turns only on their places in the partition."""
         place, own = self._fresh("BIGINT"), cast(self._x, "DOUBLE")
-        self.rows = numbered(self.rows, place, self._partition, total(self._order, [self._x]))
+        order = total(self._order, [self._x])
+        self.rows = numbered(self.rows, place, self._partition, order)
         if self._slides:
-            return self._sliding_product(own, place)
+            return self._sliding_product(own, place, order)
         kept, name = self.rows.columns, "lag" if self._is_rising else "lead"
         for level in range(_LEVELS):
             own = self._multiplied(own, *self._shifted(name, own, place, _gaps(level)))
@@ -143,26 +149,47 @@ class _Steps:
         pick = "arg_max" if self._is_rising else "arg_min"
         return self._in_frame(Call(pick, (own, place), "DOUBLE", not_null(self._x)))[0]
 
-    def _sliding_product(self, own: Expr, place: Expr) -> Expr:
-        """At each level `own` is the product of a stretch that ends at its row. A frame takes as
+    def _sliding_product(self, own: Expr, place: Expr, order: Keys) -> Expr:
+        """At each level `own` is the product of a stretch that ends at its row. A span takes as
         many of those stretches as that digit of its length says."""
-        ends = (Call(name, (place,), "BIGINT", not_null(self._x)) for name in ("min", "max"))
-        first, last = self._in_frame(*ends)
+        (count,) = self._in_frame(self._count)
+        first, last = self._in_frame(*_ends(place, not_null(self._x)), excludes=False)
+        spans = self._around_exclusion(first, last, place, order) or [(first, last)]
         kept, result = self.rows.columns, constant("1e0", "DOUBLE")
+        if self._frame.exclusion == "TIES":
+            result = only_if(Expr("({} BETWEEN {} AND {})", "BOOLEAN", (place, first, last)), own)
         for level in range(_LEVELS):
-            step, length = _RADIX**level, "({1} - {0} + 1)"
+            step, length = _RADIX**level, "greatest({1} - {0} + 1, 0)"
             digit, back = f"{length} // {step} % {_RADIX}", f"{{2}} - {{1}} + {length} % {step}"
             # A lag by a row's own place finds no row.
-            forms = (f"if({digit} > {n}, {back} + {n * step}, {{2}})" for n in range(_RADIX - 1))
-            wanted = [Expr(form, "BIGINT", (first, last, place)) for form in forms]
+            forms = [f"if({digit} > {n}, {back} + {n * step}, {{2}})" for n in range(_RADIX - 1)]
+            wanted = [Expr(form, "BIGINT", (*span, place)) for span in spans for form in forms]
             found = self._shifted("lag", own, place, wanted + _gaps(level))
             result = self._multiplied(result, *found[: len(wanted)])
             own = self._multiplied(own, *found[len(wanted) :])
             self.rows = keeping(self.rows, [*kept, own, result])
-        return only_if(not_null(first), result)
+        return only_if(Expr("({} > 0)", "BOOLEAN", (count,)), result)
+
+    def _around_exclusion(
+        self, first: Expr, last: Expr, place: Expr, order: Keys
+    ) -> list[tuple[Expr, Expr]]:
+        """The first and last places of the frame's rows before those that it excludes, and after.
+
+        Alike rows all leave out the first of them, so it does not matter which has which place.
+        """
+        if not self._frame.exclusion:
+            return []
+        is_single = self._frame.exclusion == "CURRENT ROW"
+        alike = (*self._partition, *values_of(order if is_single else self._order))
+        calls = {self._fresh("BIGINT"): replace(call, frame=_WHOLE) for call in _ends(place)}
+        self.rows = Window([self.rows], calls, alike, ())
+        low, high = calls
+        before = Expr("least({}, {} - 1)", "BIGINT", (last, low))
+        after = Expr("greatest({}, {} + 1)", "BIGINT", (first, low if is_single else high))
+        return [(first, self._column(before)), (self._column(after), last)]
 
     def _shifted(self, name: str, x: Expr, place: Expr, gaps: list[Expr]) -> list[Expr]:
-        frame = self._frame._replace(unit="ROWS", start=_HERE, end=_HERE)
+        frame = Frame("ROWS", _HERE, _HERE)
         calls = {self._fresh("DOUBLE"): Call(name, (x, n), "DOUBLE", frame=frame) for n in gaps}
         self.rows = Window([self.rows], calls, self._partition, (SortKey(place),))
         return list(calls)
@@ -199,8 +226,9 @@ class _Steps:
         self.rows = Window([self.rows], calls, (*self._partition, self._x), self._order)
         return column
 
-    def _in_frame(self, *calls: Call) -> tuple[Expr, ...]:
-        own = {self._fresh(call.type): replace(call, frame=self._frame) for call in calls}
+    def _in_frame(self, *calls: Call, excludes: bool = True) -> tuple[Expr, ...]:
+        frame = self._frame if excludes else self._frame._replace(exclusion="")
+        own = {self._fresh(call.type): replace(call, frame=frame) for call in calls}
         self.rows = Window([self.rows], own, self._partition, self._order)
         return tuple(own)
 

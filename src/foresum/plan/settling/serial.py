@@ -23,6 +23,7 @@ from foresum.plan.expressions import (
     only_if,
 )
 from foresum.plan.fallible import may_fail
+from foresum.plan.guarding import with_filters_guarded, with_keys_in_joins, with_values_guarded
 from foresum.plan.lowering import Lowering
 from foresum.plan.pivoting import with_cells_grouped
 from foresum.plan.printer import tree_sql
@@ -31,10 +32,11 @@ from foresum.plan.settling.order import Keys, sort_key, total
 from foresum.plan.settling.running import without_sorted_frames
 from foresum.plan.settling.sums import ExactSums
 from foresum.plan.settling.windows import NUMBERING, RANKS, over_all_rows
-from foresum.plan.simplifying import with_few_filters, with_filters_guarded
+from foresum.plan.simplifying import with_few_filters
 from foresum.plan.tree import (
     Aggregate,
     Filter,
+    Join,
     Project,
     Rel,
     SetOperation,
@@ -70,7 +72,9 @@ def serial_sql(tree: Tree, rel: Rel) -> str:
     frames = partial(without_sorted_frames, fresh=tree.fresh, is_serial=True)
     cells = partial(with_cells_grouped, fresh=tree.fresh)
     rules: list[Callable[[Rel], Rel]] = [cells, ties, frames, lists, rule, with_few_filters]
-    rules += [with_filters_guarded] if tree.is_as_written else []
+    if tree.is_as_written:
+        keys = partial(with_keys_in_joins, fresh=tree.fresh)
+        rules += [with_filters_guarded, keys, with_values_guarded]
     return tree_sql(through(tree.under(rel), *map(everywhere, rules)))
 
 
@@ -137,6 +141,17 @@ def _with_places(rel: Rel, fresh: Namer) -> tuple[Rel, list[Expr]]:
     return _passing_on(rel, below, places), places
 
 
+def with_item_places(rel: Rel, fresh: Namer) -> tuple[Rel, list[Expr]]:
+    """The relation with a column for the place of each item that its last steps unnest."""
+    if not isinstance(rel, Project | Filter | Unnest):
+        return rel, []
+    below, places = with_item_places(rel.inputs[0], fresh)
+    if not isinstance(rel, Unnest):
+        return _passing_on(rel, below, places), places
+    place = rel.position or fresh("BIGINT")
+    return replace(rel, inputs=[below], position=place), [*places, place]
+
+
 def _is_windowed(rel: Rel) -> bool:
     is_by_row = isinstance(rel, Project | Filter | Subquery)
     return _is_windowed(rel.inputs[0]) if is_by_row else isinstance(rel, Window)
@@ -146,7 +161,8 @@ def with_ties_fixed(tree: Tree) -> Tree:
     """Break ties before trimming, so that queries that read other columns take the same rows.
 
     DuckDB would not run a column that is not read, so one that fails must not fail the sort. It is
-    tried if it is made just beneath the sort. Any other cast of text takes no part.
+    tried unless a grouping, a union, a sort or a window lies between. Any other cast of text takes
+    no part.
     """
     parts = (part for rel in tree.walk() for x in rel.reads for part in x.walk())
     risky = tree.resting_on(x for x in parts if x.name == "cast" and x.args[0].type == "VARCHAR")
@@ -170,6 +186,10 @@ def with_ties_fixed(tree: Tree) -> Tree:
 
 def _with_tries(rel: Rel, fresh: Namer, barred: set[Expr]) -> tuple[Rel, dict[Expr, Expr]]:
     """Each column that a projection may fail to make is followed by one that is null there."""
+    if isinstance(rel, Filter | Join | Subquery | Unnest):
+        sides = [_with_tries(each, fresh, barred) for each in rel.inputs[: _passed_inputs(rel)]]
+        rel = rel.over(*(side for side, _ in sides), *rel.inputs[len(sides) :])
+        return rel, {column: x for _, own in sides for column, x in own.items()}
     if not isinstance(rel, Project):
         return rel, {}
     (below, known), items, tried = _with_tries(rel.inputs[0], fresh, barred), {}, {}
@@ -180,6 +200,11 @@ def _with_tries(rel: Rel, fresh: Namer, barred: set[Expr]) -> tuple[Rel, dict[Ex
             tried[column] = fresh(column.type)
             items[tried[column]] = Expr("TRY({})", x.type, (safe,), "TRY")
     return Project([below], items), tried
+
+
+def _passed_inputs(rel: Rel) -> int:
+    """How many of its inputs give it their columns."""
+    return 1 + (isinstance(rel, Join) and rel.kind not in ("SEMI", "ANTI", "MARK"))
 
 
 def _with_keys(rel: Rel) -> tuple[Rel, list[Expr]]:

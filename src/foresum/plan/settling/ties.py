@@ -23,6 +23,7 @@ from foresum.plan.tree import (
     SetOperation,
     Shared,
     Sort,
+    Subquery,
     Tree,
     Unnest,
     Values,
@@ -58,7 +59,7 @@ class _Ties:
         self._tree, self._fresh = tree, tree.fresh
         self.ctes: dict[int, Ordered] = {}
         limited = (rel.inputs[0] for rel in tree.walk() if isinstance(rel, Limit))
-        self._by_place = {scan for rel in limited for scan in _listed_scans(tree, rel)}
+        self._by_place = {scan for rel in limited for scan in listed_scans(tree, rel)}
 
     def ordered(self, rel: Rel) -> Ordered:
         """The relation, with the columns that its order needs, and that order."""
@@ -180,12 +181,13 @@ class _Ties:
         if rel.is_asof:
             right = self._one_for_each_time(rel, right), Order()
         joined = rel.over(left[0], right[0])
-        if rel.kind in _ONE_SIDED or left[1].kind == "stated":
+        if rel.kind in _ONE_SIDED:
             return joined, left[1]
-        if right[1].kind == "stated":
-            return joined, right[1]
         for side, (_, order) in zip(rel.inputs, (left, right), strict=True):
-            if self._by_place.intersection(_listed_scans(self._tree, side)):
+            if self._by_place.intersection(listed_scans(self._tree, side)):
+                return joined, order
+        for _, order in (left, right):
+            if order.kind == "stated":
                 return joined, order
         if "none" in (left[1].kind, right[1].kind):
             return joined, Order()
@@ -206,19 +208,21 @@ class _Ties:
         return first_rows(right[0], keys, total((), rel.inputs[1].columns, keys), self._fresh)
 
 
-def _listed_scans(tree: Tree, rel: Rel) -> Iterator[Scan]:
+def listed_scans(tree: Tree, rel: Rel) -> Iterator[Scan]:
     """The large ones whose rows the relation gives one after another, with no sort or grouping."""
     match rel:
         case Scan() if tree.tables[rel.table].is_large:
             yield rel
         case Shared():
-            yield from _listed_scans(tree, tree.ctes[rel.cte])
+            yield from listed_scans(tree, tree.ctes[rel.cte])
         case Project() | Filter() | Unnest() | SetOperation(operator="UNION ALL"):
             for each in rel.inputs:
-                yield from _listed_scans(tree, each)
+                yield from listed_scans(tree, each)
+        case Subquery():
+            yield from listed_scans(tree, rel.inputs[0])
         case Join() if sum(map(tree.has_large_rows, rel.inputs)) == 1 or rel.kind in _ONE_SIDED:
             for each in rel.inputs[:1] if rel.kind in _ONE_SIDED else rel.inputs:
-                yield from _listed_scans(tree, each)
+                yield from listed_scans(tree, each)
 
 
 def _is_determined(rel: Rel, keys: set[Expr]) -> bool:

@@ -14,8 +14,12 @@ mean of intervals still goes to one worker.
 **Cost:** The second plan runs such a join three more times for each column.
 
 Under default limits, 80 columns of 4 million rows then took 84 s on a busy machine, of which 4.7 s was compiling 580
-fragments. So several hundred such columns would pass the limit on compiling.
+fragments.
 
-**Test:** `test_no_task_is_dealt_all_the_columns_of_a_wide_summary` in `tests/plan/test_cutting.py`, and
+**Several hundred columns:** Each of those scans named every column of the table, and the totals were joined in one chain. So 300
+columns took 28 s to compile, or were refused as nested too deeply. Each scan now has only its own columns, and the joins form a
+balanced tree. That takes 11 s on a busy machine, so past about 500 columns the limit on compiling still refuses the second plan.
+
+**Test:** `test_no_task_is_dealt_all_the_columns_of_a_wide_summary` and the test before it, in `tests/plan/test_cutting.py`, and
 `test_times_too_many_for_one_worker_are_summarized` and `test_so_are_the_rows_of_a_join_or_a_union`, in
 `tests/e2e/test_ending.py`.

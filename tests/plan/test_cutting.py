@@ -3,7 +3,8 @@
 import pytest
 
 from foresum.model.job import Request
-from foresum.plan import plan_query
+from foresum.model.table import Column
+from foresum.plan import TableFacts, plan_query
 
 
 @pytest.fixture(scope="module")
@@ -111,6 +112,13 @@ def test_a_key_that_one_side_excludes_leaves_the_other(plan, runner, duck, test,
     assert {"2" in (scan.filter or "") for scan in scans} == {kind not in keeping}
     found = zip(*runner.answer(sql).to_pydict().values(), strict=True)
     assert set(found) == set(duck.sql(sql).fetchall())
+
+
+def test_each_scan_of_a_very_wide_summary_reads_only_its_own_columns():
+    columns = tuple(Column(f"v{n}", "BIGINT") for n in range(200))
+    facts = {"wide": TableFacts(columns, 400_000_000, 1 << 39, is_large=True)}
+    fragments = plan_query(Request("SUMMARIZE wide"), facts, 0.0, small_bytes=0).fragments
+    assert sum(len(each.scan.columns) for each in fragments if each.scan) <= 6 * len(columns)
 
 
 def test_no_task_is_dealt_all_the_columns_of_a_wide_summary(runner):

@@ -1,7 +1,6 @@
 """Split an operator into a partial one, which runs before an exchange, and a final one."""
 
 from dataclasses import replace
-from functools import reduce
 from typing import NamedTuple
 
 from foresum.plan.cutting.banding import by_bands, can_band
@@ -31,6 +30,7 @@ from foresum.plan.tree import (
     adding,
     keeping,
 )
+from foresum.plan.trimming import trim
 
 _MERGES = dict.fromkeys(("count", "count_star", "count_if", "sum"), "sum") | {
     name: name for name in ("min", "max", "bool_and", "bool_or", "bit_and", "bit_or", "bit_xor")
@@ -144,8 +144,15 @@ def with_mergeable_apart(rel: Aggregate, tree: Tree, rows: float) -> Rel | None:
     for calls in parts.values():
         read = columns_in(x for call in calls.values() for x in call.reads)
         totals.append(Aggregate([keeping(source, list(read))], [], calls))
-    joined = reduce(lambda a, b: Join([a, b], "INNER", [], []), totals)
-    return Project([joined], {column: column for column in rel.columns})
+    joined = Project([_side_by_side(totals)], {column: column for column in rel.columns})
+    return trim(tree.under(joined)).root
+
+
+def _side_by_side(totals: list[Rel]) -> Rel:
+    """Each has one row. A chain of hundreds of joins would be too deep to print."""
+    half = len(totals) // 2
+    sides = map(_side_by_side, (totals[:half], totals[half:]))
+    return Join(list(sides), "INNER", [], []) if half else totals[0]
 
 
 def top_rows(rel: Filter) -> dict[Window, Expr]:

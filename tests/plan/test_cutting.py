@@ -118,7 +118,7 @@ def test_each_scan_of_a_very_wide_summary_reads_only_its_own_columns():
     columns = tuple(Column(f"v{n}", "BIGINT") for n in range(200))
     facts = {"wide": TableFacts(columns, 400_000_000, 1 << 39, is_large=True)}
     fragments = plan_query(Request("SUMMARIZE wide"), facts, 0.0, small_bytes=0).fragments
-    assert sum(len(each.scan.columns) for each in fragments if each.scan) <= 6 * len(columns)
+    assert max(len(each.scan.columns) for each in fragments if each.scan) < len(columns) / 4
 
 
 def test_no_task_is_dealt_all_the_columns_of_a_wide_summary(runner):

@@ -8,6 +8,7 @@ from foresum.engine import Engine, quote
 from foresum.estimate.gamma import Places
 from foresum.estimate.measure import COLLAPSED, moment_names
 from foresum.estimate.terms import Terms
+from foresum.model.sql.types import in_byte_order
 from foresum.model.table import Table
 
 
@@ -69,6 +70,7 @@ def _comparable(engine: Engine, keys: pa.Table, name: str) -> pa.Array:
     kind, types = keys[name].type, pa.types
     plain = (types.is_integer, types.is_string, types.is_boolean, types.is_timestamp, types.is_date)
     if not any(is_a(kind) for is_a in plain):
-        sql = f"SELECT create_sort_key({quote(name)}, 'ASC NULLS LAST') AS {quote(name)} FROM keys"
+        value = in_byte_order(quote(name), "INTERVAL") if types.is_interval(kind) else quote(name)
+        sql = f"SELECT create_sort_key({value}, 'ASC NULLS LAST') AS {quote(name)} FROM keys"
         keys = engine.query(sql, keys=keys)
     return keys[name].combine_chunks()

@@ -119,10 +119,35 @@ def test_a_few_files_footers_are_proved_before_they_count(
     table.drop()
 
 
+@pytest.mark.parametrize("samples", [False, True])
+def test_no_answer_rests_on_a_footer_that_has_yet_to_be_proved(
+    db, store, proxy, url, name, samples
+):
+    put(store, f"{url}/a.parquet", falsified(LARGE))
+    last = f"FROM {name} WHERE x >= {LARGE - 7}"
+    with middles_withheld(proxy):
+        table = db.add_table(name, url, samples=samples, rollups=False)
+        jobs = [
+            db.submit(f"SELECT count(*) {last}"),
+            db.submit(f"SELECT count(*) FROM (SELECT row_number() OVER (PARTITION BY x) {last})"),
+            db.submit(f"SELECT max(x) - {LARGE - 8} FROM {name}"),
+        ]
+    assert [job.result()[0][0].as_py() for job in jobs] == [7, 7, 7]
+    assert not jobs[0].verify()
+    table.drop()
+
+
 def test_a_large_objects_footer_is_proved_though_it_has_no_samples(db, store, url, name):
     put(store, f"{url}/a.parquet", falsified(LARGE))
+    put(store, f"{url}/b.parquet", numbers(LARGE - 7))
     table = db.add_table(name, url, samples=False)
-    eventually(lambda: answer(db, f"SELECT count(*) FROM {name} WHERE x >= {LARGE - 7}")[0] == 7)
+
+    def has_pruned():
+        job = db.submit(f"SELECT count(*) FROM {name} WHERE x >= {LARGE - 7}", reuse=False)
+        assert job.result()[0][0].as_py() == 7
+        return len(job.wait_exact().manifest.pruned) == 1
+
+    eventually(has_pruned)
     table.drop()
 
 

@@ -13,7 +13,7 @@ import foresum
 from foresum.engine import Engine
 from foresum.model.errors import ChunkError, TableError
 from foresum.tables import ambiguity
-from tests.tables.rig import add, ask, contents, table_of, types, write
+from tests.tables.rig import INT96, add, ask, contents, table_of, types, write
 
 HEADERLESS = {"header": False, "columns": ("k", "v")}
 CASES = {
@@ -356,3 +356,16 @@ def test_a_far_time_with_no_range_is_refused_or_read(engine, tmp_path):
         assert "1.parquet has others" in str(refusal)
     else:
         assert ask(engine, table, "SELECT count(t) FROM t") == [(2,)]
+
+
+@pytest.mark.parametrize("kind", ["{}", *NESTINGS])
+@pytest.mark.parametrize("options", [{"write_statistics": False}, INT96], ids=["bare", "int96"])
+def test_so_is_one_that_is_nested_or_int96(engine, tmp_path, kind, options):
+    nested = NESTINGS.get(kind, lambda times: times)
+    write(tmp_path / "0.parquet", {"t": nested(FINE)})
+    write(tmp_path / "1.parquet", {"t": nested(pa.array([datetime(2000, 1, 1)]))}, **options)
+    assert len(contents(engine, add(engine, tmp_path))) == 2
+    write(tmp_path / "2.parquet", {"t": nested(pa.array([datetime(9999, 1, 1)]))}, **options)
+    with pytest.raises(TableError, match=r"2\.parquet has others"):
+        add(engine, tmp_path)
+    assert len(contents(engine, add(engine, tmp_path, types={"t": kind.format("TIMESTAMP")}))) == 3

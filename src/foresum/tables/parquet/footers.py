@@ -29,8 +29,8 @@ Span = tuple[int, int]
 """A range of bytes, without its end."""
 
 
-SHORT = {"days": "", "milliseconds": "ms", "microseconds": "us"}
-"""Arrow's names of those units."""
+UNITS = {"": "days", "ms": "milliseconds", "us": "microseconds"}
+"""By Arrow's names for them."""
 
 
 class Wanted(NamedTuple):
@@ -119,22 +119,35 @@ def far_times(footer: pq.FileMetaData, stored: list[list[Stored]], shape: Shape)
 
 
 def far_unranged(path: Path, footer: pq.FileMetaData, shape: Shape) -> list[Route]:
-    """As `far_times`, for top-level columns that have no ranges. It reads them."""
+    """As `far_times`, for the times that have no ranges, at any depth. It reads them."""
     found: list[Route] = []
-    for column, (leaf, *_) in zip(shape.columns, leaves(footer), strict=True):
-        stored = footer.schema.column(leaf)
-        unit = json.loads(stored.logical_type.to_json()).get("timeUnit", "days")
-        if stored.path != column.name or stored.logical_type.type not in ("DATE", "TIMESTAMP"):
-            continue
-        parts = (footer.row_group(n).column(leaf) for n in range(footer.num_row_groups))
-        if all(part.is_stats_set and part.statistics.has_min_max for part in parts):
-            continue
-        with suppress(OSError, pa.ArrowException), pq.ParquetFile(path, metadata=footer) as file:
-            values = file.read([column.name], use_threads=False)[0]
-            if unit in NANOSECONDS and SHORT[unit] == getattr(values.type, "unit", ""):
-                ends = pc.min_max(values.cast(f"int{values.type.bit_width}")).as_py().values()
-                found += [(column.name,)] * _reach_far(unit, [end or 0 for end in ends])
+    fields = footer.schema.to_arrow_schema()
+    for column, field, numbers in zip(shape.columns, fields, leaves(footer), strict=True):
+        for leaf, route in zip(numbers, _routes(field.type), strict=True):
+            with suppress(OSError, pa.ArrowException):
+                if route is not None and _has_far_values(path, footer, leaf):
+                    found.append((column.name, *route))
     return found
+
+
+def _has_far_values(path: Path, footer: pq.FileMetaData, leaf: int) -> bool:
+    stored, groups = footer.schema.column(leaf), list(range(footer.num_row_groups))
+    if stored.physical_type != "INT96":
+        parts = (footer.row_group(number).column(leaf) for number in groups)
+        if stored.logical_type.type not in ("DATE", "TIMESTAMP") or all(
+            part.is_stats_set and part.statistics.has_min_max for part in parts
+        ):
+            return False
+    with pq.ParquetFile(path, metadata=footer, coerce_int96_timestamp_unit="us") as file:
+        values = file.reader.read_row_groups(groups, [leaf], use_threads=False)[0]
+    while values.type.num_fields:  # which lead only to that leaf
+        is_struct = pa.types.is_struct(values.type)
+        values = pc.struct_field(values, [0]) if is_struct else pc.list_flatten(values)
+    unit = UNITS.get(getattr(values.type, "unit", "" if values.type == pa.date32() else "other"))
+    if unit is None:
+        return False
+    ends = pc.min_max(values.cast(f"int{values.type.bit_width}")).as_py().values()
+    return _reach_far(unit, [end or 0 for end in ends])
 
 
 def _routes(kind: pa.DataType) -> Iterator[Route | None]:

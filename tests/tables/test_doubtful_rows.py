@@ -173,3 +173,23 @@ def test_a_settled_doubt_excuses_no_other(engine, tmp_path):
     (tmp_path / "1.csv").unlink()
     (tmp_path / "2.csv").write_text(CHANCE.replace("Total Wine", "Report Total"))
     assert [chunk.id for chunk in add(engine, tmp_path, table).chunks] == [0]
+
+
+@pytest.mark.parametrize("others", ["", ",7"])
+@pytest.mark.parametrize("some", [("All,2", "All,3"), ("Mobile,1", "All,6")])
+def test_all_may_be_an_ordinary_value(engine, tmp_path, some, others):
+    rows = some[0], "Mobile,1", "Desktop,2", some[1], "Mobile,1", "Desktop,1"
+    text = f"device,n{others and ',m'}\n" + "".join(f"{row}{others}\n" for row in rows)
+    assert len(contents(engine, table_of(engine, tmp_path, text))) == 6
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "k,n,m\na,1,5\nb,2,6\nAll,3,11\na,4,7\nb,5,8\nAll,9,15\n",
+        "k,n\na,120\nAll,35\nAll,71\nTotal for East,226\n",
+    ],
+)
+def test_totals_are_found_though_several_rows_are_labelled_all(engine, tmp_path, text):
+    with pytest.raises(TableError, match="row of totals"):
+        table_of(engine, tmp_path, text)

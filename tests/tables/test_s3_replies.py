@@ -15,9 +15,11 @@ import pytest
 from botocore.auth import S3SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
+from deltalake.exceptions import TableNotFoundError
 
 import foresum
 from foresum.model.errors import ChunkError, TableError, Unavailable
+from foresum.tables.lakes import delta
 from foresum.tables.stores import s3
 from foresum.tables.stores.s3_client import signed
 from tests.tables.rig import PLAIN, add, ask, write
@@ -211,3 +213,22 @@ def test_a_head_is_sent_again_if_its_keys_have_been_renewed_since(store, monkeyp
 
     monkeypatch.setattr(Store, "do_HEAD", lapsed)
     assert s3.current(URL).size == len(store.data)
+
+
+def test_a_delta_log_is_read_under_any_certificate_of_the_bundle(store, tmp_path, monkeypatch):
+    for name in "other", "store":
+        command = (
+            f"openssl req -x509 -newkey rsa:2048 -nodes -subj /CN={name} -keyout key -out {name}"
+        )
+        extras = "-addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
+        subprocess.run(f"{command} {extras}".split(), check=True, capture_output=True, cwd=tmp_path)
+    bundle = (tmp_path / "other").read_text() + (tmp_path / "store").read_text()
+    (tmp_path / "bundle").write_text(bundle)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tmp_path / "store", tmp_path / "key")
+    store.socket = context.wrap_socket(store.socket, server_side=True)
+    store.pages = ["<ListBucketResult></ListBucketResult>"]
+    monkeypatch.setenv("AWS_ENDPOINT_URL", f"https://127.0.0.1:{store.server_port}")
+    monkeypatch.setenv("AWS_CA_BUNDLE", str(tmp_path / "bundle"))
+    with pytest.raises(TableNotFoundError):  # which the store has said
+        delta.read("s3://logs/lake")

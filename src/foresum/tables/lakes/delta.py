@@ -2,6 +2,7 @@
 
 import base64
 import json
+import os
 import re
 import string
 import uuid
@@ -158,4 +159,6 @@ def _options() -> dict[str, str]:
     options |= {"aws_endpoint_url": endpoint, "aws_region": region, "allow_http": "true"}
     options |= {"timeout": f"{s3.STALL_SECONDS:.0f}s", "max_retries": "20"}
     options["retry_timeout"] = f"{s3.THROTTLED_SECONDS:.0f}s"
+    if not (endpoint or "").startswith("http:"):
+        options["certificate_path"] = os.environ.get("AWS_CA_BUNDLE", "")
     return {name: value for name, value in options.items() if value}

@@ -29,7 +29,8 @@ DECIMAL_DIGITS = 38
 PLAIN_TOTAL = r"(?i)\W*((grand |sub-?)?totals?|sum)\W*"
 """No product is named so, as one may be `X Total`."""
 USUAL_TOTAL = r"(?i)\W*((.* )?(sub-?)?totals?( (result|general|\(.*))?|sum)\W*"
-ANY_TOTAL = r"(?i)\W*((.* )?(sub-?)?totals?|sum)\b.*|(?-i:All)"
+WORDED_TOTAL = r"(?i)\W*((.* )?(sub-?)?totals?|sum)\b.*"
+ANY_TOTAL = f"{WORDED_TOTAL}|(?-i:All)"
 """Each takes in the one before. A name such as `Total Wine` is the more likely, the wider it is."""
 TOTAL_PARTS = ("otal", "OTAL", "Sum", "SUM", "sum", "All")
 """These are much faster to look for."""

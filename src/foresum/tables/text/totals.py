@@ -10,7 +10,14 @@ from msgspec.structs import replace
 from foresum.model.sql.types import is_numeric
 from foresum.model.table import Dialect, Shape
 from foresum.tables.text import spelling
-from foresum.tables.text.inference import ANY_TOTAL, PLAIN_TOTAL, USUAL_TOTAL, TextFile, is_total
+from foresum.tables.text.inference import (
+    ANY_TOTAL,
+    PLAIN_TOTAL,
+    USUAL_TOTAL,
+    WORDED_TOTAL,
+    TextFile,
+    is_total,
+)
 
 TOTAL_ERROR = 0.02
 """A total of values that were rounded later is off by their rounding, up to this share."""
@@ -39,7 +46,7 @@ def judge(file: TextFile, shape: Shape) -> Dialect:
     columns = zip(shape.columns, file.fields, strict=True)
     texts = {column.name: field for column, field in columns if column.type == "VARCHAR"}
     fields, dialect, counts = list(texts.values()), shape.dialect, [0]
-    for label in PLAIN_TOTAL, USUAL_TOTAL, ANY_TOTAL:
+    for label in PLAIN_TOTAL, USUAL_TOTAL, WORDED_TOTAL, ANY_TOTAL:
         counts.append(file.aggregate(f"count(*) FILTER ({is_total(fields, label)})"))
         if counts[-1] != counts[-2] and (found := _summed(file, shape, fields, label)):
             name, verdict = found
@@ -130,7 +137,8 @@ def _summed(file: TextFile, shape: Shape, texts: list[str], label: str) -> tuple
     labels = f"count_if({labelled})"
     values = list(_values(file, shape))
     verdicts = dict.fromkeys(_far_from_sums(file, values, labelled), int(Match.NO))
-    if label == ANY_TOTAL and values and _numbers_rows(file, shape, *values[0][:2]):
+    is_wide = label in (WORDED_TOTAL, ANY_TOTAL)
+    if is_wide and values and _numbers_rows(file, shape, *values[0][:2]):
         verdicts[values[0][0]] = Match.NO
     for name, value, digits in (each for each in values if each[0] not in verdicts):
         rest, places = f"sum({value}) FILTER (NOT {labelled})", f"max(length({digits}))"
@@ -162,6 +170,12 @@ def _summed(file: TextFile, shape: Shape, texts: list[str], label: str) -> tuple
             f"WHEN {is_sum} OR ({is_equal} AND {is_telling}) THEN {Match.SUM} "
             f"WHEN {is_equal} THEN {Match.EQUAL} ELSE {Match.NO} END"
         )
-    least = Match.SUM if Match.NO in verdicts.values() or label == ANY_TOTAL else Match.EQUAL
+    least = Match.SUM if Match.NO in verdicts.values() or is_wide else Match.EQUAL
     matches = [(name, Match(verdict)) for name, verdict in verdicts.items() if verdict >= least]
+    if label == ANY_TOTAL and matches and Match.SURE not in verdicts.values():
+        # `All` is a common value too, whose rows may match a column by chance.
+        is_margin = f"{labels} = 1 AND (first({labelled}) OR last({labelled}))"
+        is_borne_out = len(matches) > 1 and Match.NO not in verdicts.values()
+        if not (is_borne_out or file.aggregate(is_margin)):
+            return None
     return max(matches, key=lambda match: match[1], default=None)

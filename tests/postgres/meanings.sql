@@ -217,8 +217,24 @@ select regr_sxx(1, x)::text, regr_syy(x, 1)::text, regr_r2(1, x), regr_slope(1, 
 round((array[i / 2.0])[1]), round((array[f])[1]), (array[1, 2, 3])[nullif(2.5, n / 0.1):3], nullif('1.254', j::numeric(38))
 select v, o, f from (select id, v, o, f from t where id = 1 union all select 2, '1 d', 'f', '1e3') z order by id
 ('0.' || repeat('1', 18) || '000')::numeric, (id || '.1234567890123456')::numeric
+2 not in (select unnest(l)), 2 <> all (select unnest(l)), 2 <> all (l), 2 in (select unnest(l)), 2 = any (l)
+select count(*) from t where id not in (select unnest(null::int[]))
+select count(*) from t where 'x' not in (select unnest(string_to_array(s, ',')))
+select count(*) from t where id not in (select unnest((select array_agg(id) from t where false)))
+(i, j) between (1, 1) and (7, 2), (j, i) not between (1, 1) and (2, 7)
+(j, i) > all (select j, i from t where id in (2, 3)), (i, j) <= any (select i, j from t where id > 4), (j, i) >= all (select j, i from t where false)
+select count(*) from t where (j, i) > all (select j, i from t where id = 2)
+(i, j) > any (select i, j from t where id > 5), (i, j) < all (select i, j from t where id in (1, 4) union select 7, null)
+select id from t group by id having (max(j), id) >= all (select j, id from t where j < 3) order by 1
+(i, j) in (select i, j from t where id > 3), (i, j) not in (select i, j from t where id > 4)
+(i::numeric * 2)::text, (n::numeric * n)::text, (round(n, 1) + 1)::text
 
 -- These are refused.
+(x::numeric + 1)::text
+(1.5::numeric + i)::text
+array_to_string(array[1.5, 2]::numeric[], ',')
+lag(n, 1, 0) over ()::text
+select (i, j) = all (select i, j from t) from t
 select avg(distinct v) from t
 array_to_string(array[n / 0.1], ',')
 select array_to_string(c, ',') from (select array[n, 1] as c from t) z

@@ -135,10 +135,12 @@ def test_a_views_numerics_round_as_numerics_do(pg, db):
 
 def test_a_views_numeric_of_varying_places_is_not_spelled_with_the_most(pg, db):
     pg.execute("CREATE VIEW pg_places AS SELECT id, n, coalesce(33, n) AS c FROM pg_meant")
+    pg.execute("CREATE VIEW pg_parsed AS SELECT x::numeric AS c FROM pg_meant")
     assert pg.execute("SELECT n::text FROM pg_places WHERE id = 1").fetchall() == [("10.05",)]
-    with pytest.raises(psycopg.errors.FeatureNotSupported, match="State its places"):
-        pg.execute("SELECT c::text FROM pg_places")
-    db.table("pg_places").drop()
+    for view in "pg_places", "pg_parsed":
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="State its places"):
+            pg.execute(f"SELECT c::text FROM {view}")
+        db.table(view).drop()
 
 
 def test_a_view_that_0_4_0_cut_to_six_digits_is_mended(db):

@@ -1,5 +1,7 @@
 """Comparisons of rows that hold a null."""
 
+import math
+
 from foresum.model.sql.types import INTEGERS
 from foresum.sql.postgres.origins import Stored
 from foresum.sql.postgres.reading import (
@@ -9,7 +11,8 @@ from foresum.sql.postgres.reading import (
     form_of,
     operands,
 )
-from foresum.sql.syntax.parse import Node
+from foresum.sql.syntax.mistake import unsupported
+from foresum.sql.syntax.parse import Node, place, walk
 
 MOST_WRITTEN_OUT = 500
 """Of the rows in an IN. Only a list that is written out field by field prunes chunks."""
@@ -39,12 +42,45 @@ def _rows(reading: Reading, node: Node) -> Node | None:
         each = (" AND ".join(f"_{n} = _{at + n}" for n in range(width)) for at in starts)
         test = f"{'NOT' * ('NOT' in kind)} ({' OR '.join(each)})"
     elif sign := _SIGNS.get(kind):
-        test = f"_{width - 1} {sign} _{2 * width - 1}"
-        for n in reversed(range(width - 1)):
-            test = f"CASE WHEN _{n} = _{width + n} THEN {test} ELSE _{n} {sign} _{width + n} END"
+        test = _in_order(sign, [f"_{width + n}" for n in range(width)])
+    elif node["class"] == "BETWEEN":
+        low, high = ([f"_{at * width + n}" for n in range(width)] for at in (1, 2))
+        test = f"{_in_order('>=', low)} AND {_in_order('<=', high)}"
     else:
         return None
     return reading.write(test, *(field for row in rows for field in row))
+
+
+def _in_order(sign: str, others: list[str]) -> str:
+    """SQL that compares the first slots with these."""
+    test = f"_{len(others) - 1} {sign} {others[-1]}"
+    for n, other in reversed(list(enumerate(others[:-1]))):
+        test = f"CASE WHEN _{n} = {other} THEN {test} ELSE _{n} {sign} {other} END"
+    return test
+
+
+def _among_rows(reading: Reading, node: Node) -> Node | None:
+    """For ANY and ALL. Of the rows whose nulls lie alike, the least or the greatest decides."""
+    if node["subquery_type"] != "ANY" or form_of(node["child"]) != "row":
+        return None
+    fields, query = operands(node["child"]), node["subquery"]["node"]
+    if len(fields) < 2 or len(reading.origins.columns(query)) != len(fields):
+        return None
+    if node["comparison_type"] == "COMPARE_NOTEQUAL":
+        raise unsupported("Over Postgres, = ALL or <> ANY of a row", place(node), "Write EXISTS.")
+    if not (sign := _SIGNS.get(node["comparison_type"])):
+        return None
+    names = [f"c{n}" for n in range(len(fields))]
+    listed, nulls = ", ".join(names), ", ".join(f"{name} IS NULL" for name in names)
+    ends = reading.write(
+        f"""(SELECT list(r) FROM (SELECT {"min" if ">" in sign else "max"}(struct_pack({listed}))
+        FROM (SELECT 1) _rows({listed}) GROUP BY {nulls}) _ends(r))"""
+    )
+    next(x for x in walk(ends) if x.get("alias") == "_rows")["subquery"]["node"] = query
+    test = _in_order(sign, [f"struct_extract(_row, '{name}')" for name in names])
+    tests = f"list_transform(coalesce(_{len(fields)}, []), lambda _row: {test})"
+    either = f"list_reduce({tests}, lambda _any, _next: _any OR _next, false)"
+    return reading.write(either, *fields, ends, most=math.inf)
 
 
 def _is_long_list(reading: Reading, sought: list[Node], *listed: list[Node]) -> bool:
@@ -74,3 +110,4 @@ def _is_filter(reading: Reading, node: Node) -> bool:
 
 
 RULES: dict[str, Rule] = dict.fromkeys((*COMPARISONS, *_NULL_TESTS), _rows)
+RULES |= {"SUBQUERY": _among_rows}

@@ -60,8 +60,8 @@ def _concatenate(reading: Reading, node: Node) -> Node | None:
 def _any(reading: Reading, node: Node) -> Node | None:
     """DuckDB takes a null array for an empty one."""
     widened = widen_sought(reading, node)
-    if not (call := unnested(node)):
-        return widened
+    if not (call := unnested(node)) or reading.written(call).startswith("unnest"):
+        return widened  # to Postgres too, a null array has no rows
     (items,) = operands(call)
     while form_of(items) == "CAST":
         items = items["child"]

@@ -237,6 +237,12 @@ def _is_inexact_numeric(reading: Reading, node: Node) -> bool:
     return kind_of(reading, node) == Kind.NUMERIC and is_in_double(reading, node)
 
 
+def was_text(cast: Node) -> bool:
+    """Whether a view has it for a text's cast to a bare `numeric`."""
+    texts = (x.get("literal", {}).get("text", "") for x in walk(cast["child"]))
+    return form_of(cast["child"]) == "CASE" and any(" has too many places" in x for x in texts)
+
+
 def is_bare(type: Node) -> bool:
     return type.get("type_name") == "DECIMAL" and not type["children"]
 

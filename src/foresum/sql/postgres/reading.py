@@ -378,8 +378,8 @@ class Reading:
         try:
             try:
                 return types(asked)
-            except QueryError as error:
-                if "nesting depth" not in str(error):
+            except QueryError:
+                if _height(self.query) < 2 * TURNS:
                     raise
             turns = defaultdict[int, list[tuple[Node, Node]]](list)
             for each in asked:  # marks add to a plan's depth, so each plan gets only some levels

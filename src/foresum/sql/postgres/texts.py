@@ -6,7 +6,14 @@ from collections.abc import Mapping, Sequence
 from foresum.engine import literal
 from foresum.model.sql.types import INTEGERS, decimal_scale
 from foresum.sql.postgres.kinds import Kind, holds_numerics, items_of, kind_of
-from foresum.sql.postgres.numbers import CHOICES, MOST_DIGITS, ROUNDINGS, is_bare, is_in_double
+from foresum.sql.postgres.numbers import (
+    CHOICES,
+    MOST_DIGITS,
+    ROUNDINGS,
+    is_bare,
+    is_in_double,
+    was_text,
+)
 from foresum.sql.postgres.origins import Source, Stored, named
 from foresum.sql.postgres.patterns import PART, Pattern, agreeing
 from foresum.sql.postgres.reading import Reading, Rule, form_of, operands, refusing, with_operands
@@ -18,6 +25,8 @@ _INTERVAL_TEXT = r"""regexp_replace(regexp_replace(replace(CAST(_0 AS VARCHAR), 
     '(-1 (year|mon|day))( |$)', '\1s\3', 'g'), '(-\d+ [a-z]+ )(\d)', '\1+\2', 'g')"""
 _FLOAT_TEXT = r"""replace(regexp_replace(regexp_replace(CAST(_0 AS VARCHAR), '\.0$', ''),
     '-?nan', 'NaN'), 'inf', 'Infinity')"""
+_KEEPING_PLACES = {*"+-*%", "CAST", "mod", "abs", "nullif", "sum", "min", "max", "mode"}
+_KEEPING_PLACES |= {"first_value", "last_value", "nth_value"}
 _SIMILAR = {"%": ".*", "_": ".", ".": r"\.", "^": r"\^", "$": r"\$"}
 _BY_LINE = r"\(\?\w*m"
 _UNSURE = r"\\[bB]", r"^(\\.|[^\\])*(\||\)[*+?{]|[*+?}]\?)"
@@ -248,10 +257,25 @@ def _to_json(reading: Reading, node: Node) -> Node | None:
     return reading.write("CAST(CAST(_0 AS VARCHAR) AS JSON)", number)
 
 
-def _mixes_places(reading: Reading, choice: Node) -> bool:
-    """Postgres keeps the places of the number that is chosen, and DuckDB the most of any."""
-    is_choice = form_of(choice) in CHOICES
-    return _differ(reading, operands(choice) if is_choice else reading.origins.sources(choice))
+def _mixes_places(reading: Reading, number: Node) -> bool:
+    """Whether Postgres may give it other places than its type has.
+
+    It keeps those of a text that is cast, and of the number that is chosen.
+    """
+    form, parts = form_of(number), operands(number)
+    if form in (*CHOICES, "lag", "lead"):
+        return _differ(reading, parts if form in CHOICES else parts[: len(number["arguments"]) : 2])
+    if form == "CAST" and not is_bare(number["type_expr"]):
+        return was_text(number) or any(map(is_bare, number["type_expr"]["children"]))
+    if form == "CAST" and reading.type_of(parts[0]) in ("", "VARCHAR"):
+        return _places(reading, parts) != _places(reading, [number]) or not reading.text(parts[0])
+    if form in ROUNDINGS and reading.type_of(number).startswith("DECIMAL"):
+        return {[*map(reading.whole, parts[1:]), 0][0]} != _places(reading, [number])
+    if form in ("ARRAY_EXTRACT", "unnest") and reading.type_of(parts[0]) == "LIST":
+        return _items_differ(reading, parts[0])
+    if form in _KEEPING_PLACES:
+        return any(_mixes_places(reading, x) for x in parts[: 1 if form == "nullif" else None])
+    return _differ(reading, reading.origins.sources(number))
 
 
 def _differ(reading: Reading, numbers: Sequence[Source]) -> bool:
@@ -262,7 +286,8 @@ def _differ(reading: Reading, numbers: Sequence[Source]) -> bool:
             return True
     parts = [each for each in numbers if isinstance(each, dict)]
     for origin in map(reading.origin, parts):
-        if any(map(is_bare, walk(origin))) or _mixes_places(reading, origin):
+        is_chosen = len(numbers) > 1 and any(map(is_bare, walk(origin)))
+        if is_chosen or _mixes_places(reading, origin):
             return True
     return len(_places(reading, parts)) > 1
 

@@ -21,4 +21,7 @@ frame's distinct values. A `product` takes, for each digit of the frame's length
 **Frames with a hole:** A `product` with an `EXCLUDE` takes the stretches before the hole and those after it. Alike rows all
 leave out the first of them, or their bits would turn on which had which place.
 
-**Still open:** `mode` and `entropy` in a wide sliding frame of many distinct values.
+**An `entropy` of a fixed number of rows** is now a running total of what each row adds as it comes in and takes as it leaves.
+
+**Still open:** Other sliding entropies, and `mode`, of many distinct values in a wide frame. A mode is no sum, so it has no such total.
+A heap would need the whole partition as one list, which cannot spill.

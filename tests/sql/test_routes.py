@@ -319,6 +319,30 @@ def test_alike_rows_that_each_exclude_themselves_have_the_same_product(routes):
     assert len(found) == len(routes.duck.sql("SELECT DISTINCT slot, tier FROM bids"))
 
 
+@pytest.mark.parametrize(
+    "ends",
+    [
+        "5 PRECEDING AND CURRENT ROW",
+        "CURRENT ROW AND 400 FOLLOWING",
+        "3 FOLLOWING AND 40 FOLLOWING",
+        "40 PRECEDING AND 3 PRECEDING",
+        "2 PRECEDING AND 5 PRECEDING",
+        "CURRENT ROW AND CURRENT ROW",
+        "slot PRECEDING AND 2 FOLLOWING",
+    ],
+)
+def test_a_sliding_entropy_is_duckdbs(routes, ends):
+    over = f"OVER (PARTITION BY buyer % 2 ORDER BY price DESC ROWS BETWEEN {ends})"
+    calls = f"entropy(tier) FILTER (slot > 1) {over}, entropy(buyer % 2) {over} = 0"
+    routes.check("fragments", f"SELECT id, {calls} FROM bids")
+
+
+def test_its_cost_does_not_grow_with_the_frames_distinct_values(long_routes):
+    began, sql = time.process_time(), "entropy(id) OVER (ORDER BY id ROWS 1023 PRECEDING)"
+    found = long_routes.fragments.answer(f"SELECT max(x) FROM (SELECT {sql} AS x FROM bids)", 1)
+    assert found[0].to_pylist() == [10] and time.process_time() - began < 10
+
+
 def test_groups_that_are_sorted_in_ranges_go_by_the_instants_of_zoned_times(routes):
     desk, at = routes.usual, "(slot || ':00:00+0' || slot * 3 % 7)::TIMETZ"
     sql = f"SELECT slot FROM bids GROUP BY slot ORDER BY {at}, slot"

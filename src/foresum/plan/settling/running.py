@@ -14,6 +14,7 @@ from foresum.plan.expressions import (
     Namer,
     SortKey,
     cast,
+    columns_in,
     constant,
     not_null,
     only_if,
@@ -28,6 +29,8 @@ _RADIX, _LEVELS = 8, 11
 """A product is multiplied so many factors at a time, so often. No task holds a longer partition."""
 _HERE = Expr("CURRENT ROW", "")
 _WHOLE = Frame("ROWS", Expr("UNBOUNDED PRECEDING", ""), Expr("UNBOUNDED FOLLOWING", ""))
+_UNIT = f"{2**52}e0"
+_TERM = f"({{0}} * log2(greatest({{0}}, 1)) * {_UNIT})::HUGEINT"
 _SPREAD = "(({2} - {1} * {1} / {0}) / {0})"
 _THIRD = "(({3} - 3 * {2} * {1} / {0} + 2 * pow({1}, 3) / pow({0}, 2)) / {0})"
 _FOURTH = (
@@ -91,6 +94,18 @@ def _way_of(call: Call) -> Callable[["_Steps"], Expr] | None:
     return {"entropy": _Steps.entropy, "product": _Steps.product}.get(call.name)
 
 
+def _reach(frame: Frame) -> Expr | None:
+    """How many places the frame's last row is past its first, if that is fixed."""
+    ends = frame.end, frame.start
+    if frame.unit != "ROWS" or frame.exclusion or columns_in(ends):
+        return None
+    places = (
+        f"{'-' * x.form.endswith('PRECEDING')}({{}})::HUGEINT" if x.args else "0" for x in ends
+    )
+    form = f"least(greatest({' - '.join(f'({place})' for place in places)}, 0), {2**62})::BIGINT"
+    return Expr(form, "BIGINT", (*frame.end.args, *frame.start.args))
+
+
 def _ends(place: Expr, only: Expr | None = None) -> list[Call]:
     return [Call(name, (place,), "BIGINT", only) for name in ("min", "max")]
 
@@ -125,6 +140,8 @@ class _Steps:
         return self._in_frame(Call("arg_min_null", (x, key), x.type, not_null(x)))[0]
 
     def entropy(self) -> Expr:
+        if self._slides and (reach := _reach(self._frame)):
+            return self._sliding_entropy(reach)
         if self._slides:
             terms = "list_transform({0}, lambda _e: _e.value / {1} * log2({1} / _e.value))"
             totals = self._counts(), *self._in_frame(self._count)
@@ -134,6 +151,25 @@ class _Steps:
         totals = self._in_frame(self._count, Call("sum", (gain,), "DOUBLE"))
         form = "(CASE WHEN {0} > 0 THEN greatest({0} * log2({0}) - {1}, 0) / {0} ELSE 0 END)"
         return Expr(form, "DOUBLE", totals)
+
+    def _sliding_entropy(self, reach: Expr) -> Expr:
+        """The frame's sum of n log n is what rows added as they came in, less what they took out.
+
+        The terms are whole numbers, so those of the rows that have left cancel exactly.
+        """
+        back, on = (Expr(f"{{}} {way}", "", (reach,)) for way in ("PRECEDING", "FOLLOWING"))
+        frames = Frame("RANGE", back, _HERE), Frame("RANGE", _HERE, on)
+        counts = {self._fresh("BIGINT"): replace(self._count, frame=frame) for frame in frames}
+        self.rows = Window([self.rows], counts, (*self._partition, self._x), self._order)
+        form = f"({_TERM.format('{0}')} - {_TERM.format('({0} - 1)')})"
+        gain, loss = (self._column(Expr(form, "HUGEINT", (n,))) for n in counts)
+        so_far = self._frame._replace(start=_WHOLE.start)
+        net = Call("sum", (Expr("({} - {})", "HUGEINT", (gain, loss)),), "HUGEINT", frame=so_far)
+        calls = {self._fresh("HUGEINT"): net}
+        self.rows = Window([self.rows], calls, self._partition, self._order)
+        totals = *self._in_frame(self._count, Call("sum", (loss,), "HUGEINT")), *calls
+        bits = f"({_TERM.format('{0}')} - {{1}} - {{2}})::DOUBLE / {_UNIT} / {{0}}"
+        return Expr(f"(CASE WHEN {{0}} > 0 THEN {bits} ELSE 0 END)", "DOUBLE", totals)
 
     def product(self) -> Expr:
         """Which factors are multiplied first turns only on their places in the partition."""

@@ -10,4 +10,15 @@ with one value changed in its middle was then refused as purged. With the hash a
 **Fix:** None is possible from what is known of it, as to take the copy would also take the original. A copy that is in
 place when the purge runs is taken, and `accept_erased` takes a later one.
 
+Two histories show it. In one, the bytes that come back are the erased file. In the other, those same bytes are a masked
+copy of a file that differed in its unread middle. Foresum has read the same in both, so a rule that takes the second
+takes the first.
+
+**Considered:**
+- An object's ETag, which was listed. Only a single, unencrypted `PUT` makes it an MD5 of the bytes, and the usual tools
+  upload in parts above 8 MiB, where this begins. A wrong guess at its form would let an erased file count in silence.
+- Holding the file open until it is hashed. That saves neither an object nor a file that is masked in place.
+- Hashing before a file counts, again. That stopped every job on the table for minutes at each new file on slow storage.
+  This refusal needs a file that leaves just after it comes, and a copy with the same size and both ends, and it names the file.
+
 **Test:** an expected failure in `tests/tables/test_unread.py`.

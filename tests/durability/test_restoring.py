@@ -132,7 +132,7 @@ def test_a_purge_removes_the_values_that_an_earlier_release_left_in_the_audit_lo
 
     with started(tmp_path / "c") as (cluster, _), patient(cluster) as db:
         operate.restore(cluster.config, tmp_path / "old.tar")
-        db.upload("t", ONE)
+        db.upload("t", {"who": ["ann"], "age": [1]})
         db.purge("t")
         masked = 'SELECT "a b" FROM t WHERE who = ? AND age = ? LIMIT 5'
         assert db.audit(user="ann")["sql"].to_pylist() == [masked] * 2

@@ -363,6 +363,20 @@ def test_another_writers_folder_keeps_the_type_if_it_fits(db, root):
     assert table.refresh().columns()["k"] == "DECIMAL(3,2)"
 
 
+def test_duckdbs_guess_changes_no_partitions_value(db, root):
+    texts = "007", "0x0_1", "0x00000000000000001", "0b1_0", "0000-01-01", "2026-1-2", "-epoch", "-0"
+    texts += (f"-{7:020}",)
+    values = [*(f"'{text}'" for text in texts), "'inf'::DOUBLE", "'-inf'::FLOAT"]
+    keys, out = [f"k{n}" for n in range(len(values))], root / uuid.uuid4().hex
+    query = "SELECT 1 AS n, " + ", ".join(map("{} AS {}".format, values, keys))
+    db.query(f"COPY ({query}) TO '{out}' (PARTITION_BY ({', '.join(keys)}))")
+    db.add_table("back", out, samples=False, replace=True)
+    sql = f"SELECT [{'::VARCHAR, '.join(keys)}::VARCHAR] AS texts FROM {{}}"
+    own = duckdb.connect(config={"threads": 1}).execute(sql.format(f"'{out}/**/*.parquet'"))
+    (back,) = db.submit(sql.format("back")).result()["texts"].to_pylist()
+    assert own.fetchone()[0] == back == [*texts, "inf", "-inf"]
+
+
 @pytest.mark.xfail(strict=True, reason="DuckDB only guesses at a folder's type")
 def test_duckdb_reads_a_decimal_partition_as_one(db, root):
     test_duckdb_reads_a_partitions_name_and_type(db, root, "k", "DECIMAL(3,2)", 2.5)

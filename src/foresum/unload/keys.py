@@ -12,7 +12,8 @@ from foresum.model.table import Column
 from foresum.tables.partitions import FLINK_NULL, FOLDER_TYPES, HIVE_NULL
 
 _SEEMS_TYPED = re.compile(
-    r"(?i)-?\d[\d_]{0,18}|0x[\da-f]{1,16}|0b[01]+|-?inf(inity)?|epoch|-?\d+-\d\d?-\d\d?(T\d.*)?"
+    r"(?i)-?\d(_?\d){0,18}|0x[0_]*([\da-f]_?){1,16}|0b[01_]+|-?(inf(inity)?|epoch)"
+    r"|-0[\d_]+|-?\d+-\d\d?-\d\d?(T\d.*)?"
 )
 """What DuckDB may take for a number or a time. It takes nothing so that has an escape."""
 _UNFIT_IN_A_KEY = re.compile(r"""^\.|[\x00-\x1f\x7f"#%'*/:<=>?\[\\\]^{|}]""")
@@ -32,7 +33,7 @@ def folder_name(key: Column, text: str | None) -> str:
     if text is None:
         return f"{name}={HIVE_NULL}"
     value = quote(text, safe=" :" if key.type == "TIMESTAMP" else "")
-    if key.type in ("VARCHAR", "BLOB") and _would_be_changed(value):
+    if key.type in ("VARCHAR", "BLOB", "FLOAT", "DOUBLE") and _would_be_changed(value):
         value = _escape(value[0]) + value[1:]
     return f"{name}={value}"
 
@@ -41,7 +42,7 @@ def _would_be_changed(text: str) -> bool:
     if text.upper() in ("NULL", HIVE_NULL, FLINK_NULL):
         return True
     is_plain = any(form.fullmatch(text) for form in FOLDER_TYPES.values())
-    return bool(_SEEMS_TYPED.fullmatch(text)) and not is_plain
+    return bool(_SEEMS_TYPED.fullmatch(text)) and (not is_plain or text.startswith("0000-"))
 
 
 def _escape(letter: str) -> str:

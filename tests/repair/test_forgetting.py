@@ -1,6 +1,8 @@
 """Files change, and workers leave, where the cluster cannot know of them."""
 
+import asyncio
 import shutil
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -8,6 +10,7 @@ import foresum
 from faults.inject import paused
 from foresum.pieces import PieceStore
 from foresum.tables.replicas import LEASE
+from foresum.worker.sources import leaving
 from foresum.worker.sources.shelf import Shelf
 from tests.repair import rig
 from tests.repair.test_last_copies import drain, put_text, retire
@@ -18,8 +21,14 @@ cluster, pool = rig.cluster, rig.pool
 
 
 def test_an_empty_coordinator_does_not_vouch_for_a_workers_files(tmp_path):
-    with rig.quick_cluster(tmp_path, workers=2) as own, foresum.connect(own.url) as db:
+    """The third worker's lie behind a link, and the second has only a link that leads back."""
+    with rig.quick_cluster(tmp_path, workers=3) as own, foresum.connect(own.url) as db:
         (pool := rig.Pool(own, db)).put([0], x=[1])
+        for worker, name, target in (2, pool.name, tmp_path / "disk"), (1, "loop", "."):
+            (data := pool.path(worker, "").parent).mkdir(exist_ok=True)
+            (data / name).symlink_to(target)
+        (tmp_path / "disk").mkdir()
+        pool.put([2], "b.parquet", x=[10])
         db.add_table(pool.name, f"workers:{pool.name}", samples=False)
         own.nodes[0].kill()
         shutil.rmtree(own.nodes[0].folder)
@@ -27,6 +36,18 @@ def test_an_empty_coordinator_does_not_vouch_for_a_workers_files(tmp_path):
         own.wait()
         assert "no backup has been restored" in drain(pool, 0)
         assert not drain(pool, 1)
+        assert "no backup has been restored" in drain(pool, 2)
+
+
+def test_a_worker_with_files_behind_a_link_does_not_leave_without_a_proof(tmp_path, monkeypatch):
+    monkeypatch.setattr(leaving, "COORDINATOR_SECONDS", 0.0)
+    host = Mock(data=tmp_path / "data", ask_coordinator=AsyncMock(side_effect=foresum.Error))
+    host.pieces.store = PieceStore(tmp_path)
+    rig.write(tmp_path / "disk/a.parquet", {"x": [1]})
+    host.data.mkdir()
+    (host.data / "logs").symlink_to(tmp_path / "disk")
+    asyncio.run((departure := leaving.Departure(host)).prove(1))
+    assert "no coordinator vouched" in departure.problem
 
 
 def forget_first(pool, with_disk=False, **options):

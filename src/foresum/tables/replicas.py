@@ -120,6 +120,14 @@ class MakeReplica(Struct, frozen=True):
     """A copy of one that is set aside keeps its age, so that the same purges reach it."""
 
 
+class LendReplica(Struct, frozen=True):
+    """Has a worker copy one of its replicas, for a table of another name."""
+
+    id: str
+    new_id: str
+    label: Label
+
+
 class Prove(Struct, frozen=True):
     """Has a worker read its copy. Raises `ChunkError` unless that is sound."""
 
@@ -202,7 +210,7 @@ def disks(chunk: Chunk) -> dict[str, object]:
     return {h: (stamp, inode) if inode else h for h, stamp, inode in chunk.copies if h != POOL}
 
 
-def copying_seconds(file: Chunk | Listed) -> float:
+def copying_seconds(file: Chunk | Listed | Label) -> float:
     """At most."""
     return CALL_SECONDS + file.size / SLOWEST_BYTES_S
 

@@ -167,6 +167,8 @@ class Catalog:
                     await pausing.pause(self._mirror, old, took)
                 entry, surveyed_after = await self.refresher.caught_up(entry, screen), rival
                 took = time.monotonic() - began
+            if old and before and not asked.forget_absent:
+                await self.refresher.refuse_losses(old, before, entry)
             version = old.version + 1 if old else 1
             private = bool(old and old.guard.private) if asked.private is None else asked.private
             guard = guard_after(old, entry, caller.user, private)

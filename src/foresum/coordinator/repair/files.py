@@ -95,6 +95,7 @@ class FileRepair:
         self._members: dict[str, Member] = {}
         self._reckoned: dict[str, tuple[object, Reckoning]] = {}
         """By lineage, the last reckoning and all that it followed from."""
+        self._lineages: set[str] = set()
         self._put_off: dict[str, float] = {}
         self._swept: object = None
         self._short_since: dict[str, float] = {}
@@ -192,7 +193,9 @@ class FileRepair:
             return
         is_idle = not any(member.queued for member in self._members.values())
         began, tables = time.monotonic(), self._tables()
-        pool = await self._pool()
+        if (lineages := {entry.lineage for entry in tables}) - self._lineages:
+            self._restock(self._members)  # an add may have had replicas copied
+        self._lineages, pool = lineages, await self._pool()
         self._reckoned = {e.lineage: r for e in tables if (r := self._reckoned.get(e.lineage))}
         short, is_recorded = list[Short](), True
         extra: list[tuple[Copy, Chunk, Places]] = []

@@ -149,7 +149,7 @@ def _notes_of(folders: Iterable[str], noted: Mapping[str, int]) -> dict[str, int
 
 
 def find_filled(order: FindFilled, base: Path) -> list[str]:
-    return [p for p in order.paths if os.path.isfile(base / p) or has_files(base / p)]  # noqa: PTH113
+    return [p for p in order.paths if os.path.isfile(base / p) or has_files(base / p, True)]  # noqa: PTH113
 
 
 def with_parents(folders: Iterable[str]) -> list[str]:
@@ -204,6 +204,13 @@ def _ioctl(folder: Path, request: int, size: int) -> bytes:
         os.close(descriptor)
 
 
-def has_files(folder: Path) -> bool:
+def has_files(folder: Path, through_links: bool = False) -> bool:
     """Hidden ones do not count, as mount points are often marked with one."""
-    return any(not name.startswith(".") for _, _, names in os.walk(folder) for name in names)
+    seen = set[str]()
+    for parent, folders, names in os.walk(folder, followlinks=through_links):
+        if (real := os.path.realpath(parent)) in seen:  # a link may lead back
+            folders.clear()
+        elif any(not name.startswith(".") for name in names):
+            return True
+        seen.add(real)
+    return False

@@ -33,7 +33,7 @@ class Departure:
         """Returns once its files are safe, or nothing more can be done for them."""
         async with self._turn:
             folders = self._host.data, self._host.pieces.store.of(LEASE).folder
-            held = [str(f) for f in folders if has_files(f)]
+            held = [str(f) for f in folders if has_files(f, through_links=True)]
             if held:
                 unproved = f"the files in {' and '.join(held)}, as no coordinator vouched for them"
                 self.problem = self.problem or unproved

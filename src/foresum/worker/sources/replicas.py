@@ -27,6 +27,7 @@ from foresum.tables.replicas import (
     HashRows,
     InspectReplicas,
     LabelReplicas,
+    LendReplica,
     ListReplicas,
     MakeReplica,
     Offer,
@@ -104,6 +105,7 @@ def handlers(host: WorkerHost, shelf: Shelf) -> Handlers:
     return {
         Offer: offer,
         MakeReplica: make,
+        LendReplica: lambda _, order: asyncio.to_thread(shelf.lend, order),
         Prove: lambda _, order: asyncio.to_thread(prove, order.chunk),
         ListReplicas: stock,
         LabelReplicas: lambda _, order: asyncio.to_thread(shelf.label, order.labels),

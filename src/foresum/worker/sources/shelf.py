@@ -24,9 +24,10 @@ from msgspec.structs import replace
 from foresum.model.codec import decode, encode
 from foresum.model.pieces import PiecesMissing
 from foresum.model.sealing import read_sealed, seal
+from foresum.pieces.extents import MOST_EXTENT_BYTES
 from foresum.pieces.store import INDEX, LeasedPieces, index_of
 from foresum.system import drafted
-from foresum.tables.replicas import ID, Label, Reason, Replica
+from foresum.tables.replicas import ID, Label, LendReplica, Reason, Replica
 from foresum.tables.stores import storage
 
 LABEL, SPARE = ".label", ".spare"
@@ -73,6 +74,17 @@ class Shelf:
                     _write(path.with_name(INDEX), index_of(path))
                     self.rotten.discard(id)
                 _write(path.with_name(SPARE), bytes(read_sealed(path.with_name(INDEX))))
+
+    def lend(self, order: LendReplica) -> None:
+        """The copy has the same index, by which any damage is still found."""
+        with self.pieces.draft() as draft:
+            if not self._opens(order.new_id):
+                old = self.pieces.open(order.id)
+                with old.path.open("rb") as file:
+                    while data := file.read(MOST_EXTENT_BYTES):
+                        self.pieces.append(draft.path, [memoryview(data)])
+                self.pieces.install(draft.path, replace(old.piece, id=order.new_id), old.extents)
+        self.label({order.new_id: order.label})
 
     def remove(self, reasons: Mapping[str, Reason]) -> None:
         """Only a purge, or proof of enough other copies, deletes one at once."""

@@ -21,7 +21,8 @@ from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.history import Histories, may_share_files
 from foresum.coordinator.catalog.lookups import Lookups
 from foresum.coordinator.catalog.renames import with_renames
-from foresum.coordinator.catalog.sources import outdating, reclaiming, surveying
+from foresum.coordinator.catalog.sources import losses, outdating, reclaiming, surveying
+from foresum.coordinator.catalog.sources.borrowing import borrow
 from foresum.coordinator.catalog.sources.compacting import compacted
 from foresum.coordinator.catalog.sources.looking import Looker, Looks
 from foresum.coordinator.catalog.sources.rechecking import rechecked
@@ -82,7 +83,13 @@ class Refresher:
     async def refresh(
         self, name: str, attempt: Attempt | None = None, waiver: Waiver = NO_WAIVER
     ) -> None:
-        """It is committed even if nothing changed, to shut out older surveys."""
+        """It is committed even if nothing changed, to shut out older surveys.
+
+        Absent workers are awaited before its survey, which any commit in that time would spoil.
+        """
+        if waiver.forget_absent and (entry := (await self._entries.require(name))[0]).table:
+            facts = entry.source, await self.table(entry), await self.places(entry)
+            await surveying.await_workers(self._workers, surveying.expected(*facts))
         async with self.turn(name):
             await self._refresh(name, attempt, waiver)
 
@@ -262,6 +269,8 @@ class Refresher:
         found = await surveying.survey(
             self.looker, blank.name, blank.source, blank.reader, screen, not blank.samples
         )
+        if blank.source.startswith(ON_WORKERS):
+            await borrow(self._workers, self._entries, blank.source, found.table)
         found = await self._with_reclaimed(blank.source, found, screen)
         found = found._replace(table=await self._as_wanted_before(blank, found.table))
         entry = await self._uncommitted(blank, found)
@@ -279,6 +288,29 @@ class Refresher:
                 table, {chunk.id: replace(chunk, wanted=repaired[chunk.path]) for chunk in kept}
             )
         return table
+
+    async def refuse_losses(self, old: Entry, before: Table, new: Entry) -> None:
+        """A table that replaces another must not lack the files which that has lost with a disk."""
+        is_moved = old.source.startswith(ON_WORKERS) != new.source.startswith(ON_WORKERS)
+        if is_moved or s3.is_url(old.source) or s3.is_url(new.source):
+            return
+        after = await self.table(new)
+        paths = before.by_path.keys() - after.by_path.keys()
+        if old.source != new.source:
+            paths = {path for path in paths if reclaiming.covers(new.source, path)}
+        if not paths:
+            return
+        with suppress(NotFound):  # a table whose blobs are lost is mended by replacing it
+            places = await self.places(old)
+            looks = await self.looker.look_thoroughly(new.source, Places())
+            held = await asyncio.to_thread(surveying.as_listings, before)
+            now = {holder: seen.files for holder, seen in looks.seen.items()}
+            checked = await losses.check_folders(self._workers, looks, held, now, places)
+            rewound = await losses.rewound(self._workers, before, places, looks)
+            every = losses.joined(checked.lost, rewound, places.lost).items()
+            lost = losses.joined({h: {p: at[p] for p in at.keys() & paths} for h, at in every})
+            if lost:
+                raise TableError(in_brief(surveying.told_lost(lost, "add it"), "; "))
 
     async def caught_up(self, entry: Entry, screen: Screen) -> Entry:
         """A first version that is not yet committed, with the changes since it was made."""
@@ -298,8 +330,7 @@ class Refresher:
             screen = Screen()
         screen = screen or await self.histories.screen(entry.name, source, table)
         for _ in range(MOST_LISTINGS):
-            awaited = surveying.expected(source, table, places) if waiver.forget_absent else ()
-            await surveying.await_workers(self._workers, awaited)
+            await surveying.await_workers(self._workers, ())
             looks = await self.looker.look_thoroughly(source, places)
             facts = source, table, places, looks, (), screen, waiver
             survey = partial(surveying.resurvey, self._workers, *facts)

@@ -341,12 +341,12 @@ def expected(source: str, table: Table, places: Places) -> set[str]:
     return table.holders | places.digests.keys() if source.startswith(ON_WORKERS) else set()
 
 
-def told_lost(lost: Lost) -> list[str]:
+def told_lost(lost: Lost, call: str = "refresh") -> list[str]:
     return [
         f"{in_brief(paths)} is lost with the disk of "
         f"{' on '.join(filter(None, [in_brief(set(paths.values()) - {'.'}), holder]))}, which is "
-        "empty, replaced or not mounted (put the files back or, if they are gone for good, refresh "
-        "with forget_absent)"
+        "empty, replaced or not mounted (put the files back or, if they are gone for good, "
+        f"{call} with forget_absent)"
         for holder, paths in lost.items()
     ]
 

@@ -1,0 +1,100 @@
+"""Gives a new table the files of its source that only replicas under other names still have.
+
+Replicas belong to a name. So each worker copies its own under the new one, where they lie set aside
+until `reclaiming` takes them, as it would after a drop. The tables share nothing from then on.
+"""
+
+import asyncio
+from collections import defaultdict
+from contextlib import suppress
+from itertools import chain
+from urllib.parse import unquote
+
+from msgspec.structs import replace
+
+from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.catalog.history import Histories, may_share_files
+from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
+from foresum.coordinator.catalog.sources.reclaiming import covers, trace
+from foresum.coordinator.catalog.sources.retiring import Retirements
+from foresum.coordinator.workers import Workers
+from foresum.model.catalog.entry import Entry, Places
+from foresum.model.catalog.purge import HISTORIES, History
+from foresum.model.codec import decode
+from foresum.model.errors import NotFound
+from foresum.model.table import Table
+from foresum.tables.replicas import (
+    Label,
+    LendReplica,
+    ListReplicas,
+    Replica,
+    copying_seconds,
+    family_of,
+    label_of,
+)
+
+Held = list[tuple[str, Replica]]
+
+
+async def borrow(workers: Workers, entries: Entries, source: str, table: Table) -> None:
+    """A file that a table counts goes before one that is set aside, and a later one before an
+    earlier. A name that has a replica of its own at that path borrows none."""
+    tables = {e.name.lower(): e for e in await entries.all() if may_share_files(e.source, source)}
+    ended = {
+        unquote(key.removeprefix(HISTORIES))
+        for key, record in (await entries.ledger.list(HISTORIES)).items()
+        if any(may_share_files(old, source) for old in decode(record.value, History).sources)
+    }
+    if not (names := {*tables, *ended} - {table.name.lower()}):
+        return
+    holders, own = list(workers.live), family_of(table.name)
+    asks = [(ListReplicas(), [holder], CALL_SECONDS) for holder in holders]
+    families = defaultdict[str, Held](list)
+    for holder, stock in zip(holders, await ask_each(workers, asks, list[Replica]), strict=True):
+        for replica in (each for each in stock if not each.is_rotten):
+            families[replica.family].append((holder, replica))
+    had = {label.path for label in (await _aside(entries, table.name, families[own])).values()}
+    counted, labels = dict[str, Label](), dict[str, Label]()
+    for name in (name for name in names if families[family_of(name)]):
+        labels |= await _aside(entries, name, families[family_of(name)])
+        with suppress(NotFound):  # its blobs are lost, so only the labels can tell
+            counted |= await _counted(entries, tables[name]) if name in tables else {}
+    keepers = defaultdict[str, list[str]](list)
+    for holder, replica in chain(*families.values()):
+        keepers[replica.id].append(holder)
+    lacked = {
+        id: label
+        for id, label in (labels | counted).items()
+        if id in keepers and label.path not in table.by_path and label.path not in had
+        if covers(source, label.path)
+    }
+    fates = await trace(workers, lacked)
+    ids = [id for id in lacked if fates[id] == "unknown"]
+    ids.sort(key=lambda id: (id in counted, lacked[id].written))
+    orders = []
+    for id in {lacked[id].path: id for id in ids}.values():
+        order = LendReplica(id, f"{own}-{id.partition('-')[2]}", replace(lacked[id], chunk=None))
+        orders += [(order, [holder], copying_seconds(order.label)) for holder in keepers[id]]
+    await ask_each(workers, orders, type(None))
+
+
+async def _counted(entries: Entries, entry: Entry) -> dict[str, Label]:
+    """By id, of the replicas that a table names."""
+    table = await entries.load(entry.table, Table)
+    places = await entries.load(entry.places, Places) if entry.places else Places()
+    return await asyncio.to_thread(
+        lambda: {chunk.piece: label_of(chunk, places) for chunk in table.chunks if chunk.replicas}
+    )
+
+
+async def _aside(entries: Entries, name: str, held: Held) -> dict[str, Label]:
+    """Likewise, of those that a table of that name might take back."""
+    histories, retirements = Histories(entries), Retirements(entries)
+    purge = await histories.last_purge(name)
+    replicas = [r for holder, r in held if not (purge and holder in purge.workers)]
+    ended = {*await retirements.among(name, {replica.id for replica in replicas})}
+    ended |= await retirements.ended_in_backups(name, replicas)
+    ended |= {r.id for r in replicas if r.label and r.label.is_passed_over}
+    known = await histories.labels(await histories.read(name))
+    labels = {r.id: r.label or known.get(r.id) for r in replicas if r.id not in ended}
+    return {id: label for id, label in labels.items() if label}

@@ -1,0 +1,64 @@
+"""A table that is added beside another, or in its place, lacks none of its files in silence."""
+
+import pytest
+
+import foresum
+from tests.repair import rig
+from tests.repair.test_last_copies import retire
+from tests.waiting import eventually
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+cluster, pool = rig.cluster, rig.pool
+
+
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_another_name_has_the_files_that_only_replicas_keep(pool, is_dropped):
+    for number, name in enumerate(["a", "removed", "rewritten", "other/b"]):
+        pool.put([0], f"{name}.parquet", x=[10**number])
+    table = pool.add()
+    retire(pool, 0)
+    pool.start_all()
+    pool.put([1], "rewritten.parquet", x=[200])
+    table.refresh(remove="*/removed.parquet")
+    if is_dropped:
+        table.drop()
+    second, source = rig.Pool(pool.cluster, pool.db), f"workers:{pool.name}/*.parquet"
+    pool.db.add_table(second.name, source, samples=False)
+    assert second.total() == 201
+    if not is_dropped:
+        table.drop()
+    pool.add()
+    assert pool.total() == 1201
+    pool.db.table(second.name).refresh(remove="*/a.parquet")
+    assert (second.total(), pool.total()) == (200, 1201)
+    pool.db.table(second.name).drop()
+
+
+@pytest.mark.parametrize("pinned", [False, True])
+def test_a_replacement_does_not_give_up_lost_files_unasked(pool, pinned):
+    pool.put([0], x=[1])
+    pool.put([1], "b.parquet", x=[10])
+    pool.put([1], "deleted.parquet", x=[100])
+    pool.add(pinned=pinned)
+    pool.path(1, "deleted.parquet").unlink()
+    pool.add(pinned=pinned, replace=True)
+    pool.lose(0)
+    pool.start_all()
+    for _ in range(2):  # before and after the old table has seen it
+        with pytest.raises(foresum.TableError, match=r"a\.parquet is lost.*add it with forget_abs"):
+            pool.add(replace=True)
+        eventually(lambda: pool.db.table(pool.name).info.stale)
+    pool.add(replace=True, forget_absent=True)
+    assert pool.total() == 10
+
+
+def test_nor_on_a_shared_path(pool, tmp_path):
+    for folder in "disk", "other":
+        rig.write(tmp_path / "t" / folder / "a.parquet", {"x": [1]})
+    pool.db.add_table(pool.name, tmp_path / "t", samples=False)
+    (tmp_path / "t/disk").rename(tmp_path / "unmounted")
+    (tmp_path / "t/disk").mkdir()
+    with pytest.raises(foresum.TableError, match=r"disk/a\.parquet is lost"):
+        pool.db.add_table(pool.name, tmp_path / "t/*/*.parquet", samples=False, replace=True)
+    pool.db.add_table(pool.name, tmp_path / "t/other", samples=False, replace=True)
+    assert pool.total() == 1

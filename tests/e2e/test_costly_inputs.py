@@ -137,6 +137,7 @@ def test_a_compile_ends_with_its_statement(cluster, out, form):
             running.result()
         eventually(lambda: gains() and not executor.is_running())
     assert gains()[executor] < Limits().compile_seconds / 2
+    eventually(lambda: not list(out.glob(".foresum-*")))
 
 
 def test_a_description_is_not_compiled_for_a_client_that_has_gone(cluster):

@@ -58,6 +58,7 @@ from foresum.model.errors import (
     Refused,
     TableError,
     Unavailable,
+    Unwanted,
 )
 from foresum.model.forecast import Forecast
 from foresum.model.job import ColumnsByTable, Job, NewRows, Request
@@ -194,7 +195,8 @@ class Submits:
         try:
             return await self._record(submission, names)
         except Error as error:
-            if not isinstance(error, Unavailable):  # after which the job may yet be recorded
+            may_yet_land = isinstance(error, Unavailable) and not isinstance(error, Unwanted)
+            if not may_yet_land:
                 await unloads.close(opened)
             raise
 

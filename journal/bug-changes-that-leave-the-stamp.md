@@ -13,8 +13,8 @@ every byte of a file of up to 8 MiB, and both ends of any other. The job then fa
 
 **Tried:** Holding a large file to the hash of all its bytes at each read. For 238 MB in the page cache that took 0.038 s
 of CPU, beside 0.049 s to sum one column of eight and 0.008 s for a narrow range. From a disk it reads 8 and 160 times
-the bytes. A checksum for each column chunk would avoid that, and was not built.
+the bytes. See bug-large-file-damage-was-read.md for the way that was taken.
 
-**Left open:** The middle of a large file, the ten minutes, and rollups and samples after a swap.
+**Left open:** The ten minutes, and rollups and samples after a swap.
 
-**Test:** `tests/tables/test_trust.py`, of which the last test still fails. No real FUSE mount was used.
+**Test:** `tests/tables/test_trust.py`. No real FUSE mount was used.

@@ -17,4 +17,8 @@ wait out the confirmation of such a one. Deletions, new files, lakes and quick l
 **Cost:** On such a source, queries fail as stale for some seconds after each rewrite, as in 0.4.0. By the rule of 30 s
 alone that is needless. `SLOW_LISTING_SECONDS = inf` would end it, and fail the case again.
 
+The case asks once a second, with default options, and fails after 75 s unless an answer has been stale or has failed. So
+no rule can both pass it and end these errors. A job cannot be told apart by its caller either: the same submit serves
+`wait_exact`, which only warns, and `result`, which raises.
+
 **Test:** `tests/tables/test_slow_listings.py`.

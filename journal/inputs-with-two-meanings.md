@@ -24,4 +24,12 @@ Nothing was run for the two rows on listings. A copy that is about to be deleted
 and not through a refresh, since two batches that are alike must count by then. A compaction's new file is like no old
 one. A third listing is dodged by a third move, and makes each deletion wait for it.
 
+The order of categories is gone before Foresum sees it. With `use_dictionary=False`, pandas writes the rows `high, low` to
+the very same bytes whether `low` or `high` is the greater, as the test of uploads shows. pandas reads both back with one order.
+
+The two rows on listings are the same in kind. Take a folder that gains a file with rows that others have, and stays so for
+30 s. If those are new rows, a fresh answer must count them. If a compaction has paused, it must not. The folder's whole
+history is the same in both, and no wait of under 30 s ends a pause. To hold back only exact copies for a few seconds would
+narrow one case, and delay every batch that is like another. Only a log tells the two apart, and lakes are read by theirs.
+
 For false footers see bug-false-footer.md, and for damage and swaps bug-changes-that-leave-the-stamp.md.

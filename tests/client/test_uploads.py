@@ -242,6 +242,11 @@ def test_an_order_that_parquet_did_not_keep_is_refused_with_the_cause(db, tmp_pa
     assert found[0].to_pylist() == ["high"]
 
 
+def test_such_a_file_has_no_trace_of_the_order():
+    frames = (pd.DataFrame({"t": pd.Categorical(["a", "b"], list(o), True)}) for o in ("ab", "ba"))
+    assert len({frame.to_parquet(use_dictionary=False) for frame in frames}) == 1
+
+
 @pytest.mark.xfail(strict=True, reason="Arrow gives the rows' order as that of the categories")
 def test_an_order_that_parquet_did_not_keep_is_not_made_up(db, tmp_path):
     rows = by_way_of_parquet(tmp_path, ["high", "low"], use_dictionary=False)

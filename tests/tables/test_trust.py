@@ -6,9 +6,11 @@ import time
 import pytest
 from msgspec.structs import replace
 
+import foresum
 from foresum.model.errors import ChunkError
+from foresum.tables.inspection import identify
 from foresum.tables.stores import storage
-from tests.tables.rig import PLAIN, add, ask, flip, write
+from tests.tables.rig import PLAIN, SOURCE, add, ask, flip, write
 
 SUM = "SELECT sum(x) FROM t"
 
@@ -38,10 +40,29 @@ def test_with_no_inodes_every_read_sees_which_file_it_has(engine, tmp_path, monk
         damaged_after_a_read(engine, path, lambda: None)
 
 
-@pytest.mark.xfail(strict=True, reason="only reading every byte at every scan would find it")
 def test_damage_in_the_middle_of_a_large_file_with_no_checksums_is_found(engine, tmp_path):
-    table = add(engine, path := write(tmp_path / "a.parquet", {"x": range(1_200_000)}, **PLAIN))
+    path = write(tmp_path / "a.parquet", {"x": range(1_200_000), "y": [0] * 1_200_000}, **PLAIN)
+    table, known = add(engine, path), identify(str(path), tmp_path)
     flip(path, 4_000_000)
-    table = replace(table, chunks=[replace(table.chunks[0], stamps=(path.stat().st_ctime_ns,))])
-    with pytest.raises(ChunkError):
+    chunk = replace(table.chunks[0], stamps=(path.stat().st_ctime_ns,), sums=known.sums)
+    table = replace(table, chunks=[chunk])
+    assert ask(engine, table, "SELECT sum(y) FROM t", ["y"]) == [(0,)]
+    with pytest.raises(ChunkError, match="column 1 is damaged"):
         ask(engine, table, SUM)
+    with pytest.raises(ChunkError), SOURCE.local(table.layout, chunk, ["x"], verifies=False):
+        pass
+
+
+def test_a_job_fails_by_the_name_of_such_a_file(tmp_path):
+    path = write(tmp_path / "a.parquet", {"x": range(4_400_000)}, **PLAIN)  # too many for a lookup
+    with (
+        path.open("r+b") as file,
+        mmap.mmap(file.fileno(), 0) as data,
+        foresum.LocalCluster(workers=1, planners=1) as cluster,
+        foresum.connect(cluster.url) as db,
+    ):
+        data[4_000_000] = data[4_000_000]
+        db.add_table("t", path, samples=False, pinned=True)
+        data[4_000_000] ^= 1
+        with pytest.raises(foresum.Error, match=r"a\.parquet"):
+            db.submit("SELECT sum(x) FROM t").result()

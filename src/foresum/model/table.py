@@ -123,6 +123,8 @@ class Chunk(Struct, frozen=True, array_like=True, omit_defaults=True):
     """If it is compressed text: a hash of all that it unpacks to. 0.4.0 stored none."""
     is_unproved: bool = False
     """Whether it is Parquet whose statistics are left to its samples, or a later read, to prove."""
+    sums: str = ""
+    """Of a large Parquet file on a file system that has a `content`: a checksum of each column."""
 
     @property
     def replicas(self) -> tuple[str, ...]:

@@ -22,7 +22,7 @@ from foresum.model.rows import Rows
 from foresum.model.table import Chunk, Layout
 from foresum.pieces import LeasedPieces
 from foresum.tables.lakes.deletes import positions
-from foresum.tables.parquet import footers, indexes, splitting
+from foresum.tables.parquet import footers, indexes, splitting, sums
 from foresum.tables.parquet.checksums import verify_pages
 from foresum.tables.parquet.footers import Wanted
 from foresum.tables.relation import ROW_NUMBER, LocalChunk, hides, relation
@@ -168,6 +168,9 @@ class ChunkSource:
                         if copy is not chunk:
                             self._check_replica(chunk, wanted(chunk))
                         stamp = storage.check(path, copy, wanted(chunk) if verifies else None)
+                        if chunk.sums and copy is chunk and not blocks:
+                            stored = numbers(chunk.shape, frozenset(columns))
+                            sums.verify(path, stamp, chunk.sums, stored)
                         stamps.append((LocalChunk(chunk, path), stamp))
                 paths.append(path)
             yield paths, partial(_recheck, stamps)

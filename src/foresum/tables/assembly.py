@@ -71,6 +71,7 @@ class _Copy(NamedTuple):
     outline: str = ""
     unpacked: str = ""
     is_unproved: bool = False
+    sums: str = ""
 
     def at(self, path: str) -> Listed:
         return Listed(path, self.size, self.stamp, self.logged, self.inode)
@@ -135,7 +136,7 @@ class Survey:
         known = {
             (holder, c.path): _Copy(
                 c.size, stamp, c.fingerprint, c.shape, None, c.logged, inode, c.content, c.outline
-            )._replace(unpacked=c.unpacked, is_unproved=c.is_unproved)
+            )._replace(unpacked=c.unpacked, is_unproved=c.is_unproved, sums=c.sums)
             for c in self._old.values()
             for holder, stamp, inode in c.copies
         }
@@ -196,6 +197,7 @@ class Survey:
                 )._replace(content=group.contents.get(file.path, ""))
                 copy = copy._replace(unpacked=group.unpacked.get(file.path, ""))
                 copy = copy._replace(is_unproved=file.path in group.unproved)
+                copy = copy._replace(sums=group.sums.get(file.path, ""))
                 if not copy.content:
                     copy = copy._replace(outline=group.outlines.get(file.path, ""))
                 self._copies[file.path][holder] = self._updated(
@@ -417,6 +419,7 @@ class Survey:
             outline=first.outline,
             unpacked=first.unpacked,
             is_unproved=first.is_unproved,
+            sums=first.sums,
         )
         return chunk, None if same else first.row
 

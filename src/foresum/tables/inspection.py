@@ -40,6 +40,7 @@ from foresum.tables.lakes.deletes import positions
 from foresum.tables.lakes.evolution import given_keys, renamed, require_nested_keys
 from foresum.tables.parquet import footers, indexes, maps, proving, splitting
 from foresum.tables.parquet.quirks import OldFields, find_quirks, is_from_spark, with_instants
+from foresum.tables.parquet.sums import sums_of
 from foresum.tables.partitions import key_types, partition_keys, quirks_of
 from foresum.tables.relation import ROW_NUMBER, hides, reader
 from foresum.tables.schema import stated_types
@@ -138,7 +139,8 @@ class Group(Struct, frozen=True):
     contents: dict[str, str] = {}
     outlines: dict[str, str] = {}
     unpacked: dict[str, str] = {}
-    """These three are by path, as `Chunk.content`, `Chunk.outline` and `Chunk.unpacked`."""
+    sums: dict[str, str] = {}
+    """These four are by path, as the fields of `Chunk`."""
     unproved: list[str] = []
 
 
@@ -160,7 +162,7 @@ def inspect(engine: Engine, order: Inspect, folder: Path, loan: Loan | None = No
     problems, contents, flaws = dict[str, str](), dict[str, str](), dict[str, Flaw]()
     stated, outlines = stated_types(engine, order.reader.types), dict[str, str]()
     unpacked: dict[str, str] = {}
-    unproved: set[str] = set()
+    unproved, sums = set[str](), dict[str, str]()
     old_fields = OldFields(engine, [folder / p for p in order.paths if not s3.is_url(p)])
     for path, held in chain(_each_held(order, folder), _outlived(engine, order, loan, problems)):
         problems.pop(path, None)
@@ -186,6 +188,7 @@ def inspect(engine: Engine, order: Inspect, folder: Path, loan: Loan | None = No
                     _refuse_error_records(path, shape, stated)
                 if order.is_hashed and needs_content(path, file.size):
                     contents[path], outlines[path] = own.content(), own.outline()
+                    sums[path] = own.sums() if form == "parquet" else ""
         except ChunkError as error:
             problems[path] = str(error)
             if isinstance(error.__cause__, Flawed):
@@ -209,7 +212,7 @@ def inspect(engine: Engine, order: Inspect, folder: Path, loan: Loan | None = No
         summaries = pa.table({name: _array([row.get(name) for row in rows]) for name in names})
         marks = (
             {f.path: by[f.path] for f in files if by.get(f.path)}
-            for by in (contents, outlines, unpacked)
+            for by in (contents, outlines, unpacked, sums)
         )
         group = Group(shape, files, fingerprints, summaries, *marks)  # type: ignore[arg-type]
         doubted = [file.path for file in files if file.path in unproved]
@@ -254,7 +257,8 @@ class _Bytes:
         is_object = s3.is_url(path)
         is_same = old and old.fingerprint == fingerprint and (is_object or file.stamp in old.stamps)
         self._known = old.content if old and is_same else ""
-        self._is_put_off = order.puts_off(path, file.size)
+        self._sums = old.sums if old and is_same else ""
+        self._is_put_off, self._is_object = order.puts_off(path, file.size), is_object
         is_wanted = self._is_put_off or order.is_screened
         self._is_outlined = (
             is_wanted and not self._known and is_large(path, file.size, order.reader)
@@ -273,6 +277,10 @@ class _Bytes:
         if self._known or self._is_put_off:
             return self._known
         return _object_content(self._rest) if self._rest else content_of(self.local)
+
+    def sums(self) -> str:
+        is_spared = self._known or self._is_put_off or self._is_object
+        return self._sums if is_spared else sums_of(self.local)
 
     def outline(self) -> str:
         return _outline_of(self._rest or self.local) if self._is_outlined else ""
@@ -336,6 +344,7 @@ def identify(path: str, folder: Path) -> Chunk:
     with storage.blame(path), _held_still(path, folder) as (local, file, fingerprint):
         content = content_of(local) if needs_content(path, file.size) else ""
         chunk = Chunk(0, path, fingerprint, file.size, stamps=(file.stamp,), content=content)
+        chunk = replace(chunk, sums=content and sums_of(local))
         outline = content and _outline_of(local)
         return replace(chunk, outline=outline, unpacked=_unpacked_if_sound(local))
 

@@ -52,7 +52,7 @@ async def fill_in(
     It lasts while a holder is absent. With no samples, footers are held to the rows too. Given
     a `delay`, nobody waits for it: it begins after so long, and gives way to jobs.
     """
-    workers, read, false = refresher.looker.workers, dict[int, str](), set[int]()
+    workers, read, false = refresher.looker.workers, dict[int, Chunk | None](), set[int]()
     proved: set[int] = set()
     while True:
         with suppress(Error):
@@ -63,11 +63,7 @@ async def fill_in(
             proves = not entry.samples and table.layout.format == "parquet"
             lacking = await asyncio.to_thread(_lacking, table, is_old, proves and delay is not None)
             if new := [
-                now
-                for c in lacking
-                if read.get(c.id)
-                for doubt in [c.is_unproved and c.id not in proved]
-                if (now := replace(c, content=read[c.id], outline="", is_unproved=doubt)) != c
+                now for c in lacking if (now := _as_read(c, read.get(c.id), c.id in proved)) != c
             ]:
                 table = replicas.with_chunks(table, {chunk.id: chunk for chunk in new})
                 is_false = pa.table({"is_disproved": [c.id in false for c in table.chunks]})
@@ -89,6 +85,15 @@ async def fill_in(
         await asyncio.sleep(RETRY_SECONDS if workers.live else 0.2)
 
 
+def _as_read(chunk: Chunk, found: Chunk | None, is_proved: bool) -> Chunk:
+    if not (found and found.content):
+        return chunk
+    is_unproved = chunk.is_unproved and not is_proved
+    return replace(
+        chunk, content=found.content, sums=found.sums, outline="", is_unproved=is_unproved
+    )
+
+
 def _lacking(table: Table, is_old: bool, proves: bool) -> list[Chunk]:
     if not is_old:
         return [chunk for chunk in table.chunks if chunk.outline or (proves and chunk.is_unproved)]
@@ -102,12 +107,13 @@ def _homes(chunk: Chunk) -> tuple[str, ...]:
 
 async def _read(
     workers: Workers, table: Table, chunks: Iterable[Chunk], proves: bool, gives_way: bool
-) -> tuple[dict[int, str], set[int], set[int]]:
-    """Contents, which are empty for a file that is gone or may have changed, the false footers, and
-    all that were tried."""
-    alike, contents = defaultdict[tuple[str, ...], dict[str, Chunk]](dict), dict[int, str]()
+) -> tuple[dict[int, Chunk | None], set[int], set[int]]:
+    """What was read, which is None for a file that is gone or may have changed, the false footers,
+    and all that were tried."""
+    alike = defaultdict[tuple[str, ...], dict[str, Chunk]](dict)
+    contents: dict[int, Chunk | None] = {}
     for chunk in chunks:
-        alike[_homes(chunk)][chunk.path], contents[chunk.id] = chunk, ""
+        alike[_homes(chunk)][chunk.path], contents[chunk.id] = chunk, None
     false, tried = set[int](), set[int]()
     for holders, own in alike.items():
         files, doubts = [Listed(c.path, c.size, 0) for c in own.values()], dict[str, int]()
@@ -122,7 +128,7 @@ async def _read(
             old = own[now.path]
             is_untouched = s3.is_url(old.path) or now.stamps[0] in old.stamps
             if is_untouched and now.fingerprint == old.fingerprint:
-                contents[old.id] = now.content
+                contents[old.id] = now
                 tried.update([old.id] * (old.path in doubts))
                 if count := doubts.get(old.path):
                     known = proving.distrusted(table.layout.shapes[old.shape])
@@ -146,6 +152,7 @@ async def _proved(
         for group in found.groups:
             for file, mark in zip(group.files, group.fingerprints, strict=True):
                 chunk = Chunk(0, file.path, mark, file.size, stamps=(file.stamp,))
+                chunk = replace(chunk, sums=group.sums.get(file.path, ""))
                 chunks.append(replace(chunk, content=group.contents.get(file.path, "")))
                 doubts[file.path] = len(proving.distrusted(group.shape))
     return chunks, doubts

@@ -3,7 +3,7 @@
 **Found by** the seeded comparison with a real PostgreSQL, once it had unions of unlike arms and typed parameters.
 
 **How it showed.** `SELECT d ... UNION ALL SELECT '03/01/24'` gave text, as did an interval, a boolean, bytes or `'1e3'`.
-`nullif('1.254', x::numeric(38))` gave 1. A `real` parameter that was cast to `numeric` had 17 digits.
+`nullif('1.254', x::numeric(38))` gave 1. A quoted default of `lag` took the places of a constant. A `real` parameter that was cast to `numeric` had 17 digits.
 
 **Cause.** Only plain numbers and well-formed times took the other arm's type. The rest were judged by their text alone.
 

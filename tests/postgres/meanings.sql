@@ -228,8 +228,11 @@ select count(*) from t where (j, i) > all (select j, i from t where id = 2)
 select id from t group by id having (max(j), id) >= all (select j, id from t where j < 3) order by 1
 (i, j) in (select i, j from t where id > 3), (i, j) not in (select i, j from t where id > 4)
 (i::numeric * 2)::text, (n::numeric * n)::text, (round(n, 1) + 1)::text
+(f * 3 + 0.1)::numeric::text, (-0.0 * f)::numeric::text, lag(0.5, 1, '1.254') over (order by id)
+select c::text, atanh(h) from (select (f / 3)::numeric as c, tanh(i)::numeric as h from t where id = 1) z
 
 -- These are refused.
+(f / 100000)::numeric::text
 (x::numeric + 1)::text
 (1.5::numeric + i)::text
 array_to_string(array[1.5, 2]::numeric[], ',')

@@ -4,12 +4,14 @@ Its last bits are noise: `2 / 10.0 + 0.1` is just over 0.3. They must not decide
 """
 
 from foresum.sql.postgres.binding import is_constant
-from foresum.sql.postgres.kinds import AS_NUMERIC, Kind, kind_of, may_be_inexact
-from foresum.sql.postgres.numbers import LAST_BITS
+from foresum.sql.postgres.kinds import AS_NUMERIC, Kind, is_marked, kind_of, may_be_inexact
+from foresum.sql.postgres.numbers import LAST_BITS, is_bare
+from foresum.sql.postgres.origins import Source, Stored, named
 from foresum.sql.postgres.reading import (
     COMPARISONS,
     Reading,
     Rule,
+    form_of,
     operands,
     refusing,
     with_operands,
@@ -21,6 +23,8 @@ LARGE = 1e7
 _NOISE = f"least(abs(CAST(_0 AS DOUBLE)), {LARGE:e}) * {2 * LAST_BITS!r}"
 _SETTLED = f"""CASE WHEN abs(CAST(_0 AS DOUBLE)) < {LARGE:e}
     THEN CAST(printf('%.14e', CAST(_0 AS DOUBLE)) AS DOUBLE) ELSE CAST(_0 AS DOUBLE) END"""
+_FIFTEEN = "CAST(printf('%.14e', _0 + 0) AS DOUBLE)"
+_MAGNIFYING = "sin", "cos", "tan", "cot", "sinh", "cosh", "asin", "acos", "acosh", "atanh"
 _WAYS = {
     "COMPARE_LESSTHAN": "+-",
     "COMPARE_GREATERTHANOREQUALTO": "+-",
@@ -52,6 +56,35 @@ def _compare(reading: Reading, node: Node) -> Node | None:
     return with_operands(node, new)
 
 
+def as_cast(reading: Reading, number: Node) -> Node | None:
+    """If it is a float that was cast to `numeric`, with only the 15 digits that Postgres keeps."""
+    is_cast = _was_float(reading, number) and reading.type_of(number) == "DOUBLE"
+    return reading.write(_FIFTEEN, number) if is_cast else None
+
+
+def _was_float(reading: Reading, number: Source) -> bool:
+    if isinstance(number, Stored):
+        view = reading.view(number.table)
+        sources = named(view.origins.columns(view.query), number.column) if view else None
+        return bool(view and sources and all(_was_float(view, x) for x in sources))
+    if sources := reading.origins.sources(number):
+        return all(_was_float(reading, x) for x in sources)
+    if form_of(number) != "CAST" or number["type_expr"]["children"]:
+        return False
+    inner = number["child"]
+    if not is_bare(number["type_expr"]):  # as a view has it
+        inner = inner["child"] if is_marked(reading, number) else None
+    if inner is None or (form_of(inner) in ("/", "CASE") and inner is not number["child"]):
+        return False
+    return kind_of(reading, inner) == Kind.FLOAT
+
+
+def _magnifying(reading: Reading, node: Node) -> Node | None:
+    """Such a function can turn the last bits into leading ones."""
+    new = {id(x): cut for x in operands(node) if (cut := as_cast(reading, x))}
+    return with_operands(node, new) if new else None
+
+
 def _remainder(reading: Reading, node: Node) -> Node | None:
     if len(parts := operands(node)) != 2 or not _is_inexact(reading, parts):
         return None
@@ -72,4 +105,4 @@ def _remainder(reading: Reading, node: Node) -> Node | None:
 
 
 RULES: dict[str, Rule] = dict.fromkeys(COMPARISONS, _compare)
-RULES |= dict.fromkeys(("%", "mod"), _remainder)
+RULES |= dict.fromkeys(("%", "mod"), _remainder) | dict.fromkeys(_MAGNIFYING, _magnifying)

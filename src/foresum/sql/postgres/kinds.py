@@ -70,7 +70,7 @@ def kind_of(reading: Reading, node: Source, outer: str = "") -> Kind:
         return Kind.NUMERIC if holds_numerics(reading, operands(node)[0]) else Kind.FLOAT
     if form == "date_part":
         return Kind.NUMERIC if reading.written(node).startswith("extract") else Kind.FLOAT
-    if form == "CAST" and (_target(node) == "DECIMAL" or _is_marked(reading, node)):
+    if form == "CAST" and (_target(node) == "DECIMAL" or is_marked(reading, node)):
         return Kind.NUMERIC
     if form in TRACED and (kind := _of_call(reading, node)) not in (Kind.UNTYPED, Kind.OTHER):
         return kind
@@ -156,7 +156,7 @@ def _target(node: Node) -> str:
     return str(node.get("type_expr", {}).get("type_name", ""))
 
 
-def _is_marked(reading: Reading, cast: Node) -> bool:
+def is_marked(reading: Reading, cast: Node) -> bool:
     is_double = _target(cast) == _target(cast["child"]) == "DOUBLE"
     return is_double and reading.written(cast["type_expr"]) == "double"  # no name of Postgres's
 

@@ -164,7 +164,9 @@ def _choice(reading: Reading, node: Node) -> Node | None:
     fractions = (re.fullmatch(r"-?\d*\.(\d{1,18})", reading.text(part) or "") for part in parts)
     if not (places := max((len(found[1]) for found in fractions if found), default=0)):
         return None
-    decimals = (part for part in parts if reading.type_of(part).startswith("DECIMAL"))
+    decimals = [part for part in parts if reading.type_of(part).startswith("DECIMAL")]
+    if form_of(node) in ("lag", "lead") and parts[0].get("literal", {}).get("kind") == "NUMERIC":
+        decimals.append(parts[0])
     wider = {id(part): reading.write(f"_0 + 0.{'0' * places}", part) for part in decimals}
     return with_operands(node, wider) if wider else None
 

@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 
 from foresum.engine import literal
 from foresum.model.sql.types import INTEGERS, decimal_scale
+from foresum.sql.postgres.inexact import as_cast
 from foresum.sql.postgres.kinds import Kind, holds_numerics, items_of, kind_of
 from foresum.sql.postgres.numbers import (
     CHOICES,
@@ -25,6 +26,9 @@ _INTERVAL_TEXT = r"""regexp_replace(regexp_replace(replace(CAST(_0 AS VARCHAR), 
     '(-1 (year|mon|day))( |$)', '\1s\3', 'g'), '(-\d+ [a-z]+ )(\d)', '\1+\2', 'g')"""
 _FLOAT_TEXT = r"""replace(regexp_replace(regexp_replace(CAST(_0 AS VARCHAR), '\.0$', ''),
     '-?nan', 'NaN'), 'inf', 'Infinity')"""
+_NO_TEXT = refusing("_0", "Turning so small or large a numeric into text", "State its places.")
+_CAST_TEXT = f"""CASE WHEN contains(CAST(_0 AS VARCHAR), 'e') THEN {_NO_TEXT}
+    ELSE {_FLOAT_TEXT} END"""
 _KEEPING_PLACES = {*"+-*%", "CAST", "mod", "abs", "nullif", "sum", "min", "max", "mode"}
 _KEEPING_PLACES |= {"first_value", "last_value", "nth_value"}
 _SIMILAR = {"%": ".*", "_": ".", ".": r"\.", "^": r"\^", "$": r"\$"}
@@ -208,8 +212,9 @@ def _spelled(reading: Reading, value: Node) -> Node | None:
         if is_parsed and reading.text(origin["child"]) is not None:
             return reading.write("CAST(_0 AS VARCHAR)", origin["child"])
         varies = form_of(origin) in ROUNDINGS or _mixes_places(reading, origin)
-        was_float = is_cast and kind_of(reading, origin["child"]) == Kind.FLOAT
-        if is_parsed or varies or (is_float and not was_float):
+        if cut := as_cast(reading, value):
+            return reading.write(_CAST_TEXT, cut)
+        if is_parsed or varies or is_float:
             hint = "State its places, as in round(x, 2)::text."
             raise unsupported("Over Postgres, turning this numeric into text", place(value), hint)
         if re.fullmatch(r"DECIMAL\((\d+),\1\)|-?\.\d+", type or reading.text(value) or ""):
@@ -269,8 +274,9 @@ def _mixes_places(reading: Reading, number: Node) -> bool:
         return was_text(number) or any(map(is_bare, number["type_expr"]["children"]))
     if form == "CAST" and reading.type_of(parts[0]) in ("", "VARCHAR"):
         return _places(reading, parts) != _places(reading, [number]) or not reading.text(parts[0])
-    if form in ROUNDINGS and reading.type_of(number).startswith("DECIMAL"):
-        return {[*map(reading.whole, parts[1:]), 0][0]} != _places(reading, [number])
+    if form in ROUNDINGS:  # DuckDB's adds no places
+        stated = [*map(reading.whole, parts[1:]), 0][0]
+        return stated is None or stated > max(_places(reading, parts[:1]), default=0)
     if form in ("ARRAY_EXTRACT", "unnest") and reading.type_of(parts[0]) == "LIST":
         return _items_differ(reading, parts[0])
     if form in _KEEPING_PLACES:

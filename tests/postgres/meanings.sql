@@ -230,6 +230,9 @@ select id from t group by id having (max(j), id) >= all (select j, id from t whe
 (i::numeric * 2)::text, (n::numeric * n)::text, (round(n, 1) + 1)::text
 (f * 3 + 0.1)::numeric::text, (-0.0 * f)::numeric::text, lag(0.5, 1, '1.254') over (order by id)
 select c::text, atanh(h) from (select (f / 3)::numeric as c, tanh(i)::numeric as h from t where id = 1) z
+select s || '-' || p || '/' || x || 'x' || 'y', round(avg(i)) from t group by s || '-' || p || '/' || x, s || '-' || p order by 1, 2
+select s || '-' || p || 'x', round(avg(i)) from t group by s || '-' || p order by 1, 2
+select k::float8 from (select r as k from t where id = 1 union all select n / 7 from t where id = 1) z order by 1
 
 -- These are refused.
 (f / 100000)::numeric::text

@@ -112,6 +112,7 @@ def test_a_view_keeps_the_meaning_of_the_port_that_made_it(pg, db):
     [
         "SELECT round(sum(cost)) FROM system.jobs",
         "PIVOT (SELECT o, round(f) AS f FROM pg_meant) ON o USING sum(f / 2)",
+        "SELECT ([{'k': i}])[1].k, ({'k': s}).k, round(f) FROM pg_meant",
         "DESCRIBE SELECT round(f) FROM pg_meant",
         "SELECT round(COLUMNS('^[fn]$') / 2.0) FROM pg_meant LIMIT 1",
         "SELECT list_transform(l, lambda x: round(x / 2.0)), f.round() FROM pg_meant LIMIT 1",
@@ -131,6 +132,13 @@ def test_a_views_numerics_round_as_numerics_do(pg, db):
         rounded = pg.execute(f"SELECT round(mean), round(exact), round(real) FROM {view}")
         assert rounded.fetchall() == [(1, 3, 2)]
         db.table(view).drop()
+
+
+def test_another_clients_quotient_of_integers_is_a_float(pg, db):
+    query = "SELECT count(i) / count(*) * 3 AS rate FROM pg_meant"
+    db.submit(f"CREATE VIEW pg_rate AS {query}").result()
+    assert pg.execute("SELECT rate / 2, round(rate) FROM pg_rate").fetchall() == [(1.25, 2)]
+    db.table("pg_rate").drop()
 
 
 def test_a_views_numeric_of_varying_places_is_not_spelled_with_the_most(pg, db):

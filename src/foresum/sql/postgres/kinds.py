@@ -145,7 +145,8 @@ def _of_stored(reading: Reading, column: Stored, type: str) -> Kind:
     kind = max((kind_of(view, source, type) for source in sources), default=_of_type(type))
     if view.doubt and type == "DOUBLE":  # it may quote what the caller is not to know
         reading.doubt = _UNTRACED.format(column.column)
-    return kind
+    is_quotient = type == "DOUBLE" and kind in WHOLE  # of integers, as other clients may write
+    return Kind.FLOAT if is_quotient else kind
 
 
 def _as_made(reading: Reading, column: Stored) -> Kind:

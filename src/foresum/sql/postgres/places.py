@@ -9,6 +9,7 @@ from collections.abc import Iterator, Sequence
 
 from foresum.engine import quote
 from foresum.model.sql.types import INTEGERS
+from foresum.sql.postgres.kinds import Kind, kind_of, may_be_inexact
 from foresum.sql.postgres.numbers import CHOICES, MOST_DIGITS
 from foresum.sql.postgres.origins import Source, Stored, named, spelled
 from foresum.sql.postgres.reading import LITERALS, Reading, form_of, operands, with_operands
@@ -22,10 +23,10 @@ _NUMBER = re.compile(r"\s*[+-]?(\d*)\.?(\d*)\s*")
 
 def widened(reading: Reading, node: Node) -> dict[int, Node]:
     """By its `id`, a cast for each of the node's operands, arms or cells that needs one."""
+    if "setop_type" in node and (reading.may_have_decimals or reading.may_have_reals):
+        return {} if "NAME" in node["setop_type"] else _of_queries(reading, node, node["children"])
     if not reading.may_have_decimals:
         return {}
-    if "setop_type" in node:
-        return {} if "NAME" in node["setop_type"] else _of_queries(reading, node, node["children"])
     if node.get("subquery_type") == "ANY" and not unnested(node):
         sought = operands(node["child"]) if form_of(node["child"]) == "row" else [node["child"]]
         return _of_queries(reading, node, [node["subquery"]["node"]], sought)
@@ -122,10 +123,15 @@ def _of_queries(
     """A query's items may be its keys too, so it is its columns that are typed and cast."""
     columns = [[sources for _, sources in reading.origins.columns(x)] for x in queries]
     alike = zip(*columns, *([[[x] for x in sought]] if sought else ()), strict=False)
+    has_reals = reading.may_have_reals and not sought
     wanted = [
         n
         for n, sources in enumerate(alike)
-        if any(_may_have_places(reading, x) for each in sources for x in each)
+        if any(
+            _may_have_places(reading, x) or (has_reals and may_be_inexact(reading, x))
+            for each in sources
+            for x in each
+        )
     ]
     if not wanted:
         return {}
@@ -139,11 +145,24 @@ def _of_queries(
             asked[at], types[at] = text, ""  # it is yet to become a number
     new: dict[int, Node] = {}
     for n in range(len(wanted)):
-        new |= _cast(reading, asked[n :: len(wanted)], types[n :: len(wanted)])
+        parts, own_types = asked[n :: len(wanted)], types[n :: len(wanted)]
+        new |= _cast(reading, parts, own_types)
+        if has_reals:
+            new |= _as_reals(reading, parts, own_types, [own[wanted[n]] for own in columns])
     for query, own in zip(queries, cells, strict=True):
         if casts := {n: new[id(x)] for n, x in own.items() if id(x) in new}:
             new[id(query)] = _around(reading, query, casts, is_kept=True)
     return new
+
+
+def _as_reals(
+    reading: Reading, parts: list[Node], types: list[str], arms: list[list[Source]]
+) -> dict[int, Node]:
+    """A `numeric` that is united with a `real` becomes one, though it is held in a DOUBLE."""
+    doubles = [n for n, type in enumerate(types) if type == "DOUBLE" and "FLOAT" in types]
+    if any(kind_of(reading, x, "DOUBLE") == Kind.FLOAT for n in doubles for x in arms[n]):
+        return {}
+    return {id(parts[n]): reading.write("CAST(_0 AS FLOAT)", parts[n]) for n in doubles}
 
 
 def _around(reading: Reading, query: Node, new: dict[int, Node], is_kept: bool = False) -> Node:

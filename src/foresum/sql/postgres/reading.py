@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence, Set
 from contextlib import suppress
 from functools import cached_property
-from itertools import islice, takewhile
+from itertools import takewhile
 from typing import Any
 
 import pyarrow as pa
@@ -210,7 +210,7 @@ class Reading:
         if isinstance(operand, Stored):
             return self._tables[0][operand.table][operand.column]
         while self._is_link(operand):
-            operand = next(self.above(operand))
+            operand = operands(operand)[0]
         if operand.get("literal", {}).get("kind") == "BOOLEAN":
             return "BOOLEAN"
         if self._is_untyped(operand) or id(operand) not in self._asked:
@@ -238,7 +238,10 @@ class Reading:
         """Whether it is a text that takes its type from its place."""
         if node.get("class") == "PARAMETER":
             return self._is_untyped(node) and self.text(node) is not None
-        return bool(node.get("literal", {}).get("kind") == "STRING")
+        if node.get("literal", {}).get("kind") != "STRING":
+            return False
+        outer = self._parents.get(id(node), {})
+        return outer.get("type") != "STRUCT_EXTRACT" or outer["children"][0] is node  # not a field
 
     def taken_as(self, text: Node) -> str:
         """The type that a quoted text is cast to. Empty if it stays text."""
@@ -320,9 +323,13 @@ class Reading:
         return ("class" in node) + sum(map(self._size, children(node)))
 
     def _is_link(self, node: Node) -> bool:
-        """Within a chain of `||` all have one type, and a mark on each would be too deep."""
-        outer = (node, *islice(self.above(node), 2))
-        return [form_of(each) for each in outer] == ["||"] * 3
+        """Within a chain of `||` all have one type, and a mark on each would be too deep.
+
+        It goes by what lies beneath, so that a chain still matches a group's key that it extends.
+        """
+        if form_of(node) != "||" or form_of(next(self.above(node))) != "||":
+            return False
+        return form_of(operands(node)[0]) == "||"
 
     def _may_lack_type(self, operand: Node) -> bool:
         """Whether its value is never used, or lies in a form that Postgres does not have."""

@@ -1,0 +1,9 @@
+# A union of a `real` and a quotient kept the quotient's digits
+
+**Found by** the seeded comparison with a real PostgreSQL, once it had unions of unlike arms.
+
+**Cause.** Postgres makes a `real` of a `numeric` there. DuckDB holds the quotient in a `DOUBLE`, and so widened the `real`.
+
+**Fix.** That arm is cast, as an operand of `coalesce` already was.
+
+**Test.** A line of `tests/postgres/meanings.sql`.

@@ -17,5 +17,8 @@ of the 20 s allowed, on a busy machine.
 An `ENUM` inside a list or a struct is still parsed. `test_the_categories_of_an_unread_column_cost_nothing` is expected to
 fail, and `test_a_query_of_several_uploads_near_the_cap` holds that join to the default limit.
 
+**Tried:** Leaving out a column whose name is not in the statement. That took 0.001 s for 0.27 s, but changed the answers of
+`FROM t`, `SELECT t`, `SELECT #1` and `t AS x(a)`. Only binding tells which columns are read, and binding needs their types.
+
 **Test:** `test_the_cap_is_on_all_of_an_uploads_columns`, in `tests/purge/test_categories.py`, and
 `test_a_long_enum_is_not_parsed_and_is_not_left_behind`, in `tests/test_engine.py`.

@@ -17,7 +17,11 @@ Storing the doubt in the shapes would change the layout as proofs arrive, which 
 24 files and 36 million rows, a range within one file took 0.50 s for 0.10 s, and three whole scans 1.19 s for 0.97 s
 (single runs, on a busy machine). After `wait()` nothing differs. `Chunk` has a new field.
 
-**Not covered:** No proof compares the statistics of fields inside a struct. Files that an earlier release added have no note.
+No proof compared the statistics of a struct's fields, by which DuckDB prunes too. A proof at the add, or with no samples,
+now does, at the cost of decoding them (`test_the_range_of_a_structs_field_is_held_to_its_rows`).
+
+**Left open:** A build does not, so a heavy add's fields are believed once it is sampled. An expected failure shows that.
+Files that an earlier release added have no note.
 
 **Test:** `test_no_answer_rests_on_a_footer_that_has_yet_to_be_proved`, in `tests/tables/test_unread.py`, and
 `test_only_what_an_unproved_footer_claims_is_set_aside`, in `tests/tables/test_proving.py`.

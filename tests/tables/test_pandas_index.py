@@ -80,3 +80,13 @@ def test_jobs_count_it_before_and_after_a_build(tmp_path):
             sql = "SELECT count(*) AS n, sum(x)::INT AS x FROM t WHERE store = 7"
             assert db.submit(sql, reuse=False).result().to_pylist() == [{"n": 4, "x": 5}]
             assert not table.wait().info.problem
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an upgrade tries two files a shape")
+def test_an_old_table_learns_of_it_in_any_file(engine, tmp_path, monkeypatch):
+    for n, name in enumerate([None, "store", None]):
+        save(tmp_path / f"{n}.parquet", pd.RangeIndex(3), name)
+    monkeypatch.setattr(indexes, "named_range", lambda _: ("", range(0)))
+    old = add(engine, tmp_path)
+    layout = replace(old.layout, shapes=(replace(old.layout.shapes[0], edition=2),))
+    assert old.chunks[1] in misreading.examples(replace(old, layout=layout), ())

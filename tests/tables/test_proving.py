@@ -5,6 +5,7 @@ import os
 import struct
 from pathlib import Path
 
+import duckdb
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -233,3 +234,26 @@ def test_rollups_do_not_stand_in_for_a_pinned_file_that_was_rewritten():
         eventually(lambda: "has changed" in db.table("t").info.stale)
         with pytest.raises(JobStopped, match=r"0\.parquet"):
             db.submit(sql).result()
+
+
+def test_true_ranges_of_fields_are_kept(engine, tmp_path):
+    rows = [None, {"w": None, "in": None}, {"w": "a", "in": {"x": 1.5, "list": [1]}}] * 3
+    write(tmp_path / "a.parquet", {"s": rows}, row_group_size=2)
+    duckdb.sql(f"COPY (FROM '{tmp_path}/a.parquet') TO '{tmp_path}/b.parquet'")
+    assert not any(map(proving.distrusted, add(engine, tmp_path).layout.shapes))
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a build proves only flat columns")
+def test_a_build_holds_a_structs_field_to_its_range(engine, tmp_path, monkeypatch):
+    monkeypatch.setattr(proving, "is_proved", lambda *_: False)
+    path = write(tmp_path / "a.parquet", {"s": [{"x": n} for n in range(2000)]}, **PLAIN)
+    falsify(path, struct.pack("<q", 1999), struct.pack("<q", 1000))
+    table, reading = add(engine, path), Reading(summarise=True)
+    found, _ = read_chunk(engine, SOURCE, table.layout, table.chunks[0], reading, tmp_path / "kept")
+    assert proving.corrected(table, found.summary)
+
+
+def test_the_range_of_a_structs_field_is_held_to_its_rows(engine, tmp_path):
+    path = write(tmp_path / "a.parquet", {"s": [{"w": 0, "x": n} for n in range(2000)]}, **PLAIN)
+    falsify(path, struct.pack("<q", 1999), struct.pack("<q", 1000))
+    assert ask(engine, add(engine, path), "SELECT count(*) FROM t WHERE s.x > 1500") == [(499,)]

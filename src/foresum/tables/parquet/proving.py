@@ -79,7 +79,36 @@ def disproved(
     if unread:
         why = f"its footer's statistics say that {unread} is all null, yet has values"
         raise Flawed(why, "falsely null")
+    fields = _struct_fields(footer, columns) if is_small else {}
+    for place, group in enumerate(groups if fields else ()):
+        with local(group) as file, suppress(OSError, pa.ArrowException):
+            for leaf, name in fields.items():
+                if _is_false_field(file, group, leaf, stored[leaf][place].statistics):
+                    found[name] = None
     return [(name, "statistics") for name in found]
+
+
+def _struct_fields(footer: pq.FileMetaData, columns: Sequence[Column]) -> dict[int, str]:
+    """The column of each stored one that lies only in structs. DuckDB prunes by those too."""
+    return {
+        leaf: column.name
+        for column, numbers in zip(columns, leaves(footer), strict=True)
+        for leaf in numbers
+        if column.type.startswith("STRUCT(") and not footer.schema.column(leaf).max_repetition_level
+    }
+
+
+def _is_false_field(
+    file: pq.ParquetFile, group: int, leaf: int, stated: pq.Statistics | None
+) -> bool:
+    for batch in file.reader.iter_batches(BATCH_ROWS, [group], [leaf], False) if stated else ():
+        values = batch[0]
+        while pa.types.is_struct(values.type):
+            values = pc.struct_field(values, [0])
+        assert stated
+        if exceeds(values, stated) or (values.null_count and stated.null_count == 0):
+            return True
+    return False
 
 
 def corrected(table: Table, counted: pa.Table) -> Table | None:

@@ -15,8 +15,8 @@ copy of a file that differed in its unread middle. Foresum has read the same in 
 takes the first.
 
 **Considered:**
-- An object's ETag, which was listed. Only a single, unencrypted `PUT` makes it an MD5 of the bytes, and the usual tools
-  upload in parts above 8 MiB, where this begins. A wrong guess at its form would let an erased file count in silence.
+- An object's ETag, which was listed. It is an MD5 of the bytes only after a single `PUT` with no KMS key, so it could
+  mend some objects, and no local file. It was not built: an ETag that only looks like one would let an erased file count.
 - Holding the file open until it is hashed. That saves neither an object nor a file that is masked in place.
 - Hashing before a file counts, again. That stopped every job on the table for minutes at each new file on slow storage.
   This refusal needs a file that leaves just after it comes, and a copy with the same size and both ends, and it names the file.

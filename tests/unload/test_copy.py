@@ -15,8 +15,10 @@ from pyarrow import fs
 
 import foresum
 from benchmarks.seaweed import environment, seaweed
+from foresum.model.catalog.purge import FindOutputs
 from foresum.model.config import Limits
 from foresum.model.tuning import ExchangeTuning, Tuning
+from foresum.unload.finding import find_outputs
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.skipif(not shutil.which("weed"), reason="SeaweedFS is not installed")
@@ -103,6 +105,16 @@ def test_partitions_keep_their_values(db, place):
     db.add_table("back", place.url, samples=False, replace=True)
     sql = "SELECT kind, sum(id) FROM {} GROUP BY 1 ORDER BY 1"
     assert db.submit(sql.format("back")).result() == db.submit(sql.format("t")).result()
+
+
+def test_an_output_is_found_for_a_purge_until_its_rows_are_deleted(db, bucket):
+    url = f"s3://logs/out/{uuid.uuid4().hex}"
+    for path in url, f"{url}-beside":
+        db.query(f"COPY (SELECT 1 AS n) TO '{path}'")
+    order = FindOutputs([url, f"{url}-never"])
+    assert find_outputs(order) == [url]
+    bucket.delete_file(f"{url[5:]}/part-0000000.parquet")
+    assert find_outputs(order) == []
 
 
 def test_a_large_sum_is_not_rounded_and_no_rows_keep_their_columns(db, root):

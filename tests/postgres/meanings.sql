@@ -233,8 +233,14 @@ select c::text, atanh(h) from (select (f / 3)::numeric as c, tanh(i)::numeric as
 select s || '-' || p || '/' || x || 'x' || 'y', round(avg(i)) from t group by s || '-' || p || '/' || x, s || '-' || p order by 1, 2
 select s || '-' || p || 'x', round(avg(i)) from t group by s || '-' || p order by 1, 2
 select k::float8 from (select r as k from t where id = 1 union all select n / 7 from t where id = 1) z order by 1
+select 0.5 in (select j::numeric(38)) from t group by 1 order by 1
+select '{"n": 1E+3}'::json ->> 'n', '[-0]'::json ->> 0, '{"a": "x", "b": {"a": []}}'::json -> 'a' ->> 0, '{"a": {"a": 1}}'::json -> 'a' ->> 0
+select id from t where extract(second from ts) - 1.025 = 0.1
+select k::float8 from (values (0.1::real), (1 / 7.0)) z (k) order by 1
 
 -- These are refused.
+select 0.5 in (select j::numeric(38)) from t group by 0.5 in (select j::numeric(38))
+select k from (select n / 7 as k from t) y full join (select r as k from t) z using (k)
 (f / 100000)::numeric::text
 (x::numeric + 1)::text
 (1.5::numeric + i)::text

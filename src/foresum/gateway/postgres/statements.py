@@ -34,7 +34,15 @@ from foresum.gateway.postgres.types import Argument
 from foresum.gateway.postgres.writes import Write
 from foresum.gateway.queries import QuerySession
 from foresum.model.catalog.access import Uncommitted
-from foresum.model.errors import Denied, Fenced, NotFound, QueryError, Stale, Unavailable
+from foresum.model.errors import (
+    Denied,
+    Fenced,
+    NotFound,
+    QueryError,
+    Stale,
+    TableError,
+    Unavailable,
+)
 from foresum.model.job import Request
 from foresum.model.messages.service import (
     Evaluate,
@@ -58,6 +66,7 @@ from foresum.model.sql.statements import (
 QUERIES = {"select", "with", "from", "values", "(", "show"}
 ALWAYS_JOBS = {"table", "pivot", "unpivot", "describe", "desc", "summarize", "explain"}
 """These read a table even if they have no FROM."""
+TRANSLATIONS = 3
 
 
 async def _no_job(_: bool) -> None:
@@ -190,7 +199,7 @@ class StatementRunner:
         async with self._outcomes.stoppable() as deadline:
             params = await self._settled(await aside(len(tokens), _query_in, tokens), arguments)
             tokens = await self._with_user(tokens, params, _query_in)
-            request, meant = await self._meant(await self._request(tokens, params))
+            request, meant = await self._meant_afresh(await self._request(tokens, params))
         manifest = await self._outcomes.unload(self._plain, request, deadline)
         rows = manifest.values(manifest.answer.cells)["rows"][0]
         return f"COPY {rows}", (*manifest.warnings, *meant.warnings)
@@ -215,7 +224,7 @@ class StatementRunner:
         written, tokens = tokens, await self._with_user(tokens, params, _query_in)
         if tokens != written and change.tag == "CREATE VIEW":
             raise SqlError(UNSUPPORTED, "a view cannot ask who its user is")
-        request, meant = await self._meant(await self._request(tokens, params), makes=change.kind)
+        request, meant = await self._meant_afresh(await self._request(tokens, params), change.kind)
         sql = request.sql if joined == change else joined.spelled("")
         if held:
             since = held.since
@@ -261,6 +270,11 @@ class StatementRunner:
         ask = Translate(self._session.caller, sql, params, is_for_types=True)
         return (await patiently(lambda: front.ask(ask))).compared
 
+    async def _asking(self, request: Request, makes: str) -> Translate:
+        params = portable(request.params if isinstance(request.params, list) else [])
+        query = (await _read(request)).query
+        return Translate(self._session.caller, query, cast(list[Parameter], params), makes=makes)
+
     async def _meant(
         self, request: Request, may_refuse: bool = True, makes: str = ""
     ) -> tuple[Request, Translation]:
@@ -269,9 +283,7 @@ class StatementRunner:
         if not (query := statement.query):
             return request, Translation("")
         params = request.params if isinstance(request.params, list) else []
-        ask = Translate(
-            self._session.caller, query, cast(list[Parameter], portable(params)), makes=makes
-        )
+        ask = await self._asking(request, makes)
         meant = await patiently(lambda: self._session.front.ask(ask))
         if meant.sql != query:
             request = replace(request, sql=statement.spelled(meant.sql))
@@ -358,9 +370,33 @@ class StatementRunner:
         rows = await patiently(lambda: self._session.front.ask(ask))
         return _with_numerics(_small(rows), [name.decode() for name in rows.schema.metadata or ()])
 
-    async def _run_job(self, request: Request) -> ResultSet:
-        request, meant = await self._meant(request)
-        manifest = await self._outcomes.answer(self._session, request)
+    async def _holds(self, written: Request, meant: Translation, makes: str = "") -> bool:
+        """Whether it is still translated so. A submit may refresh a table, and change its types."""
+        if not meant.assumed:
+            return True
+        ask = replace(await self._asking(written, makes), assumed=meant.assumed)
+        now = await patiently(lambda: self._session.front.ask(ask))
+        return now.assumed == meant.assumed or replace(now, assumed=meant.assumed) == meant
+
+    async def _meant_afresh(self, written: Request, makes: str = "") -> tuple[Request, Translation]:
+        """For a write, which cannot simply be run again. Its tables are refreshed first."""
+        request, meant = await self._meant(written, makes=makes)
+        if meant.assumed:
+            with suppress(QueryError, TableError, Denied, NotFound):  # the write is to say so
+                query = replace(request, sql=(await _read(request)).query)
+                await patiently(lambda: self._session.describe(query, True))
+        if await self._holds(written, meant, makes):
+            return request, meant
+        return await self._meant(written, makes=makes)
+
+    async def _run_job(self, written: Request) -> ResultSet:
+        for _ in range(TRANSLATIONS):
+            request, meant = await self._meant(written)
+            manifest = await self._outcomes.answer(self._session, request)
+            if await self._holds(written, meant):
+                break
+        else:
+            raise SqlError("40001", "its tables' types keep changing. Send the statement again")
         if manifest.stale and not request.allow_stale:
             raise Stale.of(manifest.stale, "SET foresum.allow_stale = on")
         bounded = manifest.measures if request.stop_when_ready else []

@@ -130,6 +130,8 @@ class Translation(Struct, frozen=True):
     finite: list[str] = []
     """The `table_key` of each column in which an infinity or a NaN shows a division by zero."""
     warnings: list[str] = []
+    assumed: bytes = b""
+    """A digest of the types and views that it rests on."""
 
 
 class Translate(UsersAsk[Translation], frozen=True):
@@ -149,6 +151,8 @@ class Translate(UsersAsk[Translation], frozen=True):
     """Whether it is to become a "table" or a "view"."""
     earlier: list[str] = []
     """Those of its views and made tables that an earlier release made."""
+    assumed: bytes = b""
+    """Of an earlier translation. If it still holds, the reply has nothing else."""
 
 
 class CancelByKey(Ask[None], frozen=True):

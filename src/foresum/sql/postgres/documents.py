@@ -25,7 +25,8 @@ _ITEMS = rf"regexp_extract_all(regexp_replace(_text, '^\s*.', ''), {_ITEMS})"
 _BY_KEY = f"{_ITEMS}[1 - 2 * list_position(list_reverse(json_keys(_text)), _1)]"
 """Of a key that is there twice, Postgres reads the last and DuckDB the first."""
 _BY_PLACE = f"{_ITEMS}[CAST(_1 AS BIGINT) + CAST(_1 >= 0 AS BIGINT)]"
-_MAY_DIFFER = r"'^([[{]|-?\d+[.e])'"
+_BY_PLACE = rf"CASE WHEN regexp_matches(_text, '^\s*\[') THEN {_BY_PLACE} END"
+_MAY_DIFFER = r"'^([[{]|-?\d+[.eE]|-0)'"
 _AS_POINTER = """CASE WHEN left(_0, 1) IN ('', '/', '$')
     THEN '/' || replace(replace(_0, '~', '~0'), '/', '~1') ELSE _0 END"""
 
@@ -72,15 +73,16 @@ def _as_written(reading: Reading, node: Node, respelled: Node, plain: str) -> No
     document, *keys = _step(node)
     while _is_arrow(document):
         document, *keys = *_step(document), *keys
-    twice = "".join(
+    doubts = "".join(
         f""" OR len(string_split(CAST(_2 AS VARCHAR), '"' || _{n} || '"')) > 2"""
         for n, key in enumerate(keys, 3)
         if reading.is_quoted(key) or reading.type_of(key) == "VARCHAR"
     )
+    doubts += " OR (_0 = '0' AND contains(CAST(_2 AS VARCHAR), '-0'))"
     checked = f"""list_transform([[_1, _0]], lambda _both: list_transform(_both[:1], lambda _text:
         CASE WHEN try({parsed}) IS NOT DISTINCT FROM _both[2]
         THEN {text} ELSE {refusal} END)[1])[1]"""
-    chosen = f"CASE WHEN regexp_matches(_0, {_MAY_DIFFER}){twice} THEN {checked} ELSE _0 END"
+    chosen = f"CASE WHEN regexp_matches(_0, {_MAY_DIFFER}){doubts} THEN {checked} ELSE _0 END"
     return reading.write(chosen, respelled | {"alias": ""}, written, document, *keys)
 
 

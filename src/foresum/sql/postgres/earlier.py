@@ -5,7 +5,9 @@ means it. Nor can a table's digits be had again. So they cannot be mended.
 """
 
 from contextlib import suppress
+from hashlib import sha256
 
+import msgspec
 from msgspec.structs import replace
 
 from foresum.engine import Engine
@@ -23,6 +25,9 @@ _WAS_NUMERIC = " AS DOUBLE)"
 
 
 def translate_and_warn(engine: Engine, ask: Translate) -> Translation:
+    known = msgspec.json.encode((ask.columns, ask.views, ask.made), order="sorted")
+    if (assumed := sha256(known).digest()) == ask.assumed:
+        return Translation("", assumed=assumed)
     meant = translate(
         engine, ask.sql, ask.params, ask.columns, views=ask.views, made=ask.made, makes=ask.makes
     )
@@ -31,7 +36,7 @@ def translate_and_warn(engine: Engine, ask: Translate) -> Translation:
         for name in sorted(ask.earlier)
         if _may_differ(engine, ask, name)
     ]
-    return replace(meant, warnings=warnings)
+    return replace(meant, warnings=warnings, assumed=assumed)
 
 
 def _may_differ(engine: Engine, ask: Translate, name: str) -> bool:

@@ -4,6 +4,7 @@ DuckDB's type does not settle it. `extract` gives an integer there and a `numeri
 a mean or a quotient of exact numbers is a DOUBLE there and a `numeric` in Postgres.
 """
 
+import re
 from collections.abc import Iterator, Sequence
 from enum import IntEnum
 
@@ -122,6 +123,8 @@ def may_be_inexact(reading: Reading, node: Source) -> bool:
         return reading.type_of(node) == "DOUBLE" and bool(is_computed)
     if (form := form_of(node)) in _INEXACT:
         return True
+    if form == "date_part":
+        return bool(re.match(r"extract\W+(sec|millis|ms)", reading.written(node)))
     if form == "CAST":
         return _target(node) == "DECIMAL" and not node["type_expr"]["children"]
     parts = operands(node) if form in TRACED or form in LISTING - {"||"} else []

@@ -25,6 +25,7 @@ from foresum.sql.postgres.reading import (
     refusing,
     with_operands,
 )
+from foresum.sql.syntax.mending import BY_TYPE
 from foresum.sql.syntax.mistake import unsupported
 from foresum.sql.syntax.parse import Node, place, walk
 
@@ -43,6 +44,7 @@ _UNLESS_LONG = f"""CASE WHEN length(_0) > {DIGITS} AND length({_FIGURES("_0")}) 
     AND {_FIGURES("_0")} <> {_FIGURES(f"TRY_CAST(_0 AS DECIMAL({MOST_DIGITS}, {DIGITS}))")}
     THEN _0 || ' has too many places. State them, or cast it to float8' ELSE {_UNLESS_TINY} END"""
 """So does one that would lose any digit, unless a float may have been printed so."""
+_LONG = f"DECIMAL({DIGITS + 1}, 0)"
 _DECIMAL = re.compile(r"DECIMAL\((\d+),(\d+)\)")
 
 
@@ -88,10 +90,15 @@ def _of_decimals(reading: Reading, *parts: Node) -> Node | None:
     scales = [_scale(reading, part) for part in parts]
     if any(is_in_double(reading, part) for part in parts) or not 0 < max(scales) <= LEAST_PLACES:
         return None
-    whole = (
+    whole = [
         f"{'round' * bool(scale)}(CAST(_{n} AS DOUBLE) * {10 ** max(scales)})"
         for n, scale in enumerate(scales)
-    )
+    ]
+    if reading.is_view:  # this rounds nothing off if a column gains places
+        if max(scales) > LEAST_PLACES // 2:
+            return None
+        factor = f"CAST({10 ** max(scales)} AS {_LONG})"
+        whole = [f"CAST(_{n} * {factor} AS DOUBLE)" if scales[n] else whole[n] for n in range(2)]
     return reading.write(AS_NUMERIC.format(" / ".join(whole)), *parts)
 
 
@@ -192,7 +199,7 @@ def _cast(reading: Reading, node: Node) -> Node | None:
         case "DECIMAL", []:
             return _bare_cast(reading, node)
         case "DECIMAL", _ if reading.type_of(child) == "FLOAT":
-            return node | {"child": reading.write(_SIX_DIGITS, child)}
+            return node | {"child": reading.write(_of_real(reading), child)}
         case "DECIMAL", [_, *scale] if is_in_double(reading, child):
             places = next(map(reading.whole, scale), 0) or 0
             return node | {"child": reading.write(_nudged("round", places), child)}
@@ -219,15 +226,21 @@ def _bare_cast(reading: Reading, node: Node) -> Node | None:
         type = _deciding(reading, node, constant[0]) or _holding(constant)
         return None if type == "DECIMAL" else _recast(reading, node, type)
     if (type := reading.type_of(child)) == "FLOAT":
-        return reading.write(AS_NUMERIC.format(_SIX_DIGITS), child)
+        return reading.write(AS_NUMERIC.format(_of_real(reading)), child)
     if type == "DOUBLE":
         return reading.write(AS_NUMERIC.format("_0"), child)
     if type.startswith("DECIMAL"):  # a bare name could be taken for an alias
         return reading.write("+_0", child) if "column_names" in child else child
+    if type in INTEGERS and reading.is_view:  # a cast would round what may yet become a fraction
+        return reading.write(f"_0 + CAST(0 AS {_LONG})", child)
     if type in (*INTEGERS, "BOOLEAN"):
         return _recast(reading, node, f"DECIMAL({MOST_DIGITS if 'HUGE' in type else 20}, 0)")
     operand = "_0" if type != "VARCHAR" else _UNLESS_TINY if node["try_cast"] else _UNLESS_LONG
     return _recast(reading, node, f"DECIMAL({MOST_DIGITS}, {DIGITS})", operand) if type else None
+
+
+def _of_real(reading: Reading) -> str:
+    return f"printf({BY_TYPE}, _0)" if reading.is_view else _SIX_DIGITS
 
 
 def _recast(reading: Reading, cast: Node, type: str, operand: str = "_0") -> Node:

@@ -4,6 +4,7 @@ If they need over 38 digits between them, DuckDB gives up places, and every sum 
 ones are cast to the most places of any. A value that is too large for that fails its cast.
 """
 
+import math
 import re
 from collections.abc import Iterator, Sequence
 
@@ -12,12 +13,21 @@ from foresum.model.sql.types import INTEGERS
 from foresum.sql.postgres.kinds import Kind, kind_of, may_be_inexact
 from foresum.sql.postgres.numbers import CHOICES, MOST_DIGITS
 from foresum.sql.postgres.origins import Source, Stored, named, spelled
-from foresum.sql.postgres.reading import LITERALS, Reading, form_of, operands, with_operands
+from foresum.sql.postgres.reading import (
+    LITERALS,
+    Reading,
+    form_of,
+    operands,
+    refusing,
+    with_operands,
+)
 from foresum.sql.syntax.mistake import unsupported
-from foresum.sql.syntax.parse import Node, place, table_key, unnested
+from foresum.sql.syntax.parse import Node, place, table_key, unnested, walk
 
 _OF_LISTS = "array_append", "array_prepend", "array_position", "array_cat", "||", "@>", "<@", "&&"
 FORMS = frozenset((*CHOICES, *_OF_LISTS, "ARRAY_CONSTRUCTOR", "%", "mod"))
+_PLACES_NOW = r"TRY_CAST(regexp_extract(typeof(_0), ',(\d+)', 1) AS INTEGER)"
+_AGAIN = "Make it again."
 _NUMBER = re.compile(r"\s*[+-]?(\d*)\.?(\d*)\s*")
 
 
@@ -25,13 +35,14 @@ def widened(reading: Reading, node: Node) -> dict[int, Node]:
     """By its `id`, a cast for each of the node's operands, arms or cells that needs one."""
     if "setop_type" in node and (reading.may_have_decimals or reading.may_have_reals):
         return {} if "NAME" in node["setop_type"] else _of_queries(reading, node, node["children"])
+    if reading.may_have_decimals or reading.may_have_reals:
+        for join in _full_joins(node.get("from_table", {})):
+            _require_alike_keys(reading, join)
     if not reading.may_have_decimals:
         return {}
     if node.get("subquery_type") == "ANY" and not unnested(node):
         sought = operands(node["child"]) if form_of(node["child"]) == "row" else [node["child"]]
         return _of_queries(reading, node, [node["subquery"]["node"]], sought)
-    for join in _full_joins(node.get("from_table", {})):
-        _require_alike_keys(reading, join)
     new: dict[int, Node] = {}
     for parts in _alike(node):
         if len(parts) > 1 and any(_may_have_places(reading, x) for x in parts):
@@ -39,6 +50,8 @@ def widened(reading: Reading, node: Node) -> dict[int, Node]:
                 types = list(map(reading.full_type_of, parts))
             else:
                 types = reading.types_apart(parts)
+            if "cte_map" in node and reading.may_have_reals:
+                new |= _as_reals(reading, [*parts], types, [[x] for x in parts])
             if form_of(node) != "||" or any(type.endswith("[]") for type in types):
                 new |= _cast(reading, parts, types)
     return new
@@ -57,13 +70,16 @@ def _require_alike_keys(reading: Reading, join: Node) -> None:
     for key in keys or join["using_columns"]:
         both = [named(side, key) or [] for side in sides]
         sources = [source for side in both for source in side]
-        if not all(both) or not any(_may_have_places(reading, x) for x in sources):
+        may_narrow = reading.may_have_reals and any(may_be_inexact(reading, x) for x in sources)
+        if not all(both) or not (may_narrow or any(_may_have_places(reading, x) for x in sources)):
             continue
         parts = [x for x in sources if not isinstance(x, Stored)]
         stored = [reading.type_of(x) for x in sources if isinstance(x, Stored)]
-        types = [x for x in (*reading.types_apart(parts), *stored) if x.startswith("DECIMAL")]
-        if _cast(reading, [reading.write("NULL") for _ in types], types):
-            what = "Over Postgres, a FULL JOIN by name of numerics with different places"
+        found = [*reading.types_apart(parts), *stored]
+        types = [x for x in found if x.startswith("DECIMAL")]
+        is_narrowed = may_narrow and {"FLOAT", "DOUBLE"} <= {*found}
+        if is_narrowed or _cast(reading, [reading.write("NULL") for _ in types], types):
+            what = "Over Postgres, a FULL JOIN by name of numbers with different places"
             raise unsupported(what, place(join), "Write ON, and a coalesce of the two keys.")
 
 
@@ -108,13 +124,19 @@ def _cast(reading: Reading, parts: Sequence[Node], types: Sequence[str]) -> dict
     if any(type.startswith(("DOUBLE", "FLOAT")) for type in types):
         return {}
     places = max((each[1] for each in digits if each), default=0)
-    return {
-        id(part): reading.write(
-            f"CAST(_0 AS DECIMAL({MOST_DIGITS}, {places}){'[]' * type.endswith('[]')})", part
-        )
+    wide = f"DECIMAL({MOST_DIGITS}, {places})"
+    cast = f"_0 + CAST(0 AS {wide})" if reading.is_view else f"CAST(_0 AS {wide})"
+    new = {
+        id(part): reading.write(f"CAST(_0 AS {wide}[])" if type.endswith("[]") else cast, part)
         for part, type, own in zip(parts, types, digits, strict=True)
         if own and own[1] < places < MOST_DIGITS and own[0] + places > MOST_DIGITS
     }
+    for part, type in zip(parts, types, strict=True) if new and reading.is_view else ():
+        if type.endswith(f",{places})"):  # with more places it would be rounded to the others'
+            failure = refusing("_0", "A view whose numbers have gained places", _AGAIN, type)
+            chosen = f"CASE WHEN {_PLACES_NOW} > {places} THEN {failure} ELSE _0 END"
+            new[id(part)] = reading.write(chosen, part, most=math.inf)
+    return new
 
 
 def _of_queries(
@@ -140,6 +162,9 @@ def _of_queries(
     rows = [*([own[n] for n in wanted] for own in cells), [sought[n] for n in wanted if sought]]
     asked = [x for row in rows for x in row]
     types = reading.types_apart(asked, {id(node): with_operands(node, probes)})
+    if sought and not any(types) and _is_repeated_key(reading, node):
+        what = "Over Postgres, repeating a group's key that seeks a numeric in a subquery"
+        raise unsupported(what, place(node), "Write the key's position in the GROUP BY.")
     for at, sources in enumerate(own[n] for own in columns for n in wanted):
         if len(sources) == 1 and isinstance(text := sources[0], dict) and reading.is_quoted(text):
             asked[at], types[at] = text, ""  # it is yet to become a number
@@ -153,6 +178,12 @@ def _of_queries(
         if casts := {n: new[id(x)] for n, x in own.items() if id(x) in new}:
             new[id(query)] = _around(reading, query, casts, is_kept=True)
     return new
+
+
+def _is_repeated_key(reading: Reading, node: Node) -> bool:
+    """One copy cannot be given types by itself, as it would then match no other."""
+    keys = reading.select_of(node).get("group_expressions", ())
+    return any(x.get("subquery_type") == "ANY" for key in keys for x in walk(key))
 
 
 def _as_reals(

@@ -114,6 +114,8 @@ class Reading:
         """The types of the quoted texts that have been put in a lambda, which no plan shows."""
         self.is_tools = False
         """Whether a tool wrote it for the catalog, and so means it just as Postgres does."""
+        self.is_view = False
+        """Whether it is to become one. Later files may then widen its columns' types."""
         self.doubt = ""
         """Why the query must be refused, if a type was asked for and could not be had."""
         nodes = list(walk(self.query))

@@ -207,7 +207,9 @@ def _spelled(reading: Reading, value: Node) -> Node | None:
             return reading.write(f"CAST(CAST({number} AS {digits}) AS VARCHAR)", value)
         is_cast = form_of(origin) == "CAST" and is_bare(origin["type_expr"])
         if is_cast and reading.type_of(origin["child"]) in INTEGERS:  # a constant is given places
-            return reading.write("CAST(CAST(_0 AS HUGEINT) AS VARCHAR)", value)
+            is_constant = reading.value(origin["child"]) is not None
+            whole = "CAST(_0 AS HUGEINT)" if is_constant else "_0"
+            return reading.write(f"CAST({whole} AS VARCHAR)", value)
         is_parsed = is_cast and reading.type_of(origin["child"]) in ("", "VARCHAR")
         if is_parsed and reading.text(origin["child"]) is not None:
             return reading.write("CAST(_0 AS VARCHAR)", origin["child"])

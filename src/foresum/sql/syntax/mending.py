@@ -9,7 +9,7 @@ from foresum.sql.syntax.drafting import Drafter, become
 from foresum.sql.syntax.parse import Node, keep_names, parse, unparse, walk
 
 _SIX_DIGITS = "%.6g"
-_BY_TYPE = "CASE WHEN typeof(_0) = 'FLOAT' THEN '%.5e' ELSE '%.14e' END"
+BY_TYPE = "CASE WHEN typeof(_0) = 'FLOAT' THEN '%.5e' ELSE '%.14e' END"
 
 
 def view_query(engine: Engine, text: str) -> Node:
@@ -18,7 +18,7 @@ def view_query(engine: Engine, text: str) -> Node:
         keep_names(engine, query, lambda item: any(map(_is_cut, walk(item))))
         for cast in reversed(list(filter(_is_cut, walk(query)))):
             format, value = (each["expression"] for each in cast["child"]["arguments"])
-            become(format, Drafter(engine, {}).value(_BY_TYPE, value))
+            become(format, Drafter(engine, {}).value(BY_TYPE, value))
     return query
 
 

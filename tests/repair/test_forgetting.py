@@ -1,7 +1,9 @@
 """Files change, and workers leave, where the cluster cannot know of them."""
 
 import asyncio
+import os
 import shutil
+from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -227,3 +229,16 @@ def test_a_replicated_log_may_be_cut_with_no_copy_beside_it(pool):
         assert pool.total() == 10
     finally:
         log.unlink()
+
+
+def test_a_forgotten_workers_file_stays_though_its_replica_had_yet_to_be_named(pool, request):
+    """As just after a restore."""
+    (mark := Path(os.environ["PHASES"], "unnamed")).touch()
+    request.addfinalizer(mark.unlink)
+    pool.put([0], x=[1])
+    pool.put([1], "b.parquet", x=[10])
+    table = pool.add(copies=2)
+    eventually(lambda: pool.originals() <= pool.replicated())
+    pool.lose(0)
+    assert table.refresh(forget_absent=True).info.chunks == 2
+    assert pool.total() == 11

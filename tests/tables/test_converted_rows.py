@@ -2,13 +2,15 @@
 
 import os
 from pathlib import Path
+from unittest.mock import Mock
 
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
 import foresum
-from foresum.model.errors import TableError
+from foresum.coordinator.catalog.sources import rechecking, surveying
+from foresum.model.errors import TableError, Unavailable
 from foresum.tables import misreading
 from tests.tables.rig import add, table_of, write
 
@@ -77,6 +79,17 @@ def test_a_list_in_text_that_has_replicas_is_checked_too(engine, tmp_path):
     old = as_of_040(table_of(engine, tmp_path, "k,t\n1,[1]\n", types={"t": "INTEGER[]"}))
     old = replace(old, chunks=[replace(old.chunks[0], piece="p")])
     assert misreading.unchecked(old) == old.chunks
+
+
+async def test_no_survey_is_awaited_of_a_file_that_may_have_only_replicas(
+    engine, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(surveying, "WORKER_WAIT_SECONDS", 0.0)
+    old = as_of_040(table_of(engine, tmp_path, "k,t\n1,[1]\n", types={"t": "INTEGER[]"}))
+    old = replace(old, chunks=[replace(old.chunks[0], holders=("home",))])
+    assert await rechecking.rechecked(Mock(live={"home": None}), "workers:", old) is None
+    with pytest.raises(Unavailable, match="must be inspected again"):
+        await rechecking.rechecked(Mock(live={"other": None}), "workers:", old)
 
 
 def test_a_list_whose_item_does_not_fit_is_refused(engine, tmp_path):

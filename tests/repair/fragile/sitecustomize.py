@@ -8,6 +8,7 @@ With a file `rewound`, workers find their folders as old as that, as after a ret
 While there is a file `read-only-NAME`, that worker's disk refuses to remove replicas.
 While there is a file `behind`, labels are dated by a clock that is an hour behind.
 While there is a file `ahead`, that clock is an hour ahead.
+While there is a file `unnamed`, no repair tells a table of its replicas.
 While there is a file `young`, each file that cannot be read has only just been written.
 """
 
@@ -101,6 +102,11 @@ def is_settling(places, seen, real=surveying._is_settling):
     return Path(os.environ["PHASES"], "young").exists() or real(places, seen)
 
 
+async def record(self, *args, real=files.FileRepair._record):
+    return not Path(os.environ["PHASES"], "unnamed").exists() and await real(self, *args)
+
+
+files.FileRepair._record = record
 surveying._is_settling = is_settling
 labels.time = SimpleNamespace(time=now)
 Shelf.remove, inventory.TemporaryFile = remove, temporary_file

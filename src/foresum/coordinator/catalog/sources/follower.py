@@ -111,6 +111,8 @@ class Follower:
         self.arriving: dict[str, list[Listed]] = {}
         """By holder, the files that are being taken."""
         self._keepers: set[str] = set()
+        self._searched_with: set[str] = set()
+        """The table's holders at the last search for replicas. Those of their files were named."""
         self._examined: dict[str, Link | None] = {}
         """By holder, the link over which all its files, folders and replicas were gone through."""
         self._as_of: dict[str, float] = {}
@@ -306,6 +308,8 @@ class Follower:
 
     async def _reclaim(self, seen: dict[str, Link | None]) -> None:
         new = {holder for holder, link in seen.items() if self._examined.get(holder) is not link}
+        if self._searched_with - (holders := await self._holders()):  # some have been forgotten
+            new |= self._looker.workers.live.keys()
         if new or not self._keepers.isdisjoint(seen):
             names = new | self._keepers
             while True:
@@ -315,6 +319,7 @@ class Follower:
             self.aside, self._keepers, self.unclaimed = found.others, found.keepers, lacking
             self.learn(entry)
         self._examined |= seen
+        self._searched_with = holders
 
     def _is_unexamined(self, holder: str, places: Places) -> bool:
         """A worker may have returned with other disks, and with files that were struck off."""

@@ -20,12 +20,13 @@ from foresum.tables.replicas import InspectReplicas
 async def rechecked(workers: Workers, source: str, table: Table) -> Table | None:
     """With a note of the files that have passed, or None if there is none to make.
 
-    Raises `TableError` if one is refused, and `Unavailable` while one has no copy at hand.
+    Raises `TableError` if one is refused, and `Unavailable` while one has no copy at hand. That
+    is not left to a survey either, as a restored table may have yet to learn of its replicas.
     """
-    due = {c.path: c for c in await asyncio.to_thread(misreading.unchecked, table) if c.piece}
-    if not due:
+    if not (table.is_local and (chunks := await asyncio.to_thread(misreading.unchecked, table))):
         return None
-    await surveying.await_workers(workers, {name for c in due.values() for name in c.holders})
+    await surveying.await_workers(workers, {name for chunk in chunks for name in chunk.holders})
+    due = {c.path: c for c in chunks if c.piece or workers.live.keys().isdisjoint(c.holders)}
     left = {p: [h for h in reversed(c.holders) if h in workers.live] for p, c in due.items()}
     problems = dict[str, str]()
     while turn := [(due[path], holders.pop(0)) for path, holders in left.items() if holders]:

@@ -329,16 +329,20 @@ class Refresher:
         if waiver.accept_erased:
             screen = Screen()
         screen = screen or await self.histories.screen(entry.name, source, table)
+        first, given_up = table, set[str]()
         for _ in range(MOST_LISTINGS):
             await surveying.await_workers(self._workers, ())
             looks = await self.looker.look_thoroughly(source, places)
             facts = source, table, places, looks, (), screen, waiver
             survey = partial(surveying.resurvey, self._workers, *facts)
             found = await self._survey(entry, table, places, survey)
+            given_up.update(found.given_up)
             if not found.is_overtaken:
                 break
             table, places = found.table, found.places
-        return await self._with_reclaimed(source, found, screen, await self.table(entry))
+        if given_up:  # they may have replicas that the table had yet to name
+            first = replace(first, chunks=[c for c in first.chunks if c.path not in given_up])
+        return await self._with_reclaimed(source, found._replace(given_up=given_up), screen, first)
 
     async def with_table(self, entry: Entry, table: Table, may_defer: bool = False) -> Entry:
         """The entry of a new version, which has no samples yet.

@@ -20,6 +20,10 @@ fragments.
 columns took 28 s to compile, or were refused as nested too deeply. Each scan now has only its own columns, and the joins form a
 balanced tree. That takes 11 s on a busy machine, so past about 500 columns the limit on compiling still refuses the second plan.
 
-**Test:** `test_no_task_is_dealt_all_the_columns_of_a_wide_summary` and the test before it, in `tests/plan/test_cutting.py`, and
+On a cluster, 300 columns of 2 million rows then still ran out of memory. Those were too few rows for bands, and the columns that were
+dealt to several scans all met again in the last task. So bands are also used when the columns together have over 8 million values.
+The last task then ran out of memory as it joined the totals, since each column of each operator takes a vector. Several tasks now share that.
+
+**Test:** `test_no_task_is_dealt_all_the_columns_of_a_wide_summary` and the two before it, in `tests/plan/test_cutting.py`, and
 `test_times_too_many_for_one_worker_are_summarized` and `test_so_are_the_rows_of_a_join_or_a_union`, in
 `tests/e2e/test_ending.py`.

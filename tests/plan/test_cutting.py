@@ -119,6 +119,14 @@ def test_each_scan_of_a_very_wide_summary_reads_only_its_own_columns():
     facts = {"wide": TableFacts(columns, 400_000_000, 1 << 39, is_large=True)}
     fragments = plan_query(Request("SUMMARIZE wide"), facts, 0.0, small_bytes=0).fragments
     assert max(len(each.scan.columns) for each in fragments if each.scan) < len(columns) / 4
+    assert max(len(each.inputs) for each in fragments) < len(columns)
+
+
+def test_no_task_keeps_all_the_values_of_many_columns_of_fewer_rows():
+    columns = tuple(Column(f"v{n}", "BIGINT") for n in range(30))
+    facts = {"wide": TableFacts(columns, 1_500_000, 1 << 28, is_large=True)}
+    fragments = plan_query(Request("SUMMARIZE wide"), facts, 0.0, small_bytes=0).fragments
+    assert not any("quantile_disc" in each.sql for each in fragments)
 
 
 def test_no_task_is_dealt_all_the_columns_of_a_wide_summary(runner):

@@ -39,6 +39,8 @@ _PICKS = {"arg_min_null": "min", "arg_max_null": "max"}
 """In a settled tree, rows that tie under one of these have the same value."""
 _BANDED_ROWS = 1 << 16
 """For each column with a quantile. Fewer rows are not worth the fragments that bands take."""
+_KEPT_VALUES = 1 << 23
+"""Of all such columns. One task would keep each value for each quantile, and could not spill."""
 _COLUMNS_A_SCAN = 32
 """Each that is counted with DISTINCT has a grouping set, and one call can tell only 63 apart."""
 _VALUES_A_TASK = 1 << 26
@@ -125,7 +127,8 @@ def with_mergeable_apart(rel: Aggregate, tree: Tree, rows: float) -> Rel | None:
     for column, call in rel.calls.items():
         if can_band(call):
             banded.setdefault(call.args[0], {})[column] = call
-    banded = banded if rows > _BANDED_ROWS * len(banded) else {}
+    is_much = rows > _BANDED_ROWS * len(banded) or rows * len(banded) > _KEPT_VALUES
+    banded = banded if is_much else {}
     left = {c: call for c, call in rel.calls.items() if not (banded and can_band(call))}
     rest = [call for call in left.values() if not is_mergeable(call)]
     brought = list(dict.fromkeys(columns_in(x for call in rest for x in call.reads)))

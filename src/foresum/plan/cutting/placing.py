@@ -39,6 +39,9 @@ from foresum.plan.tree import (
 _RANGE_KEYS = 4
 """Rows are cut into ranges by at most so many of their first sort keys."""
 
+_MOST_COLUMNS = 2000
+"""Of all the operators by which one task joins totals. Each takes 32 KB, however few its rows."""
+
 
 class Placer:
     """Each kind of operator has a method, which is given the keys that a later one wants."""
@@ -169,7 +172,11 @@ class Placer:
         return replace(sides[0], branches=(named.over(*(side.rel for side in sides)),))
 
     def _join(self, rel: Join, wanted: Wanted) -> Placed:
-        return place_join(self._exchanges, rel, wanted, self.place)
+        placed = place_join(self._exchanges, rel, wanted, self.place)
+        is_total = self._sizes.is_wary and not placed.is_split and self._sizes.rows(rel).most <= 1
+        if is_total and sum(len(each.columns) for each in placed.rel.walk()) > _MOST_COLUMNS:
+            return self._exchanges.send(Exchange(placed.branches, "gather"))
+        return placed
 
 
 def _sorts_as_bytes(key: SortKey) -> bool:

@@ -1,5 +1,9 @@
 """A table that is added beside another, or in its place, lacks none of its files in silence."""
 
+import os
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
+
 import pytest
 
 import foresum
@@ -62,3 +66,20 @@ def test_nor_on_a_shared_path(pool, tmp_path):
         pool.db.add_table(pool.name, tmp_path / "t/*/*.parquet", samples=False, replace=True)
     pool.db.add_table(pool.name, tmp_path / "t/other", samples=False, replace=True)
     assert pool.total() == 1
+
+
+def test_a_drain_waits_for_a_table_that_is_being_added(pool):
+    pool.db.upload("another", {"x": [1]})
+    pool.put([0], x=[1])
+    pool.put([1], "b.parquet", x=[10])
+    (hold := Path(os.environ["PHASES"], "slow-add")).touch()
+    with ThreadPoolExecutor(2) as threads:
+        try:
+            adding = threads.submit(pool.add)
+            eventually(hold.with_name("surveyed").exists)
+            leaving = threads.submit(retire, pool, 0)
+            is_early = bool(wait([leaving], 3)[0])
+        finally:
+            hold.unlink()
+        adding.result(), leaving.result()
+    assert not is_early and pool.total() == 11

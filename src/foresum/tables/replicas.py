@@ -194,6 +194,14 @@ class HandOverFiles(Struct, frozen=True):
     """Whether the worker is about to stop. Only such a proof keeps it from being absent."""
 
 
+class Adding(Struct, frozen=True):
+    """Tells a worker that a table is being added over the workers' disks, or no longer is."""
+
+    lineage: str
+    source: str
+    has_ended: bool = False
+
+
 class IsHolder(Struct, frozen=True):
     """Asks any coordinator whether a table has files on that worker."""
 

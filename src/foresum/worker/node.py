@@ -40,7 +40,7 @@ from foresum.scan.source import ChunkSource
 from foresum.synopses.samples import PackStore
 from foresum.synopses.samples.loan import PackLoan
 from foresum.system import Background
-from foresum.tables.replicas import LEASE
+from foresum.tables.replicas import LEASE, Adding
 from foresum.watchdog import watch_loop
 from foresum.wire import Handlers, Link, listen
 from foresum.wire.tls import node_context, require_tls
@@ -182,6 +182,7 @@ class Worker:
             **inventory.handlers(self._executors, self.pieces),
             **self.pieces.handlers,
             Drain: self._on_drain,
+            Adding: self._departure.note,
             Recount: lambda _, order: recount(self, order),
         }
         tls = node_context(self._config.certificates, server=True)

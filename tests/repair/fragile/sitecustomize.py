@@ -8,6 +8,7 @@ With a file `rewound`, workers find their folders as old as that, as after a ret
 While there is a file `read-only-NAME`, that worker's disk refuses to remove replicas.
 While there is a file `behind`, labels are dated by a clock that is an hour behind.
 While there is a file `ahead`, that clock is an hour ahead.
+While there is a file `slow-add`, an add waits after its survey, and makes the file `surveyed`.
 While there is a file `unnamed`, no repair tells a table of its replicas.
 While there is a file `young`, each file that cannot be read has only just been written.
 """
@@ -21,7 +22,7 @@ from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 
-from foresum.coordinator.catalog.sources import surveying
+from foresum.coordinator.catalog.sources import refreshing, surveying
 from foresum.coordinator.repair import files
 from foresum.model.errors import Unavailable
 from foresum.pieces.store import Draft
@@ -106,6 +107,15 @@ async def record(self, *args, real=files.FileRepair._record):
     return not Path(os.environ["PHASES"], "unnamed").exists() and await real(self, *args)
 
 
+async def first_version(self, *args, real=refreshing.Refresher.first_version):
+    entry = await real(self, *args)
+    while (hold := Path(os.environ["PHASES"], "slow-add")).exists():
+        hold.with_name("surveyed").touch()
+        await asyncio.sleep(0.05)
+    return entry
+
+
+refreshing.Refresher.first_version = first_version
 files.FileRepair._record = record
 surveying._is_settling = is_settling
 labels.time = SimpleNamespace(time=now)

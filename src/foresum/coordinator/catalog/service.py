@@ -35,6 +35,7 @@ from foresum.coordinator.catalog.history import may_share_files
 from foresum.coordinator.catalog.lookups import Lookups
 from foresum.coordinator.catalog.renames import with_renames
 from foresum.coordinator.catalog.sources import pausing, surveying
+from foresum.coordinator.catalog.sources.announcing import announcing
 from foresum.coordinator.catalog.sources.following import Following
 from foresum.coordinator.catalog.sources.looking import Looker
 from foresum.coordinator.catalog.sources.refreshing import Refresher
@@ -157,6 +158,7 @@ class Catalog:
             last = purge.began if (purge := await histories.last_purge(name)) else 0.0
             if is_first := entry is blank or last != purged:
                 await self._muster(blank.source, asked.forget_absent)
+            announce()
             screen = await histories.screen(name, blank.source, before)
             screen = Screen() if asked.accept_erased else screen
             if is_first:
@@ -181,7 +183,8 @@ class Catalog:
             return await attempt.commit(new, revision, beside=left)
 
         try:
-            return await attempt.run(step)
+            with announcing(self._workers, blank) as announce:
+                return await attempt.run(step)
         except Fenced:
             if place and entry is not blank:
                 self._fenced[place] = entry, surveyed_after, purged, took

@@ -5,8 +5,9 @@ import time
 from contextlib import suppress
 
 from foresum.model.errors import Error, Unavailable
-from foresum.tables.replicas import LEASE, HandOver, HandOverFiles, IsHolder
+from foresum.tables.replicas import LEASE, Adding, HandOver, HandOverFiles, IsHolder
 from foresum.tables.sources.mounts import has_files
+from foresum.wire import Link
 from foresum.worker.host import WorkerHost
 
 RETRY_SECONDS, ASK_SECONDS = 0.25, 5.0
@@ -25,6 +26,19 @@ class Departure:
         self._host, self._turn = host, asyncio.Lock()
         self.problem = ""
         """What it would leave behind if it stopped now."""
+        self._adds: dict[tuple[Link, str], str] = {}
+        """The sources of the tables that are being added. No proof takes those in."""
+        self._told = 0
+
+    def note(self, link: Link, news: Adding) -> None:
+        self._told += 1
+        self._adds[link, news.lineage] = news.source
+        if news.has_ended:
+            del self._adds[link, news.lineage]
+
+    def _being_added(self) -> list[str]:
+        self._adds = {key: at for key, at in self._adds.items() if not key[0].closed.done()}
+        return sorted(self._adds.values())
 
     async def hand_over(self, seconds: float, is_last: bool = False) -> None:
         await asyncio.gather(hand_over(self._host, seconds), self.prove(seconds, is_last))
@@ -37,7 +51,15 @@ class Departure:
             if held:
                 unproved = f"the files in {' and '.join(held)}, as no coordinator vouched for them"
                 self.problem = self.problem or unproved
-            await self._ask(seconds, COORDINATOR_SECONDS if held else 0.0, is_last)
+            while True:
+                while held and (sources := self._being_added()):
+                    self.problem = f"any files of {sources[0]}, as a table is being added there"
+                    await asyncio.sleep(RETRY_SECONDS)
+                told = self._told
+                await self._ask(seconds, COORDINATOR_SECONDS if held else 0.0, is_last)
+                if not held or told == self._told:
+                    return
+                self.problem = self.problem or "any files of a table that has just been added"
 
     async def _ask(self, seconds: float, patience: float, is_last: bool) -> None:
         call, heard = HandOverFiles(self._host.name, ASK_SECONDS, is_last), time.monotonic()

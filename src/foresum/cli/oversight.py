@@ -76,7 +76,10 @@ def revoke(address: Address, id: str) -> None:
 
 
 def _local(moment: float | None) -> str:
-    return "" if moment is None else f"{datetime.fromtimestamp(moment):%Y-%m-%d %H:%M:%S}"
+    try:
+        return "" if moment is None else f"{datetime.fromtimestamp(moment):%Y-%m-%d %H:%M:%S}"
+    except (ValueError, OverflowError, OSError):
+        return "after 9999"
 
 
 COMMANDS = [audit, tokens]

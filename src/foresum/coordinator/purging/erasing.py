@@ -10,6 +10,7 @@ from collections.abc import Set
 from contextlib import suppress
 
 import numpy as np
+from cachetools import TTLCache
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.history import Histories
@@ -21,7 +22,7 @@ from foresum.model.catalog.entry import Places
 from foresum.model.catalog.purge import History, Purge
 from foresum.model.errors import Unavailable
 from foresum.model.table import Chunk, Table
-from foresum.tables import ON_WORKERS
+from foresum.tables import ON_WORKERS, Listed
 from foresum.tables.erased import (
     DIGEST,
     NONE,
@@ -34,6 +35,10 @@ from foresum.tables.erased import (
 )
 
 LIST_SECONDS = 60.0
+_read: TTLCache[str, dict[str, dict[Listed, Chunk]]] = TTLCache(256, 3600.0)
+"""By source and holder, the files that were read whole, for as long as they are listed alike.
+
+Any refresh spoils a try at a purge, so the next try must be quicker than a growing table."""
 
 
 async def after_purge(
@@ -153,13 +158,18 @@ async def _found_at(looker: Looker, source: str, table: Table | None, on: str = 
     looks = await looker.look(source, Places(), holders, 0, LIST_SECONDS, True)
     if on and isinstance(error := looks.failed.get(on), Unavailable):
         raise error
-    found: list[Chunk] = []
+    earlier, known = _read.get(source, {}), dict[str, dict[Listed, Chunk]]()
 
     async def ask(holder: str) -> None:
         files, only = looks.seen[holder].files, [holder] if holder else []
         files = [f for f in files if not (table and copy_of(table, holder, f.path) == f)]
+        before = earlier.get(holder, {})
+        own = known[holder] = {file: before[file] for file in files if file in before}
+        unread = {file.path: file for file in files if file not in own}
         with suppress(Unavailable):
-            found.extend(await identified(looker.workers, files, only))
+            chunks = await identified(looker.workers, list(unread.values()), only)
+            own |= {unread[chunk.path]: chunk for chunk in chunks}
 
     await asyncio.gather(*map(ask, looks.seen))
-    return found
+    _read[source] = earlier | known
+    return [chunk for own in known.values() for chunk in own.values()]

@@ -24,6 +24,9 @@ On a cluster, 300 columns of 2 million rows then still ran out of memory. Those 
 dealt to several scans all met again in the last task. So bands are also used when the columns together have over 8 million values.
 The last task then ran out of memory as it joined the totals, since each column of each operator takes a vector. Several tasks now share that.
 
+**Still open:** The exact sums are rounded only above those joins, so the last tasks carry about 27 columns for each of the table's.
+In one process, 300 columns pass with 704 MB. On a cluster whose tasks had 448 MB, they still failed. Each part should round its own sums.
+
 **Test:** `test_no_task_is_dealt_all_the_columns_of_a_wide_summary` and the two before it, in `tests/plan/test_cutting.py`, and
 `test_times_too_many_for_one_worker_are_summarized` and `test_so_are_the_rows_of_a_join_or_a_union`, in
 `tests/e2e/test_ending.py`.

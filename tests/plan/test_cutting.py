@@ -122,6 +122,16 @@ def test_each_scan_of_a_very_wide_summary_reads_only_its_own_columns():
     assert max(len(each.inputs) for each in fragments) < len(columns)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="sums are rounded only at the end")
+def test_the_last_task_of_a_summary_is_sent_little_more_than_its_answer():
+    """Each column takes memory, and those of several hundred may be too much for one task."""
+    columns = tuple(Column(f"v{n}", "BIGINT") for n in range(10))
+    facts = {"wide": TableFacts(columns, 400_000_000, 1 << 39, is_large=True)}
+    *others, last = plan_query(Request("SUMMARIZE wide"), facts, 0.0, small_bytes=0).fragments
+    sent = sum(len(others[each.fragments[0]].columns) for each in last.inputs)
+    assert sent <= 2 * len(last.columns) * len(columns)
+
+
 def test_no_task_keeps_all_the_values_of_many_columns_of_fewer_rows():
     columns = tuple(Column(f"v{n}", "BIGINT") for n in range(30))
     facts = {"wide": TableFacts(columns, 1_500_000, 1 << 28, is_large=True)}

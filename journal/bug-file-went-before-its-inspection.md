@@ -10,6 +10,9 @@
 that descriptor, or from what is held for jobs. It must have lain still for 5 s before it went, so a draft is not counted.
 A file that was renamed or written to is left out as before, as its rows may be in another.
 
+That was not enough at a load of 120 on 32 cores: files went between the listing and the order. So a worker that is
+holding files for jobs also holds the new ones that it lists.
+
 **Cost:** An `open` for each new local file. Objects and files on network mounts are not held for this.
 
 **Test:** `test_a_file_that_goes_before_its_turn_is_still_inspected`, in `tests/tables/test_holding.py`.

@@ -14,8 +14,9 @@ from foresum.model.table import Chunk
 from foresum.scan.source import ChunkSource
 from foresum.system import Background
 from foresum.tables import SHARED, Survey, list_files
-from foresum.tables.inspection import Inspect
+from foresum.tables.inspection import Inspect, holdable
 from foresum.tables.sources import unfinished
+from foresum.tables.sources.watching import Look
 from foresum.tables.stores import downloads, holding, storage
 from foresum.tables.stores.holding import HoldFiles, Holdings, key_of
 from foresum.worker.sources import files
@@ -177,6 +178,20 @@ async def test_a_file_that_goes_before_its_turn_is_still_inspected(
     if fate == "deleted":
         survey.receive(SHARED, found)
         assert survey.table(engine).chunks == table.chunks
+
+
+async def test_a_worker_that_holds_files_for_jobs_holds_those_that_it_lists(tmp_path, monkeypatch):
+    for name in "ab":
+        (tmp_path / f"{name}.csv").write_text("x\n1\n")
+    old, new = holdable(listed := list_files(str(tmp_path), tmp_path)).values()
+    seen = Mock(files=listed[1:], is_whole=False)
+    monkeypatch.setattr(files.Watches, "look", AsyncMock(return_value=seen))
+    holding.HOLDINGS.hold(HoldFiles([old]), tmp_path, tmp_path)
+    try:
+        await files.handlers(Mock(data=tmp_path, folder=tmp_path))[Look](None, Mock(source="/"))
+        await until(lambda: new in holding.HOLDINGS.loan.files)
+    finally:
+        holding.HOLDINGS.let_go()
 
 
 async def test_a_job_that_keeps_losing_files_has_all_of_them_held():

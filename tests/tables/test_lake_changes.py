@@ -8,6 +8,7 @@ import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, write_deltalake
 from msgspec.structs import replace
+from pyiceberg.types import LongType
 
 from foresum.coordinator.catalog.sources import surveying
 from foresum.coordinator.catalog.sources.looking import differences
@@ -15,7 +16,7 @@ from foresum.model.errors import TableError
 from foresum.tables.sources import watching
 from foresum.tables.sources.watching import Look, Watch
 from tests.tables.deleting import Delta
-from tests.tables.rig import add, write
+from tests.tables.rig import add, ask, write
 from tests.tables.test_lakes import action, catalog_in, commit, hinted, iceberg, rows
 
 NESTED = rows(1, s=[{"a": 1, "b": [2]}], m=pa.array([[("k", 1)]], pa.map_("string", "int64")))
@@ -99,3 +100,20 @@ def test_a_name_that_two_iceberg_columns_have_had_is_refused(engine, tmp_path, s
     own.update_schema().rename_column("new", "price").commit()
     with pytest.raises(TableError, match=r"old\.parquet.*price.*Rewrite the file"):
         add(engine, hinted(own))
+
+
+@pytest.mark.parametrize("is_dropped", [True, False])
+@pytest.mark.parametrize("has_ids", [True, False])
+def test_so_is_one_that_a_new_column_has_taken(engine, tmp_path, is_dropped, has_ids):
+    given = rows(1, price=[2])
+    own = catalog_in(tmp_path).create_table("n.t", given.schema)
+    own.append(given) if has_ids else own.add_files([str(write(tmp_path / "old.parquet", given))])
+    with own.update_schema() as change:
+        change.delete_column("price") if is_dropped else change.rename_column("price", "old")
+    own.update_schema().add_column("price", LongType()).commit()
+    own.add_files([str(write(tmp_path / "new.parquet", rows(1, price=[30])))])
+    if has_ids:
+        assert ask(engine, add(engine, hinted(own)), "SELECT sum(price) FROM t") == [(30,)]
+    else:
+        with pytest.raises(TableError, match=r"old\.parquet.*price.*Rewrite the file"):
+            add(engine, hinted(own))

@@ -1,11 +1,13 @@
 """While a loss is being taken, only a rewrite behind a slow listing makes its table stale."""
 
+import time
 from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.sources.follower import Follower
+from foresum.coordinator.catalog.sources.follower import Follower, _BeingTaken
+from foresum.coordinator.catalog.sources.following import Following
 from foresum.coordinator.catalog.sources.looking import Looks
 from foresum.model.catalog.entry import Entry, Places
 from foresum.model.table import NO_TABLE, Chunk
@@ -28,3 +30,12 @@ async def test_a_loss_that_awaits_its_second_listing(is_rewritten, took, is_stal
     with pytest.raises(TimeoutError):
         await follower._take(entry, Places(), Looks({SHARED: seen}, {}, {}, {}))
     assert follower.doubts and bool(follower.firm_doubts) == is_stale
+
+
+@pytest.mark.parametrize(("waited", "is_stale"), [(40, False), (5, True)])
+async def test_a_job_that_has_waited_is_fresh_as_of_its_submit(waited, is_stale):
+    entry, now = Entry(name="t", source="/logs", lineage="t"), time.monotonic()
+    following = Following(*(MagicMock() for _ in range(4)), (0, 1))
+    follower = following._followers["t"] = Follower(entry, True, *following._parts)
+    follower.checked, follower.doubts = now - 45, {SHARED: _BeingTaken("a.csv has gone")}
+    assert bool(following._pin(follower, entry, now - waited).refresh_problem) == is_stale

@@ -88,6 +88,8 @@ class Logged(Struct, frozen=True, array_like=True, omit_defaults=True, repr_omit
     """A digest of the table's schema. When that changes, the file must be held to it again."""
     values: PartitionValues
     deletes: tuple[Deletes, ...] = ()
+    reused: tuple[str, ...] = ()
+    """The names in Iceberg's mapping that another column may have had when the file was added."""
 
 
 class Chunk(Struct, frozen=True, array_like=True, omit_defaults=True):

@@ -230,7 +230,8 @@ class Survey:
         """It keeps them unless it has other rows, or shows values that it did not before."""
         assert self._previous and self._declared and copy.logged
         layout = self._previous.layout
-        is_alike = old.logged and replace(old.logged, schema=copy.logged.schema) == copy.logged
+        now = copy.logged
+        is_alike = old.logged and replace(old.logged, schema=now.schema, reused=now.reused) == now
         is_alike = is_alike and layout.shapes[old.shape].columns == shape.columns
         is_alike = is_alike and (old.fingerprint, *old.stamps) == (copy.fingerprint, copy.stamp)
         is_alike = is_alike and not was_misread(layout, layout.shapes[old.shape], is_logged=True)

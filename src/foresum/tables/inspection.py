@@ -7,7 +7,7 @@ may hold a sound copy.
 
 import os
 import time
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from functools import partial
 from itertools import chain
@@ -35,7 +35,7 @@ from foresum.model.table import (
     number_of,
 )
 from foresum.tables.flaws import Flaw, Flawed
-from foresum.tables.lakes.commit import Declared
+from foresum.tables.lakes.commit import AMBIGUOUS, Declared
 from foresum.tables.lakes.deletes import positions
 from foresum.tables.lakes.evolution import given_keys, renamed, require_nested_keys
 from foresum.tables.parquet import footers, indexes, maps, proving, splitting
@@ -96,12 +96,6 @@ class Inspect(Struct, frozen=True):
     """Whether nobody waits for it, so that jobs go first."""
     reads: int = 0
     """The bytes, if it is to have the time that so many may take."""
-
-    @property
-    def holdable(self) -> dict[str, Key]:
-        """By path, the listed files that are worth holding until their turn."""
-        closed = (f for f in self.listed.values() if not (f.is_open or s3.is_url(f.path)))
-        return {f.path: Key(f.path, "", f.size, (f.stamp,)) for f in closed if not f.logged}
 
     def puts_off(self, path: str, size: int) -> bool:
         is_wanted = self.is_only_proof and not s3.is_url(path)
@@ -391,6 +385,12 @@ def _each_held(order: Inspect, folder: Path) -> Iterator[tuple[str, AbstractCont
         yield from ((path, arrival(path)) for path in order.paths)
 
 
+def holdable(files: Iterable[Listed]) -> dict[str, Key]:
+    """By path, those that are worth holding until their turn."""
+    closed = (f for f in files if not (f.is_open or f.logged or s3.is_url(f.path)))
+    return {f.path: Key(f.path, "", f.size, (f.stamp,)) for f in closed}
+
+
 def _outlived(
     engine: Engine, order: Inspect, loan: Loan | None, failed: Container[str]
 ) -> Iterator[tuple[str, AbstractContextManager[Held]]]:
@@ -405,7 +405,7 @@ def _outlived(
             engine.allow([copy])
             yield copy, order.listed[key.path], storage.fingerprint(copy)
 
-    for path, key in order.holdable.items():
+    for path, key in holdable(order.listed.values()).items():
         if loan and path in failed and loan.lay_still(key) >= unfinished.UNKNOWN_SECONDS:
             yield path, copied(loan, key)
 
@@ -506,8 +506,10 @@ def _read_footer(
                 raise ValueError(f"it has pandas' index {name}, and a column named {ROW_NUMBER}")
             shape, row = replace(shape, index=name), row | indexes.summarise(shape, values)
         return replace(shape, key_types=key_types(footer.metadata)), row
-    if (key := f"{schema} renamed") not in described:
-        described[key] = renamed(engine, order.declared, footer.schema.to_arrow_schema(), columns)
+    reused = dict.fromkeys(order.logged[listed].reused, AMBIGUOUS)
+    if (key := f"{schema} renamed {reused}") not in described:
+        declared = replace(order.declared, aliases=order.declared.aliases | reused)
+        described[key] = renamed(engine, declared, footer.schema.to_arrow_schema(), columns)
     require_nested_keys(order.declared, order.logged[listed], described[key])
     return _as_logged(shape, row, described[key], order.logged[listed])
 

@@ -48,6 +48,7 @@ class DataFile(NamedTuple):
     """Or its `s3://` URL."""
     values: PartitionValues
     deletes: tuple[Deletes, ...]
+    reused: tuple[str, ...] = ()
 
 
 class Commit(NamedTuple):

@@ -112,7 +112,7 @@ def renamed(
             if key == str(AMBIGUOUS):
                 raise ValueError(
                     f"its field {path} has no id, and the name mapping gives that name to two "
-                    f"columns, as after a rename to a name that was in use. {REMAP}"
+                    f"columns, as when one takes a name that was in use. {REMAP}"
                 )
             if key in by_key and (twin := matched.setdefault(key, field.name)) != field.name:
                 raise ValueError(f"its fields {parent}{twin} and {path} have one id. {REMAP}")

@@ -121,8 +121,8 @@ class Source:
             self._unlisted = dict(zip(others, found, strict=True))
         known |= self._unlisted
         files = [
-            replace(known.get(path) or _describe(path), logged=Logged(digest, values, deletes))
-            for path, values, deletes in commit.files
+            replace(known.get(file.path) or _describe(file.path), logged=Logged(digest, *file[1:]))
+            for file in commit.files
         ]
         return Listing(sorted(files, key=lambda file: file.path), commit.declared, commit.doubt)
 

@@ -68,6 +68,8 @@ class Entry(NamedTuple):
     partition: tuple[Any, ...] = ()
     deletes: Deletes | None = None
     """Of a delete file. Its `url` is then that of its data file, or empty if it has several."""
+    snapshot: int | None = None
+    """The one that added it."""
 
 
 def current(catalog: str, table: str) -> str:
@@ -150,6 +152,8 @@ def read(path: str) -> Commit:
     columns = schema_to_pyarrow(schema).empty_table()
     by_id = dict(zip((field.field_id for field in schema.fields), columns.schema, strict=True))
     files: list[DataFile] = []
+    mapping = _mapping(metadata)
+    reused = _reused(metadata, mapping)
     for manifest, everything in zip(parts, listed, strict=True):
         entries, keys = [entry for entry in everything if not entry.deletes], []
         for n, key in enumerate(metadata.specs()[manifest.partition_spec_id].fields):
@@ -161,10 +165,15 @@ def read(path: str) -> Commit:
                 else:  # a struct's field, which the files must store
                     keys.append([(name, None if value is None else "") for value in given])
         files += [
-            DataFile(located(entry.url), tuple(values), _deletes(entry, marked.get(entry.url, [])))
+            DataFile(
+                located(entry.url),
+                tuple(values),
+                _deletes(entry, marked.get(entry.url, [])),
+                reused.get(entry.snapshot, reused[None]),
+            )
             for entry, *values in zip(entries, *keys, strict=True)
         ]
-    return Commit(Declared(columns, True, _mapping(metadata)), files, located(metadata.location))
+    return Commit(Declared(columns, True, mapping), files, located(metadata.location))
 
 
 def _mapping(metadata: Any) -> dict[str, int]:
@@ -180,6 +189,26 @@ def _mapping(metadata: Any) -> dict[str, int]:
         alias: AMBIGUOUS if given[alias] > 1 or (names[id] > 1 and owners[alias] - {id}) else id
         for alias, id in _aliases(metadata.name_mapping() or (), "")
     }
+
+
+def _reused(metadata: Any, mapping: dict[str, int]) -> dict[int | None, tuple[str, ...]]:
+    """By snapshot, as `Logged.reused`. None stands for one that has expired.
+
+    A new column takes its name in the mapping from any that had it. So a file with no ids has the
+    new one only if that had the name when the file was added.
+    """
+    ids = {
+        schema.schema_id: {name.lower(): id for id, name in index_name_by_id(schema).items()}
+        for schema in (metadata.schemas if mapping else ())
+    }
+    taken = sorted(
+        n for n, id in mapping.items() if any(own.get(n, id) < id for own in ids.values())
+    )
+    found: dict[int | None, tuple[str, ...]] = {None: tuple(taken)}
+    for snapshot in metadata.snapshots if taken else ():
+        then = ids.get(snapshot.schema_id, {})
+        found[snapshot.snapshot_id] = tuple(n for n in taken if then.get(n) != mapping[n])
+    return found
 
 
 def _deletes(file: Entry, marks: list[Entry]) -> tuple[Deletes, ...]:
@@ -218,7 +247,9 @@ def _entries(manifest: ManifestFile) -> list[Entry]:
         raise TableError(f"its manifest {file.location} cannot be read: {error!r}") from error
     own = manifest.sequence_number  # which new entries inherit
     return [
-        _entry(e.data_file, own if e.sequence_number is None else e.sequence_number)
+        _entry(e.data_file, own if e.sequence_number is None else e.sequence_number)._replace(
+            snapshot=manifest.added_snapshot_id if e.snapshot_id is None else e.snapshot_id
+        )
         for e in entries
     ]
 

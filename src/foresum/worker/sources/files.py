@@ -34,6 +34,7 @@ from foresum.tables import (
     inspect,
 )
 from foresum.tables.erased import Identify, identify_all
+from foresum.tables.inspection import holdable
 from foresum.tables.lakes.deletes import ReadDeletes, read_deletes
 from foresum.tables.replicas import Trace
 from foresum.tables.sources.mounts import CheckFolders, FindFilled, check_folders, find_filled
@@ -63,6 +64,8 @@ def handlers(host: WorkerHost) -> Handlers:
         seen = await watches.look(link, order)
         if seen.files and order.source.startswith(ON_WORKERS):
             await asyncio.to_thread(sightings.add, (file.stamp for file in seen.files))
+        if HOLDINGS.loan and not seen.is_whole:  # jobs are losing files, and these may be next
+            await holder.hold(HoldFiles(list(holdable(seen.files).values())))
         return seen
 
     def rewound(order: FindRewound) -> list[str]:
@@ -92,7 +95,7 @@ def handlers(host: WorkerHost) -> Handlers:
 
     async def inspect_held(order: Inspect) -> Findings:
         """Its files may go before their turn."""
-        own, keys = Holdings(), list(order.holdable.values())
+        own, keys = Holdings(), list(holdable(order.listed.values()).values())
         opening = asyncio.ensure_future(
             asyncio.to_thread(own.hold, HoldFiles(keys), host.data, host.folder)
         )

@@ -104,8 +104,11 @@ class Following:
             if follower.entry.source == notice.source:
                 follower.hear(notice.holder, notice.is_loss)
 
-    def describe(self, entry: Entry, since: float = -inf) -> Entry:
-        """The entry, with all that is known here. It is stale unless checked since that time."""
+    def describe(self, entry: Entry, since: float = -inf, asked: float = inf) -> Entry:
+        """The entry, with all that is known here. It is stale unless checked since that time.
+
+        A job's 30 s are counted from when it was `asked`, however long it has waited since.
+        """
         if (follower := self._followers.get(entry.lineage)) is None:
             return entry
         follower.learn(entry)
@@ -120,7 +123,7 @@ class Following:
             )
         problem = "; ".join(filter(None, [entry.refresh_problem, in_brief(doubts, "; ")]))
         if follower.unchecked or follower.doubts:
-            since = max(since, now - FRESH_SECONDS)
+            since = max(since, min(now, asked) - FRESH_SECONDS)
         if follower.checked < since:
             why = follower.unchecked or in_brief(follower.doubts.values())
             why = why or "listing them takes too long"
@@ -329,7 +332,7 @@ class Following:
     def _pin(self, follower: Follower, entry: Entry, asked: float) -> Entry:
         if self._followers.get(entry.lineage) is not follower:
             raise Fenced(f"{entry.name} has just been dropped or replaced")
-        return self.describe(entry, asked - FRESH_SECONDS)
+        return self.describe(entry, asked - FRESH_SECONDS, asked)
 
     async def _look(self, entry: Entry, holders: list[str]) -> Differences | None:
         """None if an answer did not come in time, and those that did show no difference."""

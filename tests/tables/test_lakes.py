@@ -304,6 +304,8 @@ def test_iceberg_knows_a_field_by_its_id(engine, catalog, tmp_path, change, name
     table = add(engine, hinted(own))
     assert read(engine, table) == given.to_pylist()
     change(own.update_schema()).commit()
+    if not (has_ids or name) and own.scan().to_arrow().to_pylist() == given.to_pylist():
+        name = "two columns"  # the mapping has moved, and gives one column's values to another
     for previous in None, table:
         with pytest.raises(TableError, match=name) if name else nullcontext():
             after = add(engine, hinted(own), previous)

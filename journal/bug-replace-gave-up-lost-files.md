@@ -9,7 +9,8 @@ succeeded, and fresh answers lacked a third of the rows.
 
 **Fix:** If the new table lacks files of the old one that its source covers, the workers are asked about them with the old
 table's notes (`Refresher.refuse_losses`). If any is lost, the add is refused without `forget_absent`. That holds on shared
-paths too, and whether or not the old table has noticed.
+paths too, and whether or not the old table has noticed. A first version also refused a file of which one copy was lost
+and another deleted. That is a deletion, as in a refresh, and `tests/purge/test_returning.py` caught it.
 
 **Cost:** One more listing when a replacement lacks some files. After a drop, an add still takes just what is there.
 

@@ -307,8 +307,12 @@ class Refresher:
             now = {holder: seen.files for holder, seen in looks.seen.items()}
             checked = await losses.check_folders(self._workers, looks, held, now, places)
             rewound = await losses.rewound(self._workers, before, places, looks)
-            every = losses.joined(checked.lost, rewound, places.lost).items()
-            lost = losses.joined({h: {p: at[p] for p in at.keys() & paths} for h, at in every})
+            every = losses.joined(checked.lost, rewound, places.lost)
+            for holder in now.keys() & held.keys():  # a deletion of any copy counts
+                paths -= {file.path for file in held[holder]}.difference(every.get(holder, ()))
+            lost = losses.joined(
+                {h: {p: at[p] for p in at.keys() & paths} for h, at in every.items()}
+            )
             if lost:
                 raise TableError(in_brief(surveying.told_lost(lost, "add it"), "; "))
 

@@ -11,7 +11,7 @@ from foresum.engine import Engine
 from foresum.estimate import gamma, ranges
 from foresum.estimate.choice import Choice, choose
 from foresum.estimate.formulas import Evaluator
-from foresum.estimate.gamma import Floats, Places
+from foresum.estimate.gamma import Flags, Floats, Places
 from foresum.estimate.ranges import Range
 from foresum.estimate.readiness import Obstacle, obstacles_of, unseen_shortfall
 from foresum.estimate.tally import floats, is_number
@@ -43,11 +43,10 @@ class Verdict(NamedTuple):
     def with_unseen(self, unseen: float | None) -> "Verdict":
         return self._replace(answer=replace(self.answer, unseen=unseen))
 
-    def in_part(self, omitted: int = 0) -> "Verdict":
+    def in_part(self) -> "Verdict":
         """The same rows, when they were chosen from only some of the groups."""
         reason = "there are too many groups to estimate them all"
-        answer = replace(self.answer, unseen=None, omitted=self.answer.omitted + omitted)
-        return Verdict(replace(answer, ready=False, waiting_on=reason), np.inf)
+        return Verdict(replace(self.answer, unseen=None, ready=False, waiting_on=reason), np.inf)
 
 
 def judge(engine: Engine, request: Request, wide: Evaluator, like: Choice | None = None) -> Verdict:
@@ -63,16 +62,18 @@ def judge(engine: Engine, request: Request, wide: Evaluator, like: Choice | None
 
     groups = np.concatenate([choice.shown, choice.contenders])
     columns = {f"v{i}": column for i, column in enumerate(choice.values.columns)}
+    is_anonymous = not plan.shows_keys and bool(plan.is_cut or plan.qualify)
+    may_change = choice.in_doubt[groups] & (is_anonymous and choice.rivals.any())
     bounds = {}
     for i in measures:
         output, value = plan.outputs[i], columns[f"v{i}"]
         bounds[i] = around(value, evaluator.of(output.sql), groups)
-        if not plan.shows_keys and (plan.is_cut or plan.qualify):
-            bounds[i] = _or_a_rivals(bounds[i], choice)
+        if may_change.any():
+            bounds[i] = _or_a_rivals(bounds[i], choice, may_change)
         if is_number(value.type):
             low, high = limits_of(value, bounds[i])
         else:
-            low, high = _other_limits(plan, output.sql, value, bounds[i])
+            low, high = _other_limits(plan, output.sql, value, bounds[i], may_change)
         columns |= {f"lo{i}": low, f"hi{i}": high}
         if output.subtotal is not None:
             columns[f"sub{i}"] = _subtotal(evaluator, output.subtotal).take(groups)
@@ -122,15 +123,11 @@ def around(column: pa.ChunkedArray, bounds: Range, groups: Places) -> Range:
     return Range(value, low, high, is_settled)
 
 
-def _or_a_rivals(bounds: Range, choice: Choice) -> Range:
+def _or_a_rivals(bounds: Range, choice: Choice, is_open: Flags) -> Range:
     """A row that does not say which group it is must hold for any that may take its place."""
-    groups, shown = np.concatenate([choice.shown, choice.contenders]), len(choice.shown)
-    if not choice.rivals.any():
-        return bounds
-    low, high = -np.inf, np.inf
+    low, high, shown = -np.inf, np.inf, len(choice.shown)
     if choice.rivals.sum() == len(choice.contenders):
         low, high = bounds.low[shown:].min(), bounds.high[shown:].max()
-    is_open = choice.in_doubt[groups]
     lows = np.where(is_open, np.minimum(bounds.low, low), bounds.low)
     highs = np.where(is_open, np.maximum(bounds.high, high), bounds.high)
     return Range(bounds.value, lows, highs, bounds.is_settled & ~is_open)
@@ -150,12 +147,14 @@ def limits_of(value: pa.ChunkedArray, bounds: Range) -> tuple[pa.Array, pa.Array
 
 
 def _other_limits(
-    plan: Plan, sql: str, value: pa.ChunkedArray, bounds: Range
+    plan: Plan, sql: str, value: pa.ChunkedArray, bounds: Range, may_change: Flags
 ) -> tuple[pa.ChunkedArray, pa.ChunkedArray]:
-    """For a time, a text or a truth: only a bare MIN or MAX is bounded before it is settled."""
+    """For a time, a text or a truth: only a bare MIN or MAX is bounded before it is settled, and
+    only in a row that will not change its group."""
     function = next((a.function for i, a in enumerate(plan.aggregates) if sql == f"a{i}"), None)
-    settled = value.take(pa.array(np.arange(len(value)), mask=~bounds.is_settled))
-    return value if function == "max" else settled, value if function == "min" else settled
+    rows = np.arange(len(value))
+    seen, settled = (value.take(pa.array(rows, mask=x)) for x in (may_change, ~bounds.is_settled))
+    return seen if function == "max" else settled, seen if function == "min" else settled
 
 
 def _subtotal(evaluator: Evaluator, i: int) -> pa.ChunkedArray:

@@ -45,7 +45,7 @@ class Choice:
     level: Floats
     """By group, the part of the asked miss rate that its bounds may use."""
     omitted: int
-    """The rows that are left out only for being past `MOST_ROWS`."""
+    """The rows that are left out only for being past `MOST_ROWS`, or not in the tally."""
     arranged: pa.Table
     """The outputs of all the groups that may be shown, in order."""
 
@@ -79,6 +79,8 @@ def choose(engine: Engine, request: Request, wide: Evaluator, like: Choice | Non
         is_certain &= (fewest >= plan.offset) & ((most < end) | (places is None))
     in_doubt, rivals = is_shown & ~is_certain, is_possible & ~is_shown
     level = _level(in_doubt, rivals, 1)
+    if tally.left_out and plan.is_cut:  # those may take any place, whatever an unseen group can do
+        in_doubt, rivals[-1] = is_shown, True
 
     shares = _shares(wide)
     if plan.limit is None:
@@ -91,7 +93,7 @@ def choose(engine: Engine, request: Request, wide: Evaluator, like: Choice | Non
         field = np.flatnonzero((is_shown | rivals)[:-1] if plan.limit else is_shown)
         for picked in (headline, kept) if len(headline) < len(shown_at) else ():
             level = np.minimum(level, _level_of_largest(order[shown_at[picked]], field, size))
-    omitted = len(shown_at) - len(kept)
+    omitted = len(shown_at) - len(kept) + (0 if plan.having or plan.is_cut else tally.left_out)
     shown_at, headline = shown_at[kept], np.searchsorted(kept, headline)
 
     contenders_at = np.flatnonzero(rivals[order])[:MOST_CONTENDERS]

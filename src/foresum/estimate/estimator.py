@@ -185,7 +185,7 @@ class Estimator:
         if self._listed is not None:
             verdict = verdict.with_unseen(self._unseen)
         elif scanned.is_closed:
-            verdict, self.is_hopeless = verdict.in_part(scanned.omitted), True
+            verdict, self.is_hopeless = verdict.in_part(), True
 
         is_controlled = any(rest.trust.any() for rest in tally.rests.values())
         self._controls = self._controls if may_pay(tally.rests) or depths[PROBED] else ()

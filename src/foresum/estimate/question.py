@@ -79,8 +79,8 @@ class Question:
             listed = with_rows(groups.take(found[found >= 0]), shortlist.filter(found < 0))
             return Scanned(listed, run.state, is_closed=True)
         if len(groups) > MOST_SCANNED and not self.plan.has_windows:
-            omitted = 0 if self.plan.having or self.plan.is_cut else len(groups) - LARGEST_FEW
-            return Scanned(self._largest(groups), run.state, is_closed=True, omitted=omitted)
+            largest = self._largest(groups)
+            return Scanned(largest, run.state, is_closed=True, left_out=len(groups) - len(largest))
         return Scanned(groups, run.state)
 
     def screen(self, tally: Tally, design: Design, is_shortlisted: bool) -> Evaluator:

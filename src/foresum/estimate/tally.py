@@ -32,8 +32,8 @@ class Scanned(NamedTuple):
     """Whether these are the only groups wanted."""
     is_rounded: bool = False
     """Whether its sums and means were worked out in doubles, and not as the exact answer's are."""
-    omitted: int = 0
-    """So many more groups are sure to be rows of the answer."""
+    left_out: int = 0
+    """So many more groups were scanned. Nothing is known of them, and none is ruled out."""
 
 
 class Rest(NamedTuple):
@@ -85,6 +85,7 @@ class Tally:
         """Term × side."""
         self.is_rounded, self.exact = scanned.is_rounded, scanned.groups
         """By group, without the last place: its keys, and its aggregates over scanned chunks."""
+        self.left_out = scanned.left_out
         self.cells = np.flatnonzero(counts)
         self.group_of_cell: Places = np.zeros(len(self.cells), np.intp)
         if cells is not None and cells.keys is not None:

@@ -125,7 +125,7 @@ class ShardEstimator(Question):
         if tally.is_cut and self.plan.has_windows:
             verdict = no_rows(self.plan, "").in_part()
         elif scanned.is_closed:
-            verdict = verdict.in_part(scanned.omitted)
+            verdict = verdict.in_part()
         elif verdict.findings and not verdict.answer.ready:
             more = self._more_shards(tally, sample, verdict.shortfall, verdict.findings.choice)
             late = 0 if more else self._late_shards(tally, sample, verdict.findings.choice)

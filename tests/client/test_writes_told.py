@@ -102,6 +102,7 @@ def test_a_coordinator_that_took_a_write_and_then_died_leaves_it_in_doubt(monkey
 
 async def test_only_its_job_can_say_that_a_copy_has_failed():
     session = Mock(submit=AsyncMock(), follow=Mock(side_effect=foresum.Error("a fault")))
+    session.only_while.return_value = session
     outcomes = Outcomes(Mock(timeout=None), b"key", Mock(start=lambda chore: chore.close()))
     with pytest.raises(SqlError) as error:
         await outcomes.unload(session, None, None)

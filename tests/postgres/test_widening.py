@@ -5,7 +5,7 @@ import pytest
 
 import foresum
 
-WHOLE, FRACTIONS = "k,spend\na,1\nb,2\n", "k,spend\na,1.5\nb,2.25\nc,0.25\n"
+WHOLE, FRACTIONS = "k,spend\na,1\nb,2\n", "k,spend\na,1.25\nb,2.25\nc,0.25\n"
 
 
 @pytest.mark.parametrize("start", ["", "CREATE TABLE pg_spent AS "])
@@ -16,7 +16,7 @@ def test_a_statement_is_rewritten_for_the_files_that_it_reads(pg, db, tmp_path, 
         path.write_text(FRACTIONS)
         found = pg.execute(f"{start}SELECT count(*) AS n, sum(spend::numeric) AS s FROM pg_days")
         found = pg.execute("FROM pg_spent") if start else found
-        assert found.fetchone() in ((2, 3), (3, 4))
+        assert found.fetchone() in ((2, 3), (3, 3.75))
     finally:
         pg.execute("DROP TABLE IF EXISTS pg_spent")
         table.drop()

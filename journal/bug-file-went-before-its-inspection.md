@@ -13,6 +13,10 @@ A file that was renamed or written to is left out as before, as its rows may be 
 That was not enough at a load of 120 on 32 cores: files went between the listing and the order. So a worker that is
 holding files for jobs also holds the new ones that it lists.
 
+**What the fix broke:** Files that had gone no longer failed at once. So on an overloaded worker a batch of 24 took over
+its 60 s, was asked for again, and the table kept a version whose files had gone. Jobs failed. Such a batch now has 10 s more
+for each file (`test_a_batch_of_a_workers_own_text_has_time_for_each_file`).
+
 **Cost:** An `open` for each new local file. Objects and files on network mounts are not held for this.
 
 **Test:** `test_a_file_that_goes_before_its_turn_is_still_inspected`, in `tests/tables/test_holding.py`.

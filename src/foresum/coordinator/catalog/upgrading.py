@@ -52,6 +52,8 @@ class Upgrades:
         """
         self._tried: dict[str, float] = {}
         self._hashing: set[str] = set()
+        self._searches: dict[str, asyncio.Task[set[Shape] | None]] = {}
+        """For pandas' indexes, by lineage, until one fails or its table is up to date."""
         self._under_way: dict[str, asyncio.Task[None]] = {}
         self._background, self._turns = (
             Background(is_vital=False),
@@ -113,7 +115,7 @@ class Upgrades:
             await self._set_aside(entry.name)
             await self._drop_untyped_rows(entry.name)
             await self._refresher.mend(entry.name)
-            indexed = await self._find_indexed(entry.name)
+            indexed = await self._indexed(entry)
             are_all_near = await self._outdate_suspects(entry.name, indexed or set())
             are_all_near &= indexed is not None
             table, outdated = await self._outdated(entry.name)
@@ -128,6 +130,7 @@ class Upgrades:
             if await self._learn_units(entry.name, table) and are_all_near:
                 now, _ = await self._entries.require(entry.name)
                 self._current[entry.lineage] = entry.blobs - now.blobs
+                del self._searches[entry.lineage]
         except TableError as error:
             raise TableError(
                 f"{entry.name} was added by an older release, which may have misread it: {error}. "
@@ -143,8 +146,21 @@ class Upgrades:
             task.add_done_callback(lambda _: self._hashing.discard(entry.lineage))
             await asyncio.wait([task], timeout=HASHING_SECONDS)
 
+    async def _indexed(self, entry: Entry) -> set[Shape] | None:
+        """None while the search goes on. Only the upgrade that begins it waits for it."""
+        if (search := self._searches.get(entry.lineage)) is None:
+            search = self._background.start(self._find_indexed(entry.name))
+            self._searches[entry.lineage] = search
+            await asyncio.wait([search], timeout=EXAMPLE_SECONDS)
+        if not search.done():
+            return None
+        del self._searches[entry.lineage]
+        if (found := search.result()) is not None:
+            self._searches[entry.lineage] = search
+        return found
+
     async def _find_indexed(self, name: str) -> set[Shape] | None:
-        """The old shapes whose examples have a pandas index. None if those were not read in time.
+        """The old shapes whose examples have a pandas index. None if those could not be read.
 
         To read every old footer would hold up the jobs of all tables, for the sake of a few.
         """
@@ -152,9 +168,10 @@ class Upgrades:
         live = set(self._workers.live)
         if not (some := await asyncio.to_thread(misreading.examples, table, live)):
             return set() if live or not table.is_local else None
-        with suppress(Error, TimeoutError):
-            async with asyncio.timeout(EXAMPLE_SECONDS if live else 0):
-                found = durations.found_in(await inspect_chunks(self._workers, some, table.reader))
+        if not live:
+            return None
+        with suppress(Error):
+            found = durations.found_in(await inspect_chunks(self._workers, some, table.reader))
             paths = {path for (path, _), shape in found.items() if shape.index}
             return {table.layout.shapes[chunk.shape] for chunk in some if chunk.path in paths}
         return None

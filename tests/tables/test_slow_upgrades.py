@@ -1,0 +1,44 @@
+"""An old table with many shapes takes long to search for pandas' indexes."""
+
+import asyncio
+
+import pyarrow as pa
+from msgspec.structs import replace
+
+from foresum.coordinator.catalog import upgrading
+from foresum.coordinator.workers import Workers
+from tests.durability.rig import until
+from tests.tables.rig import add, write
+from tests.tables.test_old_rows import stored
+from tests.tables.test_turns import catalog_in
+
+
+async def test_a_slow_search_is_made_once_and_ends(engine, tmp_path, monkeypatch):
+    table = add(engine, write(tmp_path / "a.parquet", {"x": [1]}))
+    shapes = tuple(replace(shape, edition=2) for shape in table.layout.shapes)
+    table = replace(table, layout=replace(table.layout, shapes=shapes))
+    begun, ended, may_end, workers = [], [], asyncio.Event(), Workers()
+
+    async def inspect_chunks(_, chunks, reader):
+        begun.append(chunks)
+        await may_end.wait()
+        ended.append(chunks)
+        return []
+
+    monkeypatch.setattr(upgrading, "inspect_chunks", inspect_chunks)
+    monkeypatch.setattr(upgrading, "EXAMPLE_SECONDS", 0.05)
+    monkeypatch.setitem(workers.live, "w", None)
+    async with catalog_in(tmp_path) as (catalog, _):
+        entries = catalog._entries
+        old = await stored(
+            entries, pa.table({"x": [1]}), table=await entries.store(table), lineage="l"
+        )
+        upgrades = upgrading.Upgrades(entries, workers, catalog.refresher)
+        for _ in range(3):
+            await upgrades.for_job(old)
+        await until(lambda: begun)
+        assert len(begun) == 1 and "l" not in upgrades._current
+        may_end.set()
+        await until(lambda: ended)
+        await upgrades.for_job(old)
+        assert len(begun) == 1 and "l" in upgrades._current

@@ -88,7 +88,8 @@ def _refuse_padding(path: Path, shape: Shape, summary: Summary, empty: int) -> N
     width = len(shape.columns)
     has_key = any(summary[f"nulls{i}"] == empty for i in range(width))
     with records.open_lines(path, shape.dialect) as lines:
-        has_returns = any("\r" in line[-2:] for line in islice(lines, LINES_JUDGED))
+        read = records.Records(islice(lines, shape.dialect.skip, None), shape.dialect)
+        has_returns = any("\r" in read.text[-2:] for _ in islice(read.read(False), LINES_JUDGED))
     if has_key and has_returns and empty < summary["rows"]:
         raise ValueError(
             f"it has rows of only separators ({empty}), as a spreadsheet's empty rows are saved. "

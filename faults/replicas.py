@@ -242,13 +242,29 @@ class Model:
         been there. Only then may the one that it covered count."""
         if lost := self._short(1) & self._short(1):  # a search may miss a copy that is on its way
             raise Broken(f"no disk has {lost}")
-        last = self._db.submit(SQL, reuse=False, allow_stale=True).wait_exact(PATIENCE)
+        last = self._answer()
         counts = {row["x"]: row["n"] for row in last.values.to_pylist()}
         unseen = {(self._covered[path], ROWS) for path in self._unwatched - self.files.keys()}
         counts = dict(counts.items() - unseen)
         if not last.stale and counts != dict.fromkeys(self.files.values(), ROWS):
             raise Broken(f"a fresh answer has {counts}, and the files are {self.files}")
         return not last.stale
+
+    def _answer(self) -> foresum.Snapshot:
+        """A purge that awaits a file repeats itself if that changes, and deletes the jobs."""
+        while True:
+            purged = self._purged()
+            try:
+                return self._db.submit(SQL, reuse=False, allow_stale=True).wait_exact(PATIENCE)
+            except foresum.NotFound:
+                if self._purged() == purged:
+                    raise
+                print("a purge has repeated itself, and deleted a job", flush=True)
+
+    def _purged(self) -> float | None:
+        with suppress(foresum.NotFound):
+            return self._db.last_purge("t").began
+        return None
 
     def _short(self, copies: int) -> set[str]:
         """Towards two copies, a replica of a renamed file counts only under the new name."""

@@ -60,6 +60,8 @@ from foresum.tables.stores import s3, storage
 BATCH_FILES, READS_AT_ONCE = 32, 4
 BATCH_TEXT_BYTES = 32 * 2**20
 SLOWEST_BYTES_S = 1e5
+SLOWEST_TEXT_SECONDS = 10.0
+"""For a text file, however small, that only one worker can read. It takes many queries."""
 LIGHT_BYTES, LIGHT_OBJECT_BYTES = 64 << 20, MOST_COPIED
 """If a survey's large Parquet files have more, they count before they have been read whole."""
 WORKER_WAIT_SECONDS = 5.0
@@ -453,6 +455,8 @@ async def _inspect(
         sharers = max(1, len(_only(holder) or workers.live))
         for batch in batches(files, math.ceil(len(files) / sharers)):
             reading = sum(file.size for file in batch) / SLOWEST_BYTES_S
+            if holder != SHARED and found.format != "parquet":
+                reading += SLOWEST_TEXT_SECONDS * len(batch)
             order = replace(
                 found.order(batch),
                 is_only_proof=proves or is_light,

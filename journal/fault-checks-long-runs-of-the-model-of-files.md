@@ -1,0 +1,12 @@
+# Two failures in long runs of the model of files
+
+Both were in `faults/replicas.py`, on a busy machine. Neither lost a file or gave a wrong answer.
+
+**A job was gone.** Two runs ended with "there is no job", within five steps of a restored purge. A purge that awaits a
+file repeats itself if that file changes, and deletes the table's jobs, as the manual says. That is the likely cause, but
+the logs were not kept. The model now asks again only if a purge has begun since it submitted, and fails otherwise.
+
+**A drain exited with 3.** With seed 42, at step 21, it named a replica that had no label and that no table knew. Another
+run of that seed passed the step. The likely cause is the model's stand-in for an upgrade, after step 16. It strips every
+label, even of a replica that is set aside, which 0.4.0 would not have left. A drain rightly refuses to vouch for such a
+one. This was not confirmed, and nothing was changed for it.

@@ -9,8 +9,8 @@ moment. `a.id + 1 = b.id` and a `BETWEEN` with arithmetic grew with the square t
 
 **Fix:** `with_keys_in_joins` gives such comparisons to the join, with each side guarded by the conditions on its own table. The
 sides are columns: a first attempt wrote them in the `ON`, where a long `IN` list in the guard made DuckDB try all pairs again.
-A cast is not moved if the join has another key, which may be what makes it safe.
+A cast is not moved if [anything else may be what makes it safe](bug-comma-join-key-lost-its-guard.md).
 
-**Cost:** As in DuckDB, such a key may now fail on a row that the join to a third table would have dropped.
+**Cost:** As in DuckDB, such a key may now overflow on a row that the join to a third table would have dropped.
 
 **Test:** `test_small_tables_are_joined_by_an_equality_that_may_fail`, in `tests/sql/test_routes.py`.

@@ -454,3 +454,25 @@ def test_small_tables_are_joined_by_an_equality_that_may_fail(long_routes, sql):
     assert time.process_time() - began < 10
     kept = "FROM bids WHERE slot <> 1" if "s::INT" in sql else "FROM bids"
     assert len(found) == len(long_routes.duck.sql(kept))
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "FROM {} WHERE s IN (SELECT buyer::TEXT FROM notes) AND s::INT + 1 = n.buyer",
+        "FROM {}, (VALUES (1), (9)) o(want) WHERE slot = want AND s::INT = n.buyer",
+        "FROM {} WHERE slot = n.buyer * 9 - 8 AND s::INT = n.buyer",
+        "FROM {} WHERE id * 2 = n.buyer AND s::INT > 0 AND regexp_matches(s, '^[0-9]+$')",
+        "FROM (SELECT id, id % n.buyer = 1 AND n.buyer <> 0 AS v FROM {} WHERE slot = 1) WHERE v",
+    ],
+)
+def test_a_comma_joins_cast_fails_on_no_row_that_another_condition_excludes(routes, sql):
+    rows = "(SELECT id, slot, if(slot = 1, '1', 'a') AS s FROM bids) t, notes n"
+    sql = f"SELECT id {sql.format(rows)}"
+    truth = routes.duck.sql(sql.replace("'a'", "'-7'")).to_arrow_table()
+    assert not difference(routes.whole.answer(sql), truth, False)
+
+
+def test_a_sliding_entropy_tells_equal_intervals_apart_as_duckdb_does(routes):
+    sql = "SELECT entropy(term) OVER (ORDER BY id ROWS 3 PRECEDING) FROM"
+    routes.check("fragments", f"{sql} {TERMS.replace('id // 2', 'id')}")

@@ -77,10 +77,23 @@ def _guarded(test: Expr, guards: list[Expr], may_join: bool) -> Expr:
     """DuckDB cannot join by a comparison in a CASE. So each side then has the guards of its own."""
     if not has_narrow_domain(test):
         return test
+    if test.name == "AND":  # DuckDB takes these apart, and one may guard another.
+        return test.map(lambda x: _guarded(x, guards, may_join))
     is_comparison = test.name in (*COMPARISONS, "BETWEEN")
     if may_join and is_comparison and sum(bool(columns_in([x])) for x in test.args) > 1:
         return test.map(lambda x: _guarded(x, _own(guards, x), may_join=False))
-    return only_if(reduce(both, guards, None), test)
+    return _where(guards, test)
+
+
+def _where(guards: list[Expr], x: Expr) -> Expr:
+    """A guard may need a guard itself. Where it fails, it is left to its own filter to say so."""
+    tried = (
+        Expr("coalesce(TRY({} IS TRUE), true)", "BOOLEAN", (each,), "TRY")
+        if has_narrow_domain(each) and not any(part.name == "error" for part in each.walk())
+        else each
+        for each in guards
+    )
+    return only_if(reduce(both, tried, None), x)
 
 
 def with_keys_in_joins(rel: Rel, fresh: Namer) -> Rel:
@@ -90,17 +103,18 @@ def with_keys_in_joins(rel: Rel, fresh: Namer) -> Rel:
     """
     if not (isinstance(rel, Filter) and _lacks_keys(rel)) or outer_columns(rel):
         return rel
-    return rel.over(_keyed(rel.inputs[0], rel.conditions, fresh))
+    return rel.over(_keyed(rel.inputs[0], rel.conditions, [], fresh))
 
 
-def _keyed(rel: Rel, tests: list[Expr], fresh: Namer) -> Rel:
+def _keyed(rel: Rel, tests: list[Expr], later: list[Expr], fresh: Namer) -> Rel:
+    """`later` is what the joins and subqueries between the filter and this relation read."""
     is_join = isinstance(rel, Join) and not (rel.is_asof or rel.is_lateral)
     if isinstance(rel, Subquery) or (is_join and isinstance(rel, Join) and rel.kind == "LEFT"):
-        return rel.over(_keyed(rel.inputs[0], tests, fresh), rel.inputs[1])
+        return rel.over(_keyed(rel.inputs[0], tests, later + rel.reads, fresh), rel.inputs[1])
     if not (is_join and isinstance(rel, Join) and rel.kind == "INNER"):
         return rel
-    join = rel.over(*(_keyed(each, tests, fresh) for each in rel.inputs))
-    if join.conditions or not (keys := _keys(join, tests)):
+    join = rel.over(*(_keyed(each, tests, later + rel.reads, fresh) for each in rel.inputs))
+    if join.conditions or not (keys := _keys(join, tests, later)):
         return join
     # As columns, since DuckDB joins by no value that has a long IN list.
     named = [Pair(fresh(a.type), sign, fresh(b.type)) for a, sign, b in keys]
@@ -109,32 +123,37 @@ def _keyed(rel: Rel, tests: list[Expr], fresh: Namer) -> Rel:
     return showing(replace(join, inputs=[left, right], pairs=named), rel.columns)
 
 
-def _keys(join: Join, tests: list[Expr]) -> list[Pair]:
-    """Each side has the guards of its own input. None is given that another key may guard."""
+def _keys(join: Join, tests: list[Expr], later: list[Expr]) -> list[Pair]:
+    """Each side has the guards of its own input. No cast is given that anything else may guard."""
 
     def guarded(x: Expr, side: set[Expr]) -> Expr:
-        guards = (each for each in tests if _reads_only(each, side))
-        return only_if(reduce(both, guards, None), x) if may_fail(x) else x
+        guards = [each for each in tests if _reads_only(each, side)]
+        return _where(guards, x) if may_fail(x) else x
+
+    def is_safe(x: Expr, side: set[Expr]) -> bool:
+        others = (each for each in tests if each not in casts and not _reads_only(each, side))
+        return not has_narrow_domain(x) or side.isdisjoint(columns_in([*others, *later]))
 
     left, right = (set(each.columns) for each in join.inputs)
     tests = [part for test in tests for part in _halves(test)]
     own = [x for x in tests if _reads_only(x, left | right)]
     across = [x for x in own if not (_reads_only(x, left) or _reads_only(x, right))]
-    pairs = [
-        Pair(a, sign, b)
+    pairs = {
+        x: Pair(a, sign, b)
         for x in across
         if x.name in _MIRRORS
         for (a, b), sign in ((x.args, x.name), (x.args[::-1], _MIRRORS[x.name]))
         if _reads_only(a, left) and _reads_only(b, right)
-    ]
-    keys = [pair for pair in pairs if pair.operator in EQUALITIES]
+    }
+    keys = {x: pair for x, pair in pairs.items() if pair.operator in EQUALITIES}
     if not keys and len(pairs) == len(across) <= 2:  # See `printer._on` for any more.
         keys = pairs
-    risky = [pair for pair in keys if may_fail(compared(*pair))]
-    if len(risky) < len(across):
-        usual = [pair for pair in risky if not has_narrow_domain(compared(*pair))]
-        risky = usual if usual or len(risky) < len(keys) else risky
-    return [Pair(guarded(a, left), sign, guarded(b, right)) for a, sign, b in risky]
+    casts = set(filter(has_narrow_domain, keys))
+    return [
+        Pair(guarded(a, left), sign, guarded(b, right))
+        for x, (a, sign, b) in keys.items()
+        if may_fail(x) and is_safe(a, left) and is_safe(b, right)
+    ]
 
 
 def _halves(test: Expr) -> list[Expr]:

@@ -140,7 +140,8 @@ class _Steps:
         return self._in_frame(Call("arg_min_null", (x, key), x.type, not_null(x)))[0]
 
     def entropy(self) -> Expr:
-        if self._slides and (reach := _reach(self._frame)):
+        # DuckDB's entropy tells `1 day` from `24:00:00`, and a partition does not.
+        if self._slides and "INTERVAL" not in self._x.type and (reach := _reach(self._frame)):
             return self._sliding_entropy(reach)
         if self._slides:
             terms = "list_transform({0}, lambda _e: _e.value / {1} * log2({1} / _e.value))"

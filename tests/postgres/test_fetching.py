@@ -65,6 +65,18 @@ def test_a_cursor_gives_batches_until_its_transaction_ends(pg, binary):
     assert batches == (rows[:1], rows[1:3], rows[3:], [])
 
 
+@pytest.mark.parametrize("ending", ["COMMIT; BEGIN", "ROLLBACK; BEGIN", "COMMIT AND CHAIN"])
+def test_a_cursor_does_not_last_into_the_next_transaction(pg, ending):
+    pg.execute(declare := f"BEGIN; DECLARE c CURSOR FOR {ROWS.format(5)}")
+    pg.execute("SAVEPOINT s; ROLLBACK TO s")
+    assert pg.execute("FETCH 1 FROM c").fetchone()[0] == 0
+    pg.execute(f"{ending}; {declare}")
+    assert pg.execute("FETCH 1 FROM c").fetchone()[0] == 0
+    pg.execute(ending)
+    with pytest.raises(errors.InvalidCursorName):
+        pg.execute("FETCH 1 FROM c")
+
+
 def test_sqlalchemy_streams_results(shared_cluster):
     url = shared_cluster.postgres_url.replace(":", "+psycopg:", 1)
     with sqlalchemy.create_engine(url, poolclass=sqlalchemy.NullPool).connect() as connection:

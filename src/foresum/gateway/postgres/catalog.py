@@ -177,7 +177,7 @@ def unqualified(tokens: list[Token]) -> list[Token]:
     But `public.x` is left alone unless `x` is read as a table, as it could be a struct's field.
     """
     names = [token.name for token in tokens]
-    reads = (["from", "public", "."], ["join", "public", "."])
+    reads = [[word, "public", "."] for word in ("from", "join", "copy")]
     tables = {name for at, name in enumerate(names) if names[max(at - 3, 0) : at] in reads}
     kept: list[Token] = []
     for token in tokens:

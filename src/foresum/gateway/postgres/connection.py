@@ -52,7 +52,7 @@ from foresum.gateway.postgres.portals import (
 )
 from foresum.gateway.postgres.settings import SessionSettings
 from foresum.gateway.postgres.statements import ResultSet, StatementRunner, change_in, is_query
-from foresum.gateway.postgres.transaction import Transaction
+from foresum.gateway.postgres.transaction import Transaction, ends_transaction
 from foresum.gateway.postgres.types import Argument
 from foresum.gateway.queries import STALL_SECONDS, WRITE_BYTES, QuerySession
 from foresum.model.catalog.audit import NoteRefusal
@@ -412,7 +412,12 @@ class Conversation:
                 self._statements.clear()
             case ["deallocate", *_, name]:
                 self._statements.pop(name, None)
-        return "DEALLOCATE" if tokens[0].name == "deallocate" else self._transaction.command(tokens)
+        if tokens[0].name == "deallocate":
+            return "DEALLOCATE"
+        tag = self._transaction.command(tokens)
+        if ends_transaction(tokens):
+            self._portals.clear()
+        return tag
 
     async def _send_rows(self, portal: Portal, most: int, encode: Encoder) -> int:
         """Several pieces are encoded at once, on threads, while earlier ones are written."""

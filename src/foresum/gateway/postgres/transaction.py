@@ -38,6 +38,11 @@ def _words(tokens: list[Token]) -> list[str]:
     return words
 
 
+def ends_transaction(tokens: list[Token]) -> bool:
+    words = [token.name for token in tokens]
+    return words[0] in ENDINGS and not {"prepared", "to"} & {*words}
+
+
 class Savepoint(NamedTuple):
     name: str | None
     """None for the start of the transaction."""
@@ -102,7 +107,7 @@ class Transaction:
             case ["rollback", *_, "to", name] | ["rollback", *_, "to", "savepoint", name]:
                 self._roll_back(self._place_of(name))
                 return "ROLLBACK"
-            case [first, *_] if first in ENDINGS and not {"prepared", "to"} & {*words}:
+            case _ if ends_transaction(tokens):
                 return self._end(words)
             case ["set", "transaction", *_] | ["set", "session", "characteristics", *_]:
                 self._set_mode(READ_ONLY if words[1] == "transaction" else BY_DEFAULT, words)

@@ -10,6 +10,7 @@ from urllib.parse import quote
 
 from foresum.model.table import Column
 from foresum.tables.partitions import FLINK_NULL, FOLDER_TYPES, HIVE_NULL
+from foresum.tables.sources.asides import SCRATCH
 
 _SEEMS_TYPED = re.compile(
     r"(?i)-?\d(_?\d){0,18}|0x[0_]*([\da-f]_?){1,16}|0b[01_]+|-?(inf(inity)?|epoch)"
@@ -30,6 +31,8 @@ def as_text(value: str, key: Column) -> str:
 def folder_name(key: Column, text: str | None) -> str:
     """DuckDB does not undo the escapes in a key, so that has as few as it can."""
     name = _UNFIT_IN_A_KEY.sub(lambda found: _escape(found[0]), key.name)
+    if SCRATCH.match(name):  # or it would be left out as a spare copy
+        name = _escape(name[0]) + name[1:]
     if text is None:
         return f"{name}={HIVE_NULL}"
     value = quote(text, safe=" :" if key.type == "TIMESTAMP" else "")

@@ -138,6 +138,21 @@ def test_an_output_that_is_written_again_no_longer_counts(db, tmp_path, out):
     assert purge(db, "daily").written_results == (f"{out}/daily",)
 
 
+def test_a_copy_that_wrote_nothing_hides_no_output(db, tmp_path, out):
+    """The output is moved aside, as if its job were still running when the second is accepted."""
+    db.add_table("winner", put(tmp_path / "a.parquet", ["zoe"]), samples=False)
+    db.add_table("loser", put(tmp_path / "b.parquet", ["ann"]), samples=False)
+    db.query(f"COPY winner TO '{out}/raced'")
+    (out / "raced").rename(tmp_path / "aside")
+    with pytest.raises(foresum.Error, match="ann"):
+        db.query(f"COPY (SELECT email::INT AS n FROM loser) TO '{out}/raced'")
+    (tmp_path / "aside").rename(out / "raced")
+    assert purge(db, "winner").written_results == (f"{out}/raced",)
+    shutil.rmtree(out / "raced")
+    db.query(f"COPY loser TO '{out}/raced'")
+    eventually(lambda: db.last_purge("winner").is_clean)
+
+
 def test_a_purge_takes_values_that_pass_for_names_from_the_audit_log(cluster, db, tmp_path, out):
     db.add_table("worded", put(tmp_path / "a.parquet", ["zzzoe"]), samples=False, private=True)
     db.upload("apart", {"pay": [1]})

@@ -6,9 +6,12 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from itertools import compress
 
-from foresum.model.catalog.purge import FindOutputs, FindStagings
+from msgspec import DecodeError, json
+
+from foresum.model.catalog.purge import FindOutputs, FindStagings, ReadTokens
+from foresum.model.unload import Destination, Receipt
 from foresum.tables.stores import s3
-from foresum.unload.stores import CLAIM, REQUESTS, SUCCESS
+from foresum.unload.stores import CLAIM, REQUESTS, SUCCESS, store_of
 
 STAGING = re.compile(r".*?/\.foresum-[0-9a-f]{24}(-closed)?(?=/|$)")
 
@@ -21,6 +24,18 @@ def find_stagings(order: FindStagings) -> list[str]:
 def find_outputs(order: FindOutputs) -> list[str]:
     with ThreadPoolExecutor(REQUESTS) as threads:
         return list(compress(order.paths, threads.map(_may_hold_rows, order.paths)))
+
+
+def read_tokens(order: ReadTokens) -> dict[str, str]:
+    with ThreadPoolExecutor(REQUESTS) as threads:
+        return dict(zip(order.paths, threads.map(_token_in, order.paths), strict=True))
+
+
+def _token_in(path: str) -> str:
+    try:
+        return json.decode(store_of(Destination(path)).success(), type=Receipt).token
+    except (OSError, DecodeError):
+        return ""
 
 
 def _may_hold_rows(path: str) -> bool:

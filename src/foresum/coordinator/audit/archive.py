@@ -17,6 +17,7 @@ from bisect import bisect
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Set
 from contextlib import suppress
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -65,6 +66,15 @@ class Segment(Struct, frozen=True):
     @property
     def is_clean(self) -> bool:
         return self.cleaning >= CLEANING
+
+
+class Copied(NamedTuple):
+    """From the record of a COPY, for one of the tables that it read."""
+
+    at: float
+    table: str
+    path: str
+    id: str
 
 
 class Archive:
@@ -123,7 +133,7 @@ class Archive:
     async def _is_dirty(self, segment: Segment, forget: Forgetting | None) -> bool:
         if segment.is_clean and forget and any(p.copied_until for p in forget.purges.values()):
             with suppress(NotFound):
-                return any(forget.is_gone(*copy) for copy in await self._copies(segment.blob))
+                return any(forget.is_gone(*copy[:3]) for copy in await self._copies(segment.blob))
         return not segment.is_clean
 
     async def _rewrite(self, key: str, clean: Callable[[AuditRecord], AuditRecord]) -> None:
@@ -190,8 +200,8 @@ class Archive:
         last = {table: action for _, table, action in sorted(writes)}
         return {table for table in tables if last.get(table) == MADE}
 
-    async def copies(self) -> list[tuple[float, str, str]]:
-        """The time, table and destination of each COPY. Raises if the log changed meanwhile."""
+    async def copies(self) -> list[Copied]:
+        """Raises if the log changed meanwhile."""
         values, segments = [value for value, _ in self._open.values()], [*self._sealed.values()]
         copies = await asyncio.to_thread(lambda: _copies_in(_rows(_decoded(values))))
         for segment in segments:
@@ -202,7 +212,7 @@ class Archive:
                     raise Unavailable("the audit log is being rewritten") from None
         return copies
 
-    async def _load_copies(self, blob: str) -> list[tuple[float, str, str]]:
+    async def _load_copies(self, blob: str) -> list[Copied]:
         data = await self._blobs.get(blob)
         return await asyncio.to_thread(lambda: _copies_in(_read(data)))
 
@@ -260,12 +270,15 @@ def _writes_in(rows: pa.Table) -> list[tuple[float, str, str]]:
     return [(r["time"], t.lower(), r["action"]) for r in rows.to_pylist() for t in r["tables"]]
 
 
-def _copies_in(rows: pa.Table) -> list[tuple[float, str, str]]:
-    """The time, table and destination of each."""
+def _copies_in(rows: pa.Table) -> list[Copied]:
     is_accepted = (pc.field("action") == "query") & (pc.field("outcome") == "ok")
     rows = rows.filter(is_accepted & (pc.field("detail") != ""))
     known = (r for r in rows.to_pylist() if not r["detail"].endswith(FORGOTTEN))
-    return [(r["time"], t.lower(), r["detail"]) for r in known for t in r["tables"] or [""]]
+    return [
+        Copied(r["time"], t.lower(), r["detail"], r["id"])
+        for r in known
+        for t in r["tables"] or [""]
+    ]
 
 
 def _changes(

@@ -42,7 +42,7 @@ ABOUT_A_JOB_ONLY = (
     GetOutlook,
 )
 """Any other read of a job is taken to give its results."""
-MOST_TEXT, MOST_COLUMN_TEXT = 2000, 100_000
+MOST_TEXT, MOST_COLUMN_TEXT, ID_LETTERS = 2000, 100_000, 16
 PIECE = re.compile(
     r"""(?P<name>(?i:(?:limit|offset)\s+\d{1,3}|by\s+\d\d?(?:(?:\s+(?:asc|desc))?\s*,\s*\d\d?)*)
         (?![\w.])|(?![eE]')[^\W\d][\w$]*|\$\d+)
@@ -67,13 +67,14 @@ def as_put(record: AuditRecord) -> dict[str, bytes]:
 
 
 def blank(user: str, action: str) -> AuditRecord:
-    return AuditRecord(secrets.token_hex(8), round(time.time(), 6), user, action)
+    return AuditRecord(secrets.token_hex(ID_LETTERS // 2), round(time.time(), 6), user, action)
 
 
 def of_query(caller: Caller, job: Job) -> dict[str, bytes]:
     """For the commit of a job that has been compiled."""
     record = _about(_by(caller, ACTIONS[service.Submit]), job)
-    record = replace(record, detail=job.unloads.path[:MOST_TEXT]) if job.unloads else record
+    if output := job.unloads:  # the token in its `_SUCCESS` then tells which COPY wrote a folder
+        record = replace(record, id=output.token[:ID_LETTERS], detail=output.path[:MOST_TEXT])
     values = _value_names(job)
     names = *job.guards, *(set(chain(*job.reads.values())) - values)
     return as_put(replace(record, sql=masked((job.written or job.request).sql, names, values)))

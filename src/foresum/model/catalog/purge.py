@@ -202,6 +202,12 @@ class FindOutputs(Struct, frozen=True):
     paths: list[str]
 
 
+class ReadTokens(Struct, frozen=True):
+    """Asks a worker for the token of the COPY that wrote each of these, where it can tell."""
+
+    paths: list[str]
+
+
 class ClearScratch(Struct, frozen=True):
     """Have a planner's executors let go of their files."""
 

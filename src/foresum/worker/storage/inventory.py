@@ -18,13 +18,14 @@ from foresum.model.catalog.purge import (
     FindOutputs,
     FindStagings,
     Inventory,
+    ReadTokens,
     TakeInventory,
 )
 from foresum.model.pieces import Lease
 from foresum.pieces import PieceStore
 from foresum.system import DRAFT, files_under
 from foresum.tables.stores.holding import HOLDINGS
-from foresum.unload.finding import find_outputs, find_stagings
+from foresum.unload.finding import find_outputs, find_stagings, read_tokens
 from foresum.wire import Handlers
 from foresum.worker.storage.pieces import WorkerPieces
 
@@ -45,6 +46,7 @@ def handlers(executors: Executors, pieces: WorkerPieces) -> Handlers:
         CheckDisk: lambda _, __: asyncio.to_thread(_why_unwritable, folder),
         DropDrafts: lambda _, __: asyncio.to_thread(_drop_drafts, folder),
         FindOutputs: lambda _, order: asyncio.to_thread(find_outputs, order),
+        ReadTokens: lambda _, order: asyncio.to_thread(read_tokens, order),
         FindStagings: lambda _, order: asyncio.to_thread(find_stagings, order),
     }
 

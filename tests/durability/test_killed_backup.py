@@ -36,6 +36,13 @@ def test_a_killed_backup_leaves_only_the_one_before(tmp_path):
     assert list(tmp_path.iterdir()) == [path] and path.read_text() == "the last one"
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="NFS has no files without names")
+def test_a_killed_backup_leaves_nothing_on_nfs(tmp_path):
+    program = f"import os; os.O_TMPFILE = os.O_DIRECTORY  # which cannot be written{KILLED}"
+    subprocess.run([sys.executable, "-c", program, tmp_path / "b.tar"], timeout=60, check=False)
+    assert list(tmp_path.iterdir()) == []
+
+
 @pytest.mark.parametrize("is_nfs", [False, True])
 def test_a_whole_one_takes_its_place_and_is_private(tmp_path, monkeypatch, is_nfs):
     async def save(_, tar):

@@ -176,6 +176,13 @@ def test_a_purge_takes_values_that_pass_for_names_from_the_audit_log(cluster, db
     assert db.audit(table="apart", action="query")["detail"].to_pylist() == [f"{out}/apart"]
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a record must say what it is about")
+def test_a_value_that_named_a_table_leaves_the_audit_log(db):
+    db.upload("yyyvonne", {"n": [1]}).drop()
+    purge(db, "yyyvonne")
+    assert "yyyvonne" not in str(db.audit().to_pydict())
+
+
 def test_a_dropped_lake_is_purged_once_its_deletions_can_be_read(db, tmp_path):
     rows = pa.table({"email": ["ann", "zoe"]})
     (lake := Delta(tmp_path / "lake", rows.schema, "name")).append(rows)

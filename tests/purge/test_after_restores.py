@@ -99,7 +99,7 @@ async def test_earlier_records_lose_the_names_of_a_made_tables_columns():
     archive = Archive(Mock(), mirror := Mock(listeners=[]), Mock())
     create = records.as_put(AuditRecord("2", 2.0, "", "create_table", tables=("m",)))
     mirror.listeners[0]({key: Record(value, 1) for key, value in create.items()})
-    clean = await archive._cleaner()
+    clean = await archive._cleaner(None)
     assert clean(before) == before
     assert clean(after) == replace(after, columns=("m.*", "t.n"), sql='?, ?, "n"')
 

@@ -13,6 +13,7 @@ import time
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from functools import cache
+from math import inf
 from pathlib import Path
 from typing import IO, NamedTuple
 
@@ -45,6 +46,8 @@ class HoldFiles(Struct, frozen=True):
     may_copy: bool = False
     doublings: int = 0
     """Of the room for copies."""
+    is_asked: bool = True
+    """Whether a coordinator wants them. If not, the worker has only just listed them."""
 
 
 class _Held(NamedTuple):
@@ -106,6 +109,12 @@ class Holdings:
     def __init__(self) -> None:
         self._held: dict[Key, _Held] = {}
         self._wanted_at: dict[Key, float] = {}
+        self._asked_at = -inf
+
+    @property
+    def is_asked(self) -> bool:
+        """Whether a coordinator has lately wanted files held."""
+        return bool(self._held) and self._asked_at > time.monotonic() - UNUSED_SECONDS
 
     @property
     def loan(self) -> Loan | None:
@@ -119,6 +128,7 @@ class Holdings:
     def hold(self, order: HoldFiles, base: Path, scratch: Path) -> int:
         """Those that are as they were inspected, while there is room. It lets unwanted ones go."""
         now = time.monotonic()
+        self._asked_at = now if order.files and order.is_asked else self._asked_at
         recent = {key: at for key, at in self._wanted_at.items() if at > now - UNUSED_SECONDS}
         self._wanted_at = recent | dict.fromkeys(order.files, now)
         self.let_go(but=self._wanted_at)

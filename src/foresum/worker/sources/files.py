@@ -64,8 +64,8 @@ def handlers(host: WorkerHost) -> Handlers:
         seen = await watches.look(link, order)
         if seen.files and order.source.startswith(ON_WORKERS):
             await asyncio.to_thread(sightings.add, (file.stamp for file in seen.files))
-        if HOLDINGS.loan and not seen.is_whole:  # jobs are losing files, and these may be next
-            await holder.hold(HoldFiles(list(holdable(seen.files).values())))
+        if HOLDINGS.is_asked and not seen.is_whole:  # jobs are losing files, and these may be next
+            await holder.hold(HoldFiles(list(holdable(seen.files).values()), is_asked=False))
         return seen
 
     def rewound(order: FindRewound) -> list[str]:

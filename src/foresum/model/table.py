@@ -10,6 +10,7 @@ import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
 
@@ -88,8 +89,14 @@ class Logged(Struct, frozen=True, array_like=True, omit_defaults=True, repr_omit
     """A digest of the table's schema. When that changes, the file must be held to it again."""
     values: PartitionValues
     deletes: tuple[Deletes, ...] = ()
-    reused: tuple[str, ...] = ()
-    """The names in Iceberg's mapping that another column may have had when the file was added."""
+    reused: tuple[str, ...] | None = None
+    """The names in Iceberg's mapping that another column may have had when the file was added.
+    None if the table has reused none, or an earlier release did not look."""
+
+    @property
+    def lasting(self) -> "Logged":
+        """Without what the log forgets as its snapshots expire."""
+        return replace(self, reused=()) if self.reused else self
 
 
 class Chunk(Struct, frozen=True, array_like=True, omit_defaults=True):

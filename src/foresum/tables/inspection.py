@@ -506,7 +506,7 @@ def _read_footer(
                 raise ValueError(f"it has pandas' index {name}, and a column named {ROW_NUMBER}")
             shape, row = replace(shape, index=name), row | indexes.summarise(shape, values)
         return replace(shape, key_types=key_types(footer.metadata)), row
-    reused = dict.fromkeys(order.logged[listed].reused, AMBIGUOUS)
+    reused = dict.fromkeys(order.logged[listed].reused or (), AMBIGUOUS)
     if (key := f"{schema} renamed {reused}") not in described:
         declared = replace(order.declared, aliases=order.declared.aliases | reused)
         described[key] = renamed(engine, declared, footer.schema.to_arrow_schema(), columns)

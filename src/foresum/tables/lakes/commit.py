@@ -48,7 +48,7 @@ class DataFile(NamedTuple):
     """Or its `s3://` URL."""
     values: PartitionValues
     deletes: tuple[Deletes, ...]
-    reused: tuple[str, ...] = ()
+    reused: tuple[str, ...] | None = None
 
 
 class Commit(NamedTuple):

@@ -169,7 +169,7 @@ def read(path: str) -> Commit:
                 located(entry.url),
                 tuple(values),
                 _deletes(entry, marked.get(entry.url, [])),
-                reused.get(entry.snapshot, reused[None]),
+                reused.get(entry.snapshot, reused[None]) if reused[None] else None,
             )
             for entry, *values in zip(entries, *keys, strict=True)
         ]

@@ -66,7 +66,7 @@ class Listed(Struct, frozen=True, array_like=True, omit_defaults=True):
     def is_like(self, other: "Listed") -> bool:
         """Whether nothing shows them to be different files, or different versions of one."""
         is_other = self.inode and other.inode and self.inode != other.inode
-        mine, theirs = ((each.size, each.stamp, each.logged) for each in (self, other))
+        mine, theirs = ((f.size, f.stamp, f.logged and f.logged.lasting) for f in (self, other))
         return mine == theirs and not is_other
 
 

@@ -3,7 +3,6 @@
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
-from itertools import islice
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -13,7 +12,7 @@ from foresum.model.errors import QueryError
 from foresum.model.table import Column, ReaderOptions, Shape
 from foresum.tables.sources import unfinished
 from foresum.tables.text import copies, records, spelling, totals
-from foresum.tables.text.dialect import LINES_JUDGED, STATE_HEADER, read_head
+from foresum.tables.text.dialect import STATE_HEADER, read_head
 from foresum.tables.text.inference import Summary, TextFile
 from foresum.tables.text.spelling import BOOLEAN, NOTHING, TEXT, TIMES, WHOLES
 
@@ -81,20 +80,9 @@ def _count_empty(file: TextFile, summary: Summary) -> int:
 
 
 def _refuse_padding(path: Path, shape: Shape, summary: Summary, empty: int) -> None:
-    """A spreadsheet saves its empty rows, even below its last value if they were ever used.
-
-    Most end their lines with a carriage return, which few of the programs that write nulls do.
-    """
+    """A spreadsheet saves the rows below its last value, if they were ever used or formatted."""
     width = len(shape.columns)
     has_key = any(summary[f"nulls{i}"] == empty for i in range(width))
-    with records.open_lines(path, shape.dialect) as lines:
-        read = records.Records(islice(lines, shape.dialect.skip, None), shape.dialect)
-        has_returns = any("\r" in read.text[-2:] for _ in islice(read.read(False), LINES_JUDGED))
-    if has_key and has_returns and empty < summary["rows"]:
-        raise ValueError(
-            f"it has rows of only separators ({empty}), as a spreadsheet's empty rows are saved. "
-            "Remove them. If they are rows of nulls, state `all_rows`"
-        )
     if has_key and 1 < empty < summary["rows"] - 1:
         last = deque(map(any, records.rows(path, shape.dialect, width)), empty)
         if not any(last):

@@ -9,4 +9,4 @@ text from a web form does.
 
 **Fix:** It looks at the ends of records.
 
-**Test:** `tests/tables/test_quoted_returns.py`.
+The refusal was later undone, and this fix and its test went with it: see bug-lone-empty-row-was-counted.md.

@@ -7,6 +7,7 @@ A replica may be the last copy of a file, so it goes only for a reason that name
 | deleted, replaced | The ledger's `Retired` record, or the word of a worker that had the original |
 | replaced | Its table has taken a later file from the same place, or has a replica just like it |
 | purged | A purge has erased its file, or is cleaning the worker of all that its table left there |
+| purged | It has no label, and is older than a purge that passed over its forgotten worker |
 | surplus | Enough other copies have just been read, and found sound: see `surplus` |
 
 A restored record knows nothing of what happened after its backup. So a restored `Retired` removes
@@ -224,6 +225,7 @@ async def _on_record(
         return verdicts
     purges = [decode(view[key].value, Purge) for key in view if key.startswith(PURGES)]
     cleaning = {(family_of(p.table), n): p for p in purges for n in p.workers}
+    bars = {(family_of(p.table), n): at for p in purges for n, at in p.barred.items()}
     names, retired = _names(view), dict[str, Reason]()
     for family in names.keys() & {replica.family for _, replica in unnamed}:
         ids = {r.id for _, r in unnamed if r.family == family and not r.is_removed}
@@ -238,7 +240,8 @@ async def _on_record(
         is_old = purge and made < (purge.asked or purge.began)
         is_spared = purge and replica.id not in retired and replica.outlives(purge.knew_until)
         is_spared = is_spared and purge and replica.id in later[purge.table]
-        if replica.id in erased or (is_old and not is_spared):
+        is_barred = not replica.label and replica.made < bars.get((replica.family, name), 0.0)
+        if replica.id in erased or (is_old and not is_spared) or is_barred:
             verdicts[name][replica.id] = "purged"
         elif replica.id in retired:
             verdicts[name][replica.id] = retired[replica.id]

@@ -99,12 +99,18 @@ class Refresher:
             if entry.is_lookup:
                 return await attempt.commit(entry, revision) if attempt else None
             try:
-                found = await self._resurvey(entry, waiver)
-            except TableError as error:
-                await self._note(entry, str(error))
-                raise TableError(str(error)) from error
-            if await self._commit(entry, found, attempt):
-                return None
+                if await self._commit(entry, await self._noting(entry, waiver), attempt):
+                    return None
+            except NotFound:  # a version's blobs are swept soon after another has taken its place
+                if (await self._entries.require(name))[0].survey == entry.survey:
+                    raise
+
+    async def _noting(self, entry: Entry, waiver: Waiver) -> Surveyed:
+        try:
+            return await self._resurvey(entry, waiver)
+        except TableError as error:
+            await self._note(entry, str(error))
+            raise TableError(str(error)) from error
 
     async def take(
         self, entry: Entry, looks: Looks, listed: Collection[str], may_wait: bool, busy: Set[str]

@@ -7,10 +7,11 @@
 **Cause.** The translation took the catalog's types. The submit then refreshed the table, and compiled that text against the new ones.
 
 **Fix.** A translation has a digest of what it rested on. Once a query has its answer, that is checked, and the query runs again if it
-would now be rewritten otherwise. A write cannot run again, so its tables are refreshed first, and then it is checked.
+would now be rewritten otherwise. So does a `CREATE TABLE AS`, before its commit. A `COPY` cannot run again, so its tables are refreshed first. If the check
+fails all the same, it gives `40003` and says to delete the files.
 
-**Cost.** One more light call for each query: 28 ms against 24 for a reused count, on a busy machine. A write compiles once more.
+**Tried, and undone.** Only refreshing before a `CREATE TABLE AS`. On a busy machine the new file came to count just after that.
 
-**Still open.** A `CREATE TABLE AS` or a `COPY` whose table changes its types after that check, and before its job ends.
+**Cost.** One more light call for each query: 28 ms against 24 for a reused count, on a busy machine. A `COPY` compiles once more.
 
 **Test.** `tests/postgres/test_widening.py`.

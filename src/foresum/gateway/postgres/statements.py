@@ -27,7 +27,7 @@ from foresum.gateway.postgres import (
 from foresum.gateway.postgres.aside import aside
 from foresum.gateway.postgres.fetching import Declare, fetching_in
 from foresum.gateway.postgres.messages import UNSUPPORTED, Heading, SqlError
-from foresum.gateway.postgres.outcomes import Outcomes, patiently
+from foresum.gateway.postgres.outcomes import STATEMENT_UNKNOWN, Outcomes, patiently
 from foresum.gateway.postgres.settings import SessionSettings, setting_named
 from foresum.gateway.postgres.transaction import Transaction
 from foresum.gateway.postgres.types import Argument
@@ -36,6 +36,7 @@ from foresum.gateway.queries import QuerySession
 from foresum.model.catalog.access import Uncommitted
 from foresum.model.errors import (
     Denied,
+    Error,
     Fenced,
     NotFound,
     QueryError,
@@ -66,7 +67,7 @@ from foresum.model.sql.statements import (
 QUERIES = {"select", "with", "from", "values", "(", "show"}
 ALWAYS_JOBS = {"table", "pivot", "unpivot", "describe", "desc", "summarize", "explain"}
 """These read a table even if they have no FROM."""
-TRANSLATIONS = 3
+TRANSLATIONS, CHANGING = 3, "its tables' types keep changing. Send the statement again"
 
 
 async def _no_job(_: bool) -> None:
@@ -165,12 +166,13 @@ class StatementRunner:
             return await self._route(tokens, params, self._run_job)
 
     async def write(
-        self, change: Change, tokens: list[Token], arguments: list[Argument]
+        self, change: Change, tokens: list[Token], arguments: list[Argument], tries: int = 1
     ) -> tuple[str, Sequence[str]]:
         """Add to what the transaction is to commit. Gives the statement's tag and its warnings."""
         async with self._renewing(change.name), self._outcomes.stoppable():
-            write = await self._write(change, tokens, arguments)
-            effect, tag, warnings = write.effect, change.tag, write.warnings
+            write, written, meant = await self._write(change, tokens, arguments)
+            is_outdated = False
+            effect, tag, warnings = write.effect, change.tag, tuple(meant.warnings)
             session = self._plain.seeing(effect)
             may_be_idle = change.verb == "create" and change.is_lenient and not effect.drops
             if may_be_idle or tag != "CREATE TABLE":
@@ -187,6 +189,11 @@ class StatementRunner:
                 made = await self._outcomes.answer(session, write.request, write.since)
                 effect = replace(effect, job=made.job)
                 tag, warnings = f"SELECT {made.num_rows}", (*made.warnings, *warnings)
+                is_outdated = not await self._holds(written, meant, change.kind)
+        if is_outdated:  # its rows have not been stored
+            if tries >= TRANSLATIONS:
+                raise SqlError("40001", CHANGING)
+            return await self.write(change, tokens, arguments, tries + 1)
         self._transaction.write = write._replace(effect=effect, answered=time.monotonic())
         return tag, warnings
 
@@ -199,8 +206,14 @@ class StatementRunner:
         async with self._outcomes.stoppable() as deadline:
             params = await self._settled(await aside(len(tokens), _query_in, tokens), arguments)
             tokens = await self._with_user(tokens, params, _query_in)
-            request, meant = await self._meant_afresh(await self._request(tokens, params))
+            request, meant = await self._meant_afresh(asked := await self._request(tokens, params))
         manifest = await self._outcomes.unload(self._plain, request, deadline)
+        is_outdated = False
+        with suppress(Error):  # its files stand
+            is_outdated = not await self._holds(asked, meant)
+        if is_outdated:
+            why = "the files were written, but for types that their table has since changed"
+            raise SqlError(STATEMENT_UNKNOWN, f"{why}. Delete them, and send the COPY again")
         rows = manifest.values(manifest.answer.cells)["rows"][0]
         return f"COPY {rows}", (*manifest.warnings, *meant.warnings)
 
@@ -216,7 +229,9 @@ class StatementRunner:
         async with self._renewing(name):
             await self._outcomes.commit(self._plain.seeing(effect), write, since)
 
-    async def _write(self, change: Change, tokens: list[Token], arguments: list[Argument]) -> Write:
+    async def _write(
+        self, change: Change, tokens: list[Token], arguments: list[Argument]
+    ) -> tuple[Write, Request, Translation]:
         """Its effect is yet only the DROP that came before it, if one did."""
         held = self._transaction.write
         joined = writes.following(held, change) if held else change
@@ -224,7 +239,8 @@ class StatementRunner:
         written, tokens = tokens, await self._with_user(tokens, params, _query_in)
         if tokens != written and change.tag == "CREATE VIEW":
             raise SqlError(UNSUPPORTED, "a view cannot ask who its user is")
-        request, meant = await self._meant_afresh(await self._request(tokens, params), change.kind)
+        asked = await self._request(tokens, params)
+        request, meant = await self._meant(asked, makes=change.kind)
         sql = request.sql if joined == change else joined.spelled("")
         if held:
             since = held.since
@@ -235,7 +251,7 @@ class StatementRunner:
         kinds = tuple(meant.kinds.items())
         effect = Uncommitted(change.name, bool(held and held.effect.drops), kinds=kinds)
         request = replace(request, sql=sql, stop_when_ready=False)
-        return Write(joined, request, effect, since, warnings=tuple(meant.warnings))
+        return Write(joined, request, effect, since), asked, meant
 
     @asynccontextmanager
     async def _renewing(self, name: str) -> AsyncIterator[None]:
@@ -378,16 +394,14 @@ class StatementRunner:
         now = await patiently(lambda: self._session.front.ask(ask))
         return now.assumed == meant.assumed or replace(now, assumed=meant.assumed) == meant
 
-    async def _meant_afresh(self, written: Request, makes: str = "") -> tuple[Request, Translation]:
-        """For a write, which cannot simply be run again. Its tables are refreshed first."""
-        request, meant = await self._meant(written, makes=makes)
+    async def _meant_afresh(self, written: Request) -> tuple[Request, Translation]:
+        """For a COPY, which cannot simply be run again. Its tables are refreshed first."""
+        request, meant = await self._meant(written)
         if meant.assumed:
             with suppress(QueryError, TableError, Denied, NotFound):  # the write is to say so
                 query = replace(request, sql=(await _read(request)).query)
                 await patiently(lambda: self._session.describe(query, True))
-        if await self._holds(written, meant, makes):
-            return request, meant
-        return await self._meant(written, makes=makes)
+        return (request, meant) if await self._holds(written, meant) else await self._meant(written)
 
     async def _run_job(self, written: Request) -> ResultSet:
         for _ in range(TRANSLATIONS):
@@ -396,7 +410,7 @@ class StatementRunner:
             if await self._holds(written, meant):
                 break
         else:
-            raise SqlError("40001", "its tables' types keep changing. Send the statement again")
+            raise SqlError("40001", CHANGING)
         if manifest.stale and not request.allow_stale:
             raise Stale.of(manifest.stale, "SET foresum.allow_stale = on")
         bounded = manifest.measures if request.stop_when_ready else []

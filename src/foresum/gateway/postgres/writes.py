@@ -26,7 +26,6 @@ class Write(NamedTuple):
     """It fails if another connection has written its name after this revision."""
     answered: float = 0.0
     """The `time.monotonic` at which its last statement ended."""
-    warnings: tuple[str, ...] = ()
 
 
 class Dates:

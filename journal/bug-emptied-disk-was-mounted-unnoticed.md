@@ -11,6 +11,9 @@ mounted. That disk had no other file of the table. Fresh answers went on countin
 (`doubting.back_empty`). If they are, with none of the files, those are in doubt: the disk may have been cleared for a
 new start. A pinned table finds this at its next refresh.
 
+A first version also asked about lost disks of shared paths, which no worker is named for. Such a table could then not be
+followed or refreshed. `tests/faults/test_disks.py` caught it.
+
 **Cost:** One more call to such a worker at each look, which examines the lost files' folders. It goes on until the disk
 is back or those files have left the table.
 

@@ -83,7 +83,8 @@ async def back_empty(
         (there,) = await ask_each(workers, [(FindFilled(paths), [name], CALL_SECONDS)], list[str])
         return not there
 
-    losers = [n for n, each in places.given_up.items() if each.is_disk and n in names]
+    records = places.given_up.items() if table.is_local else ()  # a shared file has no replicas
+    losers = [name for name, each in records if each.is_disk and name in names]
     found = await asyncio.gather(*map(is_back, losers))
     return [name for name, is_so in zip(losers, found, strict=True) if is_so]
 

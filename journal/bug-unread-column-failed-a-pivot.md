@@ -15,5 +15,7 @@
 **Beneath a join:** At first a column was tried only if it was made just beneath the sort. The tried copy now passes through
 filters, joins, subqueries and `unnest`. See `test_an_unread_column_beneath_a_join_...` in `tests/sql/test_routes.py`.
 
-**Still open:** It is not tried in fragments, or beneath a grouping, a union, a CTE or another sort. Nor is it
+**Beneath a grouping:** Groups are told apart by their keys, so their other columns take no part. See `test_nor_does_one_beneath_a_grouping`.
+
+**Still open:** It is not tried in fragments, or beneath grouping sets, a union, a CTE or another sort. Nor is it
 tried if it [reads a window or a subquery](bug-pivot-of-a-share-failed.md).

@@ -69,7 +69,9 @@ def test_a_scan_groups_the_cells_of_very_many_medians_and_distinct_counts(routes
     assert grouped
 
 
-@pytest.mark.parametrize("measure", ["list(tier ORDER BY id)", "string_agg(id ORDER BY id)"])
+@pytest.mark.parametrize(
+    "measure", ["list(tier ORDER BY id)", "string_agg(id ORDER BY id)", "entropy(tier)"]
+)
 def test_and_those_of_fewer_lists(routes, grouped, measure):
     days = ", ".join(map(str, range(40)))
     routes.check("usual", f"FROM {ROWS} PIVOT ({measure} FOR day IN ({days}) GROUP BY slot)")
@@ -100,3 +102,10 @@ def test_each_aggregates_value_for_no_rows_is_known(routes, name):
             )
             return
     pytest.fail("no arguments suit it")
+
+
+def test_a_scan_groups_the_cells_of_very_many_measures_of_pairs(routes, grouped):
+    measures = "corr(id, price), covar_pop(x, id), regr_count(tier, x)"
+    rows, days = f"(SELECT *, id < 0 AS one FROM {ROWS})", ", ".join(map(str, range(50, 95)))
+    routes.check("usual", f"FROM {rows} PIVOT ({measures} FOR day IN ({days}) GROUP BY one)")
+    assert grouped

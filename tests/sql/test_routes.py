@@ -343,6 +343,13 @@ def test_its_cost_does_not_grow_with_the_frames_distinct_values(long_routes):
     assert found[0].to_pylist() == [10] and time.process_time() - began < 10
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a mode is no running total")
+def test_a_sliding_mode_lists_no_frames_distinct_values(routes):
+    """Each row would cost as much as its frame is wide."""
+    sql = "SELECT mode(id) OVER (ORDER BY id ROWS 9999 PRECEDING) FROM bids"
+    assert not any("histogram" in each.sql for each in routes.fragments.plan(sql).fragments)
+
+
 def test_groups_that_are_sorted_in_ranges_go_by_the_instants_of_zoned_times(routes):
     desk, at = routes.usual, "(slot || ':00:00+0' || slot * 3 % 7)::TIMETZ"
     sql = f"SELECT slot FROM bids GROUP BY slot ORDER BY {at}, slot"
@@ -384,6 +391,22 @@ def test_a_pivoted_top_may_compute_with_a_subquery_or_a_window(routes, route, re
 def test_an_unread_column_beneath_a_join_does_not_fail_a_pivoted_top(routes, route, rows):
     rows = rows.format("(SELECT *, price::TINYINT AS idle FROM bids)")
     check_pivot(routes, route, f"SELECT slot, buyer, id AS x, idle FROM {rows} ORDER BY id")
+
+
+IDLE = "(SELECT *, price::TINYINT AS idle FROM bids)"
+
+
+@pytest.mark.parametrize("route", ["usual", "whole"])
+def test_nor_does_one_beneath_a_grouping(routes, route):
+    check_pivot(
+        routes, route, f"SELECT slot, buyer, id AS x, max(idle) FROM {IDLE} GROUP BY ALL ORDER BY x"
+    )
+
+
+@pytest.mark.xfail(raises=QueryError, strict=True, reason="no tried copy passes through a union")
+def test_nor_does_one_beneath_a_union(routes):
+    rows = f"(FROM {IDLE} WHERE slot < 3 UNION ALL FROM {IDLE} WHERE slot >= 3)"
+    check_pivot(routes, "whole", f"SELECT slot, buyer, id AS x, idle FROM {rows} ORDER BY id")
 
 
 def test_a_pivot_that_lists_its_values_by_a_subquery_is_told_what_to_write():

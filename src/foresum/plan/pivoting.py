@@ -15,9 +15,12 @@ from foresum.plan.tree import NULL_SAFE, Aggregate, Project, Rel, adding
 MOST_KEEPING, MOST_LISTS = 128, 32
 _KEEP_VALUES = {
     *("median", "quantile_cont", "quantile_disc", "approx_quantile", "approx_count_distinct"),
-    *("mode", "entropy", "histogram", "approx_top_k", "bit_and", "bit_or"),
+    *("mode", "histogram", "approx_top_k", "bit_and", "bit_or"),
 }
-_LISTS = "list", "array_agg", "string_agg"
+_OF_PAIRS = "corr", "covar_", "regr_"
+"""Their names begin so. Each takes several exact sums of products."""
+_LISTS = "list", "array_agg", "string_agg", "entropy"
+"""An entropy reads the list of its values' counts."""
 _ZERO_OF_NO_ROWS = "count", "count_star", "approx_count_distinct", "regr_count", "entropy"
 """Any other aggregate is null then. A test tries each that a query may use."""
 
@@ -26,10 +29,15 @@ def with_bulky_cells_grouped(rel: Rel, fresh: Namer) -> Rel:
     """For a scan, whose cells have early bounds only as they are written. It takes any number of
     totals, but each of these calls keeps its values. Lists are far costlier, and have no bounds."""
     calls = rel.calls.values() if isinstance(rel, Aggregate) else ()
-    count = sum(call.is_distinct or call.name in _KEEP_VALUES for call in calls)
+    count = sum(map(_is_bulky, calls))
     if sum(call.name in _LISTS for call in calls) > MOST_LISTS:
         return with_cells_grouped(rel, fresh, MOST_LISTS)
     return with_cells_grouped(rel, fresh) if count > MOST_KEEPING else rel
+
+
+def _is_bulky(call: Call) -> bool:
+    is_listed = call.name in _KEEP_VALUES or call.name == "entropy"
+    return call.is_distinct or is_listed or call.name.startswith(_OF_PAIRS)
 
 
 def with_cells_grouped(rel: Rel, fresh: Namer, most: int = MOST_FILTERS) -> Rel:

@@ -161,8 +161,8 @@ def with_ties_fixed(tree: Tree) -> Tree:
     """Break ties before trimming, so that queries that read other columns take the same rows.
 
     DuckDB would not run a column that is not read, so one that fails must not fail the sort. It is
-    tried unless a grouping, a union, a sort or a window lies between. Any other cast of text takes
-    no part.
+    tried unless a union, a CTE, a sort or a window lies between. Any other cast of text takes no
+    part, and nor do the values of groups, which their keys tell apart.
     """
     parts = (part for rel in tree.walk() for x in rel.reads for part in x.walk())
     risky = tree.resting_on(x for x in parts if x.name == "cast" and x.args[0].type == "VARCHAR")
@@ -177,6 +177,8 @@ def with_ties_fixed(tree: Tree) -> Tree:
     def rule(rel: Rel) -> Rel:
         if not isinstance(rel, Sort | Window):
             return rel
+        if _has_own_keys(rel.inputs[0]):
+            return with_ties_broken(rel, tree.fresh, rel.inputs[0].columns)
         below, tried = _with_tries(rel.inputs[0], tree.fresh, barred)
         fixed = with_ties_broken(rel.over(below), tree.fresh, {*risky, *tried})
         return showing(fixed, rel.columns) if tried else fixed
@@ -213,6 +215,13 @@ def _with_keys(rel: Rel) -> tuple[Rel, list[Expr]]:
         return rel, rel.keys if isinstance(rel, Aggregate) else []
     below, keys = _with_keys(rel.inputs[0])
     return _passing_on(rel, below, keys), keys
+
+
+def _has_own_keys(rel: Rel) -> bool:
+    """Whether no two of its rows have the same keys, as two grouping sets' rows may."""
+    if isinstance(rel, Project | Filter | Window | Subquery):
+        return _has_own_keys(rel.inputs[0])
+    return isinstance(rel, Aggregate) and bool(rel.keys) and not rel.sets
 
 
 def _passing_on(rel: Rel, below: Rel, columns: list[Expr]) -> Rel:

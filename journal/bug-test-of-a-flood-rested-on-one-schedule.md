@@ -18,3 +18,6 @@ The means' standard error is about 0.05. So the test passed by its seed, and any
 schedules, which is surer to fail on a real slowing than one schedule was. That it holds in each of them is an expected failure.
 
 **Test:** `test_a_flood_hardly_delays_another_analyst` and the next, in `tests/planner/test_crowds.py`.
+
+Later fields made all 12 schedules pass by luck, which a strict expected failure reports as a failure. It now goes on through 40 schedules,
+until one exceeds the limit.

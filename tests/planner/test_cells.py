@@ -79,9 +79,9 @@ class Watched(Cluster):
 
 @pytest.fixture
 def pool(request):
-    def start(workers=32, copies=0, size=8, shards=0, coordinators=1, planners=1):
+    def start(workers=32, copies=0, size=8, shards=0, coordinators=1, planners=1, seed=1):
         machines = [Machine(f"w{n:02}", CLASSES["standard"]) for n in range(workers)]
-        names, world = [m.name for m in machines], World(1, Tuning(cells=CellTuning(size)))
+        names, world = [m.name for m in machines], World(seed, Tuning(cells=CellTuning(size)))
         table = table_of([64_000_000] * 384, lambda: tuple(world.random.sample(names, copies)))
         packs = [*layer_of(table, 0, 2, 50_000), *layer_of(table, 1, 64, 300_000)]
         synopsis = Synopsis(table.summaries, None, spread(packs, dict.fromkeys(names, 1.0)))
@@ -225,8 +225,9 @@ def test_a_relay_that_has_lately_been_late_is_waited_for_longer(pool, since, is_
     assert cluster.node.planner.pool.has(cell) == is_kept
 
 
-def test_a_crowd_waits_for_a_shards_silent_holders_and_scans_no_file(pool):
-    cluster = pool(shards=128)
+@pytest.mark.parametrize("seed", range(1, 7))
+def test_a_crowd_waits_for_a_shards_silent_holders_and_scans_no_file(pool, seed):
+    cluster = pool(shards=128, seed=seed)
     relays, holders = cluster.node.planner.pool.cells, cluster.load.synopsis.shards.holders
     for name in next(own for own in holders if not relays.keys() & own):
         cluster.world.nodes[name].pause(4)  # a lone job would turn to the files after 2 s

@@ -80,6 +80,7 @@ def test_a_flood_hardly_delays_another_analyst(flood_delays):
 @pytest.mark.xfail(raises=AssertionError, reason="about one schedule in five takes longer")
 def test_a_flood_hardly_delays_another_analyst_in_any_schedule(flood_delays):
     assert max(flood_delays) < 1.6
+    assert all(flood_delay(seed) < 1.6 for seed in range(13, 41))
 
 
 def test_jobs_that_wait_for_a_lost_chunk_do_not_starve_their_users_next():

@@ -90,7 +90,7 @@ class ShardReads(RacingSet):
         """Its replies have taken so long. They are sorted."""
         self._merging = 0.0
         """The seconds of a full core that each shard's state should take to merge."""
-        self._stranded_since = inf
+        self._stranded_since, self._crowd = inf, 0
         self._inline_rows = 0
         self.total = self.catalog.sharding.count if path else 0
         self.add(range(self.total))
@@ -182,6 +182,7 @@ class ShardReads(RacingSet):
             self._review_trial(now)
             super().schedule(now)
         self._stranded_since = min(self._stranded_since, now) if self.stranded else inf
+        self._crowd = max(self._crowd, self._context.shared.crowd()) if self.stranded else 0
         if self.stranded and (lost := self._first_lost(now)) is not None:
             holders = " or ".join(self.holders(lost)) or "any worker"
             self.loss = f"shard {lost} cannot be read from {holders}"
@@ -392,11 +393,12 @@ class ShardReads(RacingSet):
 
     def _first_lost(self, now: float) -> int | None:
         """A holder that is only silent is waited for, as long as a scan of the files would take if
-        the planner's other jobs made one too. A crowd is what most often silences a holder."""
+        the planner's other jobs made one too. A crowd is what most often silences a holder. Jobs
+        that end meanwhile still count, as they most often end because the holder is back."""
         pool = self.dispatcher.pool
         if now < pool.first_met + pool.silence or not pool.usable(now):
             return None
-        scanning = self._context.shared.crowd() * self.path.files_cpu / pool.speed(now)
+        scanning = self._crowd * self.path.files_cpu / pool.speed(now)
         is_overdue = now > self._stranded_since + scanning
         for shard in self.stranded:
             tried = self._histories[shard].tried if shard in self._histories else {}

@@ -174,8 +174,14 @@ def _summed(file: TextFile, shape: Shape, texts: list[str], label: str) -> tuple
     matches = [(name, Match(verdict)) for name, verdict in verdicts.items() if verdict >= least]
     if label == ANY_TOTAL and matches and Match.SURE not in verdicts.values():
         # `All` is a common value too, whose rows may match a column by chance.
-        is_margin = f"{labels} = 1 AND (first({labelled}) OR last({labelled}))"
-        is_borne_out = len(matches) > 1 and Match.NO not in verdicts.values()
+        is_undisputed = Match.NO not in verdicts.values()
+        signs = [f"first({labelled})", f"last({labelled})"]
+        signs += [  # a pivot table may have been sorted by its labels, none of which repeats
+            f"(bool_or({is_total([text], label)}) AND count(DISTINCT {text}) = count(*))"
+            for text in (texts if is_undisputed else ())
+        ]
+        is_margin = f"{labels} = 1 AND ({' OR '.join(signs)})"
+        is_borne_out = len(matches) > 1 and is_undisputed
         if not (is_borne_out or file.aggregate(is_margin)):
             return None
     return max(matches, key=lambda match: match[1], default=None)

@@ -66,7 +66,7 @@ class Question:
 
     def can_narrow(self, keyed: Sequence[int] = ()) -> bool:
         """Whether every target can be bounded, if the `keyed` aggregates have key samples."""
-        is_plain = self.plan.outer is None and bool(self.plan.aggregates)
+        is_plain = self.plan.outer is None and self.plan.has_aggregates
         return is_plain and all(self._formulas.can_narrow(x, keyed) for x in self._targets)
 
     def scanned(self, run: Run, shortlist: pa.Table | None) -> Scanned:

@@ -90,7 +90,7 @@ def _missing_groups(evaluator: Evaluator, choice: Choice) -> Iterator[Obstacle]:
     if not len(choice.headline):
         if choice.rivals.any():
             yield Obstacle(np.inf, "no row of the answer has been found yet")
-    elif evaluator.may_have_unseen and not evaluator.tally.plan.aggregates:
+    elif evaluator.may_have_unseen and not evaluator.tally.plan.has_aggregates:
         yield Obstacle(np.inf, "the answer is a list of values, and one may not have been seen")
     elif evaluator.may_have_unseen and not _is_outranked(evaluator, choice):
         reason = "a group not yet seen could be as large as a headline row"

@@ -143,6 +143,11 @@ class Plan(Struct, frozen=True):
         return {f"k{i}" for i in range(len(self.keys))} <= {each.sql for each in self.outputs}
 
     @property
+    def has_aggregates(self) -> bool:
+        """Other than those that only spell its keys. With none, it is a list of values."""
+        return len(self.aggregates) > sum(key.spelling is not None for key in self.keys)
+
+    @property
     def counts_distinct(self) -> bool:
         return any(aggregate.function == "count_distinct" for aggregate in self.aggregates)
 

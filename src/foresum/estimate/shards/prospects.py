@@ -75,7 +75,7 @@ def can_sample(plan: Plan, request: Request) -> bool:
 def can_estimate(plan: Plan, request: Request, sharding: Sharding) -> bool:
     """Whether shards may make the plan ready early, as far as its aggregates and keys tell."""
     terms, key = terms_of(as_totals(plan, sharding)), sharding.key
-    if plan.outer is not None or plan.listing or not plan.aggregates:
+    if plan.outer is not None or plan.listing or not plan.has_aggregates:
         return False
     if key and any(each.sql == column("t", key.name).sql for each in plan.keys):
         return False

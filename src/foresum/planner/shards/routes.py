@@ -131,7 +131,7 @@ class ShardRoutes:
         if not plan.counts_distinct:
             may_do = bool(synopsis and prospect._replace(shards=inf).suits_samples(plan, synopsis))
         is_useful = self.may_stop or (may_do and can_sample(plan, self._request))
-        is_due = plan.aggregates and is_useful and not self.is_quick(now, SAMPLES_DELAY)
+        is_due = plan.has_aggregates and is_useful and not self.is_quick(now, SAMPLES_DELAY)
         return Route("samples" if is_due else "exact", "shards cannot bound this query")
 
     def _is_worth_scouting(self, prospect: Prospect, now: float) -> bool:

@@ -15,6 +15,18 @@ pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 cluster, pool = rig.cluster, rig.pool
 
 
+@pytest.fixture
+def twin(pool):
+    """Gives pools of other names, whose tables end with the test."""
+    made = []
+    yield lambda: made.append(rig.Pool(pool.cluster, pool.db)) or made[-1]
+    pool.start_all()
+    for each in made:
+        pool.db.table(each.name).drop()
+    for each in made:
+        pool.db.purge(each.name)
+
+
 @pytest.mark.parametrize("is_dropped", [False, True])
 def test_another_name_has_the_files_that_only_replicas_keep(pool, is_dropped):
     for number, name in enumerate(["a", "removed", "rewritten", "other/b"]):
@@ -83,3 +95,37 @@ def test_a_drain_waits_for_a_table_that_is_being_added(pool):
             hold.unlink()
         adding.result(), leaving.result()
     assert not is_early and pool.total() == 11
+
+
+def test_another_name_takes_no_file_that_its_source_skips_or_that_was_deleted(pool, twin):
+    for number, name in enumerate(["a", "deleted", "removed", "_rejected/b"]):
+        pool.put([0], f"{name}.parquet", x=[10**number])
+    source, (hidden, old, new) = f"workers:{pool.name}", [twin() for _ in range(3)]
+    pool.db.add_table(hidden.name, f"{source}/_rejected", samples=False, copies=2)
+    pool.db.add_table(old.name, source, samples=False, copies=2, pinned=True)
+    table = pool.add(copies=2)
+    eventually(lambda: len(pool.keepers()) == 7)
+    for each in hidden, old, pool:
+        each.heal()
+    pool.path(0, "deleted.parquet").unlink()
+    table.refresh()
+    pool.lose(0)
+    pool.start_all()
+    table.refresh(remove="*/removed.parquet")
+    pool.db.add_table(new.name, source, samples=False)
+    assert new.total() == 1
+
+
+def test_a_pinned_table_that_differs_from_its_files_does_not_vouch_for_them(pool, twin):
+    pool.put([0], x=[1])
+    pool.put([1], "b.parquet", x=[10])
+    pool.add(copies=2, pinned=True)
+    pool.heal()
+    pool.path(0).unlink()
+    eventually(lambda: pool.db.table(pool.name).info.stale)
+    pool.lose(0)
+    new, source = twin(), f"workers:{pool.name}"
+    table = pool.db.add_table(new.name, source, samples=False, forget_absent=True)
+    assert "a.parquet may have been deleted on worker-0" in str(new.total())
+    table.refresh(remove="*/a.parquet")
+    assert new.total() == 10

@@ -124,12 +124,18 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
         there = (f for f, file in order.holding.items() if os.path.isfile(base / file))  # noqa: PTH113
         left = set(folders).difference(with_parents(there))
         now |= _notes_of(left, noted)
-    found = [f for f, chain in chains.items() if f not in lost and is_same(_nearest(base, chain))]
+    left_of = {f: _nearest(base, chain) for f, chain in chains.items() if f not in lost}
+    found = [f for f, at in left_of.items() if is_same(at) and _is_on_disk(chains[f], at, noted)]
     return Folders(now, lost, list(remade), found)
 
 
 def _nearest(base: Path, chain: list[str]) -> str:
     return next((f for f in chain if os.path.isdir(base / f)), chain[-1])  # noqa: PTH112
+
+
+def _is_on_disk(chain: list[str], folder: str, noted: Mapping[str, int]) -> bool:
+    """Whether no mount point or link lay between the first of the chain and this one."""
+    return not any(f + end in noted for f in chain[: chain.index(folder)] for end in (TOP, LINK))
 
 
 def lacks_disks(noted: Mapping[str, int]) -> bool:

@@ -15,14 +15,14 @@ from msgspec.structs import replace
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.history import Histories, may_share_files
 from foresum.coordinator.catalog.sources.asking import CALL_SECONDS, ask_each
-from foresum.coordinator.catalog.sources.reclaiming import covers, trace
+from foresum.coordinator.catalog.sources.reclaiming import lists, trace
 from foresum.coordinator.catalog.sources.retiring import Retirements
 from foresum.coordinator.workers import Workers
 from foresum.model.catalog.entry import Entry, Places
 from foresum.model.catalog.purge import HISTORIES, History
 from foresum.model.codec import decode
 from foresum.model.errors import NotFound
-from foresum.model.table import Table
+from foresum.model.table import Chunk, Table
 from foresum.tables.replicas import (
     Label,
     LendReplica,
@@ -38,14 +38,17 @@ Held = list[tuple[str, Replica]]
 
 async def borrow(workers: Workers, entries: Entries, source: str, table: Table) -> None:
     """A file that a table counts goes before one that is set aside, and a later one before an
-    earlier. A name that has a replica of its own at that path borrows none."""
+    earlier. A name that has a replica of its own at that path borrows none.
+
+    Only a table that follows its files can show that one which another name has lost is back.
+    """
     tables = {e.name.lower(): e for e in await entries.all() if may_share_files(e.source, source)}
-    ended = {
+    former = {
         unquote(key.removeprefix(HISTORIES))
         for key, record in (await entries.ledger.list(HISTORIES)).items()
         if any(may_share_files(old, source) for old in decode(record.value, History).sources)
     }
-    if not (names := {*tables, *ended} - {table.name.lower()}):
+    if not (names := {*tables, *former} - {table.name.lower()}):
         return
     holders, own = list(workers.live), family_of(table.name)
     asks = [(ListReplicas(), [holder], CALL_SECONDS) for holder in holders]
@@ -59,6 +62,10 @@ async def borrow(workers: Workers, entries: Entries, source: str, table: Table) 
         labels |= await _aside(entries, name, families[family_of(name)])
         with suppress(NotFound):  # its blobs are lost, so only the labels can tell
             counted |= await _counted(entries, tables[name]) if name in tables else {}
+    followed = {family_of(name) for name, entry in tables.items() if not entry.pinned}
+    unsure = labels.keys() | counted.keys()
+    unsure -= {id for id in counted if id.partition("-")[0] in followed}
+    ended = await _ended(entries, names, unsure)
     keepers = defaultdict[str, list[str]](list)
     for holder, replica in chain(*families.values()):
         keepers[replica.id].append(holder)
@@ -66,11 +73,11 @@ async def borrow(workers: Workers, entries: Entries, source: str, table: Table) 
         id: label
         for id, label in (labels | counted).items()
         if id in keepers and label.path not in table.by_path and label.path not in had
-        if covers(source, label.path)
+        if id not in ended and lists(source, label.path)
     }
     fates = await trace(workers, lacked)
     ids = [id for id in lacked if fates[id] == "unknown"]
-    ids.sort(key=lambda id: (id in counted, lacked[id].written))
+    ids.sort(key=lambda id: (id not in unsure, id in counted, lacked[id].written))
     orders = []
     for id in {lacked[id].path: id for id in ids}.values():
         order = LendReplica(id, f"{own}-{id.partition('-')[2]}", replace(lacked[id], chunk=None))
@@ -79,12 +86,29 @@ async def borrow(workers: Workers, entries: Entries, source: str, table: Table) 
 
 
 async def _counted(entries: Entries, entry: Entry) -> dict[str, Label]:
-    """By id, of the replicas that a table names."""
+    """By id, of the replicas that a table names.
+
+    A pinned one that differs from its files has no record of which were deleted.
+    """
     table = await entries.load(entry.table, Table)
     places = await entries.load(entry.places, Places) if entry.places else Places()
-    return await asyncio.to_thread(
-        lambda: {chunk.piece: label_of(chunk, places) for chunk in table.chunks if chunk.replicas}
-    )
+    surveys, why = entry.drift
+    has_drifted = entry.pinned and surveys == entry.surveys and bool(why)
+
+    def label(chunk: Chunk) -> Label:
+        own = label_of(chunk, places)
+        home = min(own.homes, default="") if has_drifted else ""
+        return replace(own, doubted_on=own.doubted_on or home)
+
+    return await asyncio.to_thread(lambda: {c.piece: label(c) for c in table.chunks if c.replicas})
+
+
+async def _ended(entries: Entries, names: set[str], ids: set[str]) -> set[str]:
+    """Those of the files that were deleted or rewritten under any of these names."""
+    retirements, ends = Retirements(entries), set[str]()
+    for name in names:
+        ends.update(id.partition("-")[2] for id in await retirements.among(name, ids))
+    return {id for id in ids if id.partition("-")[2] in ends}
 
 
 async def _aside(entries: Entries, name: str, held: Held) -> dict[str, Label]:

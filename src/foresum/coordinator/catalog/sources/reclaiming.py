@@ -29,7 +29,7 @@ from foresum.model.table import POOL, Chunk, Table
 from foresum.tables import Findings, Inspect, Survey, replicas
 from foresum.tables.erased import Screen, without
 from foresum.tables.replicas import Fate, InspectReplicas, Label, ListReplicas, Replica, Trace
-from foresum.tables.sources.listing import ON_WORKERS, Walk
+from foresum.tables.sources.listing import ON_WORKERS, WILDCARD, Walk
 from foresum.tables.stores.storage import is_conclusive
 
 
@@ -121,7 +121,7 @@ async def search(
     wanted, others = dict[str, Aside](), []
     for name, replica in held:
         label = None if replica.id in passed_over else labels.get(replica.id)
-        if label and label.path not in table.by_path and covers(source, label.path):
+        if label and label.path not in table.by_path and lists(source, label.path):
             aside = wanted.setdefault(replica.id, Aside(replica.id, label, [], replica.id in later))
             aside.keepers.extend([] if replica.is_rotten else [name])
         else:
@@ -289,6 +289,14 @@ def _held(chunk: Chunk, aside: Aside, absent: set[str]) -> Chunk:
     chunk = replace(chunk, holders=tuple(homes), stamps=tuple(h.stamp for h in homes.values()))
     chunk = replace(chunk, piece=aside.id, wanted=aside.label.wanted)
     return replicas.with_holders(chunk, (), aside.keepers)
+
+
+def lists(source: str, path: str) -> bool:
+    """As `covers`, without what a listing of a folder skips, such as `_rejected/a`."""
+    folder = source.removeprefix(ON_WORKERS)
+    if Path(folder) in Path(path).parents and not WILDCARD.search(folder):
+        return Walk(source, Path(os.devnull)).wants(path)
+    return covers(source, path)
 
 
 def covers(source: str, path: str) -> bool:

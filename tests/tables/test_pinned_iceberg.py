@@ -1,6 +1,7 @@
 """An Iceberg table whose snapshots expire has the same files as before."""
 
 import pytest
+from msgspec.structs import replace
 from pyiceberg.types import LongType
 
 from foresum.coordinator.catalog.sources.looking import differences
@@ -9,8 +10,7 @@ from tests.tables.test_lake_changes import looker
 from tests.tables.test_lakes import catalog_in, hinted, rows
 
 
-@pytest.mark.parametrize("has_ids", [True, False])
-def test_even_if_a_name_has_been_used_again(engine, tmp_path, has_ids):
+def with_a_reused_name(tmp_path, has_ids):
     given = rows(1, price=[2])
     own = catalog_in(tmp_path).create_table("n.t", given.schema)
     own.add_files([str(write(tmp_path / "old.parquet", given))])
@@ -20,7 +20,12 @@ def test_even_if_a_name_has_been_used_again(engine, tmp_path, has_ids):
     for name in "ab":
         path = write(tmp_path / f"{name}.parquet", given)
         own.append(given) if has_ids else own.add_files([str(path)])
-    table = add(engine, hinted(own))
+    return own
+
+
+@pytest.mark.parametrize("has_ids", [True, False])
+def test_even_if_a_name_has_been_used_again(engine, tmp_path, has_ids):
+    table = add(engine, hinted(own := with_a_reused_name(tmp_path, has_ids)))
     earlier = [snapshot.snapshot_id for snapshot in own.snapshots()[:-1]]
     own.maintenance.expire_snapshots().by_ids(earlier).commit()
     assert len(own.refresh().snapshots()) == 1
@@ -28,3 +33,10 @@ def test_even_if_a_name_has_been_used_again(engine, tmp_path, has_ids):
     after = add(engine, hinted(own), table)
     assert after.chunks == table.chunks
     assert ask(engine, after, "SELECT sum(price) FROM t") == [(4,)]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a shape does not say if it has ids")
+def test_so_has_one_that_an_earlier_release_pinned(engine, tmp_path):
+    table = add(engine, source := hinted(with_a_reused_name(tmp_path, has_ids=True)))
+    old = [replace(chunk, logged=replace(chunk.logged, reused=None)) for chunk in table.chunks]
+    assert not any(differences(replace(table, chunks=old), "", looker(source)()))

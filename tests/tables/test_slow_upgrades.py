@@ -1,8 +1,10 @@
 """An old table with many shapes takes long to search for pandas' indexes."""
 
 import asyncio
+from unittest.mock import AsyncMock, Mock
 
 import pyarrow as pa
+import pytest
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog import upgrading
@@ -42,3 +44,14 @@ async def test_a_slow_search_is_made_once_and_ends(engine, tmp_path, monkeypatch
         await until(lambda: ended)
         await upgrades.for_job(old)
         assert len(begun) == 1 and "l" in upgrades._current
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a source may hang for long")
+async def test_no_job_goes_on_before_it_ends(monkeypatch):
+    monkeypatch.setattr(upgrading, "EXAMPLE_SECONDS", 0)
+    upgrades = upgrading.Upgrades(AsyncMock(), Mock(), Mock())
+    upgrades._find_indexed = lambda _: asyncio.sleep(0.2, set())
+    try:
+        assert await upgrades._indexed(Mock(lineage="l")) is not None
+    finally:
+        upgrades.stop()

@@ -237,9 +237,15 @@ select 0.5 in (select j::numeric(38)) from t group by 1 order by 1
 select '{"n": 1E+3}'::json ->> 'n', '[-0]'::json ->> 0, '{"a": "x", "b": {"a": []}}'::json -> 'a' ->> 0, '{"a": {"a": 1}}'::json -> 'a' ->> 0
 select id from t where extract(second from ts) - 1.025 = 0.1
 select k::float8 from (values (0.1::real), (1 / 7.0)) z (k) order by 1
+select n in (select max(n) from t), count(*) from t group by n in (select max(n) from t) order by 1
+select '$' || sum(coalesce(n, 0)), max(case when id = 1 then n else 0 end)::text from t
+select c::text from (select sum(coalesce(n, 0)) c from t) z
+select c::text from unnest(array[0.25, 0.50]) c
 
 -- These are refused.
 select 0.5 in (select j::numeric(38)) from t group by 0.5 in (select j::numeric(38))
+select c::text from unnest(array[0.25, 0.5]) c
+select sum(coalesce(nullif(n, n), 0))::text from t
 select k from (select n / 7 as k from t) y full join (select r as k from t) z using (k)
 (f / 100000)::numeric::text
 (x::numeric + 1)::text

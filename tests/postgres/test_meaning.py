@@ -144,11 +144,19 @@ def test_another_clients_quotient_of_integers_is_a_float(pg, db):
 def test_a_views_numeric_of_varying_places_is_not_spelled_with_the_most(pg, db):
     pg.execute("CREATE VIEW pg_places AS SELECT id, n, coalesce(33, n) AS c FROM pg_meant")
     pg.execute("CREATE VIEW pg_parsed AS SELECT x::numeric AS c FROM pg_meant")
+    member = "(('{\"a\": [' || x || ']}')::json -> 'a' ->> 0)::numeric"
+    pg.execute(f"CREATE VIEW pg_member AS SELECT {member} AS c FROM pg_meant")
     assert pg.execute("SELECT n::text FROM pg_places WHERE id = 1").fetchall() == [("10.05",)]
-    for view in "pg_places", "pg_parsed":
+    for view in "pg_places", "pg_parsed", "pg_member":
         with pytest.raises(psycopg.errors.FeatureNotSupported, match="State its places"):
             pg.execute(f"SELECT c::text FROM {view}")
         db.table(view).drop()
+
+
+def test_rates_of_json_members_fit_a_query(pg):
+    member = "sum(((json_object('a', id) ->> '{}'))::numeric)".format
+    rates = ", ".join(f"{member(key)} / {member('a')}" for key in "abcd")
+    assert run(pg, f"select {rates} from t").fetchall() == [(1, None, None, None)]
 
 
 def test_a_view_that_0_4_0_cut_to_six_digits_is_mended(db):

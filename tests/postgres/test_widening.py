@@ -45,6 +45,20 @@ def test_a_view_does_not_round_a_column_that_has_widened(widened):
     assert widened(f"SELECT {items} FROM pg_bids") == [3.25, 3.25, 0.25625, 3.25]
 
 
+@pytest.mark.parametrize("item", ["n::numeric", "price / n"])
+def test_such_a_view_is_still_bounded_by_its_tables_summaries(pg, db, tmp_path, item):
+    rows = "SELECT 2 AS n, 0.5::DECIMAL(12, 2) AS price"
+    duckdb.connect().execute(f"COPY ({rows}) TO '{tmp_path}/a.parquet'")
+    table = db.add_table("pg_prices", tmp_path, samples=False)
+    try:
+        pg.execute(f"CREATE VIEW pg_bounded AS SELECT {item} AS x FROM pg_prices")
+        (row,) = db.submit("EXPLAIN SELECT count(*) FROM pg_bounded WHERE x > 9").result()["plan"]
+        assert "1 of 1 chunks are pruned" in row.as_py()
+    finally:
+        pg.execute("DROP VIEW IF EXISTS pg_bounded")
+        table.drop()
+
+
 def test_one_that_would_have_to_says_so(widened):
     choice = "CASE WHEN count(*) > 0 THEN sum(price) ELSE sum(n)::numeric END"
     with pytest.raises(foresum.Error, match="gained places"):

@@ -44,6 +44,8 @@ _UNLESS_LONG = f"""CASE WHEN length(_0) > {DIGITS} AND length({_FIGURES("_0")}) 
     AND {_FIGURES("_0")} <> {_FIGURES(f"TRY_CAST(_0 AS DECIMAL({MOST_DIGITS}, {DIGITS}))")}
     THEN _0 || ' has too many places. State them, or cast it to float8' ELSE {_UNLESS_TINY} END"""
 """So does one that would lose any digit, unless a float may have been printed so."""
+_MOST_TESTED = 20
+"""Those tests repeat the text nine times, so one of more expressions is named once."""
 _LONG = f"DECIMAL({DIGITS + 1}, 0)"
 _DECIMAL = re.compile(r"DECIMAL\((\d+),(\d+)\)")
 
@@ -244,7 +246,8 @@ def _of_real(reading: Reading) -> str:
 
 
 def _recast(reading: Reading, cast: Node, type: str, operand: str = "_0") -> Node:
-    new = reading.write(f"CAST({operand} AS {type})", cast["child"])
+    new = reading.write(operand, cast["child"], most=_MOST_TESTED)
+    new = reading.write(f"CAST(_0 AS {type})", new)
     return new | {"try_cast": cast["try_cast"]}
 
 
@@ -255,7 +258,8 @@ def _is_inexact_numeric(reading: Reading, node: Node) -> bool:
 def was_text(cast: Node) -> bool:
     """Whether a view has it for a text's cast to a bare `numeric`."""
     texts = (x.get("literal", {}).get("text", "") for x in walk(cast["child"]))
-    return form_of(cast["child"]) == "CASE" and any(" has too many places" in x for x in texts)
+    is_tested = form_of(cast["child"]) in ("CASE", "ARRAY_EXTRACT")  # if it is named once
+    return is_tested and any(" has too many places" in x for x in texts)
 
 
 def is_bare(type: Node) -> bool:

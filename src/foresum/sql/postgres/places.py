@@ -10,6 +10,7 @@ from collections.abc import Iterator, Sequence
 
 from foresum.engine import quote
 from foresum.model.sql.types import INTEGERS
+from foresum.sql.postgres.binding import loose_shape
 from foresum.sql.postgres.kinds import Kind, kind_of, may_be_inexact
 from foresum.sql.postgres.numbers import CHOICES, MOST_DIGITS
 from foresum.sql.postgres.origins import Source, Stored, named, spelled
@@ -161,10 +162,9 @@ def _of_queries(
     probes = {id(x): _around(reading, x, own) for x, own in zip(queries, cells, strict=True)}
     rows = [*([own[n] for n in wanted] for own in cells), [sought[n] for n in wanted if sought]]
     asked = [x for row in rows for x in row]
-    types = reading.types_apart(asked, {id(node): with_operands(node, probes)})
-    if sought and not any(types) and _is_repeated_key(reading, node):
-        what = "Over Postgres, repeating a group's key that seeks a numeric in a subquery"
-        raise unsupported(what, place(node), "Write the key's position in the GROUP BY.")
+    is_key = bool(sought) and _is_repeated_key(reading, node)
+    copies = _copies(reading, node) if is_key else [node]
+    types = reading.types_apart(asked, dict.fromkeys(map(id, copies), with_operands(node, probes)))
     for at, sources in enumerate(own[n] for own in columns for n in wanted):
         if len(sources) == 1 and isinstance(text := sources[0], dict) and reading.is_quoted(text):
             asked[at], types[at] = text, ""  # it is yet to become a number
@@ -174,6 +174,9 @@ def _of_queries(
         new |= _cast(reading, parts, own_types)
         if has_reals:
             new |= _as_reals(reading, parts, own_types, [own[wanted[n]] for own in columns])
+    if is_key and (not any(types) or (new and len(copies) > 1)):
+        what = "Over Postgres, repeating a group's key that seeks a numeric in a subquery"
+        raise unsupported(what, place(node), "Write the key's position in the GROUP BY.")
     for query, own in zip(queries, cells, strict=True):
         if casts := {n: new[id(x)] for n, x in own.items() if id(x) in new}:
             new[id(query)] = _around(reading, query, casts, is_kept=True)
@@ -184,6 +187,11 @@ def _is_repeated_key(reading: Reading, node: Node) -> bool:
     """One copy cannot be given types by itself, as it would then match no other."""
     keys = reading.select_of(node).get("group_expressions", ())
     return any(x.get("subquery_type") == "ANY" for key in keys for x in walk(key))
+
+
+def _copies(reading: Reading, node: Node) -> list[Node]:
+    others = (x for x in walk(reading.select_of(node)) if x.get("subquery_type") == "ANY")
+    return [x for x in others if loose_shape(x) == loose_shape(node)]
 
 
 def _as_reals(

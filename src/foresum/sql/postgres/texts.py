@@ -216,12 +216,29 @@ def _spelled(reading: Reading, value: Node) -> Node | None:
         varies = form_of(origin) in ROUNDINGS or _mixes_places(reading, origin)
         if cut := as_cast(reading, value):
             return reading.write(_CAST_TEXT, cut)
+        hint = "State its places, as in round(x, 2)::text."
+        if varies and not is_float and _varies_only_at_zero(reading, value):
+            refusal = refusing("_0", "Turning this zero into text", hint)
+            text = r"regexp_replace(CAST(_0 AS VARCHAR), '^(-?)\.', '\10.')"
+            return reading.write(f"CASE WHEN _0 = 0 THEN {refusal} ELSE {text} END", value)
         if is_parsed or varies or is_float:
-            hint = "State its places, as in round(x, 2)::text."
             raise unsupported("Over Postgres, turning this numeric into text", place(value), hint)
         if re.fullmatch(r"DECIMAL\((\d+),\1\)|-?\.\d+", type or reading.text(value) or ""):
             return reading.write("replace(CAST(_0 AS VARCHAR), '.', '0.')", value)
     return reading.write(_FLOAT_TEXT, value) if is_float else None
+
+
+def _varies_only_at_zero(reading: Reading, value: Node) -> bool:
+    """As `sum(coalesce(price, 0))` does. Any other value of it has the places of `price`."""
+    if (
+        form_of(total := reading.origin(value)) not in ("sum", "min", "max")
+        or len(operands(total)) != 1
+    ):
+        return False
+    if form_of(choice := reading.origin(operands(total)[0])) not in ("CASE", "OPERATOR_COALESCE"):
+        return False
+    rest = [part for part in operands(choice) if reading.whole(part) != 0]
+    return not _differ(reading, rest) and _places(reading, rest) == _places(reading, [value])
 
 
 def spelled_items(reading: Reading, items: Node) -> Node | None:
@@ -283,7 +300,11 @@ def _mixes_places(reading: Reading, number: Node) -> bool:
         return _items_differ(reading, parts[0])
     if form in _KEEPING_PLACES:
         return any(_mixes_places(reading, x) for x in parts[: 1 if form == "nullif" else None])
-    return _differ(reading, reading.origins.sources(number))
+    if not (sources := reading.origins.sources(number)) and "column_names" in number:
+        calls = (x for x in walk(reading.query) if form_of(x) == "unnest")
+        arrays = (x for call in calls if reading.is_table_function(call) for x in operands(call))
+        return any(_items_differ(reading, array) for array in arrays)  # it may be an item of one
+    return _differ(reading, sources)
 
 
 def _differ(reading: Reading, numbers: Sequence[Source]) -> bool:

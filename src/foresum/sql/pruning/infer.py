@@ -306,6 +306,9 @@ class Inference:
         )
 
     def _cast(self, inner: Expr, type: str, facts: Facts) -> Span:
+        whole = re.fullmatch(r"(-?\d+)\.0", inner.string or "", re.A)
+        if whole and re.fullmatch(r"DECIMAL\(\d+, ?0\)", type):  # as a plan spells such a constant
+            return self._literal(Expr("literal", whole[1]), facts)
         x = self.value(inner, facts)
         if type in FLOATS:
             return span.loosen(x)._replace(is_whole=False)

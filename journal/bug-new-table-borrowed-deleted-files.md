@@ -10,8 +10,7 @@
 | Was deleted or removed, and a pinned or dropped table still had its replica | Only that name's record of deletions was read. | Every sharing name's record is read, unless a table that follows its files counts it. |
 | Was deleted where only a pinned table saw it | A pinned table records that it differs, but not in which files. | Its files are in doubt in the new table, which is stale until an operator decides. |
 
-**Cost:** That doubt also arises if the pinned table only lacks new files.
-
-**Left open:** The worker returns with a new disk first, so the pinned table no longer differs, and the deleted file counts.
+**Cost:** That doubt also arises if the pinned table only lacks new files. It arises for any file that only a pinned table
+kept through the loss of a disk, as that table then no longer knows whether it differed.
 
 **Test:** `tests/repair/test_other_tables.py`.

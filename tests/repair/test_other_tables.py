@@ -116,7 +116,8 @@ def test_another_name_takes_no_file_that_its_source_skips_or_that_was_deleted(po
     assert new.total() == 1
 
 
-def test_a_pinned_table_that_differs_from_its_files_does_not_vouch_for_them(pool, twin):
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_pinned_table_does_not_vouch_for_files_that_may_be_deleted(pool, twin, is_replaced):
     pool.put([0], x=[1])
     pool.put([1], "b.parquet", x=[10])
     pool.add(copies=2, pinned=True)
@@ -124,6 +125,9 @@ def test_a_pinned_table_that_differs_from_its_files_does_not_vouch_for_them(pool
     pool.path(0).unlink()
     eventually(lambda: pool.db.table(pool.name).info.stale)
     pool.lose(0)
+    if is_replaced:
+        pool.start_all()
+        eventually(lambda: "worker-0" not in dict(pool.replicated()))
     new, source = twin(), f"workers:{pool.name}"
     table = pool.db.add_table(new.name, source, samples=False, forget_absent=True)
     assert "a.parquet may have been deleted on worker-0" in str(new.total())

@@ -88,17 +88,19 @@ async def borrow(workers: Workers, entries: Entries, source: str, table: Table) 
 async def _counted(entries: Entries, entry: Entry) -> dict[str, Label]:
     """By id, of the replicas that a table names.
 
-    A pinned one that differs from its files has no record of which were deleted.
+    A pinned one has no record of which were deleted, and forgets that a lost disk differed.
     """
     table = await entries.load(entry.table, Table)
     places = await entries.load(entry.places, Places) if entry.places else Places()
     surveys, why = entry.drift
     has_drifted = entry.pinned and surveys == entry.surveys and bool(why)
+    disks = {name: each for name, each in places.given_up.items() if entry.pinned and each.is_disk}
 
     def label(chunk: Chunk) -> Label:
         own = label_of(chunk, places)
-        home = min(own.homes, default="") if has_drifted else ""
-        return replace(own, doubted_on=own.doubted_on or home)
+        homes = [name for name, each in disks.items() if chunk.id in each.originals]
+        homes += own.homes if has_drifted else ()
+        return replace(own, doubted_on=own.doubted_on or min(homes, default=""))
 
     return await asyncio.to_thread(lambda: {c.piece: label(c) for c in table.chunks if c.replicas})
 

@@ -32,6 +32,7 @@ from faults.cluster import send
 from foresum.cluster import operate
 from foresum.cluster.local import Node
 from foresum.cluster.processes import LOG
+from foresum.model.catalog.purge import PurgeInfo
 
 PATIENCE, ROWS = 180.0, 100
 SQL = "SELECT x, count(*) AS n FROM t WHERE sin(x) < 2 GROUP BY x ORDER BY x"
@@ -251,19 +252,24 @@ class Model:
         return not last.stale
 
     def _answer(self) -> foresum.Snapshot:
-        """A purge that awaits a file repeats itself if that changes, and deletes the jobs."""
-        while True:
-            purged = self._purged()
+        """A purge that awaits a file repeats itself if that changes, and deletes the jobs. A step
+        changes two such files at most, and a clean purge awaits none."""
+        for _ in range(2):
+            last = self._last_purge()
             try:
-                return self._db.submit(SQL, reuse=False, allow_stale=True).wait_exact(PATIENCE)
+                return self._ask()
             except foresum.NotFound:
-                if self._purged() == purged:
+                if not last or last.is_clean or last.began == self._db.last_purge("t").began:
                     raise
                 print("a purge has repeated itself, and deleted a job", flush=True)
+        return self._ask()
 
-    def _purged(self) -> float | None:
+    def _ask(self) -> foresum.Snapshot:
+        return self._db.submit(SQL, reuse=False, allow_stale=True).wait_exact(PATIENCE)
+
+    def _last_purge(self) -> PurgeInfo | None:
         with suppress(foresum.NotFound):
-            return self._db.last_purge("t").began
+            return self._db.last_purge("t")
         return None
 
     def _short(self, copies: int) -> set[str]:

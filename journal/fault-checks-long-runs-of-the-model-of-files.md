@@ -5,6 +5,8 @@ Both were in `faults/replicas.py`, on a busy machine. Neither lost a file or gav
 **A job was gone.** Two runs ended with "there is no job", within five steps of a restored purge. A purge that awaits a
 file repeats itself if that file changes, and deletes the table's jobs, as the manual says. That is the likely cause, but
 the logs were not kept. The model now asks again only if a purge has begun since it submitted, and fails otherwise.
+A second reading found that this would excuse a clean purge that repeated itself, and any purge that did so without end. So the
+earlier purge must have been unclean, and two jobs at most may go.
 
 **A drain exited with 3.** With seed 42, at step 21, it named a replica that had no label and that no table knew. Another
 run of that seed passed the step. The likely cause is the model's stand-in for an upgrade, after step 16. It strips every

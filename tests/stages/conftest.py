@@ -30,12 +30,17 @@ def gate_folder(tmp_path_factory):
 
 
 @pytest.fixture(scope="session")
-def cluster(folders, gate_folder):
+def outputs(tmp_path_factory):
+    return tmp_path_factory.mktemp("outputs")
+
+
+@pytest.fixture(scope="session")
+def cluster(folders, gate_folder, outputs):
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("PYTHONPATH", str(Path(__file__).with_name("gated")), prepend=os.pathsep)
         patch.setenv("GATE", str(gate_folder))
         options = {"planners": 1, "gateways": 1, "limits": Limits(lookup_mb=2)}
-        cluster = foresum.LocalCluster(None, 3, 2, **options)
+        cluster = foresum.LocalCluster(None, 3, 2, outputs=[str(outputs)], **options)
     with cluster:
         with foresum.connect(cluster.url) as db:
             added = [db.add_table(n, at, seed=1, rollups=False) for n, at in folders.items()]

@@ -11,7 +11,7 @@ from psycopg.types.numeric import Float4
 
 import foresum
 from foresum.engine import Engine
-from foresum.sql.postgres import reading, translate
+from foresum.sql.postgres import reading, translate, zeros
 from tests.postgres.meanings import ANSWERED, RECORDED, REFUSED, SETUP, ZONE, plain, query_of
 
 ROWS = json.loads(RECORDED.read_text())
@@ -157,6 +157,16 @@ def test_rates_of_json_members_fit_a_query(pg):
     member = "sum(((json_object('a', id) ->> '{}'))::numeric)".format
     rates = ", ".join(f"{member(key)} / {member('a')}" for key in "abcd")
     assert run(pg, f"select {rates} from t").fetchall() == [(1, None, None, None)]
+
+
+def test_a_quotients_readers_are_each_followed_once(monkeypatch):
+    sql, followed, find = "SELECT k, f / k AS f FROM t", [], zeros.sole_reader
+    for _ in range(5):
+        sql = f"SELECT k, f + f + f AS f FROM ({sql})"
+    monkeypatch.setattr(zeros, "sole_reader", lambda *args: followed.append(1) or find(*args))
+    columns = {"t": {"k": "INTEGER", "f": "DOUBLE"}}
+    translate(Engine(), f"SELECT sum(f) FROM ({sql}) JOIN t u USING (k)", [], columns)
+    assert 0 < len(followed) <= 6
 
 
 def test_a_view_that_0_4_0_cut_to_six_digits_is_mended(db):

@@ -116,6 +116,8 @@ class Reading:
         """Whether a tool wrote it for the catalog, and so means it just as Postgres does."""
         self.is_view = False
         """Whether it is to become one. Later files may then widen its columns' types."""
+        self.unfollowed: set[tuple[int, int]] = set()
+        """Each query and value whose readers' conditions cannot be told. Many paths lead to one."""
         self.doubt = ""
         """Why the query must be refused, if a type was asked for and could not be had."""
         nodes = list(walk(self.query))

@@ -128,6 +128,14 @@ def _within_clause(reading: Reading, node: Node) -> list[Node] | None:
 
 def _asked_for(reading: Reading, query: Node, value: Node | None) -> list[Node] | None:
     """The conditions on its own rows under which its reader has Postgres work out this value."""
+    if (key := (id(query), id(value))) in reading.unfollowed:
+        return None
+    if (conditions := _followed(reading, query, value)) is None:
+        reading.unfollowed.add(key)
+    return conditions
+
+
+def _followed(reading: Reading, query: Node, value: Node | None) -> list[Node] | None:
     around = [query, *reading.above(query)]
     if any(_stops_early(x) for x in around if "cte_map" in x):
         return None

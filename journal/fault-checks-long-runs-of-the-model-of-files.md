@@ -1,6 +1,6 @@
-# Two failures in long runs of the model of files
+# Failures in long runs of the model of files
 
-Both were in `faults/replicas.py`, on a busy machine. Neither lost a file or gave a wrong answer.
+All were in `faults/replicas.py`, on a busy machine. None lost a file or gave a wrong answer.
 
 **A job was gone.** Two runs ended with "there is no job", within five steps of a restored purge. A purge that awaits a
 file repeats itself if that file changes, and deletes the table's jobs, as the manual says. That is the likely cause, but
@@ -12,3 +12,8 @@ earlier purge must have been unclean, and two jobs at most may go.
 run of that seed passed the step. The likely cause is the model's stand-in for an upgrade, after step 16. It strips every
 label, even of a replica that is set aside, which 0.4.0 would not have left. A drain rightly refuses to vouch for such a
 one. This was not confirmed, and nothing was changed for it.
+
+**A job failed after a restore.** A later run of seed 42 passed step 21, and ended at step 45 with "cannot read
+logs/part0/88.parquet: it is missing". A disk still had the file. That step restores a backup that is older than a drain,
+and the step before had spoilt one worker's indexes. Those two steps, 31 times over on three seeds, did not repeat it.
+The cause is not known, nor whether a later job would have passed.

@@ -45,3 +45,28 @@ The same command and machine, with 684d67d0. The host had other tenants, and the
 
 The noise is larger than the 5 to 9% above, so this shows only that the job has not become much slower. Heavy adds now hash in the
 background. Their other costs were not timed, and each fix's entry names its own.
+
+## The release
+
+The same command and machine, with 1d98a74b, on a quiet host.
+
+| | b381b0fb | 1d98a74b |
+| --- | --- | --- |
+| Alone, median to ready | 34, 36, 33 | 38, 39, 36 |
+| Alone, p95 to ready | 52, 55, 52 | 62, 63, 58 |
+| Crowd, median to ready | 811, 767, 805 | 776, 812, 850 |
+| Crowd, p95 to ready | 1,126, 1,151, 1,197 | 1,109, 1,162, 1,209 |
+| Crowd, planners' CPU for a job | 21.5, 21.1, 21.5 | 22.9, 23.2, 24.5 |
+
+A lone job is ready about 10% later, and a crowd about as soon.
+
+The checksums of columns (5de53ad2) were timed against their parent, on 24 files of 64 MB and four workers:
+
+| | Parent | 5de53ad2 |
+| --- | --- | --- |
+| Adding them with no samples | 420, 430, 470 | 490, 450, 430 |
+| The first exact scan | 150, 130, 150 | 150, 150, 140 |
+| Adding them and building their synopses | 4,890, 3,640, 3,840 | 3,820, 3,950, 4,470 |
+
+That is within the noise. Believing no unproved footer costs more, until a new table is sampled. In single runs on a busy machine, with
+48 million rows, a narrow range took 0.75 s for 0.12, and a top row 2.25 s for 0.14.

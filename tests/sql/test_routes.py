@@ -260,6 +260,14 @@ def test_a_zero_that_stands_for_both_has_no_sign_whichever_comes_first(routes, r
     assert bits(getattr(routes, route).answer(sql)) == repr([[0.0]] * 6)
 
 
+@pytest.mark.parametrize("route", ["usual", "fragments"])
+@pytest.mark.parametrize("over", ["", "OVER (PARTITION BY slot)", "OVER (ROWS 2 PRECEDING)"])
+@pytest.mark.parametrize("call", ["mode(z)", "mode(DISTINCT z)"])
+def test_nor_has_a_mode_of_zeros(routes, route, call, over):
+    sql = f"SELECT {call} {over} FROM (SELECT slot, if(id < 0, 0e0, -0e0) AS z FROM bids) LIMIT 1"
+    assert bits(getattr(routes, route).answer(sql)) == repr([[0.0]])
+
+
 @each_route
 @pytest.mark.parametrize(
     "sql",

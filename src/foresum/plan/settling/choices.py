@@ -73,6 +73,8 @@ class Choices(Lowering):
     def value(self, call: Call) -> Expr:
         shown = self._values[_family(call)]
         call = _guarded(call)
+        if call.name == "mode" and call.frame:
+            call = replace(call, args=(unsigned(call.args[0]),))
         if call.name in _ORDERLESS and columns_in(call.args[1:]):
             raise unsupported(f"{call.name} with a second argument that varies")
         if call.name == "bitstring_agg" and not call.args[1:]:

@@ -124,6 +124,21 @@ def test_a_table_that_0_3_0_made_is_known_by_the_audit_log():
     assert made.at_first(view, BEGUN, [], None, unknown) == ("heir", "old")
 
 
+def test_this_releases_upload_is_known_with_no_help_from_the_audit_logs_clocks():
+    entries = Entry(name="earlier"), Entry(name="upload", kinds=())
+    view = {key_of(entry.name): Record(encode(entry), 1) for entry in entries}
+    assert made.untraced(view) == {"earlier"}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="records are ordered by their times")
+def test_an_earlier_releases_made_table_is_known_though_its_coordinators_clock_lagged():
+    archive = Archive(Mock(), mirror := Mock(listeners=[]), Mock())
+    for at, verb in (41.0, "upload"), (2.0, "create"):
+        record = AuditRecord(verb, at, "", f"{verb}_table", tables=("old",))
+        mirror.listeners[0]({k: Record(v, 1) for k, v in records.as_put(record).items()})
+    assert asyncio.run(archive.made_by_queries({"old"})) == {"old"}
+
+
 def test_a_second_cluster_names_the_staging_of_the_first_and_leaves_it_alone(tmp_path):
     (out := tmp_path / "out").mkdir()
     with started(workers=2, outputs=[out]) as (first, _), patient(first) as db:

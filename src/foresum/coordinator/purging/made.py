@@ -17,8 +17,9 @@ from foresum.model.job import Job
 
 
 def untraced(view: View) -> set[str]:
-    """The uploads, and the tables that 0.3.0 made, for which it kept no origins. In lower case."""
-    return {entry.name.lower() for entry in _kept_rows(view) if entry.origins is None}
+    """Earlier releases' uploads, and the tables that 0.3.0 made with no origins. In lower case."""
+    unmarked = (entry for entry in _kept_rows(view) if entry.kinds is None)
+    return {entry.name.lower() for entry in unmarked if entry.origins is None}
 
 
 def at_first(

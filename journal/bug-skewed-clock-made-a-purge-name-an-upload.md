@@ -1,0 +1,18 @@
+# A clock that lagged made a purge name an unrelated upload
+
+**Found by:** An independent record of requests under faults and skewed clocks.
+
+**How it showed:** An upload replaced a made table, through a coordinator whose clock was 40 s behind. A purge of another table then
+named it in `made_tables`, and was not clean.
+
+**Cause:** 0.3.0 kept no origins for the tables that it made, so a purge asks the audit log whether a query wrote such a table last.
+It asked that of every upload too, and the log's records are ordered by their coordinators' clocks.
+
+**Fix:** An upload of this release is marked in its own entry, so the log is not asked about it.
+
+**Left:** An earlier release's entry has no mark, and a sealed record keeps no ledger revision, so only the times can order its writes.
+If a name was both uploaded and made within the skew, a purge can take it for the other kind, and so be wrongly clean or unclean.
+The same order decides whether a purge of a dropped name trims its grants' columns.
+
+**Tests:** `test_this_releases_upload_is_known_with_no_help_from_the_audit_logs_clocks`, and the expected failure after it, in
+`tests/purge/test_after_restores.py`.

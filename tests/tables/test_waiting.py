@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.coordinator.jobs import moving
+from foresum.model.errors import TableError
 from foresum.model.messages.control import Conclude, Loss
 from tests.durability.conftest import is_inline, ledger, node, start
 from tests.durability.rig import ANN, COUNT, until
@@ -21,7 +22,7 @@ def table(node, monkeypatch):
     table = Mock(refresh_problem=None)
     following = Mock(catch_up=AsyncMock(return_value=table), describe=lambda *_: table)
     following.is_as_it_was.return_value = following.is_refused.return_value = False
-    following.list_whole = AsyncMock()
+    following.list_whole, following.has_other_replica = AsyncMock(), AsyncMock(return_value=False)
     repinning = AsyncMock()
     repinning.holders.return_value, repinning.is_elsewhere.return_value = {}, False
     node.ownership.moves = moving.Moves(node.store, following, repinning)
@@ -54,6 +55,23 @@ async def test_a_file_that_was_not_seen_to_be_away_is_read_once_more(node, table
     await lose_a_file(node)
     progress = node.store.jobs["a"].progress
     assert (progress.state, progress.message) == ("failed", "it is missing")
+
+
+@pytest.mark.parametrize("is_named", [True, False])
+async def test_a_file_that_went_with_a_disk_is_awaited_a_while_if_a_worker_has_a_replica(
+    node, table, monkeypatch, is_named
+):
+    moves, table.refresh_problem = node.ownership.moves, "a disk is empty"
+    monkeypatch.setattr(moving, "SETTLING_SECONDS", -1)
+    monkeypatch.setattr(moving, "REPAIR_SECONDS", 3600 if is_named else 0)
+    moves._following.refuse_lost = AsyncMock(side_effect=TableError("it is lost"))
+    moves._following.has_other_replica.return_value = True
+    moves._repinning.is_elsewhere.side_effect = [False, False, is_named, is_named]
+    await node.jobs.submit("a", ANN, COUNT)
+    await lose_a_file(node)
+    progress = node.store.jobs["a"].progress
+    assert progress.state == ("running" if is_named else "failed")
+    assert is_named or progress.message == "it is missing, and it is lost"
 
 
 async def test_its_deadline_ends_the_wait(node, table):

@@ -49,6 +49,8 @@ YOUNG_SECONDS = 1.0
 LOOK_GAP = 0.25
 QUIET_SECONDS = 1.0
 """A job that waits longer for its table to take a loss says so."""
+REPAIR_SECONDS = 90.0
+"""In which a repair has asked every worker for its replicas, and told the table."""
 MOST_REREADS = 5
 """Of files that are back as they were. If they were not seen to be away, it has one."""
 
@@ -107,7 +109,12 @@ class Moves:
             self._following.races.enter(job.id, partial(self._running, job.id))
         async with self._waiting(job, epoch, "its table's files to settle"):
             is_elsewhere = partial(self._repinning.is_elsewhere, pin, told, loss.chunk)
-            if not await self._await_change(job, pin, loss.chunk, is_elsewhere):
+            try:
+                is_changed = await self._await_change(job, pin, loss.chunk, is_elsewhere)
+            except TableError:
+                if not (is_changed := await self._await_repair(pin, told, loss.chunk)):
+                    raise
+            if not (is_changed or await self._await_repair(pin, told, loss.chunk)):
                 return False
             if await is_elsewhere():
                 self._followed[job.id] = epoch
@@ -238,6 +245,19 @@ class Moves:
                     return False
                 raise Unavailable("its table's files cannot be checked")
             await asyncio.sleep(LOOK_GAP)
+
+    async def _await_repair(self, pin: Pin, told: Told, chunk: int) -> bool:
+        """Whether the table has come to name other copies, if a worker has one that the job was
+        not told of. A restored table's holders may all have handed theirs over."""
+        known = await self._repinning.known_chunk(pin, told, chunk)
+        if not (known and await self._following.has_other_replica(pin.lineage, known)):
+            return False
+        deadline = time.monotonic() + REPAIR_SECONDS
+        while not await self._repinning.is_elsewhere(pin, told, chunk):
+            if time.monotonic() > deadline:
+                return False
+            await asyncio.sleep(LOOK_GAP)
+        return True
 
     def _running(self, id: str) -> Job | None:
         """One that waits for a worker may do so for days, so no deleted file is held for it."""

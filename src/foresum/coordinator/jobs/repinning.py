@@ -36,6 +36,10 @@ class Repinning:
     async def chunk(self, version: str | None, id: int) -> Chunk | None:
         return (await self._table(version)).by_id.get(id)
 
+    async def known_chunk(self, pin: Pin, told: Told, id: int) -> Chunk | None:
+        """With the holders that the job was told of."""
+        return next((chunk for chunk in await self._known(pin, told) if chunk.id == id), None)
+
     async def newest(self, job: Job, pin: Pin, with_rows: bool = False) -> Job | None:
         """On that table's newest version. None if the table has been dropped or replaced."""
         if (stored := await self._entry(job, pin)) is None:

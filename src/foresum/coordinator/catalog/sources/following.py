@@ -18,6 +18,7 @@ from math import inf
 
 from msgspec.structs import replace
 
+from foresum.coordinator.catalog.builds.holding import ask_all
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.lookups import Lookups
 from foresum.coordinator.catalog.sources import hashing
@@ -33,6 +34,7 @@ from foresum.model.errors import ChunkError, Fenced, TableError, Unavailable
 from foresum.model.table import Chunk
 from foresum.system import Background
 from foresum.tables import ON_WORKERS, SHARED
+from foresum.tables.replicas import ListReplicas, Replica, family_of, piece_of
 from foresum.tables.sources.unfinished import CLOSED_SECONDS
 from foresum.tables.sources.watching import Stirred
 from foresum.tables.stores import s3
@@ -238,6 +240,17 @@ class Following:
             return False
         is_checked = follower.has_checked(chunk.holders or [SHARED], since)
         return is_checked and not follower.is_unfinished(chunk.path)
+
+    async def has_other_replica(self, lineage: str, chunk: Chunk) -> bool:
+        """Whether a connected worker has a sound one that the chunk does not name."""
+        if (follower := self._followers.get(lineage)) is None or not chunk.holders:
+            return False
+        name, workers = follower.entry.name, self._looker.workers
+        orders = dict.fromkeys(
+            workers.live.keys() - {*chunk.replicas}, ListReplicas(family_of(name))
+        )
+        stocks, id = await ask_all(workers, orders, list[Replica]), piece_of(name, chunk)
+        return any(r.id == id and not r.is_rotten for stock in stocks.values() for r in stock)
 
     async def is_endless(self, lineage: str, chunk: Chunk) -> bool:
         """Whether it is being written, and is text, which a program may add to for ever."""

@@ -1,6 +1,6 @@
 """A refresh takes back files that were set aside, so what was known of them is out of date."""
 
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 from msgspec.structs import replace
 
@@ -25,5 +25,6 @@ async def test_a_search_that_a_refresh_overtakes_is_made_again():
         return entry, Search([], [], {"w"}), {"b.parquet"} if entry == OLD else set()
 
     follower = Follower(OLD, True, Mock(), Mock(), Mock(reclaim=reclaim))
+    follower._holders = AsyncMock(return_value={"w"})
     await follower._reclaim({"w": Mock()})
     assert not follower.unclaimed

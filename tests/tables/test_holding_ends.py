@@ -32,3 +32,16 @@ async def test_new_files_alone_do_not_keep_it_holding(tmp_path, monkeypatch):
     await hold(None, holding.HoldFiles([]))
     assert list(held.loan.files) == [b]
     held.let_go()
+
+
+def test_jobs_are_lent_only_the_files_that_a_coordinator_wants(tmp_path):
+    for name in "ab":
+        (tmp_path / f"{name}.csv").write_text("x\n1\n")
+    (a, b), held = holdable(list_files(str(tmp_path), tmp_path)).values(), holding.Holdings()
+    held.hold(holding.HoldFiles([a]), tmp_path, tmp_path)
+    held.hold(holding.HoldFiles([a, b], is_asked=False), tmp_path, tmp_path)
+    (tmp_path / "b.csv").unlink()
+    assert list(held.loan_to_jobs.files) == [a]
+    held.hold(holding.HoldFiles([b]), tmp_path, tmp_path)
+    assert list(held.loan_to_jobs.files) == [a, b]
+    held.let_go()

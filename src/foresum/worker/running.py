@@ -105,7 +105,7 @@ class Runner:
         reused = [*loan.reused, *specs, work.job.spec.layout, *lookups]
         context = self._host.context(loan)
         reused += [context.source, context.folder]
-        context.source = context.source.holding(HOLDINGS.loan)
+        context.source = context.source.holding(HOLDINGS.loan_to_jobs)
         return start(perform, context, orders, reused=reused)
 
     def _hear(self, begun: Slice, call: Call[Any]) -> None:

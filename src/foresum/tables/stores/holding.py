@@ -110,6 +110,7 @@ class Holdings:
         self._held: dict[Key, _Held] = {}
         self._wanted_at: dict[Key, float] = {}
         self._asked_at = -inf
+        self._asked = frozenset[Key]()
 
     @property
     def is_asked(self) -> bool:
@@ -119,6 +120,12 @@ class Holdings:
     @property
     def loan(self) -> Loan | None:
         return Loan(os.getpid(), self._held.copy()) if self._held else None
+
+    @property
+    def loan_to_jobs(self) -> Loan | None:
+        """Of those that a coordinator has wanted. The others may be a pinned table's."""
+        files = {key: at for key, at in self._held.copy().items() if key in self._asked}
+        return Loan(os.getpid(), files) if files else None
 
     def loan_with(self, other: "Holdings", keys: Iterable[Key]) -> Loan | None:
         """Of those of these files that either has."""
@@ -131,6 +138,9 @@ class Holdings:
         self._asked_at = now if order.files and order.is_asked else self._asked_at
         recent = {key: at for key, at in self._wanted_at.items() if at > now - UNUSED_SECONDS}
         self._wanted_at = recent | dict.fromkeys(order.files, now)
+        self._asked = frozenset(self._wanted_at.keys() & self._asked).union(
+            order.files if order.is_asked else ()
+        )
         self.let_go(but=self._wanted_at)
         most = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4
         room = self._make_room(scratch, FEWEST_COPIED_BYTES << order.doublings)

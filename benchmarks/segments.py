@@ -30,7 +30,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
 from foresum.model.messages.tasks import JobSpec, ShardRead
 from foresum.model.synopses.shards import SPREAD, segment_id
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.samples.loan import PackLoan

@@ -20,10 +20,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 import foresum
-from foresum.coordinator.catalog.lookups import FEW_BYTES
+from foresum.coordinator.files.lookups import FEW_BYTES
 from foresum.model.config import Limits
 from foresum.model.tuning import Tuning
-from foresum.plan.cutting.cutter import SMALL_BYTES
+from foresum.compiler.fragments.cutter import SMALL_BYTES
 from foresum.planner.composite.routing import LEAST_ROWS
 
 MARGIN, PATIENCE = 0.04, 300

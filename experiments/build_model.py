@@ -25,8 +25,8 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from benchmarks.scale import layout as placing
-from foresum.coordinator.catalog.builds.sampling import build_synopsis
-from foresum.coordinator.workers import Workers
+from foresum.coordinator.synopses.sampling import build_synopsis
+from foresum.coordinator.pool.workers import Workers
 from foresum.engine import Engine
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Unavailable

@@ -18,7 +18,7 @@ from foresum import native, scan
 from foresum.engine import Engine
 from foresum.executors.confinement import cap_memory
 from foresum.model.job import Request
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from foresum.scan import decode
 from foresum.scan.source import ChunkSource
 from foresum.tables import survey_here

@@ -23,7 +23,7 @@ from foresum.model.messages.tasks import Gather, Reduce
 from foresum.model.pieces import Fetch, RunRows, job_lease
 from foresum.model.tuning import StateTuning
 from foresum.pieces import PieceStore
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.tables import survey_here
 from foresum.worker.storage.held import HeldRuns, extents_of

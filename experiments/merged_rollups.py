@@ -21,7 +21,7 @@ from foresum.model.codec import decode, encode
 from foresum.model.job import Request
 from foresum.model.synopses.rollup import Rollup
 from foresum.model.synopses.synopsis import Synopsis
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.synopses import kinds
 from foresum.synopses.access import access_paths, pruned_by_summaries

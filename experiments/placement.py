@@ -26,7 +26,7 @@ from foresum.bench.trial import run_trial
 from foresum.engine import Engine
 from foresum.model.costs import machine_seconds
 from foresum.model.job import Request
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from foresum.scan.source import ChunkSource
 
 WORKERS, REPEATS, LOOSE = 16, 5, 600

@@ -19,7 +19,7 @@ from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
 from foresum.model.synopses.synopsis import Choice, Pack, Synopsis
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.sql import prune
 from foresum.synopses.access import access_paths

@@ -9,8 +9,8 @@ import time
 from collections import Counter
 from functools import partial
 
-from foresum.coordinator.catalog.builds.assigning import RemoteTask, assign, speed
-from foresum.coordinator.workers import Worker
+from foresum.coordinator.synopses.build_tasks import RemoteTask, assign, speed
+from foresum.coordinator.pool.workers import Worker
 from foresum.model.machine import STANDARD_POOL, Hello
 
 CHUNKS, WORKERS, SECONDS = 20_000, 1000, 0.25

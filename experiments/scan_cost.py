@@ -19,7 +19,7 @@ import polars as pl
 from foresum import fold, scan
 from foresum.engine import Engine, literal
 from foresum.model.job import Request
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.tables import survey_here
 

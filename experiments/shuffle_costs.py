@@ -22,7 +22,7 @@ from foresum.model.job import Request
 from foresum.model.messages.tasks import Reduce, Reduced
 from foresum.model.pieces import Fetch, RunRows, job_lease
 from foresum.pieces import PieceStore
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.tables import survey_here
 from foresum.worker.storage.held import HeldRuns

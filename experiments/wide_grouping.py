@@ -13,7 +13,7 @@ from pathlib import Path
 from foresum import fold, scan
 from foresum.engine import Engine
 from foresum.model.job import Request
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.tables import survey_here
 

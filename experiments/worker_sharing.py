@@ -16,7 +16,7 @@ from foresum.model.config import Config, Member
 from foresum.model.job import Request
 from foresum.model.machine import UNTHROTTLED
 from foresum.model.messages.tasks import Assign, JobSpec, Scan
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from foresum.sql import prune
 from foresum.tables import survey_here
 from foresum.worker.node import Worker

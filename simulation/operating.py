@@ -15,9 +15,10 @@ from types import SimpleNamespace
 from typing import Any
 from uuid import UUID
 
-from foresum.coordinator.catalog.builds import crew
+from foresum.coordinator.synopses import build_workers
 from foresum.coordinator.jobs import ownership
-from foresum.coordinator.planners import process, supervisor
+from foresum.planner.process import server
+from foresum.coordinator.planners import supervisor
 from foresum.ledger import batcher
 from foresum.pieces import retrying
 from foresum.wire import link, tunnel
@@ -61,15 +62,15 @@ def installed() -> Iterator[None]:
         patched(time, monotonic=monotonic, time=_clock(time.time)),
         patched(retrying, monotonic=monotonic),
         patched(batcher, monotonic=monotonic),
-        patched(crew, monotonic=monotonic, uuid4=lambda: UUID(int=next(builds))),
+        patched(build_workers, monotonic=monotonic, uuid4=lambda: UUID(int=next(builds))),
         patched(asyncio, as_completed=_as_completed),
         patched(logging.getLogger("foresum"), handlers=[Complaints()], propagate=False),
         patched(link, accept=network.accept, encode=network.encode, decode=network.decode),
         patched(tunnel, encode=network.encode, decode=network.decode),
         patched(ownership, decode=lambda manifest, _: manifest),
         patched(supervisor, child=planners.child, state_of=_nothing),
-        patched(process, publish=planners.publish, warm=_nothing),
-        patched(process, gc=SimpleNamespace(freeze=_nothing)),
+        patched(server, publish=planners.publish, warm=_nothing),
+        patched(server, gc=SimpleNamespace(freeze=_nothing)),
         patched(node, files=no_calls, building=no_calls, PackStore=_nothing),
         patched(node, Memory=lambda *_: SimpleNamespace(run=asyncio.Event().wait)),
         patched(node, Runner=workers.Runner),

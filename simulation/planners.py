@@ -8,8 +8,8 @@ from typing import Any, cast
 
 from msgspec import json
 
-from foresum.coordinator.planners import sending
-from foresum.coordinator.planners.process import PlannerProcess
+from foresum.planner.process import sending
+from foresum.planner.process.server import PlannerProcess
 from foresum.model.config import Config, Member
 from foresum.model.errors import Fenced
 from foresum.model.job import Job

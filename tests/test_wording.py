@@ -20,7 +20,7 @@ SORTERS = {
     "tables/lakes/delta.py:read",
     "tables/stores/s3.py:_refusal",
     "model/causes.py:cause_of",  # SQL's `error()`
-    "plan/query.py:_explaining_text",  # only adds a hint to DuckDB's message
+    "compiler/query.py:_explaining_text",  # only adds a hint to DuckDB's message
 }
 """Where something gives only words, the one function that turns them into a type."""
 ERROR = r"(\w+\.)*\w*(error|fault|failure|refusal|cause|exception|\be)_*"

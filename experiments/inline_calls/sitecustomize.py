@@ -9,7 +9,7 @@ from functools import cache
 
 os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
 
-from foresum.coordinator.planners.calls import CallQueue
+from foresum.planner.process.executor_queue import CallQueue
 from foresum.engine import Engine
 from foresum.planner.compute import checkpoint, computations
 

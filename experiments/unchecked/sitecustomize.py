@@ -1,6 +1,6 @@
 """On a coordinator's PYTHONPATH, this has jobs check no file: see benchmarks/freshness.py."""
 
-from foresum.coordinator.catalog.sources.following import Following
+from foresum.coordinator.files.freshness import Following
 
 
 async def as_it_is(self, entry, is_joined=False):

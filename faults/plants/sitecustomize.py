@@ -91,7 +91,7 @@ def departed_rows():
 
 def blind():
     """A table's new files are taken only along with a loss, yet it says it was just checked."""
-    from foresum.coordinator.catalog.sources.follower import Follower
+    from foresum.coordinator.files.follower import Follower
 
     is_news = Follower._is_news
 
@@ -104,7 +104,7 @@ def blind():
 
 def early_deletion():
     """A replica passes for spare once no live worker has its original."""
-    from foresum.coordinator.repair import strays
+    from foresum.coordinator.replicas import strays
 
     on_record = strays._on_record
 

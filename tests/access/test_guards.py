@@ -6,9 +6,9 @@ from types import SimpleNamespace
 import pyarrow as pa
 import pytest
 
-from foresum.coordinator import reach
-from foresum.coordinator.access import Access
-from foresum.coordinator.guards import left_behind
+from foresum.coordinator.access import job_tables
+from foresum.coordinator.access.rules import Access
+from foresum.coordinator.access.guards import left_behind
 from foresum.ledger import Record
 from foresum.model.catalog.access import Caller, Guard
 from foresum.model.catalog.entry import Entry, key_of
@@ -183,7 +183,7 @@ async def test_a_job_that_lists_no_tables_is_closed_with_the_table_of_its_versio
     access, bob = Access(records), Caller("bob", False, False)
     job = Job("j", "ann", 0.0, Request("FROM old"), name, None)
     assert not access.may_read_job(bob, job)
-    await reach.learn(SimpleNamespace(versions=SimpleNamespace(load=load)), [job])
+    await job_tables.learn(SimpleNamespace(versions=SimpleNamespace(load=load)), [job])
     assert access.may_read_job(bob, job)
     records[key_of("old")] = Record(encode(Entry(name="old", guard=Guard("", "root", True))), 1)
     assert not access.may_read_job(bob, job)

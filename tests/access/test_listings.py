@@ -6,7 +6,7 @@ import pyarrow as pa
 import pytest
 
 from foresum.coordinator.catalog.uploads import errands
-from foresum.coordinator.errands import Errands
+from foresum.executors.errands import Errands
 from foresum.sql.syntax.intake import sql_types
 
 

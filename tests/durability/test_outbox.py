@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from foresum.coordinator.planners import outbox
+from foresum.planner.process import outbox
 from foresum.model.tuning import PlannerTuning
 
 

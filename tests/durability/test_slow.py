@@ -11,7 +11,7 @@ import urllib3
 import foresum
 from faults.inject import slowed
 from foresum.client import slow
-from foresum.coordinator.jobs.detector import BEAT_SECONDS, RECOVERY_SECONDS, Beat, Verdicts
+from foresum.coordinator.jobs.failure_detector import BEAT_SECONDS, RECOVERY_SECONDS, Beat, Verdicts
 from foresum.ledger import EtcdLedger
 from foresum.ledger.pace import CALL_SLACK, Pace, Vitals, ailing, laggards, slow_to_answer
 from tests.ledger.rig import insist

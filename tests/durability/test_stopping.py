@@ -8,7 +8,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from foresum.coordinator import gateways
-from foresum.coordinator.catalog.sources.follower import Follower
+from foresum.coordinator.files.follower import Follower
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.model.catalog.entry import Entry
 from foresum.model.config import Config, Member

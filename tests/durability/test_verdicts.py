@@ -2,7 +2,7 @@
 
 import pytest
 
-from foresum.coordinator.jobs.detector import Beat, Verdicts
+from foresum.coordinator.jobs.failure_detector import Beat, Verdicts
 
 WELL, NO_WORKERS, UNABLE = Beat(True, True), Beat(True, False), Beat(False, True)
 

@@ -3,7 +3,7 @@
 import asyncio
 from collections import Counter
 
-from foresum.coordinator import workers
+from foresum.coordinator.pool import workers
 from foresum.model.machine import UNTHROTTLED, Hello
 from foresum.model.messages.control import Census
 from foresum.synopses.samples.calls import TakeStock

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from foresum.coordinator.audit import records
 from foresum.coordinator.audit.recorder import Recorder
-from foresum.coordinator.planners.process import PlannerProcess
-from foresum.coordinator.planners.staging import StagedJobs
+from foresum.planner.process.server import PlannerProcess
+from foresum.planner.process.staged_jobs import StagedJobs
 from foresum.model.caching import bytes_of
 from foresum.model.config import Config
 from foresum.model.job import STAGE_MARK

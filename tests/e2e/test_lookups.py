@@ -8,7 +8,7 @@ import pyarrow as pa
 
 import foresum
 from foresum.blobs.local import blob_id
-from foresum.coordinator.spreading import CHILDREN, Spreading
+from foresum.coordinator.pool.broadcast import CHILDREN, Spreading
 from foresum.model.codec import table_to_bytes
 from foresum.model.config import Limits
 from foresum.model.errors import Unavailable

@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 import foresum
-from foresum.coordinator.planners.process import PlannerProcess
+from foresum.planner.process.server import PlannerProcess
 from foresum.model.config import Config, Limits
 from foresum.model.errors import Fenced, NeedsRows
 from foresum.model.job import Job, Request

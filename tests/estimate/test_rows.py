@@ -10,7 +10,7 @@ from foresum.bench.calibration_slices import SlicedRehearsal
 from foresum.engine import Engine, literal
 from foresum.estimate.composing import StageAnswer
 from foresum.model.job import Request
-from foresum.plan.slicing import NoSlice
+from foresum.compiler.slicing import NoSlice
 from foresum.planner.composite import scripts
 from foresum.scan.source import ChunkSource
 from foresum.synopses.local import build_here

@@ -7,9 +7,9 @@ import pytest
 from foresum import fold, scan
 from foresum.engine import literal
 from foresum.model.job import Request
-from foresum.plan.expressions import Namer, constant, function
-from foresum.plan.series import Listed
-from foresum.plan.tree import Join, Pair, Project, Scan, SetOperation, Shared, Tree, Values
+from foresum.compiler.expressions import Namer, constant, function
+from foresum.compiler.series import Listed
+from foresum.compiler.tree import Join, Pair, Project, Scan, SetOperation, Shared, Tree, Values
 from foresum.sql import key_values
 from tests.sql.harness import Bench
 

@@ -23,7 +23,7 @@ from foresum.model.job import Request, Tolerance
 from foresum.model.snapshot import Run
 from foresum.model.synopses.shards import Facts, Sharding, Shards, Span, tabulate
 from foresum.model.units import units_of
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from foresum.planner.shards.routes import shares_in_lookups, spread_of
 from foresum.scan.source import ChunkSource
 from foresum.synopses.shards import dealing, peaks

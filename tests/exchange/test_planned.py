@@ -14,7 +14,7 @@ from foresum.model.digests import digest_sql, digested
 from foresum.model.job import Request
 from foresum.model.table import Column
 from foresum.model.tuning import ExchangeTuning
-from foresum.plan import TableFacts, plan_query
+from foresum.compiler import TableFacts, plan_query
 from foresum.planner.composite.graphs import PinnedTable, _facts
 from foresum.scan import decode
 from simulation.exchanges import Job, sources_of

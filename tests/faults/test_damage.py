@@ -13,7 +13,7 @@ import pytest
 import foresum
 from faults.cluster import Cluster
 from faults.inject import paused
-from foresum.coordinator.catalog.builds.traffic import LEAST_NEW
+from foresum.coordinator.synopses.traffic import LEAST_NEW
 from tests.waiting import PATIENCE, eventually
 
 SQL = "SELECT region, sum(price_micros) AS spend, count(*) AS n FROM {} GROUP BY 1 ORDER BY 1"

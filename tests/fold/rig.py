@@ -14,7 +14,7 @@ from foresum.model.codec import ChunkSet, decode, encode, table_from_bytes
 from foresum.model.job import Request
 from foresum.model.messages.tasks import Gather, Reduce, Reduced
 from foresum.model.snapshot import Page, Run
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.tables import survey_here
 

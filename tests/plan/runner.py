@@ -16,7 +16,7 @@ from foresum.engine import Engine
 from foresum.model.fragments import Fragment, FragmentGraph, Input, TableRead
 from foresum.model.job import Request
 from foresum.model.sql.parameters import portable
-from foresum.plan import lookup_facts, plan_query
+from foresum.compiler import lookup_facts, plan_query
 from tests.sql.messy import NOW
 
 

@@ -2,12 +2,12 @@
 
 import pytest
 
-from foresum.plan.checking import Unsound
-from foresum.plan.cutting import cutter as fragments
-from foresum.plan.expressions import constant
-from foresum.plan.staging import cutter as stages
-from foresum.plan.staging.constants import Constants
-from foresum.plan.tree import Project
+from foresum.compiler.checking import Unsound
+from foresum.compiler.fragments import cutter as fragments
+from foresum.compiler.expressions import constant
+from foresum.compiler.stages import cutter as stages
+from foresum.compiler.stages.constants import Constants
+from foresum.compiler.tree import Project
 from tests.sql.test_routes import routes  # noqa: F401
 
 SQL = """SELECT slot, sum(price) / (SELECT count(*) FROM bids) FROM bids

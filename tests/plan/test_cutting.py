@@ -4,7 +4,7 @@ import pytest
 
 from foresum.model.job import Request
 from foresum.model.table import Column
-from foresum.plan import TableFacts, plan_query
+from foresum.compiler import TableFacts, plan_query
 
 
 @pytest.fixture(scope="module")

@@ -6,9 +6,9 @@ import pyarrow as pa
 import pytest
 
 from foresum.model.errors import QueryError
-from foresum.plan import Binder, tree_sql
-from foresum.plan.reading import binder
-from foresum.plan.reading.fields import check_fields
+from foresum.compiler import Binder, tree_sql
+from foresum.compiler.binding import binder
+from foresum.compiler.binding.fields import check_fields
 from tests.plan.runner import Runner
 
 CONSTANTS = r"""

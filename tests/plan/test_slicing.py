@@ -14,8 +14,8 @@ from foresum.model.errors import QueryError
 from foresum.model.synopses.shards import Sharding
 from foresum.model.synopses.slices import KeySlice
 from foresum.model.table import Column
-from foresum.plan import Binder, cut, lookup_facts, tree_sql
-from foresum.plan.slicing import (
+from foresum.compiler import Binder, cut, lookup_facts, tree_sql
+from foresum.compiler.slicing import (
     Amount,
     Core,
     KeyFacts,
@@ -24,7 +24,7 @@ from foresum.plan.slicing import (
     edge_totals,
     slice_tree,
 )
-from foresum.plan.slicing.series import Tracer
+from foresum.compiler.slicing.series import Tracer
 from foresum.synopses.shards import dealing
 from foresum.synopses.shards.slices import rows_in
 from tests.differential.joining import Joiner, random_tables

@@ -11,7 +11,7 @@ import psutil
 import pyarrow as pa
 import pytest
 
-from foresum.coordinator.planners.calls import COMPILING, CallQueue
+from foresum.planner.process.executor_queue import COMPILING, CallQueue
 from foresum.executors import Executors
 from foresum.model.disks import Hindered
 from foresum.model.errors import Crashed, Error, QueryError, Unavailable
@@ -148,7 +148,7 @@ def refuse(_) -> None:
 
 
 async def test_but_not_a_refusal_that_keeps_coming(tmp_path, monkeypatch):
-    monkeypatch.setattr("foresum.coordinator.planners.calls.HINDERED_SECONDS", 0.1, raising=False)
+    monkeypatch.setattr("foresum.planner.process.executor_queue.HINDERED_SECONDS", 0.1, raising=False)
     with closing(Executors(tmp_path / "spill", 512, 128)) as executors:
         queue = CallQueue(executors, PlannerTuning(failure_rest=0.01))
         with pytest.raises(Error, match=r"finishing has failed for .* too many open files"):

@@ -8,7 +8,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from foresum.coordinator.cells import relays_of
+from foresum.coordinator.pool.cells import relays_of
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
 from foresum.model.machine import CLASSES, Hello

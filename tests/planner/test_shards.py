@@ -28,7 +28,7 @@ from foresum.model.synopses.shards import Facts, Sharding, Shards, Span, tabulat
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Column, Layout
 from foresum.model.units import units_of
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from simulation.cluster import layer_of
 from simulation.counting import Cells, Query
 from tests.planner.rig import KEY, Rig

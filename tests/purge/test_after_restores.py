@@ -17,7 +17,7 @@ from foresum.coordinator import backup, prefixes
 from foresum.coordinator.audit import records
 from foresum.coordinator.audit.archive import Archive
 from foresum.coordinator.catalog.receipts import Receipt
-from foresum.coordinator.jobs.unloading import STAGINGS, Staging
+from foresum.coordinator.jobs.copy_to import STAGINGS, Staging
 from foresum.coordinator.purging import clearing, made
 from foresum.ledger import Record
 from foresum.model.catalog.access import Caller

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 import foresum
-from foresum.coordinator.catalog.sources import hashing
+from foresum.coordinator.files import content_hashes
 from foresum.model.catalog.entry import Entry
 from foresum.model.table import NO_TABLE
 from foresum.tables.erased import identify_all
@@ -55,9 +55,9 @@ def test_an_upgrade_reads_the_files_that_lack_a_hash(tmp_path):
     async def ask_each(_, orders, *__):
         return [identify_all(order, tmp_path) for order, *_ in orders]
 
-    with patch.object(hashing, "ask_each", ask_each):
+    with patch.object(content_hashes, "ask_each", ask_each):
         asyncio.run(
-            hashing.fill_in(MagicMock(read=AsyncMock(return_value=(entry, 1))), refresher, entry)
+            content_hashes.fill_in(MagicMock(read=AsyncMock(return_value=(entry, 1))), refresher, entry)
         )
     assert [chunk.content for chunk in versions[-1].chunks] == [known[0].content, ""] != ["", ""]
 

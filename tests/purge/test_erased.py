@@ -10,7 +10,7 @@ import pytest
 
 import foresum
 from faults.decoding import files_with
-from foresum.coordinator.catalog.history import Histories
+from foresum.coordinator.files.history import Histories
 from foresum.coordinator.purging import erasing
 from foresum.model.catalog.entry import Places
 from foresum.model.catalog.purge import History, Purge, Removed

@@ -6,8 +6,8 @@ import pyarrow as pa
 import pytest
 
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.catalog.upgrading import Upgrades
-from foresum.coordinator.errands import Errands, carry_out
+from foresum.coordinator.files.upgrades import Upgrades
+from foresum.executors.errands import Errands, carry_out
 from foresum.coordinator.jobs.repinning import Repinning
 from foresum.model.catalog.entry import Entry
 from foresum.model.codec import table_from_bytes, table_to_bytes

@@ -4,7 +4,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from foresum.coordinator.repair import strays
+from foresum.coordinator.replicas import strays
 from foresum.model.catalog.purge import Purge, Removed, purge_key
 from foresum.model.codec import encode
 from foresum.tables.replicas import Replica, family_of

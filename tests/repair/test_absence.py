@@ -5,7 +5,7 @@ import time
 import pytest
 
 import foresum
-from foresum.coordinator.catalog.sources.following import FRESH_SECONDS
+from foresum.coordinator.files.freshness import FRESH_SECONDS
 from tests.repair import rig
 
 cluster, pool = rig.cluster, rig.pool

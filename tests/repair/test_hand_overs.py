@@ -12,7 +12,7 @@ import foresum
 from faults.decoding import files_with
 from foresum.cli import main
 from foresum.cluster import launch, operate
-from foresum.coordinator.repair.files import FileRepair
+from foresum.coordinator.replicas.repair import FileRepair
 from foresum.coordinator.restoring import CLOSED
 from foresum.tables.replicas import HandOverFiles
 from foresum.worker.sources.leaving import LeftBehind

@@ -13,7 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 import foresum
-from foresum.coordinator.catalog.sources.reclaiming import _is_later
+from foresum.coordinator.files.orphan_replicas import _is_later
 from foresum.model.catalog.entry import Places
 from foresum.tables.replicas import Replica, label_of
 from foresum.tables.sources.mounts import CheckFolders, check_folders

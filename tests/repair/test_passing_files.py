@@ -8,7 +8,7 @@ import pytest
 
 import foresum
 from faults.inject import paused
-from foresum.coordinator.catalog.sources.surveying import SETTLING_SECONDS
+from foresum.coordinator.files.reconcile import SETTLING_SECONDS
 from tests.repair import rig
 from tests.repair.test_last_copies import retire
 

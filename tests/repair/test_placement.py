@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from foresum.coordinator.repair.placement import Need, plan
+from foresum.coordinator.pool.placement import Need, plan
 from foresum.model.synopses.placement import Site
 
 POOL = {f"{host}{n}": Site(host) for host in "abc" for n in range(3)}

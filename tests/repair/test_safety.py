@@ -7,11 +7,11 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from foresum.coordinator.repair import strays
-from foresum.coordinator.repair.draining import unsafe
-from foresum.coordinator.repair.members import Member
-from foresum.coordinator.repair.reckoning import Pool, Reckoning, reckon
-from foresum.coordinator.repair.surplus import Surplus
+from foresum.coordinator.replicas import strays
+from foresum.coordinator.replicas.draining import unsafe
+from foresum.coordinator.replicas.members import Member
+from foresum.coordinator.replicas.copy_counts import Pool, Reckoning, reckon
+from foresum.coordinator.replicas.surplus import Surplus
 from foresum.engine import Engine
 from foresum.model.catalog.entry import Entry, Places, key_of
 from foresum.model.codec import encode

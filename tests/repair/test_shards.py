@@ -5,9 +5,10 @@ from collections import Counter
 
 import pytest
 
-from foresum.coordinator.catalog.health import count_short_shards
-from foresum.coordinator.repair import resharding, rounds
-from foresum.coordinator.repair.shards import ShardRepair
+from foresum.coordinator.tables.health import count_short_shards
+from foresum.coordinator.synopses import shard_moves
+from foresum.coordinator.synopses import repair_loop
+from foresum.coordinator.synopses.shard_repair import ShardRepair
 from foresum.model.catalog.entry import Entry
 from foresum.model.errors import DiskFull
 from foresum.model.pieces import FetchBackground
@@ -64,7 +65,7 @@ class Scene(test_repair.Scene):
 
 @pytest.fixture
 async def scene(pool, tmp_path, monkeypatch):  # noqa: F811
-    monkeypatch.setattr(rounds, "GONE_SECONDS", 0.0)
+    monkeypatch.setattr(repair_loop, "GONE_SECONDS", 0.0)
     await (scene := Scene(pool, tmp_path)).begin()
     return scene
 
@@ -119,8 +120,8 @@ async def test_a_full_disk_is_passed_over(scene, monkeypatch):
 async def test_the_scarcest_shards_go_first_and_none_is_evened_out_before_them(scene):
     shards, leaving = scene.first, scene.first.holders[-1]
     sites = {name: Site(name, name in leaving) for name in "abcdefghijkl"}
-    moves = resharding.moves_for(shards, sites, dict.fromkeys(sites, frozenset()) | scene.disks())
-    batch = resharding.batch_of(moves)
+    moves = shard_moves.moves_for(shards, sites, dict.fromkeys(sites, frozenset()) | scene.disks())
+    batch = shard_moves.batch_of(moves)
     assert set(batch[0].old) == set(leaving) and batch[0].copies == 0
     assert {move.shard for move in batch} == {n for name in leaving for n in shards.held[name]}
 

@@ -4,7 +4,7 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from foresum.coordinator.repair.reckoning import Pool, reckon
+from foresum.coordinator.replicas.copy_counts import Pool, reckon
 from foresum.model.catalog.entry import Entry, Places
 from foresum.model.synopses.placement import Site
 from foresum.tables.replicas import piece_of, with_chunks

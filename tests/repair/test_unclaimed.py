@@ -4,8 +4,8 @@ from unittest.mock import AsyncMock, Mock
 
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.sources.follower import Follower
-from foresum.coordinator.catalog.sources.reclaiming import Search
+from foresum.coordinator.files.follower import Follower
+from foresum.coordinator.files.orphan_replicas import Search
 from foresum.model.catalog.entry import Entry
 
 OLD = Entry(name="t", source="workers:logs", pinned=True)

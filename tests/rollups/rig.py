@@ -7,7 +7,7 @@ from foresum import fold, scan
 from foresum.engine import quote
 from foresum.model.job import Request
 from foresum.model.synopses.rollup import WHOLE, Measure, Rollup
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.synopses import kinds
 from foresum.synopses.access import access_paths

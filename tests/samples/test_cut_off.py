@@ -4,8 +4,8 @@ from functools import partial
 
 import pytest
 
-from foresum.coordinator.catalog.builds.crew import Crew, Troubles
-from foresum.coordinator.workers import Workers
+from foresum.coordinator.synopses.build_workers import Crew, Troubles
+from foresum.coordinator.pool.workers import Workers
 from foresum.model.errors import Unavailable
 from foresum.synopses.bundles import Bundler
 from tests.samples.lab import assert_whole
@@ -25,6 +25,6 @@ async def test_the_others_do_its_part(pool, cut):  # noqa: F811
 
 
 async def test_bundles_wait_for_a_worker_when_the_last_has_left(lab, monkeypatch):
-    monkeypatch.setattr("foresum.coordinator.catalog.builds.assigning.NO_WORKER_SECONDS", 0.0)
+    monkeypatch.setattr("foresum.coordinator.synopses.build_tasks.NO_WORKER_SECONDS", 0.0)
     table, crew = lab.fill(64, rows=10), Crew(Workers(), Troubles())
     assert not await crew.for_bundles(Bundler(table), table.chunks, bool, list, list, print)

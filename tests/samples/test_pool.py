@@ -12,9 +12,10 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.builds import assigning, holding
-from foresum.coordinator.catalog.builds import sampling as coordinator
-from foresum.coordinator.workers import Workers
+from foresum.coordinator.synopses import build_tasks
+from foresum.coordinator.synopses import pack_holders
+from foresum.coordinator.synopses import sampling as coordinator
+from foresum.coordinator.pool.workers import Workers
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Unavailable
@@ -102,8 +103,8 @@ class Pool:
         """With stocks that are up to date, and until its effects are over."""
         for worker in self.workers.live.values():
             worker.stock = await worker.link.call(calls.TakeStock(), calls.Stock, WHILE_ALIVE)
-        missing = await holding.sweep_packs(
-            self.workers, lambda: asyncio.sleep(0, holding.Holdings(packs))
+        missing = await pack_holders.sweep_packs(
+            self.workers, lambda: asyncio.sleep(0, pack_holders.Holdings(packs))
         )
         for worker in self.workers.live.values():
             worker.stock = None
@@ -132,7 +133,7 @@ class Pool:
 
 @pytest.fixture
 async def pool(lab, tmp_path, monkeypatch):
-    for module in (assigning, coordinator):
+    for module in (build_tasks, coordinator):
         monkeypatch.setattr(module, "NO_WORKER_SECONDS", 0.3)
     lab.fill(8)
     pool = Pool(lab, tmp_path / "pool")
@@ -144,7 +145,7 @@ async def pool(lab, tmp_path, monkeypatch):
 
 
 async def test_a_pool_builds_what_one_process_does_and_every_holder_is_warm(pool, monkeypatch):
-    monkeypatch.setattr(holding, "TIMEOUT", holding.LATEST)  # a build leaves a slow holder behind
+    monkeypatch.setattr(pack_holders, "TIMEOUT", pack_holders.LATEST)  # a build leaves a slow holder behind
     synopsis = await pool.build()
     pool.assert_sound(synopsis)
     assert synopsis.summaries == pool.lab.build().summaries
@@ -196,7 +197,7 @@ async def test_each_part_is_committed_when_it_exists_newest_chunks_first(pool, w
 async def test_a_build_that_is_cut_short_keeps_what_it_committed_and_is_finished(
     pool, waves, monkeypatch
 ):
-    monkeypatch.setattr(assigning, "MOST_COPIES", 1)  # a read that is only late is sent twice
+    monkeypatch.setattr(build_tasks, "MOST_COPIES", 1)  # a read that is only late is sent twice
 
     async def commit(synopsis):
         shown.append(synopsis)
@@ -250,7 +251,7 @@ async def test_a_worker_dies_at_each_step(pool, step):
 @pytest.mark.parametrize("step", [calls.ReadChunk, calls.Draw, calls.WritePack])
 async def test_a_paused_worker_is_worked_around(pool, step, monkeypatch):
     monkeypatch.setattr(sampling, "ROWS_TIMEOUT", 2.0)
-    monkeypatch.setattr(holding, "TIMEOUT", 1.0)
+    monkeypatch.setattr(pack_holders, "TIMEOUT", 1.0)
     pool.hosts["a"].before[step] = pool.hosts["a"].freeze
     pool.assert_sound(await pool.build())
     assert pool.hosts["a"].is_frozen
@@ -431,7 +432,7 @@ async def test_packs_are_safe_from_a_sweep_until_they_are_committed_and_no_longe
 async def test_a_pool_at_rest_is_asked_nothing_and_a_change_is_heard_of(pool):
     pack = (await pool.build()).packs[0]
     worker = pool.workers.live[pack.holders[0]]
-    following = asyncio.create_task(holding.follow_stock(pool.workers, worker))
+    following = asyncio.create_task(pack_holders.follow_stock(pool.workers, worker))
     await until(lambda: worker.stock and not worker.stock.fresh)
     await asyncio.sleep(0.1)
     asked = len(pool.served(calls.TakeStock))
@@ -444,7 +445,7 @@ async def test_a_pool_at_rest_is_asked_nothing_and_a_change_is_heard_of(pool):
 
 @pytest.mark.parametrize("dead", [None, "1"])
 async def test_a_pack_spreads_with_no_holder_serving_more_than_a_few(pool, dead, monkeypatch):
-    monkeypatch.setattr(holding, "TIMEOUT", None)  # so that every reply is awaited
+    monkeypatch.setattr(pack_holders, "TIMEOUT", None)  # so that every reply is awaited
     pack = (await pool.build()).packs[0]
     names = [str(number) for number in range(1, 20)]
     for name in names:
@@ -454,15 +455,15 @@ async def test_a_pack_spreads_with_no_holder_serving_more_than_a_few(pool, dead,
     if dead:
         await pool.hosts[dead].die()
     pack = replace(pack, holders=(pack.holders[0], *names))
-    holds = holding.holds_for(pool.workers, [(name, pack) for name in reversed(names)], "waiting")
-    await holding.ask_all(pool.workers, holds, type(None))
+    holds = pack_holders.holds_for(pool.workers, [(name, pack) for name in reversed(names)], "waiting")
+    await pack_holders.ask_all(pool.workers, holds, type(None))
     assert all(pool.hosts[name].packs.has(pack.id) for name in names if name != dead)
     served = [[type(c) for c in host.served].count(FetchShared) for host in pool.hosts.values()]
     assert (sum(served), max(served)) == ((18, 5) if dead else (19, 3))
 
 
 async def test_a_call_that_waits_its_turn_is_named_and_not_given_up(pool, monkeypatch):
-    monkeypatch.setattr(assigning, "DELAY_SECONDS", 0.2)
+    monkeypatch.setattr(build_tasks, "DELAY_SECONDS", 0.2)
     table, turn, troubles = pool.lab.survey(), asyncio.Event(), coordinator.Troubles()
     table = replace(table, chunks=[replace(chunk, holders=("a",)) for chunk in table.chunks])
     pool.hosts["a"].before[calls.ReadChunk] = turn.wait

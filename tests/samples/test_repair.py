@@ -9,11 +9,11 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs, LocalBlobStore
-from foresum.coordinator.catalog.builds import upkeep
+from foresum.coordinator.synopses import upkeep
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.repair import packs as repairing
-from foresum.coordinator.repair import rounds
-from foresum.coordinator.repair.rehoming import Pool, moves_for
+from foresum.coordinator.synopses import pack_repair as repairing
+from foresum.coordinator.synopses import repair_loop
+from foresum.coordinator.synopses.pack_moves import Pool, moves_for
 from foresum.ledger import MemoryLedger
 from foresum.model.catalog.entry import Entry
 from foresum.model.codec import ChunkSet
@@ -74,7 +74,7 @@ class Scene:
 
 @pytest.fixture
 async def scene(pool, tmp_path, monkeypatch):  # noqa: F811
-    monkeypatch.setattr(rounds, "GONE_SECONDS", 0.0)
+    monkeypatch.setattr(repair_loop, "GONE_SECONDS", 0.0)
     monkeypatch.setattr(upkeep, "GRACE_SECONDS", 0.0)
     await (scene := Scene(pool, tmp_path)).begin()
     for name in "de":

@@ -15,7 +15,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.errors import ChunkError, QueryError
 from foresum.model.job import Request
 from foresum.model.snapshot import Run
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from foresum.scan import fuse, kernel, query
 from foresum.scan.decode import ParquetChunk
 from foresum.scan.source import ChunkSource

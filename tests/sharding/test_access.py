@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from foresum.planner.shards.routes import spread_of
 from foresum.synopses.bids import Inquiry
 from foresum.synopses.shards import access

@@ -5,7 +5,11 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.builds import assigning, dealing, holding, sampling, upkeep
+from foresum.coordinator.synopses import build_tasks
+from foresum.coordinator.synopses import shard_exchange
+from foresum.coordinator.synopses import pack_holders
+from foresum.coordinator.synopses import sampling
+from foresum.coordinator.synopses import upkeep
 from foresum.model.errors import DiskFull, OutOfMemory
 from foresum.model.pieces import FetchBackground
 from foresum.synopses.samples.calls import ReadChunk, Stock, TakeStock
@@ -35,11 +39,11 @@ class Pool(test_pool.Pool):
 
 @pytest.fixture
 async def pool(tmp_path, monkeypatch):
-    for module in (assigning, sampling):
+    for module in (build_tasks, sampling):
         monkeypatch.setattr(module, "NO_WORKER_SECONDS", 0.3)
     monkeypatch.setattr("foresum.worker.builds.sharding.FETCH_TRIES", 1)
     monkeypatch.setattr("foresum.worker.builds.sharding.SILENT_SECONDS", 3.0)
-    monkeypatch.setattr(dealing, "PARCEL_ROWS", ROWS)
+    monkeypatch.setattr(shard_exchange, "PARCEL_ROWS", ROWS)
     pool = Pool(Rig(tmp_path, 4), tmp_path / "pool")
     for name in "abcd":
         await pool.start(name)
@@ -183,7 +187,7 @@ async def test_a_merge_gets_round_a_damaged_copy_and_the_sweep_takes_the_old_seg
     stocks = {
         n: await w.link.call(TakeStock(), Stock, WHILE_ALIVE) for n, w in pool.workers.live.items()
     }
-    removals, _ = holding.mismatches(stocks, holding.Holdings.of([pool.lab.synopsis]))
+    removals, _ = pack_holders.mismatches(stocks, pack_holders.Holdings.of([pool.lab.synopsis]))
     removed = set().union(*(each.ids for each in removals.values()))
     assert removed >= before.segments.keys() and removed.isdisjoint(after.segments)
 

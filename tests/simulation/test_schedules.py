@@ -131,6 +131,6 @@ def test_a_job_that_a_clock_makes_seem_old_still_ends(monkeypatch, seconds):
         *rest, age, spent = rest
         return Inputs(job, *rest, age if job.request.deadline else age + seconds, spent)
 
-    monkeypatch.setattr("foresum.coordinator.planners.process.Inputs", aged)
+    monkeypatch.setattr("foresum.planner.process.server.Inputs", aged)
     outcomes = [play(seed) for seed in COUNTING_SEEDS[:100]]
     assert {o.seed: o.problem for o in outcomes if o.problem} == {}

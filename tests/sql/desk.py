@@ -10,7 +10,7 @@ from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
 from foresum.model.job import Request
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from foresum.planner.composite import scripts
 from foresum.scan.source import ChunkSource
 from foresum.sql import table_names

@@ -10,7 +10,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
 from foresum.model.plan import Plan
 from foresum.model.sql.parameters import portable
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.sql import prune
 from foresum.synopses.samples.summary import summarise

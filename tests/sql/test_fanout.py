@@ -10,7 +10,7 @@ from foresum.engine import Engine
 from foresum.model.errors import QueryError
 from foresum.model.job import Request
 from foresum.model.table import Column, Layout
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 
 NUMBERS = [
     "1",

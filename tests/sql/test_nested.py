@@ -14,7 +14,7 @@ import pytest
 from foresum.model.errors import QueryError
 from foresum.model.job import Request
 from foresum.model.sql.statements import read_statement
-from foresum.plan.staging.cutter import cut_up
+from foresum.compiler.stages.cutter import cut_up
 from foresum.sql import table_names
 from foresum.sql.syntax.drafting import Drafter
 from tests.differential.nested import LARGE, fails_alike, write_tables

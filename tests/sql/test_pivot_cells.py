@@ -5,7 +5,7 @@ from contextlib import suppress
 import duckdb
 import pytest
 
-from foresum.plan import pivoting
+from foresum.compiler import pivoting
 from foresum.sql.syntax.functions import AGGREGATES
 from tests.sql.test_routes import Routes
 

@@ -8,7 +8,7 @@ import pytest
 from foresum.engine import Engine
 from foresum.model.job import Request
 from foresum.model.table import Column, Layout
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from foresum.sql import prune
 from foresum.sql.pruning import value_index
 from foresum.sql.pruning.summary import Summaries

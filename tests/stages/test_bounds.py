@@ -13,8 +13,8 @@ from foresum.estimate.composing import StageAnswer, Unbounded, compose, demands_
 from foresum.model.job import Request
 from foresum.model.snapshot import Answer
 from foresum.model.table import Column, Layout
-from foresum.plan import compile_query
-from foresum.plan.staging.cutter import cut_up
+from foresum.compiler import compile_query
+from foresum.compiler.stages.cutter import cut_up
 from foresum.planner.composite import scripts
 from tests.waiting import eventually
 

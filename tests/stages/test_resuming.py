@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from foresum.coordinator.planners.staged import StagedJob
+from foresum.planner.process.staged_job import StagedJob
 from foresum.model.config import Config
 from foresum.model.job import EDITION, Request
 from foresum.model.snapshot import StageSnapshot

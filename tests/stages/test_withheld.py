@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from foresum.coordinator.planners.staged import StagedJob
+from foresum.planner.process.staged_job import StagedJob
 from foresum.model.codec import ChunkSet
 from foresum.model.config import Config
 from foresum.model.snapshot import Answer, Manifest

@@ -6,17 +6,17 @@ from functools import partial
 
 import pytest
 
-from foresum.coordinator.catalog.builds import assigning
-from foresum.coordinator.catalog.builds.assigning import Lane, RemoteTask, assign
-from foresum.coordinator.workers import Worker
+from foresum.coordinator.synopses import build_tasks
+from foresum.coordinator.synopses.build_tasks import Lane, RemoteTask, assign
+from foresum.coordinator.pool.workers import Worker
 from foresum.model.errors import ChunkError, Unavailable
 from foresum.model.machine import UNTHROTTLED, Hello
 
 
 @pytest.fixture
 def pool(monkeypatch):
-    monkeypatch.setattr(assigning, "NO_WORKER_SECONDS", 0.2)
-    monkeypatch.setattr(assigning, "STUCK_SECONDS", 0.2)
+    monkeypatch.setattr(build_tasks, "NO_WORKER_SECONDS", 0.2)
+    monkeypatch.setattr(build_tasks, "STUCK_SECONDS", 0.2)
     return {name: Worker(Hello(name, "", UNTHROTTLED), None) for name in "abcd"}
 
 
@@ -47,7 +47,7 @@ async def test_a_slow_worker_does_less(pool):
 
 
 async def test_tasks_stay_with_the_worker_that_is_best_for_them(pool, monkeypatch):
-    monkeypatch.setattr(assigning, "STUCK_SECONDS", 60)
+    monkeypatch.setattr(build_tasks, "STUCK_SECONDS", 60)
     assert (await play(pool, 40, best="b"))[1] == {"b": 40}
 
 
@@ -94,7 +94,7 @@ async def test_idle_workers_take_over_a_lanes_long_tasks(pool, monkeypatch):
         await asyncio.sleep(3600 * (worker.hello.name == "a"))
 
     for name, value in ("LONG_SECONDS", 0), ("STUCK_SECONDS", 3600), ("LANE_PATIENCE", 10**6):
-        monkeypatch.setattr(assigning, name, value)
+        monkeypatch.setattr(build_tasks, name, value)
     tasks = [RemoteTask(run, best="a", seconds=0.005) for _ in range(6)]
     await asyncio.wait_for(assign(tasks, lambda: pool, lane=Lane({}).at(0)), 30)
     assert not any(task.error for task in tasks)

@@ -9,7 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 import foresum
-from foresum.coordinator.catalog.sources import rechecking, surveying
+from foresum.coordinator.files import rechecking
+from foresum.coordinator.files import reconcile
 from foresum.model.errors import TableError, Unavailable
 from foresum.tables import misreading
 from tests.tables.rig import add, table_of, write
@@ -84,7 +85,7 @@ def test_a_list_in_text_that_has_replicas_is_checked_too(engine, tmp_path):
 async def test_no_survey_is_awaited_of_a_file_that_may_have_only_replicas(
     engine, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(surveying, "WORKER_WAIT_SECONDS", 0.0)
+    monkeypatch.setattr(reconcile, "WORKER_WAIT_SECONDS", 0.0)
     old = as_of_040(table_of(engine, tmp_path, "k,t\n1,[1]\n", types={"t": "INTEGER[]"}))
     old = replace(old, chunks=[replace(old.chunks[0], holders=("home",))])
     assert await rechecking.rechecked(Mock(live={"home": None}), "workers:", old) is None

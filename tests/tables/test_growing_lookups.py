@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from foresum.blobs import Blobs, LocalBlobStore
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.catalog.lookups import Lookups
+from foresum.coordinator.files.lookups import Lookups
 from foresum.model.catalog.entry import Entry
 from foresum.model.codec import ChunkSet
 from tests.tables.rig import write

@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from foresum.coordinator.catalog.sources.racing import Races
+from foresum.coordinator.files.open_files import Races
 from foresum.model.catalog.entry import Entry
 from foresum.model.catalog.purge import DropDrafts
 from foresum.model.errors import ChunkError

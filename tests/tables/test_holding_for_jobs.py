@@ -4,7 +4,7 @@ from unittest.mock import MagicMock, Mock
 
 import pytest
 
-from foresum.coordinator.jobs.moving import Moves
+from foresum.coordinator.jobs.version_moves import Moves
 
 
 @pytest.mark.parametrize("awaits", ["", "retry", "holder", "worker"])

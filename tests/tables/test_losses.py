@@ -8,7 +8,7 @@ import pytest
 from pyroaring import BitMap
 
 import foresum
-from foresum.coordinator.jobs.moving import MOST_MOVES, Moves
+from foresum.coordinator.jobs.version_moves import MOST_MOVES, Moves
 from foresum.model.config import Limits
 from foresum.model.job import Job, Request
 from foresum.model.messages.control import Loss

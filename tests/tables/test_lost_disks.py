@@ -7,8 +7,9 @@ import psutil
 import pytest
 
 import foresum
-from foresum.coordinator.catalog.sources import losses, surveying
-from foresum.coordinator.catalog.sources.looking import Looker, Looks
+from foresum.coordinator.files import losses
+from foresum.coordinator.files import reconcile
+from foresum.coordinator.files.listings import Looker, Looks
 from foresum.model.catalog.entry import Places
 from foresum.tables import SHARED, Listed
 from foresum.tables.sources import mounts
@@ -198,7 +199,7 @@ async def test_a_mount_that_appears_only_on_other_workers_is_seen(tmp_path):
     write(tmp_path / "c/logs/disk/1.parquet", {"x": [1]})
     assert "logs/disk has files on other workers, but not on a" in await machines.doubt()
     with pytest.raises(foresum.TableError, match="Every worker must see all of /logs"):
-        await surveying.survey(machines.looker, "t", "/logs", None, None)
+        await reconcile.survey(machines.looker, "t", "/logs", None, None)
     write(tmp_path / "a/logs/disk/1.parquet", {"x": [1]})
     assert not await machines.doubt()
 

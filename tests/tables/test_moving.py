@@ -20,8 +20,8 @@ import urllib3
 from msgspec.structs import replace
 
 import foresum
-from foresum.coordinator.catalog.sources.following import Following
-from foresum.coordinator.jobs.moving import resumable
+from foresum.coordinator.files.freshness import Following
+from foresum.coordinator.jobs.version_moves import resumable
 from foresum.model.catalog.entry import Entry
 from foresum.model.codec import ChunkSet
 from foresum.model.config import Limits

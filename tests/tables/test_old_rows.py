@@ -10,10 +10,10 @@ import pytest
 
 from foresum.client.uploading import rows_of
 from foresum.coordinator.catalog.receipts import Call
-from foresum.coordinator.catalog.sources.follower import Follower
-from foresum.coordinator.catalog.upgrading import Upgrades
+from foresum.coordinator.files.follower import Follower
+from foresum.coordinator.files.upgrades import Upgrades
 from foresum.coordinator.catalog.uploads import errands
-from foresum.coordinator.workers import Workers
+from foresum.coordinator.pool.workers import Workers
 from foresum.model.arrow.crossing import as_stored
 from foresum.model.catalog.entry import Entry
 from foresum.model.codec import table_from_bytes, table_to_bytes

@@ -4,10 +4,11 @@ import asyncio
 import time
 from unittest.mock import AsyncMock, Mock
 
-from foresum.coordinator.catalog.sources import follower, surveying
-from foresum.coordinator.catalog.sources.following import Following
-from foresum.coordinator.catalog.sources.looking import Looker
-from foresum.coordinator.catalog.upgrading import Upgrades
+from foresum.coordinator.files import follower
+from foresum.coordinator.files import reconcile
+from foresum.coordinator.files.freshness import Following
+from foresum.coordinator.files.listings import Looker
+from foresum.coordinator.files.upgrades import Upgrades
 from foresum.model.catalog.entry import Entry, Places
 from foresum.tables import SHARED
 from foresum.tables.sources.unfinished import CLOSED_SECONDS
@@ -17,7 +18,7 @@ from foresum.tables.sources.watching import Seen
 async def test_the_first_job_after_an_outage_has_the_files_checked(monkeypatch):
     entry, workers = Entry(name="t", source="/t"), Mock(live={})
     monkeypatch.setattr(follower, "LEAST_GAP", 3600)
-    monkeypatch.setattr(surveying, "WORKER_WAIT_SECONDS", 0)
+    monkeypatch.setattr(reconcile, "WORKER_WAIT_SECONDS", 0)
     monkeypatch.setattr(Upgrades, "for_job", AsyncMock(return_value=entry))
     refresher = Mock(
         table=AsyncMock(return_value=Mock(chunks=[])),

@@ -8,9 +8,9 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.sources.follower import Follower
-from foresum.coordinator.catalog.sources.looking import Looks, has_overtaken
-from foresum.coordinator.catalog.sources.refreshing import Refresher
+from foresum.coordinator.files.follower import Follower
+from foresum.coordinator.files.listings import Looks, has_overtaken
+from foresum.coordinator.files.refresher import Refresher
 from foresum.model.catalog.entry import Entry, Places
 from foresum.model.table import Chunk, Layout, Table
 from foresum.tables import SHARED, Listed, summaries

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 from pyiceberg.types import LongType
 
-from foresum.coordinator.catalog.sources.looking import differences
+from foresum.coordinator.files.listings import differences
 from tests.tables.rig import add, ask, write
 from tests.tables.test_lake_changes import looker
 from tests.tables.test_lakes import catalog_in, hinted, rows

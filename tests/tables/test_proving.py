@@ -12,8 +12,8 @@ import pytest
 from msgspec.structs import replace
 
 import foresum
-from foresum.coordinator.catalog.builds import upkeep
-from foresum.coordinator.catalog.builds.crew import Troubles
+from foresum.coordinator.synopses import upkeep
+from foresum.coordinator.synopses.build_workers import Troubles
 from foresum.model.errors import ChunkError, JobStopped, TableError, Unavailable
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.synopses import witness

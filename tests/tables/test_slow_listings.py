@@ -6,9 +6,9 @@ from unittest.mock import AsyncMock, MagicMock
 import pytest
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.sources.follower import Follower, _BeingTaken
-from foresum.coordinator.catalog.sources.following import Following
-from foresum.coordinator.catalog.sources.looking import Looks
+from foresum.coordinator.files.follower import Follower, _BeingTaken
+from foresum.coordinator.files.freshness import Following
+from foresum.coordinator.files.listings import Looks
 from foresum.model.catalog.entry import Entry, Places
 from foresum.model.table import NO_TABLE, Chunk
 from foresum.tables import SHARED, Listed

@@ -4,7 +4,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from foresum.coordinator.catalog.sources.refreshing import Refresher
+from foresum.coordinator.files.refresher import Refresher
 from foresum.model.errors import NotFound
 
 

@@ -7,8 +7,8 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog import upgrading
-from foresum.coordinator.workers import Workers
+from foresum.coordinator.files import upgrades as upgrading
+from foresum.coordinator.pool.workers import Workers
 from tests.durability.rig import until
 from tests.tables.rig import add, write
 from tests.tables.test_old_rows import stored

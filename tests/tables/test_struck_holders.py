@@ -5,8 +5,8 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from foresum.coordinator.catalog.sources.following import Following
-from foresum.coordinator.catalog.sources.outdating import UNKNOWN_LISTING
+from foresum.coordinator.files.freshness import Following
+from foresum.coordinator.files.old_copies import UNKNOWN_LISTING
 from foresum.model.catalog.entry import Entry, Places
 
 

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.builds.traffic import LEAST_NEW, Traffic, settled_until
+from foresum.coordinator.synopses.traffic import LEAST_NEW, Traffic, settled_until
 from foresum.model.catalog.entry import Entry
 from foresum.model.synopses.rollup import Demand
 from foresum.model.tuning import RollupTuning

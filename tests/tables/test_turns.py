@@ -11,10 +11,10 @@ from msgspec.structs import replace
 from foresum.blobs import Blobs, LocalBlobStore
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.receipts import Call, Receipt
-from foresum.coordinator.catalog.service import Catalog
-from foresum.coordinator.catalog.sources import pausing
-from foresum.coordinator.jobs.changing import assume_waiting
-from foresum.coordinator.workers import Workers
+from foresum.coordinator.tables.service import Catalog
+from foresum.coordinator.files import refresh_lock
+from foresum.coordinator.jobs.ddl import assume_waiting
+from foresum.coordinator.pool.workers import Workers
 from foresum.ledger import Change, Mirror, SqliteLedger
 from foresum.model.catalog.access import Caller
 from foresum.model.catalog.entry import Entry, key_of
@@ -94,11 +94,11 @@ async def test_refreshes_with_no_gap_starve_no_replace_of_the_same_source(tmp_pa
 
 
 async def test_a_replace_that_is_given_up_keeps_refreshes_back_only_once(tmp_path, monkeypatch):
-    monkeypatch.setattr(pausing, "SPARE_SECONDS", 0.1)
+    monkeypatch.setattr(refresh_lock, "SPARE_SECONDS", 0.1)
     async with catalog_in(tmp_path) as (_, mirror):
         old = Entry(name="t", lineage="old")
         await mirror.commit(Change({}, {key_of("t"): encode(old)}))
-        await pausing.pause(mirror, old, 0)
+        await refresh_lock.pause(mirror, old, 0)
         began = time.monotonic()
-        await pausing.wait_out(mirror, "T")
+        await refresh_lock.wait_out(mirror, "T")
         assert time.monotonic() - began >= 0.1 and list(mirror.records) == [key_of("t")]

@@ -12,10 +12,11 @@ import pytest
 from msgspec.structs import replace
 
 import foresum
-from foresum.coordinator.catalog.sources import losses, surveying
-from foresum.coordinator.catalog.sources.follower import Follower
-from foresum.coordinator.catalog.sources.looking import Looks
-from foresum.coordinator.catalog.sources.refreshing import Refresher, Unsettled
+from foresum.coordinator.files import losses
+from foresum.coordinator.files import reconcile
+from foresum.coordinator.files.follower import Follower
+from foresum.coordinator.files.listings import Looks
+from foresum.coordinator.files.refresher import Refresher, Unsettled
 from foresum.model.catalog.entry import Entry, Places
 from foresum.model.errors import ChunkError, TableError
 from foresum.tables import SHARED, inspection
@@ -79,9 +80,9 @@ def take(engine, tmp_path, monkeypatch):
     async def ask_each(_, orders, __):
         return [inspection.inspect(engine, order, Path()) for order, *_ in orders]
 
-    monkeypatch.setattr(surveying, "ask_each", ask_each)
+    monkeypatch.setattr(reconcile, "ask_each", ask_each)
     monkeypatch.setattr(losses, "check_folders", AsyncMock(return_value=losses.Checked({}, {}, {})))
-    monkeypatch.setattr(surveying, "SETTLING_SECONDS", 3600)
+    monkeypatch.setattr(reconcile, "SETTLING_SECONDS", 3600)
     monkeypatch.setattr(unfinished, "CLOSED_SECONDS", 0)
     return take
 

@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from foresum.coordinator.jobs import moving
+from foresum.coordinator.jobs import version_moves
 from foresum.model.errors import TableError
 from foresum.model.messages.control import Conclude, Loss
 from tests.durability.conftest import is_inline, ledger, node, start
@@ -25,8 +25,8 @@ def table(node, monkeypatch):
     following.list_whole, following.has_other_replica = AsyncMock(), AsyncMock(return_value=False)
     repinning = AsyncMock()
     repinning.holders.return_value, repinning.is_elsewhere.return_value = {}, False
-    node.ownership.moves = moving.Moves(node.store, following, repinning)
-    monkeypatch.setattr(moving, "SETTLING_SECONDS", 3600)
+    node.ownership.moves = version_moves.Moves(node.store, following, repinning)
+    monkeypatch.setattr(version_moves, "SETTLING_SECONDS", 3600)
     return table
 
 
@@ -62,8 +62,8 @@ async def test_a_file_that_went_with_a_disk_is_awaited_a_while_if_a_worker_has_a
     node, table, monkeypatch, is_named
 ):
     moves, table.refresh_problem = node.ownership.moves, "a disk is empty"
-    monkeypatch.setattr(moving, "SETTLING_SECONDS", -1)
-    monkeypatch.setattr(moving, "REPAIR_SECONDS", 3600 if is_named else 0)
+    monkeypatch.setattr(version_moves, "SETTLING_SECONDS", -1)
+    monkeypatch.setattr(version_moves, "REPAIR_SECONDS", 3600 if is_named else 0)
     moves._following.refuse_lost = AsyncMock(side_effect=TableError("it is lost"))
     moves._following.has_other_replica.return_value = True
     moves._repinning.is_elsewhere.side_effect = [False, False, is_named, is_named]
@@ -101,7 +101,7 @@ async def test_a_damaged_file_waits_for_no_periodic_listing_and_is_read_only_onc
 
 
 async def test_a_text_file_that_never_holds_still_fails_it_in_the_end(node, table, monkeypatch):
-    monkeypatch.setattr(moving, "MOVE_SECONDS", 0)
+    monkeypatch.setattr(version_moves, "MOVE_SECONDS", 0)
     node.ownership.moves._following.is_endless = AsyncMock(return_value=True)
     await node.jobs.submit("a", ANN, COUNT)
     table.refresh_problem = "a.csv is still being written"

@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from foresum.coordinator.jobs import unloading
+from foresum.coordinator.jobs import copy_to
 from foresum.model.catalog.access import Caller
 from foresum.model.errors import Unavailable
 from foresum.model.unload import Allowance, Destination, OpenStaging
@@ -40,11 +40,11 @@ async def test_a_disk_that_stalls_past_the_submit_keeps_no_staging(tmp_path, mon
             close_staging(order)
             removed.set()
 
-    monkeypatch.setattr(unloading, "SUBMIT_SECONDS", 0.01)
-    monkeypatch.setattr(unloading, "_folder_ids", lambda _: set())
+    monkeypatch.setattr(copy_to, "SUBMIT_SECONDS", 0.01)
+    monkeypatch.setattr(copy_to, "_folder_ids", lambda _: set())
     store = Mock(settle=AsyncMock(), mirror=Mock(records={}))
     workers = Mock(live={"w0": Mock(link=Mock(call=call))})
-    unloads = unloading.Unloads([str(tmp_path)], store, Mock(), Mock(), workers)
+    unloads = copy_to.Unloads([str(tmp_path)], store, Mock(), Mock(), workers)
     with pytest.raises(Unavailable):
         await unloads.open("job", Caller("ann", False, False), Destination(f"{tmp_path}/a/b"))
     recovered.set()

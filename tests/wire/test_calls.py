@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec import Struct
 
-from foresum.coordinator.planners.sending import publish
+from foresum.planner.process.sending import publish
 from foresum.executors.pool import CrowdedOut
 from foresum.gateway.http.calls import failure
 from foresum.ledger.sealing import Damaged

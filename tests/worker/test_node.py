@@ -22,7 +22,7 @@ from foresum.model.machine import CLASSES, UNTHROTTLED, Hello
 from foresum.model.messages.control import Planners, PutPage
 from foresum.model.messages.lookups import GetLookup, Located
 from foresum.model.messages.tasks import Assign, Forget, Gather, JobSpec, Reduce, Report, Scan
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from foresum.tables import survey_here
 from foresum.wire import listen
 from foresum.worker.node import Worker, serve_worker

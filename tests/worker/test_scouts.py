@@ -7,7 +7,7 @@ import pyarrow as pa
 from foresum.engine import Engine
 from foresum.model.job import Request
 from foresum.model.table import Column, Layout
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from foresum.worker.kinds import shards
 
 

@@ -23,7 +23,7 @@ from foresum.model.snapshot import Run
 from foresum.model.synopses.excerpt import OWN_COLUMNS
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.synopses.rollups import covers
 from foresum.synopses.samples import PackStore

@@ -18,8 +18,8 @@ from foresum.model.snapshot import Answer
 from foresum.model.synopses.shards import Shards
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.plan import Binder, TableFacts, lookup_facts, tree_sql
-from foresum.plan.slicing import edge_totals
+from foresum.compiler import Binder, TableFacts, lookup_facts, tree_sql
+from foresum.compiler.slicing import edge_totals
 from foresum.planner.composite.slices import Slice, SlicedExecution
 from foresum.planner.composite.slicing import plan_slices
 from foresum.scheduler import Execution, Host

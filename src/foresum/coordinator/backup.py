@@ -18,14 +18,14 @@ from foresum.coordinator.audit.archive import SEALED, Segment, unsealed
 from foresum.coordinator.audit.records import OPEN
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.coordinator.catalog.receipts import FLOOR, MARKS, mark_key
-from foresum.coordinator.catalog.service import ROSTER
-from foresum.coordinator.catalog.sources import deleted
-from foresum.coordinator.catalog.sources.retiring import as_restored
+from foresum.coordinator.tables.service import ROSTER
+from foresum.coordinator.files import deleted
+from foresum.coordinator.files.retired_replicas import as_restored
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.changing import record_old_intents
-from foresum.coordinator.jobs.doomed import purge_of
+from foresum.coordinator.jobs.ddl import record_old_intents
+from foresum.coordinator.jobs.purged_jobs import purge_of
 from foresum.coordinator.jobs.store import JobStore
-from foresum.coordinator.jobs.unloading import STAGINGS, Staging
+from foresum.coordinator.jobs.copy_to import STAGINGS, Staging
 from foresum.coordinator.prefixes import KEPT, MERGED
 from foresum.coordinator.restoring import (
     CLOSED,

@@ -22,8 +22,9 @@ from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 
-from foresum.coordinator.catalog.sources import refreshing, surveying
-from foresum.coordinator.repair import files
+from foresum.coordinator.files import refresher
+from foresum.coordinator.files import reconcile
+from foresum.coordinator.replicas import repair
 from foresum.model.errors import Unavailable
 from foresum.pieces.store import Draft
 from foresum.tables import replicas as labels
@@ -34,9 +35,9 @@ from foresum.worker.sources.shelf import Shelf
 from foresum.worker.storage import inventory
 from foresum.worker.storage.pieces import WorkerPieces
 
-files.GRACE_SECONDS, files.SETTLED_SECONDS, files.REST_SECONDS = 0.5, 1.0, 1.0
-files.ROUND_SECONDS, files.LEAST_GAP, files.STOCK_SECONDS = 0.1, 0.05, 2.0
-surveying.WORKER_WAIT_SECONDS = 0.5
+repair.GRACE_SECONDS, repair.SETTLED_SECONDS, repair.REST_SECONDS = 0.5, 1.0, 1.0
+repair.ROUND_SECONDS, repair.LEAST_GAP, repair.STOCK_SECONDS = 0.1, 0.05, 2.0
+reconcile.WORKER_WAIT_SECONDS = 0.5
 scrubbing.FIRST_PASS_SECONDS = scrubbing.PASS_SECONDS = 1.0
 
 
@@ -99,15 +100,15 @@ def now():
     return time.time() + 3600 * (is_ahead - is_behind)
 
 
-def is_settling(places, seen, real=surveying._is_settling):
+def is_settling(places, seen, real=reconcile._is_settling):
     return Path(os.environ["PHASES"], "young").exists() or real(places, seen)
 
 
-async def record(self, *args, real=files.FileRepair._record):
+async def record(self, *args, real=repair.FileRepair._record):
     return not Path(os.environ["PHASES"], "unnamed").exists() and await real(self, *args)
 
 
-async def first_version(self, *args, real=refreshing.Refresher.first_version):
+async def first_version(self, *args, real=refresher.Refresher.first_version):
     entry = await real(self, *args)
     while (hold := Path(os.environ["PHASES"], "slow-add")).exists():
         hold.with_name("surveyed").touch()
@@ -115,9 +116,9 @@ async def first_version(self, *args, real=refreshing.Refresher.first_version):
     return entry
 
 
-refreshing.Refresher.first_version = first_version
-files.FileRepair._record = record
-surveying._is_settling = is_settling
+refresher.Refresher.first_version = first_version
+repair.FileRepair._record = record
+reconcile._is_settling = is_settling
 labels.time = SimpleNamespace(time=now)
 Shelf.remove, inventory.TemporaryFile = remove, temporary_file
 rewinding._is_older = is_older

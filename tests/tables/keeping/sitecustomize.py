@@ -5,7 +5,7 @@ from pathlib import Path
 
 from cachetools import LRUCache
 
-from foresum.coordinator.jobs import keeping
+from foresum.coordinator.jobs import kept_partials
 
 
 class Telling(LRUCache):
@@ -16,4 +16,4 @@ class Telling(LRUCache):
                 file.write(b".")
 
 
-keeping.LRUCache = Telling
+kept_partials.LRUCache = Telling

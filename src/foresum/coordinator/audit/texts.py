@@ -9,9 +9,9 @@ from typing import TypeVar, TypeVarTuple
 from msgspec import json
 from msgspec.structs import replace
 
-from foresum.coordinator.access import Access, finds_values
+from foresum.coordinator.access.rules import Access, finds_values
 from foresum.coordinator.audit import records
-from foresum.coordinator.errands import Errands, errand
+from foresum.executors.errands import Errands, errand
 from foresum.engine import Engine, literal
 from foresum.model.catalog.audit import AuditRecord
 from foresum.model.errors import Error

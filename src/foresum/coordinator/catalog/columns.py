@@ -19,10 +19,10 @@ import pyarrow as pa
 from cachetools import LRUCache, TTLCache
 
 from foresum.blobs import Blobs
-from foresum.coordinator.access import Access
+from foresum.coordinator.access.rules import Access
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.coordinator.catalog.uploads import categories, errands
-from foresum.coordinator.errands import Errands
+from foresum.executors.errands import Errands
 from foresum.model.caching import Loader, SizedCache
 from foresum.model.catalog.access import WITHHELD, Caller
 from foresum.model.catalog.entry import Entry, View

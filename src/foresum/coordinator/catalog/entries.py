@@ -12,7 +12,7 @@ from typing import Any, TypeVar, cast
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs, blob_id, owner_of
-from foresum.coordinator.errands import Errands
+from foresum.executors.errands import Errands
 from foresum.ledger import Change, Ledger
 from foresum.model.catalog.entry import (
     FENCE,

@@ -1,6 +1,6 @@
 """Reads what a statement asks, in an executor unless it is short."""
 
-from foresum.coordinator.errands import Errands, errand
+from foresum.executors.errands import Errands, errand
 from foresum.model.sql.lexing import SHORT
 from foresum.model.sql.statements import Statement, is_plain_query, read_statement
 

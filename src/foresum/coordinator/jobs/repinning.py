@@ -7,10 +7,10 @@ from math import inf
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs
-from foresum.coordinator import reach
-from foresum.coordinator.access import is_given
+from foresum.coordinator.access import job_tables
+from foresum.coordinator.access.rules import is_given
 from foresum.coordinator.catalog.entries import OWNER
-from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.catalog.uploads.errands import renewed
 from foresum.coordinator.jobs.pinning import staleness
 from foresum.model.catalog.access import Guard
@@ -144,8 +144,8 @@ class Repinning:
 
     async def renewed(self, job: Job) -> Job:
         """With every table as this edition reads it. Raises `TableError` if one cannot be had."""
-        await reach.learn(self._blobs, [job], must=True)
-        listed = dict(reach.tables_of(replace(job, makes=None)))
+        await job_tables.learn(self._blobs, [job], must=True)
+        listed = dict(job_tables.tables_of(replace(job, makes=None)))
         job = replace(job, guards=listed | job.guards)
         entries = filter(None, map(self._catalog.access.entry, filter(is_name, job.guards)))
         if job.visible and any(entry.view for entry in entries):

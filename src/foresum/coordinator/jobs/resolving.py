@@ -15,10 +15,10 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs
-from foresum.coordinator.access import given_guard, is_given, seen_in
+from foresum.coordinator.access.rules import given_guard, is_given, seen_in
 from foresum.coordinator.catalog.entries import OWNER
-from foresum.coordinator.catalog.service import Catalog
-from foresum.coordinator.jobs.holding import Holding
+from foresum.coordinator.tables.service import Catalog
+from foresum.coordinator.jobs.transactions import Holding
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.model.catalog import information

@@ -10,7 +10,7 @@ from pathlib import Path
 import uvloop
 
 from foresum import native
-from foresum.coordinator.planners.process import run_planner
+from foresum.planner.process.server import run_planner
 from foresum.executors import Executors
 from foresum.model.config import Config, Member
 from foresum.planner import warm

@@ -12,24 +12,24 @@ from itertools import chain
 import numpy as np
 from msgspec.structs import replace
 
-from foresum.coordinator import reach
-from foresum.coordinator.access import Access
+from foresum.coordinator.access import job_tables
+from foresum.coordinator.access.rules import Access
 from foresum.coordinator.audit.archive import Archive
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.receipts import mark_key
-from foresum.coordinator.catalog.sources import hashing
-from foresum.coordinator.catalog.sources.refreshing import Refresher
-from foresum.coordinator.catalog.sources.surveying import expected, in_brief
-from foresum.coordinator.jobs.changing import has_taken_effect
-from foresum.coordinator.jobs.doomed import purge_of
+from foresum.coordinator.files import content_hashes
+from foresum.coordinator.files.refresher import Refresher
+from foresum.coordinator.files.reconcile import expected, in_brief
+from foresum.coordinator.jobs.ddl import has_taken_effect
+from foresum.coordinator.jobs.purged_jobs import purge_of
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.purging import erasing, made
 from foresum.coordinator.purging.outputs import Outputs
 from foresum.coordinator.purging.rewriting import rewritten
 from foresum.coordinator.purging.strays import stray_folders
 from foresum.coordinator.restoring import RESTORED
-from foresum.coordinator.workers import NAMES
+from foresum.coordinator.pool.workers import NAMES
 from foresum.ledger import Change, revision_of
 from foresum.model.catalog.entry import FENCE, Entry, Places
 from foresum.model.catalog.purge import (
@@ -74,7 +74,7 @@ class Beginning:
             old, revision = await self.entries.read(name)
             if old and old.source and old.lineage != refreshed:
                 await self.refresher.refresh(name)
-                await hashing.fill_in(self.entries, self.refresher, old, is_old=False)
+                await content_hashes.fill_in(self.entries, self.refresher, old, is_old=False)
                 refreshed = old.lineage
                 return
             jobs, view = await self.jobs_on(name), self.store.mirror.records
@@ -151,12 +151,12 @@ class Beginning:
         jobs, wanted = [job for job, _ in self.store.jobs.values()], set(map(str.lower, tables))
         for job in jobs:
             with suppress(NotFound):
-                await reach.learn(self.entries.blobs, [job], must=True)
-        wanted.update([reach.UNKNOWN[0]], map(origin_key, tables))
+                await job_tables.learn(self.entries.blobs, [job], must=True)
+        wanted.update([job_tables.UNKNOWN[0]], map(origin_key, tables))
         access = Access(self.store.mirror.records)
 
         def is_on(job: Job) -> bool:
-            beneath = (entry.name for entry in access.beneath(reach.mentioned_in(job)))
+            beneath = (entry.name for entry in access.beneath(job_tables.mentioned_in(job)))
             names = chain(_names_in(job), beneath, job.origins)
             return not wanted.isdisjoint(map(str.lower, names))
 
@@ -280,10 +280,10 @@ class Beginning:
 
 def _names_in(job: Job) -> Iterable[str]:
     """An earlier release's CREATE VIEW lists only the view, though its text may quote a value."""
-    if job.edition < reach.LISTS_MENTIONS and job.written and has_taken_effect(job):
+    if job.edition < job_tables.LISTS_MENTIONS and job.written and has_taken_effect(job):
         tokens = chain(*statements(job.written.sql))
-        return *reach.names_of(job), *(t.name for t in tokens if t.kind in ("word", "quoted"))
-    return reach.names_of(job)
+        return *job_tables.names_of(job), *(t.name for t in tokens if t.kind in ("word", "quoted"))
+    return job_tables.names_of(job)
 
 
 def _absent(entry: Entry, table: Table, places: Places) -> frozenset[str]:

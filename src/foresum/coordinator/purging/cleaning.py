@@ -17,19 +17,19 @@ from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
-from foresum.coordinator import reach
-from foresum.coordinator.catalog.service import ROSTER
-from foresum.coordinator.catalog.sources.surveying import in_brief
+from foresum.coordinator.access import job_tables
+from foresum.coordinator.tables.service import ROSTER
+from foresum.coordinator.files.reconcile import in_brief
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.doomed import AUDIT, QUOTING, is_earlier, purge_of
-from foresum.coordinator.jobs.unloading import STAGINGS, Staging, is_foreign
+from foresum.coordinator.jobs.purged_jobs import AUDIT, QUOTING, is_earlier, purge_of
+from foresum.coordinator.jobs.copy_to import STAGINGS, Staging, is_foreign
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.purging import clearing, erasing, granted
 from foresum.coordinator.purging.beginning import Beginning
 from foresum.coordinator.purging.inspecting import Inspector, Tell
 from foresum.coordinator.purging.unlearning import Unlearning
-from foresum.coordinator.repair.sparing import untraced
-from foresum.coordinator.repair.strays import take_stock
+from foresum.coordinator.replicas.purge_exceptions import untraced
+from foresum.coordinator.replicas.strays import take_stock
 from foresum.coordinator.restoring import CLOSED, LEDGER_ID
 from foresum.ledger import BARRIERS, revision_of
 from foresum.model.catalog.entry import FENCE, key_of
@@ -122,7 +122,7 @@ class Cleaner:
                 await self.remask()
             else:
                 jobs, marks = self._store.jobs.values(), {AUDIT, origin_key(AUDIT)}
-                ids = [j.id for j, _ in jobs if marks & {*reach.names_of(j), *j.origins}]
+                ids = [j.id for j, _ in jobs if marks & {*job_tables.names_of(j), *j.origins}]
                 rule = partial(clearing.delete_jobs, key=key, ids=ids)
                 while self.purges[key].audit_step and rule(self._view):
                     await self._store.settle(rule)

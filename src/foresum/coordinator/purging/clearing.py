@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.receipts import RECEIPTS, Receipt
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.doomed import purge_of
+from foresum.coordinator.jobs.purged_jobs import purge_of
 from foresum.ledger import BARRIERS, Change, View
 from foresum.model.catalog.entry import FENCE, TABLES, Entry, is_name, key_of
 from foresum.model.catalog.purge import PURGE_BEGUN, PURGE_CLEARED, Purge

@@ -13,11 +13,11 @@ import numpy as np
 from cachetools import TTLCache
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.history import Histories
-from foresum.coordinator.catalog.sources.deleted import deleted_in, united
-from foresum.coordinator.catalog.sources.hashing import identified
-from foresum.coordinator.catalog.sources.looking import Looker, copy_of
-from foresum.coordinator.catalog.sources.reclaiming import covers, trace
+from foresum.coordinator.files.history import Histories
+from foresum.coordinator.files.deleted import deleted_in, united
+from foresum.coordinator.files.content_hashes import identified
+from foresum.coordinator.files.listings import Looker, copy_of
+from foresum.coordinator.files.orphan_replicas import covers, trace
 from foresum.model.catalog.entry import Places
 from foresum.model.catalog.purge import History, Purge
 from foresum.model.errors import Unavailable

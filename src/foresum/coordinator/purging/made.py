@@ -8,7 +8,7 @@ from collections.abc import Iterable, Set
 
 from msgspec.structs import replace
 
-from foresum.coordinator.jobs.doomed import QUOTING, purge_of
+from foresum.coordinator.jobs.purged_jobs import QUOTING, purge_of
 from foresum.ledger import Change, View
 from foresum.model.catalog.entry import TABLES, Entry
 from foresum.model.catalog.purge import PURGES, Purge, origin_key, purge_key

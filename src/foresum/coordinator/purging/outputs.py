@@ -13,11 +13,11 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from foresum.coordinator.audit.archive import Archive
-from foresum.coordinator.catalog.sources.asking import CALL_SECONDS
+from foresum.coordinator.files.worker_calls import CALL_SECONDS
 from foresum.coordinator.jobs.store import JobStore
-from foresum.coordinator.jobs.unloading import is_foreign
+from foresum.coordinator.jobs.copy_to import is_foreign
 from foresum.coordinator.purging import clearing
-from foresum.coordinator.workers import Workers
+from foresum.coordinator.pool.workers import Workers
 from foresum.model.catalog.purge import MOST_NAMED, FindOutputs, Purge, ReadTokens, purge_key
 from foresum.model.codec import decode
 from foresum.model.errors import Error

@@ -7,7 +7,7 @@ Metadata goes too, as Polars lists all of an Enum's values there.
 
 from foresum.coordinator.catalog.uploads import categories
 from foresum.coordinator.catalog.uploads.trimming import trimmed
-from foresum.coordinator.errands import errand
+from foresum.executors.errands import errand
 from foresum.model.codec import table_from_bytes, table_to_bytes
 
 

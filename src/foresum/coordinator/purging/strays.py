@@ -5,9 +5,9 @@ Another cluster may write to the same places, so a purge names these and deletes
 
 from collections.abc import Sequence
 
-from foresum.coordinator.catalog.sources.asking import CALL_SECONDS
-from foresum.coordinator.jobs.unloading import STAGINGS, Staging, is_foreign
-from foresum.coordinator.workers import Workers
+from foresum.coordinator.files.worker_calls import CALL_SECONDS
+from foresum.coordinator.jobs.copy_to import STAGINGS, Staging, is_foreign
+from foresum.coordinator.pool.workers import Workers
 from foresum.ledger import View
 from foresum.model.catalog.purge import FindStagings
 from foresum.model.codec import decode

@@ -14,11 +14,11 @@ from functools import cache, partial
 from msgspec.structs import replace
 
 from foresum.blobs import owner_of
-from foresum.coordinator.catalog.builds.traffic import Traffic
-from foresum.coordinator.catalog.builds.upkeep import CLAIMS
+from foresum.coordinator.synopses.traffic import Traffic
+from foresum.coordinator.synopses.upkeep import CLAIMS
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.doomed import purge_of
+from foresum.coordinator.jobs.purged_jobs import purge_of
 from foresum.coordinator.jobs.ownership import Ownership, Tenure
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.purging.clearing import AT_ONCE, MOST_BYTES

@@ -23,8 +23,8 @@ from prometheus_client import (
     generate_latest,
 )
 
-from foresum.coordinator.catalog.health import Censuses
-from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.tables.health import Censuses
+from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.restoring import CLOSED
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.service.network import Network

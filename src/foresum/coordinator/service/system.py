@@ -14,10 +14,10 @@ from itertools import starmap
 
 import pyarrow as pa
 
-from foresum.coordinator.catalog.health import Censuses, build_state, freshness
-from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.tables.health import Censuses, build_state, freshness
+from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.jobs.store import Status
-from foresum.coordinator.reach import names_of
+from foresum.coordinator.access.job_tables import names_of
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.service.outlook import OutlookAnswers
 from foresum.coordinator.service.pool import PoolAnswers

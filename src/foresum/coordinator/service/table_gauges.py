@@ -8,14 +8,14 @@ from typing import Any, get_args
 
 from prometheus_client import Gauge
 
-from foresum.coordinator.catalog.health import (
+from foresum.coordinator.tables.health import (
     BuildState,
     Censuses,
     Freshness,
     build_state,
     freshness,
 )
-from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.purging.made import remaining
 from foresum.ledger import View
 from foresum.model.catalog.access import Caller

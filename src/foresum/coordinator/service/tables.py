@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from foresum.coordinator.audit import records
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.receipts import RECEIPTS, Call
-from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.restoring import era, own_revision
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.ledger import Mirror

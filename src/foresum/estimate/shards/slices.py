@@ -29,8 +29,8 @@ from foresum.model.snapshot import Answer, Run
 from foresum.model.synopses.shards import Extent, Facts, Sharding, Shards, Span, tabulate
 from foresum.model.table import Chunk, Column, Layout, Table
 from foresum.model.units import units_of
-from foresum.plan.expressions import Expr, escaped, listed
-from foresum.plan.slicing import BATCH_BITS, Core, Outer
+from foresum.compiler.expressions import Expr, escaped, listed
+from foresum.compiler.slicing import BATCH_BITS, Core, Outer
 from foresum.sql import key_values
 
 BATCHES = 1 << BATCH_BITS

@@ -21,12 +21,12 @@ from foresum.model.snapshot import Answer, ChunkStates, Manifest, StageSnapshot
 from foresum.model.sql.types import INTEGERS
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Column, Table
-from foresum.plan import Binder, TableFacts, Tree, cut, lookup_facts, plan_tree
-from foresum.plan.cutting.cutter import SMALL_BYTES
-from foresum.plan.cutting.stacking import in_turn
-from foresum.plan.leaf.compiler import check_targets
-from foresum.plan.slicing import Core, NoSlice, edge_totals
-from foresum.plan.staging.cutter import blank
+from foresum.compiler import Binder, TableFacts, Tree, cut, lookup_facts, plan_tree
+from foresum.compiler.fragments.cutter import SMALL_BYTES
+from foresum.compiler.fragments.stacking import in_turn
+from foresum.compiler.leaf.compiler import check_targets
+from foresum.compiler.slicing import Core, NoSlice, edge_totals
+from foresum.compiler.stages.cutter import blank
 from foresum.planner.composite.scripts import UNKNOWN_COLUMNS, Question, headline_of, reads_of
 from foresum.planner.composite.slicing import SlicePlan, plan_slices
 from foresum.sql.pruning.summary import Summaries

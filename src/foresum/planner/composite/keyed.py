@@ -19,7 +19,7 @@ from foresum.model.synopses.shards import Facts, Shards, heavy_list, marks_in
 from foresum.model.synopses.slices import HEAVY_SHARE, KeySlice
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Column, Table
-from foresum.plan.slicing import (
+from foresum.compiler.slicing import (
     Amount,
     KeyFacts,
 )

@@ -17,7 +17,7 @@ from foresum.model.errors import QueryError
 from foresum.model.plan import Plan
 from foresum.model.sql.types import INTEGERS
 from foresum.model.table import Table
-from foresum.plan import TableFacts, lookup_facts, plan_query
+from foresum.compiler import TableFacts, lookup_facts, plan_query
 from foresum.planner.composite.graphs import most_values
 from foresum.planner.composite.scripts import Course, Question
 from foresum.sql.pruning.summary import Summaries

@@ -21,10 +21,10 @@ from foresum.model.messages.api import Outline
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer
 from foresum.model.table import Layout, Table
-from foresum.plan import Binder, TableFacts, lookup_facts
-from foresum.plan.leaf.compiler import check_targets
-from foresum.plan.reading.binder import stopped_clock
-from foresum.plan.staging.cutter import Script, Stage, blank, cut_up, plans_of
+from foresum.compiler import Binder, TableFacts, lookup_facts
+from foresum.compiler.leaf.compiler import check_targets
+from foresum.compiler.binding.binder import stopped_clock
+from foresum.compiler.stages.cutter import Script, Stage, blank, cut_up, plans_of
 from foresum.sql.syntax.reads import columns_read
 
 T = TypeVar("T")

@@ -29,7 +29,7 @@ from foresum.model.snapshot import Answer
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.model.tuning import PlannerTuning
-from foresum.plan.slicing import Core
+from foresum.compiler.slicing import Core
 from foresum.planner.composite.slicing import SlicePlan
 from foresum.scheduler import Dispatcher, Execution, Host
 from foresum.scheduler.fragments import ShardedChunks, TableScan

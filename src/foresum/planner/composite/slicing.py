@@ -29,8 +29,8 @@ from foresum.model.synopses.numbering import places_of, ranges_of
 from foresum.model.synopses.slices import HEAVY_SHARE, KeySlice
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Column, Table
-from foresum.plan import Tree, cut
-from foresum.plan.slicing import (
+from foresum.compiler import Tree, cut
+from foresum.compiler.slicing import (
     NoSlice,
     Outer,
     Unbounded,
@@ -41,7 +41,7 @@ from foresum.plan.slicing import (
     measures_by,
     slice_tree,
 )
-from foresum.plan.tree import Scan
+from foresum.compiler.tree import Scan
 from foresum.planner.composite.keyed import KeyedTable, heavy_lists, most_by_range
 from foresum.sql.syntax.mistake import pointing_into
 from foresum.synopses.shards.dealing import KEY_TYPES

@@ -25,7 +25,7 @@ from foresum.model.messages.tasks import Probe, Read
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Run
 from foresum.model.table import OPENING_BYTES, Chunk, Column, Layout, Table
-from foresum.plan import compile_query
+from foresum.compiler import compile_query
 from foresum.planner import partials
 from foresum.planner.compute import checkpoint
 from foresum.planner.compute.checkpoint import Checkpoint

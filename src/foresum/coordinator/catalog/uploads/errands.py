@@ -6,7 +6,7 @@ import pyarrow as pa
 
 from foresum.coordinator.catalog.uploads import categories, retyping
 from foresum.coordinator.catalog.uploads.trimming import trimmed
-from foresum.coordinator.errands import errand
+from foresum.executors.errands import errand
 from foresum.model.arrow.crossing import as_stored
 from foresum.model.codec import decode, encode, table_from_bytes, table_to_bytes
 from foresum.model.errors import Refused, TableError

@@ -1,0 +1,306 @@
+"""Takes back into a table the files of which only replicas that were set aside are left.
+
+A replica is *set aside* if no table names it and no record retires it, as after a restore or a
+drop. Its label says which file it is. A table of the same name whose source covers that path takes
+it, unless a user has since deleted the file or put another there, or a purge has erased it.
+"""
+
+import asyncio
+import os
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping
+from itertools import chain
+from pathlib import Path
+from typing import NamedTuple, get_args
+
+from msgspec.structs import replace
+
+from foresum.coordinator.synopses.pack_holders import ask_all
+from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.files.history import Histories
+from foresum.coordinator.files import reconcile
+from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
+from foresum.coordinator.files.losses import tenancy_of
+from foresum.coordinator.files.retired_replicas import Retirements
+from foresum.coordinator.pool.workers import Workers
+from foresum.model.catalog.entry import GivenUp, Places
+from foresum.model.errors import TableError, Unavailable
+from foresum.model.table import POOL, Chunk, Table
+from foresum.tables import Findings, Inspect, Survey, replicas
+from foresum.tables.erased import Screen, without
+from foresum.tables.replicas import Fate, InspectReplicas, Label, ListReplicas, Replica, Trace
+from foresum.tables.sources.listing import ON_WORKERS, WILDCARD, Walk
+from foresum.tables.stores.storage import is_conclusive
+
+
+class Aside(NamedTuple):
+    id: str
+    label: Label
+    keepers: list[str]
+    """The workers on which it is not known to have rotted."""
+    is_after_purge: bool
+    """Whether it counted after a restored purge. If that keeps it out, the table lacks it."""
+
+
+class Search(NamedTuple):
+    wanted: list[Aside]
+    """The table lacks these files."""
+    others: list[str]
+    """Names the other replicas that are set aside."""
+    keepers: set[str]
+    """The workers that have any of either."""
+    twins: Mapping[int, Chunk] = {}
+    """The chunks that have no replicas, each with those of its very file that were set aside."""
+    outdated: frozenset[str] = frozenset()
+    """The paths at which the table has an older file than a replica that is set aside."""
+
+
+async def trace(workers: Workers, labels: Mapping[str, Label]) -> dict[str, Fate]:
+    """What has become of the originals of these replicas, as far as live workers can tell."""
+    ids = defaultdict[str, list[str]](list)
+    for id, label in labels.items():
+        for name in label.homes.keys() & workers.live.keys():
+            ids[name].append(id)
+    orders = {n: Trace([labels[id] for id in ids[n]], tenancy_of(workers, n)) for n in ids}
+    fates: dict[str, Fate] = dict.fromkeys(labels, "unknown")
+    for name, told in (await ask_all(workers, orders, list[Fate])).items():
+        for id, fate in zip(ids[name], told, strict=True):
+            fates[id] = min(fates[id], fate, key=get_args(Fate).index)
+    return fates
+
+
+async def shelve(
+    workers: Workers, held: list[tuple[str, Replica]], fates: Mapping[str, Fate]
+) -> set[str]:
+    """Those whose folders were taken away stay set aside. Gives the workers that have any."""
+    labels = defaultdict[str, dict[str, Label]](dict)
+    for name, replica in held:
+        if replica.label and fates.get(replica.id) == "taken away":
+            labels[name][replica.id] = replica.label.shelved()
+    await ask_all(workers, {n: replicas.LabelReplicas(labels[n]) for n in labels}, type(None))
+    return set(labels)
+
+
+async def search(
+    workers: Workers, entries: Entries, names: Collection[str], source: str, *tables: Table
+) -> Search:
+    """On these workers. The last of the `tables` is the one to add to, and follows the others."""
+    table, order = tables[-1], ListReplicas(replicas.family_of(tables[-1].name))
+
+    async def stock(name: str) -> list[Replica]:
+        """A worker that has left is searched when it returns."""
+        worker = workers.live.get(name)
+        try:
+            return await worker.link.call(order, list[Replica], CALL_SECONDS) if worker else []
+        except Unavailable:
+            if worker and worker.link.closed.done():
+                return []
+            raise
+
+    stocks = await asyncio.gather(*map(stock, names := list(names)))
+    if not any(stocks):
+        return Search([], [], set())
+    named = await asyncio.to_thread(lambda: set[str]().union(*map(replicas.pieces_of, tables)))
+    held = [(n, r) for n, own in zip(names, stocks, strict=True) for r in own if r.id not in named]
+    gone = await Retirements(entries).among(table.name, {replica.id for _, replica in held})
+    held = [(name, replica) for name, replica in held if replica.id not in gone]
+    if not all(replica.label for _, replica in held):
+        held = await _labelled(workers, Histories(entries), table.name, held)
+    held = await _with_returned(workers, held, chain(*stocks))
+    ended = await Retirements(entries).ended_in_backups(table.name, [r for _, r in held])
+    purge = await Histories(entries).last_purge(table.name) if held else None
+    later = {r.id for _, r in held if purge and r.outlives(purge.knew_until)}
+    labels = {replica.id: replica.label for _, replica in held if replica.label}
+    twins = _twins([(name, r) for name, r in held if r.id not in ended], table)
+    fates = await trace(workers, labels)
+    await _pass_over(workers, held, table, {id for id in fates if fates[id] == "deleted"})
+    await shelve(workers, held, fates)
+    held = [(name, r) for name, r in held if fates.get(r.id) not in ("there", "deleted")]
+    passed_over = ended | {r.id for _, r in held if r.label and r.label.is_passed_over}
+    passed_over |= {id for id in fates if fates[id] == "taken away"}
+    wanted, others = dict[str, Aside](), []
+    for name, replica in held:
+        label = None if replica.id in passed_over else labels.get(replica.id)
+        if label and label.path not in table.by_path and lists(source, label.path):
+            aside = wanted.setdefault(replica.id, Aside(replica.id, label, [], replica.id in later))
+            aside.keepers.extend([] if replica.is_rotten else [name])
+        else:
+            others.append(f"{replica.title} on {name}")
+    rest = (replica for _, replica in held if replica.id not in ended)
+    outdated = frozenset(r.label.path for r in rest if r.label and _is_later(r, r.label, table))
+    return Search(list(wanted.values()), others, {name for name, _ in held}, twins, outdated)
+
+
+async def _labelled(
+    workers: Workers, histories: Histories, table: str, held: list[tuple[str, Replica]]
+) -> list[tuple[str, Replica]]:
+    """A table may have ended before its replicas were labelled, as just after an upgrade."""
+    known = await histories.labels(await histories.read(table))
+    due = defaultdict[str, dict[str, Label]](dict)
+    for name, replica in held:
+        if not replica.label and replica.id in known:
+            due[name][replica.id] = known[replica.id]
+    await ask_all(workers, {n: replicas.LabelReplicas(due[n]) for n in due}, type(None))
+    return [(name, replace(r, label=r.label or known.get(r.id))) for name, r in held]
+
+
+async def _with_returned(
+    workers: Workers, held: list[tuple[str, Replica]], every: Iterable[Replica]
+) -> list[tuple[str, Replica]]:
+    """Heeds the deletions on forgotten workers that are back, as a table would have.
+
+    One with none of its files left may only have been cleared, so those are in doubt.
+    """
+    names = {name for _, r in held if r.label for name in r.label.forgotten} & workers.live.keys()
+    labels = {r.id: r.label for r in (every if names else ()) if r.label and r.label.forgotten}
+    for name in names:
+        own = {id: each.forgotten[name] for id, each in labels.items() if name in each.forgotten}
+        fates = await trace(workers, {id: replace(labels[id], homes={name: own[id]}) for id in own})
+        has_some = "there" in fates.values()
+        for id, fate in fates.items():
+            if fate == "deleted" and has_some:
+                labels[id] = replace(labels[id], homes=labels[id].homes | {name: own[id]})
+            elif fate in ("deleted", "taken away"):
+                labels[id] = replace(labels[id], doubted_on=name)
+    return [(name, replace(r, label=labels.get(r.id, r.label))) for name, r in held]
+
+
+def _is_later(replica: Replica, label: Label, table: Table) -> bool:
+    """Whether the table's file at its path is a copy that missed a rewrite."""
+    chunk = table.by_path.get(label.path)
+    may_differ = label.written and not is_conclusive(label.path, label.size)
+    if chunk is None or (chunk.fingerprint == label.fingerprint and not may_differ):
+        return False
+    own = {name: home.stamp for name, home in label.homes.items()}
+    return all(0 < stamp < own.get(name, replica.written) for name, stamp, _ in chunk.copies)
+
+
+def _twins(held: list[tuple[str, Replica]], table: Table) -> dict[int, Chunk]:
+    found: dict[int, Chunk] = {}
+    for name, replica in held:
+        label = None if replica.is_rotten else replica.label
+        if label and (chunk := table.by_path.get(label.path)) and not chunk.piece:
+            is_untouched = any(home.stamp in chunk.stamps for home in label.homes.values())
+            is_proved = is_untouched or is_conclusive(chunk.path, chunk.size)
+            chunk = found.get(chunk.id) or replace(chunk, piece=replica.id)
+            if is_proved and (chunk.fingerprint, chunk.piece) == (label.fingerprint, replica.id):
+                found[chunk.id] = replicas.with_holders(chunk, (), [name])
+    return found
+
+
+async def _pass_over(
+    workers: Workers, held: list[tuple[str, Replica]], table: Table, deleted: set[str]
+) -> None:
+    """Marks the `deleted`, and those at whose paths a user now has a file, as the worker that can
+    tell so may be lost."""
+    unmarked = [(n, r.id, r.label) for n, r in held if r.label and not r.label.is_passed_over]
+    paths = table.by_path.keys() & {label.path for _, _, label in unmarked}
+    fates = await trace(workers, {p: replicas.label_of(table.by_path[p], Places()) for p in paths})
+    marked = defaultdict[str, dict[str, Label]](dict)
+    for name, id, label in unmarked:
+        if id in deleted or fates.get(label.path) == "there":
+            marked[name][id] = replace(label, is_passed_over=True)
+    await ask_all(workers, {n: replicas.LabelReplicas(marked[n]) for n in marked}, type(None))
+
+
+async def take_back(
+    workers: Workers, source: str, table: Table, places: Places, wanted: list[Aside], screen: Screen
+) -> tuple[Table, Places, set[str]]:
+    """Also gives the paths that it still lacks: their replicas differ, or cannot be taken."""
+    contents = defaultdict[str, set[str]](set)
+    for aside in wanted:
+        contents[aside.label.path].add(aside.label.fingerprint)
+    chosen = {a.label.path: a for a in wanted if a.keepers and len(contents[a.label.path]) == 1}
+    findings = await _inspect(workers, source, table, list(chosen.values()))
+    denied = await asyncio.to_thread(screen.denials, findings)
+    groups = [group for name, found in findings for group in without(found, name, denied).groups]
+    groups = [replace(g, files=[replace(f, stamp=0, inode=0) for f in g.files]) for g in groups]
+    files = [file for group in groups for file in group.files]
+    lacking = contents.keys() - {path for _, path in denied if not chosen[path].is_after_purge}
+    if not files:
+        return table, places, lacking
+
+    def assemble() -> Table:
+        listings = {POOL: reconcile.as_listings(table).get(POOL, []) + files}
+        survey = Survey(table.name, listings, table if table.chunks else None, source, table.reader)
+        survey.receive(POOL, Findings(groups, {}))
+        return reconcile.assemble(survey)
+
+    try:
+        after = await asyncio.to_thread(lambda: replicas.carried_over(table, assemble()))
+    except TableError:
+        if not table.chunks:
+            raise
+        return table, places, lacking
+    absent = reconcile.expected(source, table, places) - workers.live.keys()
+    taken = {c.id: _held(c, chosen[c.path], absent) for c in after.chunks if c.path in chosen}
+    folders = dict(places.folders)
+    for aside in chosen.values():
+        for name in absent.intersection(aside.label.homes):
+            folders[name] = aside.label.homes[name].folders | folders.get(name, {})
+    after = replicas.with_chunks(after, taken)
+    doubted = {id: at for id, c in taken.items() if (at := chosen[c.path].label.doubted_on)}
+    places = replace(places, folders=folders, doubted=places.doubted | doubted)
+    labels = {id: chosen[chunk.path].label for id, chunk in taken.items()}
+    places = _with_given_up(places, labels, {*absent, *workers.live})
+    return after, places, lacking - after.by_path.keys()
+
+
+def _with_given_up(places: Places, labels: Mapping[int, Label], known: set[str]) -> Places:
+    """The table does not await these files' other workers, but heeds their deletions.
+
+    The `labels` are by chunk id.
+    """
+    found = {
+        name: replace(each, folders=dict(each.folders), originals=dict(each.originals))
+        for name, each in places.given_up.items()
+    }
+    for id, label in labels.items():
+        for name, home in (label.forgotten | label.homes).items():
+            if name not in known and home.folders:
+                own = found.setdefault(name, GivenUp({}, {}))
+                if all(own.folders.get(key, n) == n for key, n in home.folders.items()):
+                    own.folders.update(home.folders)  # it was on the same disk as the others
+                    own.originals[id] = home.stamp, 0
+    return replace(places, given_up=found)
+
+
+async def _inspect(
+    workers: Workers, source: str, table: Table, asides: list[Aside]
+) -> list[tuple[str, Findings]]:
+    own, orders = defaultdict[str, list[Aside]](list), []
+    for aside in asides:
+        own[aside.keepers[0]].append(aside)
+    for name, held in own.items():
+        for start in range(0, len(held), reconcile.BATCH_FILES):
+            some = held[start : start + reconcile.BATCH_FILES]
+            order = Inspect(
+                [aside.label.path for aside in some], source, table.reader, is_hashed=True
+            )
+            seconds = CALL_SECONDS + sum(a.label.size for a in some) / reconcile.SLOWEST_BYTES_S
+            orders.append((InspectReplicas(order, [aside.id for aside in some]), [name], seconds))
+    replies = await ask_each(workers, orders, Findings)
+    return [(name, reply) for (_, (name,), _), reply in zip(orders, replies, strict=True)]
+
+
+def _held(chunk: Chunk, aside: Aside, absent: set[str]) -> Chunk:
+    """Its absent originals are named, so that it goes if their workers return without them."""
+    homes = {name: aside.label.homes[name] for name in sorted(absent & aside.label.homes.keys())}
+    chunk = replace(chunk, holders=tuple(homes), stamps=tuple(h.stamp for h in homes.values()))
+    chunk = replace(chunk, piece=aside.id, wanted=aside.label.wanted)
+    return replicas.with_holders(chunk, (), aside.keepers)
+
+
+def lists(source: str, path: str) -> bool:
+    """As `covers`, without what a listing of a folder skips, such as `_rejected/a`."""
+    folder = source.removeprefix(ON_WORKERS)
+    if Path(folder) in Path(path).parents and not WILDCARD.search(folder):
+        return Walk(source, Path(os.devnull)).wants(path)
+    return covers(source, path)
+
+
+def covers(source: str, path: str) -> bool:
+    if Path(path).is_relative_to(source.removeprefix(ON_WORKERS)):
+        return True
+    walk = Walk(source, Path(os.devnull))
+    return Path(path).is_relative_to(walk.root) and walk.wants(path)

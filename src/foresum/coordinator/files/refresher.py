@@ -1,0 +1,448 @@
+"""Makes a table equal to its files: when a client asks, and when `following` finds them changed.
+
+A refresh takes every change that it can. What it had to leave out, or why a client's refresh
+failed, is kept in the entry as `refresh_problem`, and each job that pins the table repeats that.
+
+Surveys overlap, on any coordinators. One is committed only if no other was committed while it ran,
+so an older view of the files never replaces a newer one.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Set
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from functools import partial
+from weakref import WeakValueDictionary
+
+from async_lru import alru_cache
+from msgspec.structs import replace
+
+from foresum.coordinator.catalog.attempts import Attempt
+from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.files.history import Histories, may_share_files
+from foresum.coordinator.files.lookups import Lookups
+from foresum.coordinator.catalog.renames import with_renames
+from foresum.coordinator.files import losses
+from foresum.coordinator.files import old_copies
+from foresum.coordinator.files import orphan_replicas
+from foresum.coordinator.files import reconcile
+from foresum.coordinator.files.shared_replicas import borrow
+from foresum.coordinator.files.compactions import compacted
+from foresum.coordinator.files.listings import Looker, Looks
+from foresum.coordinator.files.rechecking import rechecked
+from foresum.coordinator.files.retired_replicas import Retirements, retirements
+from foresum.coordinator.files.reconcile import Surveyed, in_brief
+from foresum.model.catalog.entry import Entry, Places, key_of
+from foresum.model.errors import NotFound, TableError, Unavailable
+from foresum.model.messages.api import NO_WAIVER, Waiver
+from foresum.model.synopses.synopsis import Synopsis
+from foresum.model.table import Table
+from foresum.tables import ON_WORKERS, amending, misreading, replicas
+from foresum.tables.erased import Digests, Screen
+from foresum.tables.parquet import proving
+from foresum.tables.stores import s3
+
+MOST_WARNINGS = 10
+MOST_LISTINGS = 4
+TURN_SECONDS = 1.0
+EAGER_BYTES, EAGER_OBJECTS = 64 << 10, 8
+OF_A_VERSION = (
+    *("version", "table", "synopsis", "lookup", "chunks", "rows", "size"),
+    *("sampled", "problem", "warnings", "is_deferred"),
+)
+"""The fields of an entry that a refresh sets. Others may change while it runs."""
+
+
+class Unsettled(Unavailable):
+    """The files are between two states, so the table keeps its version for now."""
+
+
+class Refresher:
+    def __init__(self, entries: Entries, looker: Looker, lookups: Lookups) -> None:
+        self._entries, self.looker, self._lookups = entries, looker, lookups
+        self._workers, self.histories = looker.workers, Histories(entries)
+        self._retired = Retirements(entries)
+        self._turns = WeakValueDictionary[str, asyncio.Lock]()
+        self._places = alru_cache(maxsize=512)(self._load_places)
+
+    async def places(self, entry: Entry) -> Places:
+        return await self._places(entry.places) if entry.places else Places()
+
+    async def table(self, entry: Entry) -> Table:
+        return await self._entries.load(entry.table, Table)
+
+    @asynccontextmanager
+    async def turn(self, name: str) -> AsyncIterator[None]:
+        """Two surveys at once would spoil one. So each waits for the other, if that is brief."""
+        lock = self._turns.setdefault(key_of(name), asyncio.Lock())
+        async with AsyncExitStack() as held:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(TURN_SECONDS):
+                    await held.enter_async_context(lock)
+            yield
+
+    def is_surveying(self, name: str) -> bool:
+        return (lock := self._turns.get(key_of(name))) is not None and lock.locked()
+
+    async def refresh(
+        self, name: str, attempt: Attempt | None = None, waiver: Waiver = NO_WAIVER
+    ) -> None:
+        """It is committed even if nothing changed, to shut out older surveys.
+
+        Absent workers are awaited before its survey, which any commit in that time would spoil.
+        """
+        if waiver.forget_absent and (entry := (await self._entries.require(name))[0]).table:
+            facts = entry.source, await self.table(entry), await self.places(entry)
+            await reconcile.await_workers(self._workers, reconcile.expected(*facts))
+        async with self.turn(name):
+            await self._refresh(name, attempt, waiver)
+
+    async def _refresh(self, name: str, attempt: Attempt | None, waiver: Waiver) -> None:
+        while True:
+            entry, revision = await self._entries.require(name)
+            if entry.is_lookup:
+                return await attempt.commit(entry, revision) if attempt else None
+            try:
+                if await self._commit(entry, await self._noting(entry, waiver), attempt):
+                    return None
+            except NotFound:  # a version's blobs are swept soon after another has taken its place
+                if (await self._entries.require(name))[0].survey == entry.survey:
+                    raise
+
+    async def _noting(self, entry: Entry, waiver: Waiver) -> Surveyed:
+        try:
+            return await self._resurvey(entry, waiver)
+        except TableError as error:
+            await self._note(entry, str(error))
+            raise TableError(str(error)) from error
+
+    async def take(
+        self, entry: Entry, looks: Looks, listed: Collection[str], may_wait: bool, busy: Set[str]
+    ) -> Entry | None:
+        """Commit what was seen. None if another survey came first.
+
+        A file that cannot be read while it is being written is no reason to call the table stale.
+        But no version is fresh that has lost rows which may lie in such a file, or whose listing
+        may be torn. If it `may_wait` for a better one, it raises `Unsettled`. The `busy` paths
+        have been waited for long enough.
+        """
+        if looks.is_torn and may_wait:
+            raise Unsettled("its files are being moved")
+        before, places = await self.table(entry), await self.places(entry)
+        screen = await self.histories.screen(entry.name, entry.source, before)
+        facts = entry.source, before, places, looks, listed, screen
+        survey = partial(reconcile.resurvey, self._workers, *facts, is_hasty=True, busy=busy)
+        found = await self._survey(entry, before, places, survey)
+        if found.is_settling and found.is_partial and may_wait and not entry.refresh_problem:
+            raise Unsettled(f"its files are changing: {found.problem}")
+        is_stale = entry.refresh_problem and not _has_taken_all(places, found)
+        if found.is_settling and not (found.is_partial or is_stale):
+            found = found._replace(left_out=[], unsure=[])
+        is_news = (found.places, found.problem) != (places, entry.refresh_problem)
+        if _is_same(before, found.table) and not is_news:
+            return entry
+        return await self._commit(entry, found, None)
+
+    async def _survey(
+        self,
+        entry: Entry,
+        before: Table,
+        places: Places,
+        survey: Callable[..., Awaitable[Surveyed]],
+    ) -> Surveyed:
+        """It is made again if files that it has put in doubt prove to have been compacted."""
+
+        async def departed() -> Digests:
+            return await self.histories.departed(await self.histories.read(entry.name))
+
+        found = await (survey := partial(survey, proves=not entry.samples, departed=departed))()
+        doubted = {id: at for id, at in found.places.doubted.items() if id not in places.doubted}
+        paths = await compacted(self._workers, before, found.table, doubted) if doubted else ()
+        return await survey(compacted=paths) if paths else found
+
+    async def mend(self, name: str) -> None:
+        """Make a new version, if an older release misread some files or counted spare copies."""
+        while True:
+            entry, _ = await self._entries.require(name)
+            if entry.table is None:
+                return
+            before = await self.table(entry)
+            table = await asyncio.to_thread(misreading.without_copies, before, entry.source)
+            if table is None:
+                await asyncio.to_thread(misreading.refuse_misread_folders, before, entry.source)
+                table = await rechecked(self._workers, entry.source, before)
+                if (table := table or await asyncio.to_thread(misreading.mended, before)) is None:
+                    return
+            await self.amend(entry, table)
+
+    async def inspect_again(self, name: str) -> None:
+        """Its outdated files. A pinned table is not listed, so that it keeps to those it has."""
+        while (entry := (await self._entries.require(name))[0]).pinned:
+            before, places = await self.table(entry), await self.places(entry)
+            facts = entry.source, before, places, Looks({}, {}, {}, {}), places.listed, Screen()
+            try:
+                found = await reconcile.resurvey(self._workers, *facts)
+                await asyncio.to_thread(misreading.refuse_changed, before, found.table)
+            except TableError as error:
+                advice = "The table is pinned: a refresh takes its files as they now are"
+                raise TableError(f"{error}. {advice}") from error
+            if await self._commit(entry, found, None):
+                return
+        await self.refresh(name)
+
+    async def correct(self, entry: Entry) -> Entry:
+        """Without the footers that its synopsis has disproved. It may be a newer entry."""
+        while entry.synopsis:
+            try:
+                counted = (await self._entries.load(entry.synopsis, Synopsis)).summaries
+            except NotFound:  # one that is lost disproves nothing
+                break
+            table = await asyncio.to_thread(proving.corrected, await self.table(entry), counted)
+            if table is None:
+                break
+            await self.amend(entry, table)
+            entry, _ = await self._entries.require(entry.name)
+        return entry
+
+    async def amend(self, entry: Entry, table: Table, places: Places | None = None) -> Entry | None:
+        """Commit another account of the same files. None if they have been surveyed since."""
+        problems, places = filter(None, [entry.refresh_problem]), places or await self.places(entry)
+        return await self._commit(entry, Surveyed(table, places, [], list(problems)), None)
+
+    async def strike_lost(self, entry: Entry, looks: Looks) -> bool:
+        """Of a pinned table, as holders are no part of what it keeps to. Says if any were lost."""
+        before, places = await self.table(entry), await self.places(entry)
+        after, places = await reconcile.without_lost(self._workers, before, places, looks)
+        if after is not before:
+            await self.amend(entry, after, old_copies.with_struck(places, before, after, (), {}))
+        return after is not before
+
+    async def note_drained(self, name: str, worker: str, is_so: bool = True) -> None:
+        """A worker that has handed over its files will not be absent once it has left."""
+        process = reconcile.process_of(self._workers, worker)
+        while process and (entry := (await self._entries.read(name))[0]) and entry.source:
+            places = await self.places(entry)
+            others = {n: id for n, id in places.drained.items() if n != worker}
+            new = replace(places, drained=others | {worker: process} if is_so else others)
+            if new == places:
+                return
+            async with self.turn(name):
+                if await self.amend(entry, await self.table(entry), new):
+                    return
+
+    async def reclaim(
+        self, entry: Entry, names: Collection[str]
+    ) -> tuple[Entry, orphan_replicas.Search, set[str]]:
+        """Take back what these workers have set aside. Also gives the paths that it still lacks."""
+        facts = self._workers, self._entries
+        while True:
+            table, places = await self.table(entry), await self.places(entry)
+            found = await orphan_replicas.search(*facts, names, entry.source, table)
+            if not found.keepers:
+                return entry, found, set()
+            newest, _ = await self._entries.require(entry.name)
+            if newest.lineage != entry.lineage:
+                raise NotFound(f"{entry.name} has been replaced")
+            if newest.survey != entry.survey:
+                entry = newest
+                continue
+            if entry.pinned or not found.wanted:
+                return entry, found, {aside.label.path for aside in found.wanted} | found.outdated
+            found = await orphan_replicas.search(*facts, self._workers.live, entry.source, table)
+            screen = await self.histories.screen(entry.name, entry.source, table)
+            after, places, lacking = await orphan_replicas.take_back(
+                self._workers, entry.source, table, places, found.wanted, screen
+            )
+            told = [*filter(None, [entry.refresh_problem]), *reconcile.told_doubted(places, after)]
+            taken = Surveyed(after, places, [], list(set(told)))
+            if new := entry if _is_same(table, after) else await self._commit(entry, taken, None):
+                return new, found, lacking | found.outdated
+
+    async def _with_reclaimed(
+        self, source: str, found: Surveyed, screen: Screen, *earlier: Table
+    ) -> Surveyed:
+        if not source.startswith(ON_WORKERS):
+            return found
+        workers, table, places = self._workers, found.table, found.places
+        facts = workers, self._entries, places.listed, source
+        aside = await orphan_replicas.search(*facts, *earlier, table)
+        table = table if earlier else replicas.with_chunks(table, aside.twins)
+        if wanted := aside.wanted:
+            taking = orphan_replicas.take_back(workers, source, table, places, wanted, screen)
+            table, places, _ = await taking
+        if not table.chunks:
+            raise reconcile.no_files(source)
+        unsure = dict.fromkeys(found.unsure + reconcile.told_doubted(places, table))
+        return found._replace(table=table, places=places, unsure=list(unsure))
+
+    async def first_version(self, blank: Entry, screen: Screen) -> Entry:
+        found = await reconcile.survey(
+            self.looker, blank.name, blank.source, blank.reader, screen, not blank.samples
+        )
+        if blank.source.startswith(ON_WORKERS):
+            await borrow(self._workers, self._entries, blank.source, found.table)
+        found = await self._with_reclaimed(blank.source, found, screen)
+        found = found._replace(table=await self._as_wanted_before(blank, found.table))
+        entry = await self._uncommitted(blank, found)
+        return await self.caught_up(entry, screen) if found.is_overtaken else entry
+
+    async def _as_wanted_before(self, blank: Entry, table: Table) -> Table:
+        """A file that was repaired in the table that this replaces still wants as many copies."""
+        old, _ = await self._entries.read(blank.name)
+        if not (old and old.table and may_share_files(old.source, blank.source)):
+            return table
+        with suppress(NotFound):  # a table whose blobs are lost is mended by replacing it
+            repaired = {c.path: c.wanted for c in (await self.table(old)).chunks if c.wanted}
+            kept = (c for c in table.chunks if repaired.get(c.path, 0) > replicas.wanted(c))
+            return replicas.with_chunks(
+                table, {chunk.id: replace(chunk, wanted=repaired[chunk.path]) for chunk in kept}
+            )
+        return table
+
+    async def refuse_losses(self, old: Entry, before: Table, new: Entry) -> None:
+        """A table that replaces another must not lack the files which that has lost with a disk."""
+        is_moved = old.source.startswith(ON_WORKERS) != new.source.startswith(ON_WORKERS)
+        if is_moved or s3.is_url(old.source) or s3.is_url(new.source):
+            return
+        after = await self.table(new)
+        paths = before.by_path.keys() - after.by_path.keys()
+        if old.source != new.source:
+            paths = {path for path in paths if orphan_replicas.covers(new.source, path)}
+        if not paths:
+            return
+        with suppress(NotFound):  # a table whose blobs are lost is mended by replacing it
+            places = await self.places(old)
+            looks = await self.looker.look_thoroughly(new.source, Places())
+            held = await asyncio.to_thread(reconcile.as_listings, before)
+            now = {holder: seen.files for holder, seen in looks.seen.items()}
+            checked = await losses.check_folders(self._workers, looks, held, now, places)
+            rewound = await losses.rewound(self._workers, before, places, looks)
+            every = losses.joined(checked.lost, rewound, places.lost)
+            for holder in now.keys() & held.keys():  # a deletion of any copy counts
+                paths -= {file.path for file in held[holder]}.difference(every.get(holder, ()))
+            lost = losses.joined(
+                {h: {p: at[p] for p in at.keys() & paths} for h, at in every.items()}
+            )
+            if lost:
+                raise TableError(in_brief(reconcile.told_lost(lost, "add it"), "; "))
+
+    async def caught_up(self, entry: Entry, screen: Screen) -> Entry:
+        """A first version that is not yet committed, with the changes since it was made."""
+        return await self._uncommitted(entry, await self._resurvey(entry, NO_WAIVER, screen))
+
+    async def _uncommitted(self, entry: Entry, found: Surveyed) -> Entry:
+        places = await self._entries.store(found.places)
+        entry = await self.with_table(entry, found.table)
+        return replace(entry, places=places, refresh_problem=found.problem)
+
+    async def _resurvey(
+        self, entry: Entry, waiver: Waiver, screen: Screen | None = None
+    ) -> Surveyed:
+        """It lists again if a file changed after its listing, and then reads only what is left."""
+        source, table, places = entry.source, await self.table(entry), await self.places(entry)
+        if waiver.accept_erased:
+            screen = Screen()
+        screen = screen or await self.histories.screen(entry.name, source, table)
+        first, given_up = table, set[str]()
+        for _ in range(MOST_LISTINGS):
+            await reconcile.await_workers(self._workers, ())
+            looks = await self.looker.look_thoroughly(source, places)
+            facts = source, table, places, looks, (), screen, waiver
+            survey = partial(reconcile.resurvey, self._workers, *facts)
+            found = await self._survey(entry, table, places, survey)
+            given_up.update(found.given_up)
+            if not found.is_overtaken:
+                break
+            table, places = found.table, found.places
+        if given_up:  # they may have replicas that the table had yet to name
+            first = replace(first, chunks=[c for c in first.chunks if c.path not in given_up])
+        return await self._with_reclaimed(source, found._replace(given_up=given_up), screen, first)
+
+    async def with_table(self, entry: Entry, table: Table, may_defer: bool = False) -> Entry:
+        """The entry of a new version, which has no samples yet.
+
+        With `may_defer`, a small table's rows are left to the first join that needs them. Else one
+        that gains a file each second would be read and stored whole each second.
+        """
+        rows = int(table.summaries["rows"].to_numpy().sum())
+        size = int(table.sizes.sum())
+        is_many = s3.is_url(entry.source) and len(table.chunks) > EAGER_OBJECTS
+        is_slow = is_many or size > EAGER_BYTES
+        is_put_off = may_defer and is_slow and bool(entry.lookup or entry.is_deferred)
+        lookup = None if is_put_off else await self._lookups.try_to_store(table)
+        return replace(
+            entry,
+            is_deferred=lookup is None and self._lookups.may_fit(table),
+            version=entry.version + 1,
+            table=await self._entries.store(table, like=entry.table),
+            synopsis=None,
+            lookup=lookup,
+            chunks=len(table.chunks),
+            rows=rows,
+            size=size,
+            sampled=not table.chunks,
+            problem=None,
+            warnings=tuple(note for _, note in table.layout.notes[:MOST_WARNINGS]),
+        )
+
+    async def _note(self, entry: Entry, problem: str) -> None:
+        """Record why the table may differ from its files, unless it has been surveyed since."""
+        with suppress(Unavailable):
+            while True:
+                now, revision = await self._entries.read(entry.name)
+                if now is None or now.survey != entry.survey or now.refresh_problem == problem:
+                    return
+                if await self._entries.write(replace(now, refresh_problem=problem), revision):
+                    return
+
+    async def _commit(
+        self, surveyed: Entry, found: Surveyed, attempt: Attempt | None
+    ) -> Entry | None:
+        """None if the survey is spoilt. Samples that were stored meanwhile do not spoil it."""
+        before = await self.table(surveyed)
+        is_same = _is_same(before, found.table)
+        version = None if is_same else await self.with_table(surveyed, found.table, not attempt)
+        places = await self._entries.store(found.places)
+        history = await self.histories.after_refresh(surveyed.name, before, found.table)
+        ended = await asyncio.to_thread(retirements, before, found.table, found.given_up)
+        history |= await self._retired.adding(surveyed.name, ended)
+        while True:
+            entry, revision = await self._entries.require(surveyed.name)
+            if entry.survey != surveyed.survey:
+                return None
+            new = replace(
+                entry, surveys=entry.surveys + 1, places=places, refresh_problem=found.problem
+            )
+            if version:
+                new = replace(new, **{field: getattr(version, field) for field in OF_A_VERSION})
+            if version and version.chunks and entry.synopsis:
+                if (stored := await self._entries.synopsis_of(entry)) is None:
+                    continue
+                carried = await self._entries.store_carried(
+                    stored, before, found.table, entry.synopsis
+                )
+                is_built = entry.sampled and not entry.problem
+                is_built = is_built and amending.needs_no_build(before, found.table)
+                new = replace(new, synopsis=carried, sampled=is_built)
+            new, beside = await with_renames(self._entries, new, before, found.table)
+            beside |= history
+            if attempt:
+                message = f"{in_brief(found.left_out, '; ')}. All other changes were taken"
+                error = TableError(message) if found.left_out else None
+                await attempt.commit(new, revision, error, beside=beside)
+            elif await self._entries.write(new, revision, put=beside):
+                return new
+
+    async def _load_places(self, blob: str) -> Places:
+        return await self._entries.load(blob, Places)
+
+
+def _has_taken_all(before: Places, found: Surveyed) -> bool:
+    """Whether some files were left out before, and the table now has them all."""
+    old, new = (
+        {p for paths in each.pending.values() for p in paths} for each in (before, found.places)
+    )
+    return bool(old) and all(path in found.table.by_path and path not in new for path in old)
+
+
+def _is_same(before: Table, after: Table) -> bool:
+    return (after.chunks, after.layout) == (before.chunks, before.layout)

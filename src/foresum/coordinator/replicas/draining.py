@@ -1,0 +1,86 @@
+"""Says what a draining worker would leave behind, if it stopped now."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+from foresum.coordinator.tables.service import Catalog
+from foresum.coordinator.files.follower import HOLDER_SECONDS
+from foresum.coordinator.files.listings import differences
+from foresum.coordinator.replicas.copy_counts import Pool, Short
+from foresum.model.catalog.entry import Entry, Places
+from foresum.model.table import Chunk
+from foresum.tables.replicas import Replica
+from foresum.tables.safety import Safety
+
+ASIDE_COPIES = 2
+"""No table says how many copies a file that is set aside should have. It gets at least so many."""
+
+
+class Left(NamedTuple):
+    """Names of files."""
+
+    awaited: list[str]
+    stuck: list[str]
+    """No wait would help these."""
+
+
+class Standing(NamedTuple):
+    """What one round of the repair found."""
+
+    began: float
+    tables: list[Entry]
+    left: dict[str, Left]
+    is_recorded: bool
+    """Whether the tables name all the replicas that it counted."""
+
+
+def set_aside(aside: Mapping[str, list[Replica]], pool: Pool) -> list[Short]:
+    """The files that leaving workers have set aside, and that would not be safe without those."""
+    keepers, found = defaultdict[str, dict[str, Replica]](dict), []
+    for name, replica in ((n, each) for n in aside for each in aside[n]):
+        keepers[replica.id][name] = replica
+    leaving = [name for name, site in pool.sites.items() if site.is_leaving]
+    safety = Safety(pool.sites, Places(), None)
+    for id, replica in {r.id: r for n in leaving for r in aside.get(n, ()) if r.label}.items():
+        label = replica.label
+        assert label
+        facts = label.path, label.fingerprint, label.size, tuple(keepers[id])
+        copies = max(label.wanted, ASIDE_COPIES)
+        chunk = Chunk(0, *facts, piece=id, wanted=copies, content=label.content)
+        if safety.lack(chunk, sound := [n for n, r in keepers[id].items() if not r.is_rotten]):
+            found.append(Short(chunk, sound, safety, Places(), replica))
+    return found
+
+
+def unsafe(short: Iterable[Short], pool: Pool, has_silent: bool) -> dict[str, Left]:
+    """By leaving worker, its files that have no other copy, or fewer than the pool allows.
+
+    If the pool `has_silent` workers besides its sites, those may yet take copies.
+    """
+    left = defaultdict[str, Left](lambda: Left([], []))
+    leaving = {name for name, site in pool.sites.items() if site.is_leaving}
+    for file in short if leaving else ():
+        counted = file.safety.counted(file.sound)
+        if names := leaving.intersection(file.extant):
+            can_help = has_silent or any(file.can_take(name, counted) for name in pool.sites)
+            for name in names if can_help or not counted else ():
+                (left[name].awaited if can_help else left[name].stuck).append(file.chunk.path)
+    return {name: left[name] for name in leaving}
+
+
+async def untaken(catalog: Catalog, name: str, tables: Iterable[Entry]) -> Left:
+    """The files on that worker's disk now that these versions lack, and the deletions."""
+    left, refresher = Left([], []), catalog.refresher
+    for entry in tables:
+        facts = entry.source, (places := await refresher.places(entry)), [name]
+        looks = await refresher.looker.look(*facts, timeout=HOLDER_SECONDS, is_thorough=True)
+        if (seen := looks.seen.get(name)) is None or seen.doubt:
+            left.awaited.append(f"the files of {entry.source}, which cannot be listed")
+            continue
+        found = differences(await refresher.table(entry), name, seen)
+        deleted = [path for path in found.gone if path not in places.lost.get(name, ())]
+        if paths := found.new + found.changed + [f"the deletion of {path}" for path in deleted]:
+            (left.stuck if entry.pinned else left.awaited).extend(paths)
+            catalog.following.hasten(entry.lineage, name)
+    return left

@@ -1,0 +1,143 @@
+"""The loop that the repairs of packs and of shards share.
+
+One coordinator runs it for the cluster, beside any build. Each round makes one batch of moves for
+each table that needs any. A worker that drains is kept waiting until no move needs it.
+"""
+
+import asyncio
+import logging
+import time
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Collection
+from contextlib import suppress
+from typing import NamedTuple
+
+from cachetools import TTLCache
+from msgspec.structs import replace
+
+from foresum.coordinator.synopses.build_tasks import speeds
+from foresum.coordinator.synopses.pack_holders import (
+    known_stocks,
+)
+from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.restoring import CLOSED
+from foresum.coordinator.pool.workers import Workers
+from foresum.ledger import Mirror
+from foresum.model.catalog.entry import TABLES, Entry
+from foresum.model.codec import decode
+from foresum.model.errors import Error, NotFound, Unavailable
+from foresum.model.synopses.placement import Site, machine_of
+from foresum.model.synopses.synopsis import Synopsis
+from foresum.model.table import Table
+from foresum.system import wait_for
+
+ROUND_SECONDS, LOOK_SECONDS = 0.5, 30.0
+"""A table is looked at whenever it or the pool has changed, and otherwise once in so long."""
+GONE_SECONDS, START_SECONDS = 3.0, 15.0
+"""A worker may be restarting for so long, and a coordinator waits so long for all to find it."""
+TRIES = 8
+log = logging.getLogger(__name__)
+
+
+class Facts(NamedTuple):
+    synopsis: str | None
+    sites: dict[str, Site]
+    disks: dict[str, int]
+    """The number of packs and segments on each worker's disk."""
+
+
+class Rounds(ABC):
+    def __init__(
+        self, entries: Entries, mirror: Mirror, workers: Workers, is_in_charge: Callable[[], bool]
+    ) -> None:
+        self._entries, self._mirror = entries, mirror
+        self._workers, self._is_in_charge = workers, is_in_charge
+        self._leaving: dict[str, asyncio.Event] = {}
+        """Each event is set once its worker may go."""
+        self._settled: TTLCache[str, Facts] = TTLCache(1 << 16, LOOK_SECONDS, time.monotonic)
+        """By lineage, the facts from which it followed that there was nothing to do."""
+        self._full: TTLCache[str, None] = TTLCache(1 << 16, LOOK_SECONDS, time.monotonic)
+        self._began, self._wake = time.monotonic(), asyncio.Event()
+
+    @abstractmethod
+    async def repair(self, entry: Entry) -> set[str]:
+        """Make one batch of the table's moves. Returns the old holders of all that were due."""
+
+    async def hand_over(self, name: str) -> None:
+        """Returns once other workers have all of this one's copies that they can take."""
+        if not self._is_in_charge():
+            raise Unavailable("another coordinator repairs the tables' synopses")
+        if worker := self._workers.live.get(name):
+            (may_go := self._leaving.setdefault(name, asyncio.Event())).clear()
+            worker.link.closed.add_done_callback(lambda _: self._leaving.pop(name, may_go).set())
+            self._wake.set()
+            await may_go.wait()
+
+    async def run(self) -> None:
+        while True:
+            self._wake.clear()
+            leaving, busy, began = dict(self._leaving), set[str](), time.process_time()
+            for entry in self._tables() if self._is_in_charge() else ():
+                try:
+                    busy |= await self.repair(entry)
+                except Exception as error:  # one table must not stop the others' repair
+                    name, is_bug = entry.name, not isinstance(error, Error)
+                    log.warning(
+                        "cannot repair the synopses of %s: %s", name, error, exc_info=is_bug
+                    )
+            for name in leaving.keys() - busy:
+                leaving[name].set()
+            with suppress(TimeoutError):
+                pause = min(ROUND_SECONDS + 9 * (time.process_time() - began), GONE_SECONDS)
+                await wait_for(self._wake.wait(), ROUND_SECONDS / 10 if busy else pause)
+
+    def _tables(self) -> list[Entry]:
+        records = self._mirror.records
+        keys = [] if CLOSED in records else [key for key in records if key.startswith(TABLES)]
+        return [decode(records[key].value, Entry) for key in keys]
+
+    def _sites(self) -> dict[str, Site]:
+        sites = {}
+        for name, speed in speeds(self._workers.live).items():
+            worker = self._workers.live[name]
+            is_able = worker.stock is not None and worker.is_answering and name not in self._full
+            host = machine_of(worker.hello)
+            sites[name] = Site(host, name in self._leaving, speed * is_able)
+        return sites
+
+    def _is_gone(self, name: str, seconds: float) -> bool:
+        """Whether that worker has been absent for so long."""
+        left = self._workers.left.get(name)
+        due = self._began + START_SECONDS if left is None else left + max(seconds, GONE_SECONDS)
+        return name not in self._workers.live and time.monotonic() >= due
+
+    def _awaited(self, absent: Collection[str], seconds: float = 0.0) -> dict[str, Site]:
+        """Sites for those of the workers that may only be restarting."""
+        return {name: Site(name, weight=0) for name in absent if not self._is_gone(name, seconds)}
+
+    def _news(self, entry: Entry) -> Facts | None:
+        """Gives None if the table need not be looked at."""
+        if not entry.wants_synopses:
+            return None
+        disks = {name: len(stock.on_disk) for name, stock in known_stocks(self._workers).items()}
+        facts = Facts(entry.synopsis, self._sites(), disks)
+        return facts if disks and facts != self._settled.get(entry.lineage) else None
+
+    async def _amend(
+        self, due: Entry, change: Callable[[Synopsis], Synopsis], is_lacking: bool = False
+    ) -> None:
+        """Commit a change of the newest synopsis. A table that `is_lacking` is to be built."""
+        for _ in range(TRIES):
+            entry, revision = await self._entries.read(due.name)
+            if entry is None or entry.lineage != due.lineage or entry.synopsis is None:
+                raise NotFound("the table was dropped or replaced")
+            new, synopsis = entry, await self._entries.load(entry.synopsis, Synopsis)
+            if is_lacking and entry.synopsis == due.synopsis:
+                new = replace(new, sampled=False)
+            if (after := change(synopsis)) is not synopsis:
+                table = await self._entries.load(entry.table, Table)
+                blob = await self._entries.store_synopsis(after, table, entry.synopsis)
+                new = replace(new, synopsis=blob)
+            if new == entry or await self._entries.write(new, revision):
+                return
+        raise Unavailable("the table kept changing")

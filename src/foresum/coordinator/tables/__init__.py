@@ -1,0 +1,1 @@
+"""Adding, refreshing and dropping tables, over their files and synopses."""

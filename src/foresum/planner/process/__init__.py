@@ -1,0 +1,1 @@
+"""A planner's process: its sockets, its clock, and its calls to executors."""

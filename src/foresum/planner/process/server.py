@@ -1,0 +1,488 @@
+"""A planner process: the sockets and the clock around `foresum.planner`.
+
+It runs no SQL: its executors do, and they keep nothing on disk but what a large sort spills. Its
+coordinator gives it jobs and makes its snapshots durable, and if that link closes the process ends,
+since its jobs will be given to another under a new epoch.
+"""
+
+import asyncio
+import gc
+import time
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
+from typing import TypeVar, cast
+from weakref import WeakKeyDictionary
+
+import pyarrow as pa
+from cachetools import LRUCache
+from msgspec.structs import replace
+
+from foresum.blobs.versions import KEPT_BYTES, Versions, size_of
+from foresum.executors.errands import carry_out
+from foresum.planner.process.executor_queue import COMPILING, CallQueue, Meter
+from foresum.planner.process.evaluating import evaluate
+from foresum.planner.process.forecasting import forecast
+from foresum.planner.process.graph_jobs import GraphJobs
+from foresum.planner.process.worker_links import Hub
+from foresum.planner.process.outlining import outline_of
+from foresum.planner.process.sending import publish, put_page
+from foresum.planner.process.staged_jobs import Bulky, StagedJobs
+from foresum.executors import Executors
+from foresum.executors.lookups import LookupCache
+from foresum.model.catalog.purge import ClearScratch
+from foresum.model.catalog.versions import reusable
+from foresum.model.codec import ChunkSet
+from foresum.model.config import Config, Member
+from foresum.model.digests import Rerun
+from foresum.model.errors import Error, Fenced, NeedsRows, NotFound, Overloaded, QueryError
+from foresum.model.forecast import Predict
+from foresum.model.job import STAGE_MARK, ColumnsByTable, Job
+from foresum.model.messages.api import Compiled, Outline
+from foresum.model.messages.control import (
+    Attach,
+    Bill,
+    Census,
+    Compile,
+    Conclude,
+    Describe,
+    GetBlob,
+    Keep,
+    Load,
+    MentionTables,
+    NameTables,
+    Preload,
+    Publish,
+    Sketch,
+    SpellOut,
+    Start,
+    Stop,
+    Story,
+)
+from foresum.model.messages.errands import RunErrand
+from foresum.model.messages.service import Evaluate, Translate, Translation
+from foresum.model.plan import Plan
+from foresum.model.synopses.synopsis import Synopsis
+from foresum.model.table import Table
+from foresum.planner import (
+    Computation,
+    Inputs,
+    Planner,
+    Source,
+    hold,
+    plan_of,
+    prepare,
+    resume_of,
+    tables_named,
+    warm,
+)
+from foresum.planner.composite.graphs import PreparedGraph
+from foresum.planner.composite.scripts import Question, attempt
+from foresum.planner.job import RunningJob
+from foresum.planner.outlet import WorkerOrder
+from foresum.planner.partials import Recorder, keep
+from foresum.planner.passing import would_pass
+from foresum.sql.postgres.compared import compared_types
+from foresum.sql.postgres.earlier import translate_and_warn
+from foresum.sql.syntax.hiding import spell_out_granted
+from foresum.sql.syntax.reads import tables_mentioned
+from foresum.system import Background
+from foresum.tables.parquet.unproved import AsProved
+from foresum.tables.replicas import relocated
+from foresum.wire import Handlers, Link, dial, listen
+from foresum.wire.tls import node_context
+
+T = TypeVar("T")
+
+
+class PlannerProcess:
+    def __init__(self, config: Config, executors: Executors) -> None:
+        self.config = config
+        self._planner = Planner(self, time.monotonic, config.tuning, config.limits)
+        self._hub = Hub(self._planner, config)
+        self._executors = executors
+        self._calls = CallQueue(executors, config.tuning.planner)
+        self._background = Background()
+        self._starting: dict[str, set[object]] = {}
+        """By a job's id and epoch, a mark for each of its compilations. They may overlap."""
+        self._recorders = WeakKeyDictionary[RunningJob, tuple[bytes, Recorder]]()
+        """For each job that is to keep its runs, with its hint."""
+        self._versions, self._as_proved = Versions(self.fetch), AsProved()
+        self._relocated = LRUCache[str, tuple[Table, int]](KEPT_BYTES, lambda kept: kept[1])
+        """Versions of tables with their files' new holders, and the size of each."""
+        self._lookups = LookupCache(config.limits.lookup_mb, self.fetch)
+        self._staged = StagedJobs(self, self._planner)
+        self._graphs = GraphJobs(self, self._planner)
+        self._stepper = self._hub.stepper
+
+    async def run(self, member: Member, number: int) -> None:
+        config = self.config
+        await self._prime(warm)
+        server_tls = node_context(config.certificates, server=True)
+        server = await listen(member.planner_address(number), self._hub.handlers, server_tls)
+        orders: Handlers = {
+            Preload: self._preload,
+            Start: self._start,
+            Stop: lambda _, order: self.stop(order.job, order.epoch, order.is_over),
+            Compile: self._plan,
+            Sketch: self._outline,
+            Predict: self._predict,
+            Rerun: self._rerun,
+            Evaluate: self._evaluate,
+            Translate: self._translate,
+            NameTables: self._name_tables,
+            MentionTables: self._mention_tables,
+            SpellOut: self._spell_out,
+            RunErrand: self._run_errand,
+            Describe: self._describe,
+            Census: self._census,
+            ClearScratch: lambda *_: self._executors.clear_scratch(),
+        }
+        client_tls = node_context(config.certificates, server=False)
+        self._coordinator = await dial(member.address, orders, client_tls)
+        self._coordinator.send(Attach(number))
+        gc.freeze()
+        self._background.start(self._hub.run())
+        await self._coordinator.closed
+        server.close()
+
+    def to_worker(self, name: str, message: WorkerOrder) -> None:
+        self._hub.send(name, message)
+
+    def to_coordinator(self, message: Publish | Conclude) -> None:
+        id = message.job if isinstance(message, Conclude) else message.manifest.job
+        if STAGE_MARK in id:
+            self._staged.hear(id, message)
+            self._graphs.hear(id, message)
+        if isinstance(message, Publish):
+            self._background.start(self._publish(message))
+        elif STAGE_MARK not in id:
+            self._coordinator.send(message)
+
+    async def _publish(self, order: Publish) -> None:
+        job, epoch, planner = order.manifest.job, order.epoch, self._planner
+        if order.manifest.exact and (running := planner.jobs.get(f"{job}/{epoch}")):
+            self._background.start(self._keep(running, order.manifest.pruned))
+        try:
+            if STAGE_MARK not in job:
+                await publish(self._coordinator, order, lambda: f"{job}/{epoch}" in planner.jobs)
+        except Fenced:
+            planner.stop(job, epoch)
+        except Exception as error:
+            planner.reject(job, epoch, error)
+        else:
+            planner.acknowledge(job, epoch)
+        self._stepper.wake()
+
+    async def _keep(self, job: RunningJob, pruned: ChunkSet) -> None:
+        hint, recorder = self._recorders.pop(job, (b"", None))
+        if recorder:
+            user, seconds = job.inputs.job.user, self.config.limits.finish_seconds
+            call = Computation(
+                "", user, "keeping runs", keep, (recorder, pruned), (), is_urgent=False
+            )
+            with suppress(Exception):  # it is only a hint, and the executors log what is odd
+                id, data = job.inputs.job.id, cast(bytes, await self._calls.submit(call, seconds))
+                data = self._staged.bundle(id, data) if STAGE_MARK in id else data
+                self._coordinator.send(Keep(hint, data))
+
+    def to_executor(self, computation: Computation) -> None:
+        def settle(done: "asyncio.Future[object]") -> None:
+            if not done.cancelled():
+                error = cast(Exception | None, done.exception())
+                self._planner.computed(computation, None if error else done.result(), error)
+                self._stepper.wake()
+
+        seconds = self.config.limits.finish_seconds
+        self._calls.submit(computation, seconds).add_done_callback(settle)
+
+    def bill(self, bill: Bill) -> None:
+        self._coordinator.send(bill)
+
+    def withdraw(self, job: str) -> None:
+        self._calls.withdraw(job)
+
+    async def _preload(self, _: Link, order: Preload) -> None:
+        with suppress(Error):  # the first job will try again
+            table, synopsis = await self.load(order.table, order.synopsis)
+            await self._prime(hold, *reusable(table), *(reusable(synopsis) if synopsis else ()))
+
+    async def _prime(self, function: Callable[..., None], *reused: object) -> None:
+        """Make a call in each of the executors that are always kept."""
+        computation = Computation("", "", "loading", function, reused, reused, is_urgent=False)
+        seconds, count = self.config.limits.finish_seconds, self.config.tuning.planner.executors
+        await asyncio.gather(*(self._calls.submit(computation, seconds) for _ in range(count)))
+
+    async def load(self, table: str, synopsis: str | None) -> tuple[Table, Synopsis | None]:
+        listed = await self.table(table)
+        with suppress(NotFound):  # without one that is lost, every chunk is scanned
+            if synopsis:
+                return self._as_proved(listed, await self._versions.load(synopsis, Synopsis))
+        return self._as_proved(listed, None)
+
+    async def _source(self, job: Job) -> Source:
+        table, synopsis = await self.load(job.table, job.synopsis)
+        lookups = {name: await self.lookup(blob) for name, blob in job.lookups.items()}
+        return Source(job, table, synopsis, lookups)
+
+    async def _start(self, _: Link, order: Start) -> ColumnsByTable:
+        if order.holders:
+            with self._compiling(f"{order.job.id}/{order.epoch}") as require_wanted:
+                await self._relocate(order.holders)
+                require_wanted()
+        is_alone = len(order.job.pins) == 1 and not order.job.unloads
+        outcome = await self._start_alone(order) if is_alone else None
+        if isinstance(outcome, dict):
+            return outcome
+        with self._compiling(f"{order.job.id}/{order.epoch}") as require_wanted:
+            try:
+                return await self._staged.start(order, outcome)
+            except Bulky:
+                pass
+            except NeedsRows:
+                if not order.job.pins or await self._may_run_whole(order):
+                    raise
+            require_wanted()
+        return await self.start_graph(order)
+
+    async def _may_run_whole(self, order: Start) -> bool:
+        """Whether its one table may yet prove to be a lookup, whose rows keep their order."""
+        if order.job.whole is not None or order.job.others:
+            return False
+        table = await self.table(order.job.table)
+        return bool(table.sizes.sum() <= self.config.limits.lookup_mb << 20)
+
+    async def start_graph(
+        self, order: Start, graph: PreparedGraph | None = None, measures: list[int] | None = None
+    ) -> ColumnsByTable:
+        with self._compiling(f"{order.job.id}/{order.epoch}") as require_wanted:
+            return await self._graphs.start(order, require_wanted, graph, measures)
+
+    async def graph_measures(self, job: Job, key: str) -> list[int]:
+        with suppress(QueryError):
+            tables = await self._graphs.tables(job)
+            return (await self._graphs.prepare(job, tables, {}, key)).outline.measures
+        return []
+
+    async def start_stage(self, order: Start) -> None:
+        if isinstance(outcome := await self._start_alone(order), QueryError):
+            raise outcome
+
+    async def _start_alone(self, order: Start) -> ColumnsByTable | QueryError | None:
+        """Gives what it reads, if it has started as one stage."""
+        job, last, key = order.job, order.last, f"{order.job.id}/{order.epoch}"
+        with self._compiling(key) as require_wanted:
+            source = await self._source(job)
+            require_wanted()
+            resumed = run.chunks if (run := resume_of(job, last)) else ChunkSet()
+            args = resumed, self._planner.quick(), order.kept.data if order.kept else None
+            prepared = await self._attempt(key, source, prepare, *args)
+            require_wanted()
+            if isinstance(prepared, QueryError):
+                return prepared
+            is_begun_alone = last and not last.stages and last.scanned  # by an earlier release
+            is_cut_up = not is_begun_alone and await self._staged.is_better(job, prepared.plan, key)
+            may_slice = not (is_cut_up or (last and not last.fragments))
+            graph = await self._graphs.instead_of(job, prepared.plan, key) if may_slice else None
+            require_wanted()
+        if is_cut_up:
+            return None
+        if graph:
+            return await self.start_graph(order, graph)
+        spared = prepared.pruned | prepared.paths.rolled
+        spared |= prepared.recorder.taken.chunks if prepared.recorder else ChunkSet()
+        ask = self.config, self._planner, source, prepared, source.table.everything - spared
+        if order.retry_after and not would_pass(*ask, time.monotonic()):
+            raise Overloaded.of("the workers have more scans than they can do", order.retry_after)
+        age = max(time.time() - job.submitted, last.elapsed if last else 0.0)
+        tables = source.table, source.synopsis, source.lookups
+        inputs = Inputs(job, order.epoch, last, *tables, age, order.spent)
+        self._planner.start(inputs, prepared)
+        if order.kept and prepared.recorder:
+            self._recorders[self._planner.jobs[key]] = order.kept.hint, prepared.recorder
+        self._stepper.wake()
+        return prepared.reads or {}
+
+    @contextmanager
+    def _compiling(self, key: str) -> Iterator[Callable[[], None]]:
+        """Gives a check that raises `Fenced` if the job has been stopped meanwhile."""
+
+        def require_wanted() -> None:
+            if mark not in self._starting.get(key, ()):
+                raise Fenced("the job was stopped")
+
+        marks = self._starting.setdefault(key, set())
+        marks.add(mark := object())
+        try:
+            yield require_wanted
+        finally:
+            marks.discard(mark)
+            if not self._starting.get(key):
+                self._starting.pop(key, None)
+
+    async def _plan(self, _: Link, order: Compile) -> Compiled:
+        try:
+            if not isinstance(plan := await self._try_alone(order.job, plan_of), Plan):
+                return await self._staged.compiled(order.job, plan)
+            if await self._staged.is_better(order.job, plan):
+                return replace(await self._staged.compiled(order.job, None), plan=plan)
+            if sliced := await self._graphs.instead_of(order.job, plan):
+                return Compiled(order.job, plan, graph=sliced.graph)
+        except NeedsRows as refusal:
+            return Compiled(order.job, None, graph=(await self._graph(order.job, refusal)).graph)
+        return Compiled(order.job, plan)
+
+    async def _predict(self, link: Link, order: Predict) -> Outline:
+        compiled = await self._plan(link, Compile(order.job))
+        predicted = await forecast(self, self._graphs, self._planner, compiled)
+        return Outline([], [], pa.table({}), forecast=predicted)
+
+    async def _outline(self, _: Link, order: Sketch) -> Outline:
+        try:
+            if not isinstance(alone := await self._try_alone(order.job, outline_of), tuple):
+                return await self._staged.outline(order.job, alone)
+            plan, outline = alone
+            is_cut_up = await self._staged.is_better(order.job, plan)
+            if not is_cut_up and (sliced := await self._graphs.instead_of(order.job, plan)):
+                return sliced.outline
+            return await self._staged.outline(order.job, None) if is_cut_up else outline
+        except NeedsRows as refusal:
+            return (await self._graph(order.job, refusal)).outline
+
+    async def _graph(self, job: Job, refusal: NeedsRows) -> PreparedGraph:
+        if not job.pins:
+            raise refusal
+        return await self._graphs.prepare(job, await self._graphs.tables(job), {})
+
+    async def _rerun(self, _: Link, order: Rerun) -> pa.Table:
+        await self._relocate(order.newest)
+        tables = await self._graphs.tables(order.job)
+        return await self._graphs.rerun(order.job, tables, order.basis)
+
+    async def _try_alone(self, job: Job, function: Callable[..., T]) -> T | QueryError | None:
+        if len(job.pins) != 1:
+            return None
+        return await self._attempt("", await self._source(job), function)
+
+    async def _attempt(
+        self, key: str, source: Source, function: Callable[..., T], *args: object
+    ) -> T | QueryError:
+        args = function, source, *args
+        return await self.compile(key, source.job.user, attempt, args, source.reused)
+
+    async def _spell_out(self, _: Link, order: SpellOut) -> str:
+        args = order.sql, order.views, order.hidden, order.own, order.unseen
+        return await self.compile("", order.user, spell_out_granted, args)
+
+    async def _run_errand(self, _: Link, order: RunErrand) -> memoryview:
+        args = order.module, order.name, order.args
+        return await self.compute("", order.user, "reading what was sent", carry_out, *args)
+
+    async def _mention_tables(self, _: Link, order: MentionTables) -> list[str]:
+        return await self.compile("", order.user, tables_mentioned, (order.sql,))
+
+    async def _evaluate(self, _: Link, ask: Evaluate) -> pa.Table:
+        args = ask.sql, ask.time_zone, ask.setup, ask.tables, ask.open_params
+        return await self.compile("", ask.caller.user, evaluate, args)
+
+    async def _translate(self, _: Link, ask: Translate) -> Translation:
+        if ask.is_for_types:
+            args = ask.sql, ask.params, ask.columns
+            return await self.compile("", ask.caller.user, compared_types, args)
+        return await self.compile("", ask.caller.user, translate_and_warn, (ask,))
+
+    async def _name_tables(self, _: Link, order: NameTables) -> list[str]:
+        return await self.compile("", order.user, tables_named, (order.sql,))
+
+    async def compile(
+        self,
+        key: str,
+        user: str,
+        function: Callable[..., T],
+        args: tuple[object, ...],
+        reused: tuple[object, ...] = (),
+        purpose: str = COMPILING,
+        meter: Meter | None = None,
+    ) -> T:
+        computation, limits = (
+            Computation(key, user, purpose, function, args, reused),
+            self.config.limits,
+        )
+        seconds = limits.compile_seconds if purpose == COMPILING else limits.finish_seconds
+        result = self._calls.submit(computation, seconds, meter)
+        try:
+            await asyncio.wait([result])
+        finally:
+            result.cancel()  # unless it is done: its caller has gone
+        if result.cancelled():
+            raise Fenced("the job was stopped")
+        return cast(T, result.result())
+
+    async def compute(
+        self,
+        key: str,
+        user: str,
+        purpose: str,
+        function: Callable[..., T],
+        *args: object,
+        meter: Meter | None = None,
+    ) -> T:
+        lookups = (rows for x in args if isinstance(x, Question) for rows in x.lookups.values())
+        return await self.compile(key, user, function, args, tuple(lookups), purpose, meter)
+
+    def stop(self, job: str, epoch: int, is_over: bool = True) -> None:
+        self._starting.pop(key := f"{job}/{epoch}", None)
+        self._planner.stop(job, epoch, is_over)
+        self._staged.stop(job, epoch)
+        self._calls.withdraw(key)
+        self._stepper.wake()
+
+    def wake(self) -> None:
+        self._stepper.wake()
+
+    async def send(self, message: Publish | Conclude) -> None:
+        if isinstance(message, Conclude):
+            if message.state != "running":
+                self._planner.settle(message.job, message.epoch)
+            return self._coordinator.send(message)
+        return await publish(self._coordinator, message, lambda: True)
+
+    async def store(self, job: str, rows: pa.Table) -> str:
+        return (await put_page(self._coordinator, job, rows, lambda: True)).blob
+
+    async def table(self, version: str) -> Table:
+        """With the latest holders that any job has been told of. They are no part of a version."""
+        kept = self._relocated.get(version)
+        return kept[0] if kept else await self._versions.load(version, Table)
+
+    async def _relocate(self, newest: Mapping[str, str]) -> None:
+        for version, later in newest.items():
+            if later != version:
+                old, new = [await self._versions.load(each, Table) for each in (version, later)]
+                if old.is_local:
+                    moved = replace(old, chunks=relocated(old.chunks, new))
+                    self._relocated[version] = moved, size_of(old)
+
+    def _describe(self, _: Link, order: Describe) -> Story:
+        with suppress(NotFound):
+            return self._graphs.story(order.job, self._planner.story(order.job))
+        return self._staged.story(order.job)
+
+    def _census(self, _: Link, __: Census) -> dict[str, Load]:
+        now = time.monotonic()
+        return {
+            name: Load(max(0.0, m.early_free - now), max(0.0, m.sweep_free - now), m.draining)
+            for name, m in self._planner.pool.machines.items()
+        }
+
+    async def fetch(self, blob: str) -> bytes:
+        return await self._coordinator.begin_call(GetBlob(blob), bytes)
+
+    async def lookup(self, blob: str) -> pa.Table:
+        return await self._lookups.get(blob)
+
+
+async def run_planner(config: Config, member: Member, number: int, executors: Executors) -> None:
+    try:
+        await PlannerProcess(config, executors).run(member, number)
+    finally:
+        executors.close()

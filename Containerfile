@@ -1,4 +1,4 @@
-# One image for coordinators, workers and the command. docs/kubernetes.md says how to use it.
+# One image for coordinators, workers and the command. docs/operations/kubernetes.md says how to use it.
 
 FROM docker.io/library/python:3.11-slim-bookworm AS build
 WORKDIR /source

@@ -56,7 +56,7 @@ MISHAPS = {
 @dataclass
 class Verdict:
     broken: dict[str, list[str]] = field(default_factory=dict)
-    """Findings, under the names that docs/promises.md gives the promises."""
+    """Findings, under the names that docs/guide/promises.md gives the promises."""
     counts: dict[str, int] = field(default_factory=dict)
     faults: dict[str, int] = field(default_factory=dict)
     met: dict[str, int] = field(default_factory=dict)

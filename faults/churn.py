@@ -23,7 +23,7 @@ from deltalake import DeltaTable, write_deltalake
 from pyarrow import fs
 from pyiceberg.catalog import Catalog
 
-from benchmarks.seaweed import put
+from benchmarks.rig.seaweed import put
 from faults.sandbox import command
 
 FILES, ROWS = 24, 100

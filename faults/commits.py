@@ -24,7 +24,7 @@ import psycopg
 from pyarrow import fs
 
 import foresum
-from benchmarks.seaweed import environment, seaweed
+from benchmarks.rig.seaweed import environment, seaweed
 from faults import sandbox
 from faults.beside import PATIENCE, insist
 from faults.cluster import Cluster, Node, send, wait_until

@@ -30,7 +30,7 @@ import click
 from pyiceberg.catalog.sql import SqlCatalog
 
 import foresum
-from benchmarks.seaweed import Proxy, environment, seaweed
+from benchmarks.rig.seaweed import Proxy, environment, seaweed
 from faults import churn, sandbox
 from faults.beside import PATIENCE
 from faults.changes import FRESH_SECONDS

@@ -28,7 +28,7 @@ from deltalake import DeltaTable, write_deltalake
 from pyiceberg.catalog.sql import SqlCatalog
 
 import foresum
-from benchmarks.seaweed import environment, put, seaweed
+from benchmarks.rig.seaweed import environment, put, seaweed
 from faults.beside import PATIENCE
 from faults.changes import FRESH_SECONDS
 from faults.churn import FILES, ROWS, History, Steps, parquet, rows

@@ -1,4 +1,4 @@
-"""Planners, workers and the ledger in one process, on virtual time. See docs/testing.md."""
+"""Planners, workers and the ledger on virtual time. See docs/internals/testing.md."""
 
 import os
 

@@ -15,12 +15,12 @@ from types import SimpleNamespace
 from typing import Any
 from uuid import UUID
 
-from foresum.coordinator.synopses import build_workers
 from foresum.coordinator.jobs import ownership
-from foresum.planner.process import server
 from foresum.coordinator.planners import supervisor
+from foresum.coordinator.synopses import build_workers
 from foresum.ledger import batcher
 from foresum.pieces import retrying
+from foresum.planner.process import server
 from foresum.wire import link, tunnel
 from foresum.worker import node
 from foresum.worker.storage import pieces

@@ -11,12 +11,12 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, cast
 
-from foresum.coordinator.pool.cells import CellMap
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.failure_detector import BEAT, FailureDetector
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.store import COMMIT_SECONDS, JobStore
 from foresum.coordinator.planners.supervisor import Planners
+from foresum.coordinator.pool.cells import CellMap
 from foresum.coordinator.pool.workers import Workers
 from foresum.ledger import Change, MemoryLedger, Mirror, Update
 from foresum.model.config import Config, Member

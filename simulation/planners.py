@@ -8,8 +8,6 @@ from typing import Any, cast
 
 from msgspec import json
 
-from foresum.planner.process import sending
-from foresum.planner.process.server import PlannerProcess
 from foresum.model.config import Config, Member
 from foresum.model.errors import Fenced
 from foresum.model.job import Job
@@ -17,6 +15,8 @@ from foresum.model.messages.cells import CellReport
 from foresum.model.messages.control import Conclude, Publish
 from foresum.model.messages.tasks import Report
 from foresum.planner import Source
+from foresum.planner.process import sending
+from foresum.planner.process.server import PlannerProcess
 from foresum.system import TICK
 from foresum.wire import Link
 from simulation.checker import Checker

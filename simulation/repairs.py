@@ -18,9 +18,9 @@ from typing import Any, cast
 from msgspec import Struct
 from msgspec.structs import replace
 
+from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.synopses.pack_holders import follow_stock
 from foresum.coordinator.synopses.shard_repair import ShardRepair
-from foresum.coordinator.pool.workers import Workers
 from foresum.model.catalog.entry import TABLES, Entry
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.errors import DiskFull, Error

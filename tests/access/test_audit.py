@@ -120,7 +120,7 @@ def test_statements_that_write(secured, name):
 
 def test_operators_query_it_as_a_table(secured, name):
     (ann := secured.connect(secured.token(name))).submit(SQL, params=[1]).result()
-    manual = (Path(__file__).parents[2] / "docs/audit.md").read_text()
+    manual = (Path(__file__).parents[2] / "docs/operations/audit.md").read_text()
     sql = manual.split("```sql")[1].split("```")[0].replace("visits.email", "events.user_id")
     (job := secured.root.submit(sql)).result()
     assert (name, 1) in [(r["user_name"], r["reads"]) for r in job.result().to_pylist()]

@@ -7,8 +7,8 @@ import pyarrow as pa
 import pytest
 
 from foresum.coordinator.access import job_tables
-from foresum.coordinator.access.rules import Access
 from foresum.coordinator.access.guards import left_behind
+from foresum.coordinator.access.rules import Access
 from foresum.ledger import Record
 from foresum.model.catalog.access import Caller, Guard
 from foresum.model.catalog.entry import Entry, key_of

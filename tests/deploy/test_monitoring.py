@@ -57,7 +57,7 @@ def test_the_rules_and_the_manual_name_the_metrics_that_there_are(cluster):
     served = set(re.findall(r"^foresum_\w+", text, re.MULTILINE))
     assert set(NAMES.findall(ALERTS.read_text())) <= served
     families = {name for name in re.findall(r"TYPE (foresum_\w+)", text) if "_created" not in name}
-    assert set(NAMES.findall((ROOT / "docs/monitoring.md").read_text())) == families
+    assert set(NAMES.findall((ROOT / "docs/operations/monitoring.md").read_text())) == families
     assert "events" not in text
 
 

@@ -19,9 +19,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from foresum.model.errors import QueryError
+from tests.compiler.runner import Runner
 from tests.differential.forms import Former
 from tests.differential.joining import random_tables
-from tests.plan.runner import Runner
 from tests.sql.desk import Desk
 
 ROWS = 60_000

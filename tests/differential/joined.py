@@ -29,13 +29,13 @@ import pyarrow.parquet as pq
 import foresum
 from foresum.engine import literal
 from foresum.model.config import Limits
+from tests.compiler.runner import Runner
 from tests.differential import nested
 from tests.differential.forms import Former
 from tests.differential.joining import Joiner, random_tables
 from tests.differential.nesting import Nester, optimizing
 from tests.differential.orders import Orders
 from tests.differential.queries import KINDS, Analysts
-from tests.plan.runner import Runner
 from tests.sql.desk import Desk
 from tests.sql.messy import LOOKUPS, TRUE_HOURS, difference, messy_chunk
 

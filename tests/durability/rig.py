@@ -8,7 +8,6 @@ import pyarrow as pa
 
 from foresum.blobs import Blobs, LocalBlobStore
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.jobs.admission import Admission
 from foresum.coordinator.jobs.failure_detector import FailureDetector
 from foresum.coordinator.jobs.manifests import Manifests
@@ -17,8 +16,9 @@ from foresum.coordinator.jobs.service import Jobs
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.jobs.stories import Stories
 from foresum.coordinator.planners.supervisor import Planners
-from foresum.coordinator.retention import Retention
 from foresum.coordinator.pool.workers import Workers
+from foresum.coordinator.retention import Retention
+from foresum.coordinator.tables.service import Catalog
 from foresum.ledger import MemoryLedger, Mirror
 from foresum.model.catalog.access import Caller
 from foresum.model.catalog.entry import Entry

@@ -2,8 +2,8 @@ import asyncio
 
 import pytest
 
-from foresum.planner.process import outbox
 from foresum.model.tuning import PlannerTuning
+from foresum.planner.process import outbox
 
 
 class Line:

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 import foresum
 from foresum.cluster import operate
 from foresum.coordinator import backup as backups
-from foresum.coordinator.worker_names import Binding
 from foresum.coordinator.pool.workers import NAMES
+from foresum.coordinator.worker_names import Binding
 from foresum.ledger import SqliteLedger
 from foresum.model.catalog.entry import Entry, key_of
 from foresum.model.catalog.purge import Purge, Removed, purge_key

@@ -7,12 +7,12 @@ from msgspec.structs import replace
 
 from foresum.coordinator.audit import records
 from foresum.coordinator.audit.recorder import Recorder
-from foresum.planner.process.server import PlannerProcess
-from foresum.planner.process.staged_jobs import StagedJobs
 from foresum.model.caching import bytes_of
 from foresum.model.config import Config
 from foresum.model.job import STAGE_MARK
 from foresum.model.table import NO_TABLE, Chunk
+from foresum.planner.process.server import PlannerProcess
+from foresum.planner.process.staged_jobs import StagedJobs
 
 
 async def test_the_audit_log_remembers_a_record_without_its_text():

@@ -1,4 +1,4 @@
-"""docs/operations.md, followed with the real commands: on loopback, with TLS and tokens."""
+"""The manual's deployment, followed with the real commands: on loopback, with TLS and tokens."""
 
 import json
 import os

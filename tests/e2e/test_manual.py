@@ -28,7 +28,7 @@ def keystrokes(blocks):
         yield f"python - <<'END'\n{text}END\n" if language == "python" else text
 
 
-@pytest.mark.parametrize("page", ["README.md", "docs/tutorial.md"])
+@pytest.mark.parametrize("page", ["README.md", "docs/guide/tutorial.md"])
 def test_the_examples_run_as_written(page, tmp_path):
     programs, folder = tmp_path / "bin", tmp_path / "empty"
     programs.mkdir()

@@ -10,11 +10,11 @@ import pytest
 from msgspec.structs import replace
 
 import foresum
-from foresum.planner.process.server import PlannerProcess
 from foresum.model.config import Config, Limits
 from foresum.model.errors import Fenced, NeedsRows
 from foresum.model.job import Job, Request
 from foresum.model.messages.control import Start
+from foresum.planner.process.server import PlannerProcess
 from simulation.cluster import table_of
 from tests.sql.messy import difference
 

@@ -4,7 +4,7 @@ import duckdb
 import pytest
 
 import foresum
-from benchmarks.sizes import MARGIN, edges, verdicts
+from benchmarks.queries.sizes import MARGIN, edges, verdicts
 
 ROWS = 2_100_000
 QUERIES = {

@@ -12,7 +12,7 @@ from foresum.estimate.shards import digests
 from foresum.estimate.shards.slices import BATCHES, Totals, estimate_slices
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
-from tests.plan.test_slicing import BY_USER, sliced
+from tests.compiler.test_slicing import BY_USER, sliced
 
 
 @pytest.mark.parametrize("miss", [0.2, 0.05, 1e-3, 1e-9])

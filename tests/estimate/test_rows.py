@@ -7,10 +7,10 @@ from msgspec.structs import replace
 from foresum.bench.calibration_job import Rehearsal
 from foresum.bench.calibration_shards import DealtTable
 from foresum.bench.calibration_slices import SlicedRehearsal
+from foresum.compiler.slicing import NoSlice
 from foresum.engine import Engine, literal
 from foresum.estimate.composing import StageAnswer
 from foresum.model.job import Request
-from foresum.compiler.slicing import NoSlice
 from foresum.planner.composite import scripts
 from foresum.scan.source import ChunkSource
 from foresum.synopses.local import build_here

@@ -5,11 +5,11 @@ import numpy as np
 import pytest
 
 from foresum import fold, scan
-from foresum.engine import literal
-from foresum.model.job import Request
 from foresum.compiler.expressions import Namer, constant, function
 from foresum.compiler.series import Listed
 from foresum.compiler.tree import Join, Pair, Project, Scan, SetOperation, Shared, Tree, Values
+from foresum.engine import literal
+from foresum.model.job import Request
 from foresum.sql import key_values
 from tests.sql.harness import Bench
 

@@ -11,6 +11,7 @@ from foresum import fold
 from foresum.bench.calibration import Bench, misses_too_often
 from foresum.bench.calibration_cases import SUITES
 from foresum.bench.calibration_job import Rehearsal
+from foresum.compiler import compile_query
 from foresum.engine import Engine
 from foresum.estimate.question import Question
 from foresum.estimate.shards import Prospector, ShardEstimator, can_estimate, digests, significant
@@ -23,7 +24,6 @@ from foresum.model.job import Request, Tolerance
 from foresum.model.snapshot import Run
 from foresum.model.synopses.shards import Facts, Sharding, Shards, Span, tabulate
 from foresum.model.units import units_of
-from foresum.compiler import compile_query
 from foresum.planner.shards.routes import shares_in_lookups, spread_of
 from foresum.scan.source import ChunkSource
 from foresum.synopses.shards import dealing, peaks

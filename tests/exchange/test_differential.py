@@ -19,11 +19,11 @@ from msgspec.structs import replace
 from foresum.model.table import Deletes, Logged
 from foresum.model.tuning import ExchangeTuning
 from simulation.exchanges import Job
+from tests.compiler.runner import Runner
 from tests.differential import joined
 from tests.exchange.graphs import table_scan
 from tests.exchange.rig import Rig
 from tests.exchange.sharding import Dealt
-from tests.plan.runner import Runner
 
 
 def _deleting(target, scan, folder):

@@ -9,12 +9,12 @@ import pytest
 from msgspec.structs import replace
 
 from foresum import native, tables
+from foresum.compiler import TableFacts, plan_query
 from foresum.engine import Engine
 from foresum.model.digests import digest_sql, digested
 from foresum.model.job import Request
 from foresum.model.table import Column
 from foresum.model.tuning import ExchangeTuning
-from foresum.compiler import TableFacts, plan_query
 from foresum.planner.composite.graphs import PinnedTable, _facts
 from foresum.scan import decode
 from simulation.exchanges import Job, sources_of

@@ -9,12 +9,12 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum import fold, scan
+from foresum.compiler import compile_query
 from foresum.engine import Engine, literal
 from foresum.model.codec import ChunkSet, decode, encode, table_from_bytes
 from foresum.model.job import Request
 from foresum.model.messages.tasks import Gather, Reduce, Reduced
 from foresum.model.snapshot import Page, Run
-from foresum.compiler import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.tables import survey_here
 

@@ -197,7 +197,7 @@ async def test_a_cluster_can_be_given_certificates(tmp_path, has_stored_members)
 
 
 @pytest.mark.xfail(
-    reason="a restarted disk cannot be told from an old one: journal/bug-live-majority-waits.md",
+    reason="a restarted disk cannot be told from an old one",
     raises=TimeoutError,
     strict=True,
 )

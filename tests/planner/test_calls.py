@@ -11,12 +11,12 @@ import psutil
 import pyarrow as pa
 import pytest
 
-from foresum.planner.process.executor_queue import COMPILING, CallQueue
 from foresum.executors import Executors
 from foresum.model.disks import Hindered
 from foresum.model.errors import Crashed, Error, QueryError, Unavailable
 from foresum.model.tuning import PlannerTuning
 from foresum.planner import Computation
+from foresum.planner.process.executor_queue import COMPILING, CallQueue
 
 TUNING = PlannerTuning(most_executors=4, quick_call=0.02, slow_call=0.1, cancel_grace=0.05)
 
@@ -148,7 +148,9 @@ def refuse(_) -> None:
 
 
 async def test_but_not_a_refusal_that_keeps_coming(tmp_path, monkeypatch):
-    monkeypatch.setattr("foresum.planner.process.executor_queue.HINDERED_SECONDS", 0.1, raising=False)
+    monkeypatch.setattr(
+        "foresum.planner.process.executor_queue.HINDERED_SECONDS", 0.1, raising=False
+    )
     with closing(Executors(tmp_path / "spill", 512, 128)) as executors:
         queue = CallQueue(executors, PlannerTuning(failure_rest=0.01))
         with pytest.raises(Error, match=r"finishing has failed for .* too many open files"):

@@ -7,6 +7,7 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
+from foresum.compiler import compile_query
 from foresum.engine import Engine
 from foresum.estimate import Estimate
 from foresum.model.codec import ChunkSet
@@ -28,7 +29,6 @@ from foresum.model.synopses.shards import Facts, Sharding, Shards, Span, tabulat
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Column, Layout
 from foresum.model.units import units_of
-from foresum.compiler import compile_query
 from simulation.cluster import layer_of
 from simulation.counting import Cells, Query
 from tests.planner.rig import KEY, Rig

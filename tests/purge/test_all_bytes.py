@@ -57,7 +57,9 @@ def test_an_upgrade_reads_the_files_that_lack_a_hash(tmp_path):
 
     with patch.object(content_hashes, "ask_each", ask_each):
         asyncio.run(
-            content_hashes.fill_in(MagicMock(read=AsyncMock(return_value=(entry, 1))), refresher, entry)
+            content_hashes.fill_in(
+                MagicMock(read=AsyncMock(return_value=(entry, 1))), refresher, entry
+            )
         )
     assert [chunk.content for chunk in versions[-1].chunks] == [known[0].content, ""] != ["", ""]
 

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from foresum.coordinator.access.rules import Access
 from foresum.coordinator.catalog.receipts import RECEIPTS, Receipt
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.version_moves import Moves
 from foresum.coordinator.jobs.repinning import Repinning
+from foresum.coordinator.jobs.version_moves import Moves
 from foresum.coordinator.purging.beginning import Beginning
 from foresum.coordinator.purging.clearing import blank_receipts
 from foresum.ledger import Record

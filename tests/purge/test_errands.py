@@ -7,8 +7,8 @@ import pytest
 
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.files.upgrades import Upgrades
-from foresum.executors.errands import Errands, carry_out
 from foresum.coordinator.jobs.repinning import Repinning
+from foresum.executors.errands import Errands, carry_out
 from foresum.model.catalog.entry import Entry
 from foresum.model.codec import table_from_bytes, table_to_bytes
 from foresum.model.job import Job, Request

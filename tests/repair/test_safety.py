@@ -8,9 +8,9 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.coordinator.replicas import strays
+from foresum.coordinator.replicas.copy_counts import Pool, Reckoning, reckon
 from foresum.coordinator.replicas.draining import unsafe
 from foresum.coordinator.replicas.members import Member
-from foresum.coordinator.replicas.copy_counts import Pool, Reckoning, reckon
 from foresum.coordinator.replicas.surplus import Surplus
 from foresum.engine import Engine
 from foresum.model.catalog.entry import Entry, Places, key_of

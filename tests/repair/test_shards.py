@@ -5,10 +5,9 @@ from collections import Counter
 
 import pytest
 
-from foresum.coordinator.tables.health import count_short_shards
-from foresum.coordinator.synopses import shard_moves
-from foresum.coordinator.synopses import repair_loop
+from foresum.coordinator.synopses import repair_loop, shard_moves
 from foresum.coordinator.synopses.shard_repair import ShardRepair
+from foresum.coordinator.tables.health import count_short_shards
 from foresum.model.catalog.entry import Entry
 from foresum.model.errors import DiskFull
 from foresum.model.pieces import FetchBackground

@@ -4,10 +4,10 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum import fold, scan
+from foresum.compiler import compile_query
 from foresum.engine import quote
 from foresum.model.job import Request
 from foresum.model.synopses.rollup import WHOLE, Measure, Rollup
-from foresum.compiler import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.synopses import kinds
 from foresum.synopses.access import access_paths

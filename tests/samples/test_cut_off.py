@@ -4,8 +4,8 @@ from functools import partial
 
 import pytest
 
-from foresum.coordinator.synopses.build_workers import Crew, Troubles
 from foresum.coordinator.pool.workers import Workers
+from foresum.coordinator.synopses.build_workers import Crew, Troubles
 from foresum.model.errors import Unavailable
 from foresum.synopses.bundles import Bundler
 from tests.samples.lab import assert_whole

@@ -12,10 +12,9 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from foresum.coordinator.synopses import build_tasks
-from foresum.coordinator.synopses import pack_holders
-from foresum.coordinator.synopses import sampling as coordinator
 from foresum.coordinator.pool.workers import Workers
+from foresum.coordinator.synopses import build_tasks, pack_holders
+from foresum.coordinator.synopses import sampling as coordinator
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Unavailable
@@ -145,7 +144,9 @@ async def pool(lab, tmp_path, monkeypatch):
 
 
 async def test_a_pool_builds_what_one_process_does_and_every_holder_is_warm(pool, monkeypatch):
-    monkeypatch.setattr(pack_holders, "TIMEOUT", pack_holders.LATEST)  # a build leaves a slow holder behind
+    monkeypatch.setattr(
+        pack_holders, "TIMEOUT", pack_holders.LATEST
+    )  # a build leaves a slow holder behind
     synopsis = await pool.build()
     pool.assert_sound(synopsis)
     assert synopsis.summaries == pool.lab.build().summaries
@@ -455,7 +456,9 @@ async def test_a_pack_spreads_with_no_holder_serving_more_than_a_few(pool, dead,
     if dead:
         await pool.hosts[dead].die()
     pack = replace(pack, holders=(pack.holders[0], *names))
-    holds = pack_holders.holds_for(pool.workers, [(name, pack) for name in reversed(names)], "waiting")
+    holds = pack_holders.holds_for(
+        pool.workers, [(name, pack) for name in reversed(names)], "waiting"
+    )
     await pack_holders.ask_all(pool.workers, holds, type(None))
     assert all(pool.hosts[name].packs.has(pack.id) for name in names if name != dead)
     served = [[type(c) for c in host.served].count(FetchShared) for host in pool.hosts.values()]

@@ -9,10 +9,9 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs, LocalBlobStore
-from foresum.coordinator.synopses import upkeep
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.synopses import pack_repair as repairing
-from foresum.coordinator.synopses import repair_loop
+from foresum.coordinator.synopses import repair_loop, upkeep
 from foresum.coordinator.synopses.pack_moves import Pool, moves_for
 from foresum.ledger import MemoryLedger
 from foresum.model.catalog.entry import Entry

@@ -8,6 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from foresum import fold, native, scan
+from foresum.compiler import compile_query
 from foresum.engine import Engine
 from foresum.fold.runs import combined, state_of
 from foresum.fold.sections import padded
@@ -15,7 +16,6 @@ from foresum.model.codec import ChunkSet
 from foresum.model.errors import ChunkError, QueryError
 from foresum.model.job import Request
 from foresum.model.snapshot import Run
-from foresum.compiler import compile_query
 from foresum.scan import fuse, kernel, query
 from foresum.scan.decode import ParquetChunk
 from foresum.scan.source import ChunkSource

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from foresum.compiler import compile_query
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
-from foresum.compiler import compile_query
 from foresum.planner.shards.routes import spread_of
 from foresum.synopses.bids import Inquiry
 from foresum.synopses.shards import access

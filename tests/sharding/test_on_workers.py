@@ -5,11 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from foresum.coordinator.synopses import build_tasks
-from foresum.coordinator.synopses import shard_exchange
-from foresum.coordinator.synopses import pack_holders
-from foresum.coordinator.synopses import sampling
-from foresum.coordinator.synopses import upkeep
+from foresum.coordinator.synopses import build_tasks, pack_holders, sampling, shard_exchange, upkeep
 from foresum.model.errors import DiskFull, OutOfMemory
 from foresum.model.pieces import FetchBackground
 from foresum.synopses.samples.calls import ReadChunk, Stock, TakeStock

@@ -6,15 +6,15 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from foresum import fold, scan, tables
+from foresum.compiler import compile_query
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
 from foresum.model.job import Request
-from foresum.compiler import compile_query
 from foresum.planner.composite import scripts
 from foresum.scan.source import ChunkSource
 from foresum.sql import table_names
-from tests.plan.runner import Runner
+from tests.compiler.runner import Runner
 from tests.sql.messy import NOW
 
 

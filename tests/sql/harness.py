@@ -5,12 +5,12 @@ from pathlib import Path
 import pyarrow as pa
 
 from foresum import fold, scan, tables
+from foresum.compiler import compile_query
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
 from foresum.model.plan import Plan
 from foresum.model.sql.parameters import portable
-from foresum.compiler import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.sql import prune
 from foresum.synopses.samples.summary import summarise

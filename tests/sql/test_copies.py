@@ -2,9 +2,9 @@
 
 import pytest
 
+from foresum.compiler.stages.cutter import cut_up
 from foresum.model.job import Request
 from foresum.model.sql.statements import read_statement
-from foresum.compiler.stages.cutter import cut_up
 from foresum.planner.composite import scripts
 from tests.differential.nested import LARGE, write_tables
 from tests.sql.desk import Desk

@@ -4,11 +4,11 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from foresum.compiler import compile_query
 from foresum.engine import Engine
 from foresum.model.errors import QueryError
 from foresum.model.job import Request
 from foresum.model.table import Column, Layout
-from foresum.compiler import compile_query
 from foresum.sql import read_expressions
 from foresum.sql.expressions import ends
 from foresum.sql.pruning.summary import Summaries

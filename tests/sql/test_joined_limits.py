@@ -5,7 +5,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from tests.plan.runner import Runner
+from tests.compiler.runner import Runner
 from tests.sql.desk import Desk
 
 BIDS = """SELECT i AS id, (hash(i) % 7)::INT AS slot, (hash(-i) % 999)::INT AS price

@@ -7,11 +7,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from foresum.compiler import compile_query
 from foresum.engine import Engine
 from foresum.model.job import Request
 from foresum.model.synopses.synopsis import Recipe
 from foresum.model.table import Column, Layout
-from foresum.compiler import compile_query
 from foresum.sql import Limits, limits, prune
 from tests.sql.harness import Bench
 from tests.sql.messy import LOOKUPS

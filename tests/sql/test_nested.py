@@ -11,10 +11,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from foresum.compiler.stages.cutter import cut_up
 from foresum.model.errors import QueryError
 from foresum.model.job import Request
 from foresum.model.sql.statements import read_statement
-from foresum.compiler.stages.cutter import cut_up
 from foresum.sql import table_names
 from foresum.sql.syntax.drafting import Drafter
 from tests.differential.nested import LARGE, fails_alike, write_tables

@@ -12,8 +12,8 @@ from foresum.fold.ordering import in_order
 from foresum.model.errors import QueryError
 from foresum.model.sql.statements import read_statement
 from foresum.sql.syntax.views import spell_out
+from tests.compiler.runner import Runner
 from tests.differential.joined import bits
-from tests.plan.runner import Runner
 from tests.sql.desk import Desk
 from tests.sql.messy import difference
 

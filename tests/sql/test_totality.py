@@ -2,10 +2,10 @@
 
 import pytest
 
-from foresum.engine import Engine
-from foresum.model.table import Column
 from foresum.compiler import Binder, TableFacts
 from foresum.compiler.fallible import may_fail
+from foresum.engine import Engine
+from foresum.model.table import Column
 from foresum.sql.expressions.fallible import partition
 from foresum.sql.expressions.read import read_expressions
 

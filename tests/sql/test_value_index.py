@@ -5,10 +5,10 @@ import random
 import pyarrow as pa
 import pytest
 
+from foresum.compiler import compile_query
 from foresum.engine import Engine
 from foresum.model.job import Request
 from foresum.model.table import Column, Layout
-from foresum.compiler import compile_query
 from foresum.sql import prune
 from foresum.sql.pruning import value_index
 from foresum.sql.pruning.summary import Summaries

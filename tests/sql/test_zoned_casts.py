@@ -5,7 +5,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from foresum.model.errors import QueryError
-from tests.plan.runner import Runner
+from tests.compiler.runner import Runner
 from tests.sql.desk import Desk
 
 ZONE = "America/New_York"

@@ -8,13 +8,13 @@ import pyarrow as pa
 import pytest
 from msgspec import structs
 
+from foresum.compiler import compile_query
+from foresum.compiler.stages.cutter import cut_up
 from foresum.engine import Engine
 from foresum.estimate.composing import StageAnswer, Unbounded, compose, demands_of
 from foresum.model.job import Request
 from foresum.model.snapshot import Answer
 from foresum.model.table import Column, Layout
-from foresum.compiler import compile_query
-from foresum.compiler.stages.cutter import cut_up
 from foresum.planner.composite import scripts
 from tests.waiting import eventually
 

@@ -6,10 +6,10 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from foresum.planner.process.staged_job import StagedJob
 from foresum.model.config import Config
 from foresum.model.job import EDITION, Request
 from foresum.model.snapshot import StageSnapshot
+from foresum.planner.process.staged_job import StagedJob
 from tests.stages.test_withheld import EARLY
 
 

@@ -8,10 +8,10 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from foresum.planner.process.staged_job import StagedJob
 from foresum.model.codec import ChunkSet
 from foresum.model.config import Config
 from foresum.model.snapshot import Answer, Manifest
+from foresum.planner.process.staged_job import StagedJob
 
 NONE = ChunkSet()
 EARLY = Manifest(

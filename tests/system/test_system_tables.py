@@ -16,7 +16,7 @@ from foresum.gateway import tokens
 from foresum.model.catalog.system import SCHEMAS
 from tests.waiting import eventually
 
-MANUAL = Path(__file__).parents[2] / "docs/system-tables.md"
+MANUAL = Path(__file__).parents[2] / "docs/reference/system-tables.md"
 COUNT = "SELECT count(*) FROM {}"
 SCAN = "SELECT sum(auction_id % 7) FROM {}"
 

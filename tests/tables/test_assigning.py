@@ -6,9 +6,9 @@ from functools import partial
 
 import pytest
 
+from foresum.coordinator.pool.workers import Worker
 from foresum.coordinator.synopses import build_tasks
 from foresum.coordinator.synopses.build_tasks import Lane, RemoteTask, assign
-from foresum.coordinator.pool.workers import Worker
 from foresum.model.errors import ChunkError, Unavailable
 from foresum.model.machine import UNTHROTTLED, Hello
 

@@ -9,7 +9,7 @@ from deltalake import DeltaTable, Field, write_deltalake
 from pyarrow import table as rows_of
 
 import foresum
-from benchmarks.seaweed import put
+from benchmarks.rig.seaweed import put
 from foresum.tables import Inspect, inspect
 from foresum.tables.inspection import identify
 from foresum.tables.stores import downloads

@@ -9,8 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 import foresum
-from foresum.coordinator.files import rechecking
-from foresum.coordinator.files import reconcile
+from foresum.coordinator.files import rechecking, reconcile
 from foresum.model.errors import TableError, Unavailable
 from foresum.tables import misreading
 from tests.tables.rig import add, table_of, write

@@ -7,8 +7,7 @@ import psutil
 import pytest
 
 import foresum
-from foresum.coordinator.files import losses
-from foresum.coordinator.files import reconcile
+from foresum.coordinator.files import losses, reconcile
 from foresum.coordinator.files.listings import Looker, Looks
 from foresum.model.catalog.entry import Places
 from foresum.tables import SHARED, Listed

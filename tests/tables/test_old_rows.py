@@ -10,9 +10,9 @@ import pytest
 
 from foresum.client.uploading import rows_of
 from foresum.coordinator.catalog.receipts import Call
+from foresum.coordinator.catalog.uploads import errands
 from foresum.coordinator.files.follower import Follower
 from foresum.coordinator.files.upgrades import Upgrades
-from foresum.coordinator.catalog.uploads import errands
 from foresum.coordinator.pool.workers import Workers
 from foresum.model.arrow.crossing import as_stored
 from foresum.model.catalog.entry import Entry

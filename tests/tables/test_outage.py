@@ -4,8 +4,7 @@ import asyncio
 import time
 from unittest.mock import AsyncMock, Mock
 
-from foresum.coordinator.files import follower
-from foresum.coordinator.files import reconcile
+from foresum.coordinator.files import follower, reconcile
 from foresum.coordinator.files.freshness import Following
 from foresum.coordinator.files.listings import Looker
 from foresum.coordinator.files.upgrades import Upgrades

@@ -13,7 +13,7 @@ from deltalake import DeltaTable, write_deltalake
 from pyiceberg.catalog.sql import SqlCatalog
 
 import foresum
-from benchmarks.seaweed import Proxy, environment, put, seaweed
+from benchmarks.rig.seaweed import Proxy, environment, put, seaweed
 from foresum import native
 from foresum.model.errors import ChunkError, TableError
 from foresum.scan import decode

@@ -11,10 +11,10 @@ from msgspec.structs import replace
 from foresum.blobs import Blobs, LocalBlobStore
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.receipts import Call, Receipt
-from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.files import refresh_lock
 from foresum.coordinator.jobs.ddl import assume_waiting
 from foresum.coordinator.pool.workers import Workers
+from foresum.coordinator.tables.service import Catalog
 from foresum.ledger import Change, Mirror, SqliteLedger
 from foresum.model.catalog.access import Caller
 from foresum.model.catalog.entry import Entry, key_of

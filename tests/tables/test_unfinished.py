@@ -12,8 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 import foresum
-from foresum.coordinator.files import losses
-from foresum.coordinator.files import reconcile
+from foresum.coordinator.files import losses, reconcile
 from foresum.coordinator.files.follower import Follower
 from foresum.coordinator.files.listings import Looks
 from foresum.coordinator.files.refresher import Refresher, Unsettled

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 import foresum
-from benchmarks.seaweed import environment, put
+from benchmarks.rig.seaweed import environment, put
 from tests.tables import test_s3
 from tests.tables.rig import PLAIN
 from tests.tables.test_freshness import answer

@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs, LocalBlobStore
-from foresum.coordinator.synopses import upkeep
-from foresum.coordinator.synopses.traffic import Traffic
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.pool.workers import Workers
+from foresum.coordinator.synopses import upkeep
+from foresum.coordinator.synopses.traffic import Traffic
 from foresum.ledger import MemoryLedger
 from foresum.model.catalog.entry import Entry
 from foresum.model.catalog.purge import PURGE_CLEARED

@@ -14,7 +14,7 @@ import pytest
 from pyarrow import fs
 
 import foresum
-from benchmarks.seaweed import environment, seaweed
+from benchmarks.rig.seaweed import environment, seaweed
 from foresum.model.catalog.purge import FindOutputs
 from foresum.model.config import Limits
 from foresum.model.tuning import ExchangeTuning, Tuning

@@ -7,11 +7,11 @@ from unittest.mock import Mock
 import pytest
 from msgspec import Struct
 
-from foresum.planner.process.sending import publish
 from foresum.executors.pool import CrowdedOut
 from foresum.gateway.http.calls import failure
 from foresum.ledger.sealing import Damaged
 from foresum.model.errors import OutOfMemory, TableError, Unavailable
+from foresum.planner.process.sending import publish
 from foresum.wire import WHILE_ALIVE, Ping, dial, listen
 
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from foresum import fold
 from foresum.bench.adlog import AdLog
 from foresum.bench.oracle import is_same
+from foresum.compiler import compile_query
 from foresum.engine import Engine
 from foresum.model.codec import table_from_bytes, table_to_bytes
 from foresum.model.config import Config, Limits, Member
@@ -22,7 +23,6 @@ from foresum.model.machine import CLASSES, UNTHROTTLED, Hello
 from foresum.model.messages.control import Planners, PutPage
 from foresum.model.messages.lookups import GetLookup, Located
 from foresum.model.messages.tasks import Assign, Forget, Gather, JobSpec, Reduce, Report, Scan
-from foresum.compiler import compile_query
 from foresum.tables import survey_here
 from foresum.wire import listen
 from foresum.worker.node import Worker, serve_worker

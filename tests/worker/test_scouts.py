@@ -4,10 +4,10 @@ from unittest.mock import Mock
 
 import pyarrow as pa
 
+from foresum.compiler import compile_query
 from foresum.engine import Engine
 from foresum.model.job import Request
 from foresum.model.table import Column, Layout
-from foresum.compiler import compile_query
 from foresum.worker.kinds import shards
 
 

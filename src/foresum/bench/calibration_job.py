@@ -13,6 +13,7 @@ from typing import NamedTuple
 import pyarrow as pa
 
 from foresum import fold, scan
+from foresum.compiler import compile_query
 from foresum.engine import Engine
 from foresum.estimate import Estimate, Estimator, choose_blocks, measure
 from foresum.estimate.excerpt_measure import list_keys, read_excerpt
@@ -23,7 +24,6 @@ from foresum.model.snapshot import Run
 from foresum.model.synopses.excerpt import OWN_COLUMNS
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.compiler import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.synopses.rollups import covers
 from foresum.synopses.samples import PackStore

@@ -11,6 +11,8 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.bench.calibration_shards import DealtTable
+from foresum.compiler import Binder, TableFacts, lookup_facts, tree_sql
+from foresum.compiler.slicing import edge_totals
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
@@ -18,8 +20,6 @@ from foresum.model.snapshot import Answer
 from foresum.model.synopses.shards import Shards
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.compiler import Binder, TableFacts, lookup_facts, tree_sql
-from foresum.compiler.slicing import edge_totals
 from foresum.planner.composite.slices import Slice, SlicedExecution
 from foresum.planner.composite.slicing import plan_slices
 from foresum.scheduler import Execution, Host

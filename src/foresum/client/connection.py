@@ -280,7 +280,7 @@ class Connection:
         max_cost: float | None = None,
         allow_stale: bool = False,
     ) -> Job:
-        """Start a job, and return once it is durable. docs/python.md explains each option."""
+        """Start a job, and return once it is durable. See docs/reference/python.md."""
         request = _checked(
             Request,
             sql=sql,

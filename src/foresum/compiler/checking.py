@@ -3,8 +3,8 @@
 from collections.abc import Callable, Iterable
 from functools import wraps
 
-from foresum.compiler.expressions import Call, Expr, columns_in
 from foresum.compiler.determinism.order import sort_term
+from foresum.compiler.expressions import Call, Expr, columns_in
 from foresum.compiler.tree import (
     Aggregate,
     Join,

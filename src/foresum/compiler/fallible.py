@@ -1,7 +1,7 @@
 """Which expressions can raise an error on some row, as a cast of text or an overflow does."""
 
-from foresum.model.sql.totality import COMPARISONS, family_of, is_total_cast, total_call
 from foresum.compiler.expressions import Expr, columns_in
+from foresum.model.sql.totality import COMPARISONS, family_of, is_total_cast, total_call
 
 _FORMS = {
     *("column", "BETWEEN", "AND", "OR", "NOT", "IS NULL", "IS NOT NULL", "COALESCE", "CASE"),

@@ -6,8 +6,6 @@ DuckDB may move one beneath the filter that guards it, or leave one above the jo
 from dataclasses import replace
 from functools import reduce
 
-from foresum.model.sql.totality import COMPARISONS
-from foresum.model.sql.types import INTEGERS
 from foresum.compiler.expressions import Expr, Namer, both, columns_in, compared, only_if
 from foresum.compiler.fallible import has_narrow_domain, may_fail
 from foresum.compiler.simplifying import merged
@@ -23,6 +21,8 @@ from foresum.compiler.tree import (
     outer_columns,
     showing,
 )
+from foresum.model.sql.totality import COMPARISONS
+from foresum.model.sql.types import INTEGERS
 
 _MIRRORS = {"<": ">", "<=": ">=", ">": "<", ">=": "<="} | {sign: sign for sign in EQUALITIES}
 

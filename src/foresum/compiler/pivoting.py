@@ -6,9 +6,9 @@ DuckDB's memory and time grow with the square of such calls, and so does the SQL
 from dataclasses import replace
 from functools import reduce
 
+from foresum.compiler.determinism.sums import is_rounded_once
 from foresum.compiler.expressions import Call, Expr, Namer, both, cast, only_if
 from foresum.compiler.fallible import may_fail
-from foresum.compiler.determinism.sums import is_rounded_once
 from foresum.compiler.simplifying import MOST_FILTERS, can_spare_filter
 from foresum.compiler.tree import NULL_SAFE, Aggregate, Project, Rel, adding
 

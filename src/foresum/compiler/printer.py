@@ -5,7 +5,6 @@ from collections.abc import Callable, Iterable, Sequence
 from string import digits
 from typing import NamedTuple
 
-from foresum.engine import quote
 from foresum.compiler.expressions import Call, Expr, SortKey, compared, listed
 from foresum.compiler.fallible import may_fail
 from foresum.compiler.tree import (
@@ -30,6 +29,7 @@ from foresum.compiler.tree import (
     Values,
     Window,
 )
+from foresum.engine import quote
 
 _TWO_ROWS = "More than one row returned by a subquery used as an expression"
 _CHUNK_STARTS = "row_number() OVER () AS _block, _chunk <> lag(_chunk) OVER () AS _weight"

@@ -7,19 +7,19 @@ from functools import partial
 
 import pyarrow as pa
 
+from foresum.compiler.binding.binder import Binder
+from foresum.compiler.checking import through
+from foresum.compiler.determinism.intervals import with_extremes_spelled
+from foresum.compiler.determinism.serial import settle_calls, with_ties_fixed
+from foresum.compiler.fragments.cutter import SMALL_BYTES, cut
+from foresum.compiler.sharing import inlined, with_totals_as_windows
+from foresum.compiler.tree import TableFacts, Tree
+from foresum.compiler.trimming import trim
 from foresum.engine import Engine
 from foresum.model.errors import QueryError
 from foresum.model.fragments import Fragment, FragmentGraph
 from foresum.model.job import Request
 from foresum.model.table import Column, Layout
-from foresum.compiler.checking import through
-from foresum.compiler.fragments.cutter import SMALL_BYTES, cut
-from foresum.compiler.binding.binder import Binder
-from foresum.compiler.determinism.intervals import with_extremes_spelled
-from foresum.compiler.determinism.serial import settle_calls, with_ties_fixed
-from foresum.compiler.sharing import inlined, with_totals_as_windows
-from foresum.compiler.tree import TableFacts, Tree
-from foresum.compiler.trimming import trim
 from foresum.sql.syntax.drafting import no_rows
 from foresum.sql.syntax.intake import sql_types
 from foresum.sql.syntax.mistake import Mistake, pointing_into, unsupported

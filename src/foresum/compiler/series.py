@@ -8,7 +8,6 @@ binder has left it a comparison or made it a join.
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cache
 
-from foresum.model.sql.types import is_moment
 from foresum.compiler.expressions import Expr, compared, function
 from foresum.compiler.tree import (
     EQUALITIES,
@@ -27,6 +26,7 @@ from foresum.compiler.tree import (
     Values,
     outer_columns,
 )
+from foresum.model.sql.types import is_moment
 
 _MEMBERSHIP = ("contains", "list_contains", "array_contains", "list_has", "array_has")
 _OPPOSITES = {"AND": "OR", "OR": "AND", "NOT": "AND", "<>": "=", "NOT IN": "IN"}

@@ -3,10 +3,10 @@
 from collections.abc import Callable
 from dataclasses import replace
 
-from foresum.compiler.expressions import Call, Expr, columns_in, constant, not_null, only_if
-from foresum.compiler.fallible import may_fail
 from foresum.compiler.determinism.sums import is_rounded_once
 from foresum.compiler.determinism.windows import is_aggregate
+from foresum.compiler.expressions import Call, Expr, columns_in, constant, not_null, only_if
+from foresum.compiler.fallible import may_fail
 from foresum.compiler.tree import (
     NULL_SAFE,
     Aggregate,

@@ -5,8 +5,6 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import NamedTuple, Self
 
-from foresum.model.sql.types import is_numeric
-from foresum.model.table import Column
 from foresum.compiler.expressions import (
     Call,
     Expr,
@@ -18,6 +16,8 @@ from foresum.compiler.expressions import (
     constant,
     values_of,
 )
+from foresum.model.sql.types import is_numeric
+from foresum.model.table import Column
 
 NULL_SAFE = "IS NOT DISTINCT FROM"
 EQUALITIES = ("=", NULL_SAFE)

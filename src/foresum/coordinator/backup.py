@@ -18,14 +18,13 @@ from foresum.coordinator.audit.archive import SEALED, Segment, unsealed
 from foresum.coordinator.audit.records import OPEN
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.coordinator.catalog.receipts import FLOOR, MARKS, mark_key
-from foresum.coordinator.tables.service import ROSTER
 from foresum.coordinator.files import deleted
 from foresum.coordinator.files.retired_replicas import as_restored
 from foresum.coordinator.jobs import rules
+from foresum.coordinator.jobs.copy_to import STAGINGS, Staging
 from foresum.coordinator.jobs.ddl import record_old_intents
 from foresum.coordinator.jobs.purged_jobs import purge_of
 from foresum.coordinator.jobs.store import JobStore
-from foresum.coordinator.jobs.copy_to import STAGINGS, Staging
 from foresum.coordinator.prefixes import KEPT, MERGED
 from foresum.coordinator.restoring import (
     CLOSED,
@@ -36,6 +35,7 @@ from foresum.coordinator.restoring import (
     why_closed,
 )
 from foresum.coordinator.retention import Retention, blobs_named
+from foresum.coordinator.tables.service import ROSTER
 from foresum.ledger import Change, View, revision_of
 from foresum.model.catalog.audit import AuditRecord
 from foresum.model.catalog.entry import FENCE, RETIRED, TABLES, Entry, Retired

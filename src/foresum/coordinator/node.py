@@ -18,19 +18,18 @@ from pathlib import Path
 import uvloop
 
 from foresum.blobs import Blobs, LocalBlobStore
+from foresum.coordinator.access.tokens import Tokens
 from foresum.coordinator.audit.archive import Archive
 from foresum.coordinator.audit.forgetting import Forgetting
 from foresum.coordinator.audit.recorder import Recorder
 from foresum.coordinator.backup import Backups
 from foresum.coordinator.catalog.entries import TABLES, Entries
-from foresum.coordinator.tables.health import Censuses
-from foresum.coordinator.tables.service import Catalog
-from foresum.coordinator.pool.cells import CellMap
 from foresum.coordinator.expiry import keep_expiring
 from foresum.coordinator.folder import claim
 from foresum.coordinator.gateways import Gateways, listening
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.admission import Admission
+from foresum.coordinator.jobs.copy_to import Unloads
 from foresum.coordinator.jobs.ddl import record_old_intents
 from foresum.coordinator.jobs.failure_detector import FailureDetector
 from foresum.coordinator.jobs.manifests import Manifests
@@ -39,16 +38,15 @@ from foresum.coordinator.jobs.service import Jobs
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.jobs.stories import Stories
 from foresum.coordinator.jobs.submitting import CROWD
-from foresum.coordinator.jobs.copy_to import Unloads
-from foresum.coordinator.worker_names import Names
 from foresum.coordinator.planners.supervisor import Forked, Planners
+from foresum.coordinator.pool.broadcast import Spreading
+from foresum.coordinator.pool.cells import CellMap
+from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.purging.beginning import Beginning
 from foresum.coordinator.purging.cleaning import Cleaner
 from foresum.coordinator.purging.inspecting import Inspector
 from foresum.coordinator.purging.unlearning import Unlearning
 from foresum.coordinator.replicas.repair import FileRepair
-from foresum.coordinator.synopses.pack_repair import PackRepair
-from foresum.coordinator.synopses.shard_repair import ShardRepair
 from foresum.coordinator.restoring import christen, why_closed
 from foresum.coordinator.retention import Retention
 from foresum.coordinator.service.dispatch import Door
@@ -60,9 +58,11 @@ from foresum.coordinator.service.purges import PurgeAnswers
 from foresum.coordinator.service.recount import RecountAnswers
 from foresum.coordinator.service.system import SystemTables
 from foresum.coordinator.service.tables import TableAnswers
-from foresum.coordinator.pool.broadcast import Spreading
-from foresum.coordinator.access.tokens import Tokens
-from foresum.coordinator.pool.workers import Workers
+from foresum.coordinator.synopses.pack_repair import PackRepair
+from foresum.coordinator.synopses.shard_repair import ShardRepair
+from foresum.coordinator.tables.health import Censuses
+from foresum.coordinator.tables.service import Catalog
+from foresum.coordinator.worker_names import Names
 from foresum.folders import with_room
 from foresum.ledger import EtcdMember, Ledger, Mirror, Record, SqliteLedger
 from foresum.model.catalog.entry import Entry

@@ -3,15 +3,15 @@
 A test fails for a key that is under none of these.
 """
 
+from foresum.coordinator.access.tokens import TOKENS
 from foresum.coordinator.audit.archive import SEALED
 from foresum.coordinator.audit.records import OPEN
-from foresum.coordinator.synopses.upkeep import BEATS, CLAIMS
 from foresum.coordinator.catalog.receipts import FLOOR, INTENTS, MARKS, RECEIPTS
-from foresum.coordinator.tables.service import ROSTER, UPLOADS
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.copy_to import STAGINGS
-from foresum.coordinator.access.tokens import TOKENS
 from foresum.coordinator.pool.workers import NAMES
+from foresum.coordinator.synopses.upkeep import BEATS, CLAIMS
+from foresum.coordinator.tables.service import ROSTER, UPLOADS
 from foresum.model.catalog.entry import GRANTS, RETIRED, TABLES, TOMBSTONES
 from foresum.model.catalog.purge import HISTORIES, PURGE_BEGUN, PURGE_CLEARED, PURGES
 

@@ -7,7 +7,7 @@ shortcut off for the queries that use it. A test fails until each shortcut calls
 
 FORESUM_WITHOUT names shortcuts that a node never takes, as in `fusing,pruning`. It is unset by
 default, as it only costs time. Set it to learn whether a shortcut is the cause of a wrong answer:
-see journal/differential-test.md.
+see journal/design/sql/differential-test.md.
 """
 
 import os

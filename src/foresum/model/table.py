@@ -55,7 +55,7 @@ OPENING_BYTES = 2_000_000
 BYTE_SECONDS = 4e-10
 """What scanning a byte is taken to cost at full speed, until it has been measured.
 
-Real scans range from about half of it to twice it: see journal/scan-kernel.md."""
+Real scans range from about half of it to twice it: see journal/design/sql/scan-kernel.md."""
 
 
 class Column(Struct, frozen=True, array_like=True):

@@ -18,7 +18,7 @@ class PlannerTuning(Section, frozen=True):
     is_forked: bool = False
     """Whether a coordinator's first planners are copies of it, which start a second or two sooner.
     They then look like it in `ps`, so it is for clusters that live for one command: see
-    journal/command-cache.md."""
+    journal/design/jobs/command-cache.md."""
 
     # Silent workers
     silence: float = 0.7
@@ -334,7 +334,7 @@ class StateTuning(Section, frozen=True):
 
 
 class ExchangeTuning(Section, frozen=True):
-    """For jobs that run as fragments. See docs/exchange.md."""
+    """For jobs that run as fragments. See docs/internals/exchange.md."""
 
     task_bytes: int = 48 << 20
     """About the most that one task reads. It fits in a worker of 512 MB."""

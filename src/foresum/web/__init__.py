@@ -1,4 +1,4 @@
-"""The page that every coordinator serves. docs/web.md describes it.
+"""The page that every coordinator serves. docs/guide/web.md describes it.
 
 It is the files in `static/`, as they are. They hold no data, so they need no token: all that the
 page shows, it asks of the public HTTP API. Start reading at `static/main.js`.

@@ -11,7 +11,7 @@ credit that any link can have.
 None of these grows with the number of peers. A window is a few milliseconds of a network's time,
 so that is the longest queue in which a beat or the ledger can find itself, whatever the network's
 speed. Classes have separate room because the handler of one may wait for another to arrive.
-journal/flow-control.md has the alternatives, and their figures.
+journal/design/jobs/flow-control.md has the alternatives, and their figures.
 """
 
 import asyncio

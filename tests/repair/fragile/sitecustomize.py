@@ -22,8 +22,7 @@ from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 
-from foresum.coordinator.files import refresher
-from foresum.coordinator.files import reconcile
+from foresum.coordinator.files import reconcile, refresher
 from foresum.coordinator.replicas import repair
 from foresum.model.errors import Unavailable
 from foresum.pieces.store import Draft

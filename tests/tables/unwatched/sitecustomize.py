@@ -1,7 +1,6 @@
 """On a node's PYTHONPATH, this has every folder taken for NFS, and answers go stale after 6 s."""
 
-from foresum.coordinator.files import follower
-from foresum.coordinator.files import freshness
+from foresum.coordinator.files import follower, freshness
 from foresum.tables.stores import storage
 
 storage.is_remote = lambda path: True

@@ -1,4 +1,4 @@
-# docs/kubernetes.md says how to make the image and the secrets.
+# docs/operations/kubernetes.md says how to make the image and the secrets.
 
 image: foresum:0.5.0
 imagePullSecrets: []

@@ -11,13 +11,6 @@ from threading import Lock
 
 import msgspec
 
-from foresum.engine import Engine, literal, quote
-from foresum.model.errors import QueryError
-from foresum.model.sql.macros import IN_UTC
-from foresum.model.sql.parameters import Parameters
-from foresum.model.table import Column
-from foresum.compiler.expressions import listed
-from foresum.compiler.printer import tree_sql
 from foresum.compiler.binding.constants import UnreadConstant
 from foresum.compiler.binding.fields import Node
 from foresum.compiler.binding.pivots import LIST_THEM, is_description, with_values
@@ -26,8 +19,15 @@ from foresum.compiler.binding.text import Text, bare_picks, for_optimizer, prepa
 from foresum.compiler.binding.written import WrittenReader
 from foresum.compiler.binding.written_scope import MARGIN, Places, macros, takes_utc
 from foresum.compiler.binding.zones import has_such_casts
+from foresum.compiler.expressions import listed
+from foresum.compiler.printer import tree_sql
 from foresum.compiler.tree import Filter, Project, TableFacts, Tree
 from foresum.compiler.trimming import trim
+from foresum.engine import Engine, literal, quote
+from foresum.model.errors import QueryError
+from foresum.model.sql.macros import IN_UTC
+from foresum.model.sql.parameters import Parameters
+from foresum.model.table import Column
 from foresum.sql.syntax.drafting import no_rows
 from foresum.sql.syntax.functions import CLOCKS
 from foresum.sql.syntax.mistake import Mistake, pointing_into, suggest, unsupported

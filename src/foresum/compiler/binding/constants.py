@@ -6,9 +6,9 @@ from datetime import datetime, timedelta
 from typing import Any
 from uuid import UUID
 
+from foresum.compiler.binding.fields import Node
 from foresum.engine import literal, quote
 from foresum.model.sql.types import FLOATS, INTEGERS
-from foresum.compiler.binding.fields import Node
 from foresum.sql.syntax.mistake import Mistake, unsupported
 
 _EPOCH = datetime(1970, 1, 1)

@@ -2,6 +2,10 @@
 
 from collections.abc import Iterator, Mapping
 
+from foresum.compiler.binding.constants import constant_sql, type_sql
+from foresum.compiler.binding.fields import UNSET, Node, check_fields
+from foresum.compiler.binding.laterals import Use, identities, without_join
+from foresum.compiler.binding.scope import COMPARISONS, Bindings, Scope, bindings
 from foresum.compiler.expressions import (
     Call,
     Expr,
@@ -12,10 +16,6 @@ from foresum.compiler.expressions import (
     constant,
     function,
 )
-from foresum.compiler.binding.constants import constant_sql, type_sql
-from foresum.compiler.binding.fields import UNSET, Node, check_fields
-from foresum.compiler.binding.laterals import Use, identities, without_join
-from foresum.compiler.binding.scope import COMPARISONS, Bindings, Scope, bindings
 from foresum.compiler.tree import (
     Aggregate,
     Filter,

@@ -5,9 +5,9 @@ from copy import copy
 from dataclasses import replace
 from typing import Self
 
-from foresum.engine import quote
-from foresum.model.sql.macros import WHOLE_MICROS
-from foresum.model.sql.types import is_moment
+from foresum.compiler.binding.constants import constant_sql, number_sql, type_sql
+from foresum.compiler.binding.fields import Node, check_fields
+from foresum.compiler.binding.zones import detour
 from foresum.compiler.expressions import (
     Call,
     Expr,
@@ -23,10 +23,10 @@ from foresum.compiler.expressions import (
     listed,
     slots,
 )
-from foresum.compiler.binding.constants import constant_sql, number_sql, type_sql
-from foresum.compiler.binding.fields import Node, check_fields
-from foresum.compiler.binding.zones import detour
 from foresum.compiler.tree import NULL_SAFE
+from foresum.engine import quote
+from foresum.model.sql.macros import WHOLE_MICROS
+from foresum.model.sql.types import is_moment
 from foresum.sql.syntax.mistake import unsupported
 
 COMPARISONS = {

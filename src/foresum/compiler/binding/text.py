@@ -8,10 +8,10 @@ from typing import NamedTuple
 
 import msgspec
 
-from foresum.engine import Engine
-from foresum.model.sql.parameters import Parameters
 from foresum.compiler.binding.written_scope import UNFOLDED
 from foresum.compiler.tree import TableFacts
+from foresum.engine import Engine
+from foresum.model.sql.parameters import Parameters
 from foresum.sql.expressions.expression import MOST_NODES
 from foresum.sql.syntax.check import check_nodes
 from foresum.sql.syntax.drafting import Drafter, become

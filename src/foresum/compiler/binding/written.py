@@ -7,7 +7,6 @@ join, and this reader makes it a `Subquery` again.
 from collections.abc import Mapping
 from dataclasses import replace
 
-from foresum.compiler.expressions import Expr, compared, constant, not_null, only_if
 from foresum.compiler.binding.constants import type_sql
 from foresum.compiler.binding.fields import UNSET, Node, check_fields
 from foresum.compiler.binding.reader import Read, Reader
@@ -23,6 +22,7 @@ from foresum.compiler.binding.written_scope import (
     with_betweens,
 )
 from foresum.compiler.binding.zones import gains_zone
+from foresum.compiler.expressions import Expr, compared, constant, not_null, only_if
 from foresum.compiler.tree import (
     NULL_SAFE,
     Aggregate,

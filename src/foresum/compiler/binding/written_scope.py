@@ -10,9 +10,10 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import replace
 
-from foresum.engine import quote
-from foresum.model.arrow.scales import MARK_IN_TYPE
-from foresum.model.sql.macros import ROUNDED_SUM, WHOLE_MICROS
+from foresum.compiler.binding.constants import literal_sql, type_sql
+from foresum.compiler.binding.fields import UNSET, Node
+from foresum.compiler.binding.scope import Bindings, Scope
+from foresum.compiler.binding.zones import detour, gains_zone
 from foresum.compiler.expressions import (
     Call,
     Expr,
@@ -24,10 +25,9 @@ from foresum.compiler.expressions import (
     function,
     slots,
 )
-from foresum.compiler.binding.constants import literal_sql, type_sql
-from foresum.compiler.binding.fields import UNSET, Node
-from foresum.compiler.binding.scope import Bindings, Scope
-from foresum.compiler.binding.zones import detour, gains_zone
+from foresum.engine import quote
+from foresum.model.arrow.scales import MARK_IN_TYPE
+from foresum.model.sql.macros import ROUNDED_SUM, WHOLE_MICROS
 from foresum.sql.expressions.expression import BETWEEN
 from foresum.sql.syntax.functions import AGGREGATES
 from foresum.sql.syntax.parse import walk

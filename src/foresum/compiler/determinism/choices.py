@@ -1,4 +1,4 @@
-"""What an aggregate gives where SQL leaves that to the order of its rows. See docs/sql.md.
+"""What an aggregate gives where SQL leaves that to the order of its rows. See docs/guide/sql.md.
 
 `approx_*` are exact, and `any_value` is the least value. A *pick*, such as `first` or `arg_max`,
 takes the least or greatest of the rows that tie, and a list is in rising order. Calls that have the
@@ -8,7 +8,8 @@ same order go by all their values, so that they take the same rows.
 from collections.abc import Iterable
 from dataclasses import replace
 
-from foresum.model.sql.types import FLOATS, has_twins
+from foresum.compiler.determinism.order import Keys, sort_key, total
+from foresum.compiler.determinism.sums import is_made_exact
 from foresum.compiler.expressions import (
     Call,
     Expr,
@@ -22,8 +23,7 @@ from foresum.compiler.expressions import (
 )
 from foresum.compiler.fallible import may_fail
 from foresum.compiler.lowering import Lowering
-from foresum.compiler.determinism.order import Keys, sort_key, total
-from foresum.compiler.determinism.sums import is_made_exact
+from foresum.model.sql.types import FLOATS, has_twins
 from foresum.sql.syntax.mistake import unsupported
 
 ENDS = ("first", "last")

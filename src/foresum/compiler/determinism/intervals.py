@@ -6,10 +6,10 @@ fits in Arrow, which holds no more than 292 years of hours.
 
 from dataclasses import replace
 
-from foresum.model.sql.types import is_moment
 from foresum.compiler.expressions import Call, Expr, cast, function, not_null, only_if
 from foresum.compiler.lowering import Lowering
 from foresum.compiler.tree import Aggregate, Rel, Tree, Window
+from foresum.model.sql.types import is_moment
 
 _PAIR = "STRUCT(n INTERVAL, x VARCHAR)"
 

@@ -3,8 +3,8 @@
 from collections.abc import Iterable
 from typing import Literal, NamedTuple
 
-from foresum.model.sql.types import FLOATS, has_twins, in_byte_order
 from foresum.compiler.expressions import Expr, SortKey, cast, columns_in, function, values_of
+from foresum.model.sql.types import FLOATS, has_twins, in_byte_order
 
 Keys = tuple[SortKey, ...]
 

@@ -7,6 +7,9 @@ the calls that were given one only to be repeatable are worked out here from one
 from collections.abc import Callable
 from dataclasses import replace
 
+from foresum.compiler.determinism.choices import unsigned
+from foresum.compiler.determinism.order import Keys, sort_key, total
+from foresum.compiler.determinism.windows import NUMBERING, RANKS
 from foresum.compiler.expressions import (
     Call,
     Expr,
@@ -20,9 +23,6 @@ from foresum.compiler.expressions import (
     only_if,
     values_of,
 )
-from foresum.compiler.determinism.choices import unsigned
-from foresum.compiler.determinism.order import Keys, sort_key, total
-from foresum.compiler.determinism.windows import NUMBERING, RANKS
 from foresum.compiler.tree import Rel, Sort, Window, adding, keeping, numbered, showing
 
 _RADIX, _LEVELS = 8, 11

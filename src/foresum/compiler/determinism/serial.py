@@ -8,8 +8,12 @@ from collections.abc import Callable, Container, Iterator
 from dataclasses import replace
 from functools import partial
 
-from foresum.model.sql.types import FLOATS
 from foresum.compiler.checking import everywhere, through
+from foresum.compiler.determinism.choices import ENDS, EXTREMES, LISTS, exactly, sorted_afterwards
+from foresum.compiler.determinism.order import Keys, sort_key, total
+from foresum.compiler.determinism.running import without_sorted_frames
+from foresum.compiler.determinism.sums import ExactSums
+from foresum.compiler.determinism.windows import NUMBERING, RANKS, over_all_rows
 from foresum.compiler.expressions import (
     Call,
     Expr,
@@ -27,11 +31,6 @@ from foresum.compiler.guarding import with_filters_guarded, with_keys_in_joins, 
 from foresum.compiler.lowering import Lowering
 from foresum.compiler.pivoting import with_cells_grouped
 from foresum.compiler.printer import tree_sql
-from foresum.compiler.determinism.choices import ENDS, EXTREMES, LISTS, exactly, sorted_afterwards
-from foresum.compiler.determinism.order import Keys, sort_key, total
-from foresum.compiler.determinism.running import without_sorted_frames
-from foresum.compiler.determinism.sums import ExactSums
-from foresum.compiler.determinism.windows import NUMBERING, RANKS, over_all_rows
 from foresum.compiler.simplifying import with_few_filters
 from foresum.compiler.tree import (
     Aggregate,
@@ -49,6 +48,7 @@ from foresum.compiler.tree import (
     numbered,
     showing,
 )
+from foresum.model.sql.types import FLOATS
 
 
 def serial_sql(tree: Tree, rel: Rel) -> str:

@@ -6,12 +6,21 @@ the order of the rows, and partial ones add up.
 
 from dataclasses import replace
 
+from foresum.compiler.expressions import (
+    Call,
+    Expr,
+    cast,
+    compared,
+    function,
+    not_null,
+    only_if,
+    slots,
+)
+from foresum.compiler.lowering import Lowering
+from foresum.compiler.tree import Aggregate, Rel, Tree, Window
 from foresum.model.sql.macros import PRODUCT_ERROR, ROUNDED_PARTS, ROUNDED_SUM, SUM_PARTS, UNITS
 from foresum.model.sql.moments import CO_MOMENT, CO_MOMENTS, SUMS
 from foresum.model.sql.types import FLOATS, decimal_scale
-from foresum.compiler.expressions import Call, Expr, cast, compared, function, not_null, only_if, slots
-from foresum.compiler.lowering import Lowering
-from foresum.compiler.tree import Aggregate, Rel, Tree, Window
 
 _PART_TYPES = ("BIGINT", "BIGINT", "BIGINT", "BIGNUM", "BIGNUM", "DOUBLE")
 _NARROW = ("TINYINT", "SMALLINT", "INTEGER", "UTINYINT", "USMALLINT")

@@ -7,10 +7,10 @@ the columns that are read later count, so rows that still tie cannot be told apa
 from collections.abc import Iterator
 from dataclasses import replace
 
-from foresum.compiler.expressions import Call, Expr, SortKey, constant, function
 from foresum.compiler.determinism.choices import ENDS, LISTS, Choices, own_keys, unsigned
 from foresum.compiler.determinism.order import Order, total
 from foresum.compiler.determinism.windows import settle_window
+from foresum.compiler.expressions import Call, Expr, SortKey, constant, function
 from foresum.compiler.tree import (
     EQUALITIES,
     Aggregate,

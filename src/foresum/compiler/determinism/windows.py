@@ -2,9 +2,9 @@
 
 from dataclasses import replace
 
-from foresum.compiler.expressions import Call, Expr, Namer
 from foresum.compiler.determinism.choices import ENDS, LISTS, Choices, own_keys
 from foresum.compiler.determinism.order import Keys, Order, total
+from foresum.compiler.expressions import Call, Expr, Namer
 from foresum.compiler.tree import Rel, Window
 from foresum.sql.syntax.mistake import unsupported
 

@@ -5,10 +5,20 @@ Where that is likely, its rows are first cut down to the outer rows' keys.
 
 from dataclasses import replace
 
-from foresum.model.sql.types import has_twins
 from foresum.compiler.expressions import Expr, columns_in
 from foresum.compiler.fallible import has_narrow_domain
-from foresum.compiler.tree import EQUALITIES, Aggregate, Filter, Join, Pair, Project, Rel, Shared, Tree
+from foresum.compiler.tree import (
+    EQUALITIES,
+    Aggregate,
+    Filter,
+    Join,
+    Pair,
+    Project,
+    Rel,
+    Shared,
+    Tree,
+)
+from foresum.model.sql.types import has_twins
 
 
 def with_only_asked_keys(tree: Tree) -> Tree:

@@ -4,26 +4,12 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from foresum.model.fragments import (
-    Fragment,
-    FragmentGraph,
-    Input,
-    KeyFilter,
-    Partitioning,
-    Thinning,
-)
-from foresum.model.sql.types import INTEGERS, is_moment
-from foresum.model.table import Column
 from foresum.compiler.carrying import carrier
 from foresum.compiler.checking import everywhere, require, through
-from foresum.compiler.fragments.asking import with_only_asked_keys
-from foresum.compiler.fragments.exchanges import Exchange, Exchanges
-from foresum.compiler.fragments.exclusions import with_exclusions_shared
-from foresum.compiler.fragments.partials import row_by_row
-from foresum.compiler.fragments.placing import Placer
-from foresum.compiler.fragments.reads import origin_of, splittable, table_reads
-from foresum.compiler.fragments.sizes import Sizes
-from foresum.compiler.fragments.thinning import thinned
+from foresum.compiler.determinism.intervals import with_extremes_spelled
+from foresum.compiler.determinism.running import without_sorted_frames
+from foresum.compiler.determinism.sums import make_exact
+from foresum.compiler.determinism.ties import break_ties
 from foresum.compiler.expressions import (
     Expr,
     columns_in,
@@ -33,12 +19,16 @@ from foresum.compiler.expressions import (
     not_null,
     only_if,
 )
+from foresum.compiler.fragments.asking import with_only_asked_keys
+from foresum.compiler.fragments.exchanges import Exchange, Exchanges
+from foresum.compiler.fragments.exclusions import with_exclusions_shared
+from foresum.compiler.fragments.partials import row_by_row
+from foresum.compiler.fragments.placing import Placer
+from foresum.compiler.fragments.reads import origin_of, splittable, table_reads
+from foresum.compiler.fragments.sizes import Sizes
+from foresum.compiler.fragments.thinning import thinned
 from foresum.compiler.pivoting import with_cells_grouped
 from foresum.compiler.printer import to_sql
-from foresum.compiler.determinism.intervals import with_extremes_spelled
-from foresum.compiler.determinism.running import without_sorted_frames
-from foresum.compiler.determinism.sums import make_exact
-from foresum.compiler.determinism.ties import break_ties
 from foresum.compiler.simplifying import (
     with_few_filters,
     with_filters_merged,
@@ -60,6 +50,16 @@ from foresum.compiler.tree import (
     Window,
 )
 from foresum.compiler.trimming import trim
+from foresum.model.fragments import (
+    Fragment,
+    FragmentGraph,
+    Input,
+    KeyFilter,
+    Partitioning,
+    Thinning,
+)
+from foresum.model.sql.types import INTEGERS, is_moment
+from foresum.model.table import Column
 from foresum.sql.syntax.mistake import Mistake
 
 SMALL_BYTES = 2 << 20

@@ -4,9 +4,9 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import Literal
 
+from foresum.compiler.expressions import Expr, Namer
 from foresum.compiler.fragments.placed import Placed, whole
 from foresum.compiler.fragments.sizes import WIDE, Sizes
-from foresum.compiler.expressions import Expr, Namer
 from foresum.compiler.tree import Filter, Project, Received, Rel, Scan, Unnest, Values
 
 Wanted = frozenset[Expr]

@@ -5,13 +5,12 @@ from collections.abc import Callable
 from dataclasses import replace
 from functools import reduce
 
-from foresum.model.sql.types import has_twins
+from foresum.compiler.determinism.order import told_apart
+from foresum.compiler.expressions import Call, Expr, columns_in, constant, function, not_null
+from foresum.compiler.fallible import may_fail
 from foresum.compiler.fragments.exchanges import Exchange, Exchanges, Wanted
 from foresum.compiler.fragments.placed import Placed, Slot, whole
 from foresum.compiler.fragments.sizes import WIDE, Rows, Sizes
-from foresum.compiler.expressions import Call, Expr, columns_in, constant, function, not_null
-from foresum.compiler.fallible import may_fail
-from foresum.compiler.determinism.order import told_apart
 from foresum.compiler.tree import (
     EQUALITIES,
     NULL_SAFE,
@@ -25,6 +24,7 @@ from foresum.compiler.tree import (
     Rel,
     Window,
 )
+from foresum.model.sql.types import has_twins
 
 _KEPT = (("LEFT", "FULL", "ANTI", "MARK", "SINGLE"), ("RIGHT", "FULL"))
 """For each side, the joins that keep its rows that have no match."""

@@ -3,7 +3,6 @@
 from dataclasses import replace
 from typing import NamedTuple
 
-from foresum.compiler.fragments.banding import by_bands, can_band
 from foresum.compiler.expressions import (
     Call,
     Expr,
@@ -16,6 +15,7 @@ from foresum.compiler.expressions import (
     not_null,
     only_if,
 )
+from foresum.compiler.fragments.banding import by_bands, can_band
 from foresum.compiler.lowering import Lowering
 from foresum.compiler.tree import (
     Aggregate,

@@ -4,6 +4,8 @@ from collections import Counter
 from dataclasses import replace
 from itertools import takewhile
 
+from foresum.compiler.determinism.order import sort_key
+from foresum.compiler.expressions import Expr, SortKey, constant, function
 from foresum.compiler.fragments.exchanges import Exchange, Exchanges, Wanted
 from foresum.compiler.fragments.joins import place_join
 from foresum.compiler.fragments.means import with_mergeable_means
@@ -17,8 +19,6 @@ from foresum.compiler.fragments.partials import (
 )
 from foresum.compiler.fragments.placed import Placed, whole
 from foresum.compiler.fragments.sizes import WIDE
-from foresum.compiler.expressions import Expr, SortKey, constant, function
-from foresum.compiler.determinism.order import sort_key
 from foresum.compiler.tree import (
     Aggregate,
     Filter,

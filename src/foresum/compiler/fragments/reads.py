@@ -3,11 +3,9 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from foresum.engine import quote
-from foresum.model.fragments import TableRead
-from foresum.compiler.fragments.joins import copyable_sides
 from foresum.compiler.expressions import Expr, columns_in, constant
 from foresum.compiler.fallible import may_fail
+from foresum.compiler.fragments.joins import copyable_sides
 from foresum.compiler.tree import (
     Aggregate,
     Filter,
@@ -21,6 +19,8 @@ from foresum.compiler.tree import (
     Unnest,
     Window,
 )
+from foresum.engine import quote
+from foresum.model.fragments import TableRead
 
 
 def table_reads(tree: Tree, rel: Rel) -> dict[str, TableRead]:

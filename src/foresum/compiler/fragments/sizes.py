@@ -4,7 +4,6 @@ import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from foresum.model.sql.types import is_moment, is_numeric
 from foresum.compiler.expressions import Expr, columns_in
 from foresum.compiler.tree import (
     EQUALITIES,
@@ -21,6 +20,7 @@ from foresum.compiler.tree import (
     Unnest,
     Values,
 )
+from foresum.model.sql.types import is_moment, is_numeric
 
 WIDE = 100_000
 """A key with fewer values than this cannot spread rows evenly."""

@@ -2,11 +2,11 @@
 
 from collections.abc import Sequence
 
+from foresum.compiler.carrying import carrier
+from foresum.compiler.determinism.order import sort_key
+from foresum.compiler.expressions import SortKey, constant
 from foresum.model.fragments import Fragment, Input, Partitioning, TableRead
 from foresum.model.table import Column
-from foresum.compiler.carrying import carrier
-from foresum.compiler.expressions import SortKey, constant
-from foresum.compiler.determinism.order import sort_key
 
 _PLACE = Column("_place", "BLOB")
 

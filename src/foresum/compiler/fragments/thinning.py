@@ -9,10 +9,10 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from foresum.compiler.carrying import carrier
+from foresum.compiler.expressions import Expr, Namer, columns_in
 from foresum.compiler.fragments.joins import copyable_sides
 from foresum.compiler.fragments.partials import halves, is_mergeable
 from foresum.compiler.fragments.reads import splittable
-from foresum.compiler.expressions import Expr, Namer, columns_in
 from foresum.compiler.tree import (
     NULL_SAFE,
     Aggregate,

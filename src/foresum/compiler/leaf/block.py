@@ -4,10 +4,10 @@ from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
-from foresum.model.plan import PLACE_BITS, Listing, Order
 from foresum.compiler import expressions as bound
 from foresum.compiler.leaf.cut import Cut
 from foresum.compiler.leaf.joins import Join
+from foresum.model.plan import PLACE_BITS, Listing, Order
 from foresum.sql.expressions.expression import Expr, as_column
 
 PLACE = Expr("form", f"((t._chunk::BIGINT << {PLACE_BITS}) + row_number() OVER ())")

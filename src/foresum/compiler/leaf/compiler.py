@@ -8,12 +8,8 @@ from functools import partial
 import pyarrow as pa
 from msgspec import structs
 
-from foresum.engine import Engine
-from foresum.model.errors import QueryError
-from foresum.model.job import Request
-from foresum.model.plan import Aggregate, Order, Output, Plan
-from foresum.model.table import Column, Layout
 from foresum.compiler.checking import everywhere, through
+from foresum.compiler.determinism.serial import serial_sql
 from foresum.compiler.leaf.block import Block, Tangled
 from foresum.compiler.leaf.cut import aggregate_number
 from foresum.compiler.leaf.flattener import Flattener
@@ -25,8 +21,12 @@ from foresum.compiler.pivoting import with_bulky_cells_grouped
 from foresum.compiler.printer import renumbered
 from foresum.compiler.query import written_tree
 from foresum.compiler.series import Listed
-from foresum.compiler.determinism.serial import serial_sql
 from foresum.compiler.tree import Rel, Scan, TableFacts, Tree
+from foresum.engine import Engine
+from foresum.model.errors import QueryError
+from foresum.model.job import Request
+from foresum.model.plan import Aggregate, Order, Output, Plan
+from foresum.model.table import Column, Layout
 from foresum.sql.expressions.expression import Expr, conjoin, conjuncts
 from foresum.sql.expressions.fallible import partition
 from foresum.sql.expressions.read import sort_key

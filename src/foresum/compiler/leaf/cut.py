@@ -2,9 +2,9 @@
 
 from copy import copy
 
+from foresum.compiler.leaf.reduce import Primitive, reduce
 from foresum.model.plan import Listing
 from foresum.model.sql.macros import ROUNDED_SUM
-from foresum.compiler.leaf.reduce import Primitive, reduce
 from foresum.sql.expressions.expression import NULL, Expr, cast, operator
 
 

@@ -8,8 +8,8 @@ value between two of the lookup's columns, their ranges overlap, and a sweep fin
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
-from foresum.model.sql.types import INTEGERS
 from foresum.compiler.leaf.joins import Join
+from foresum.model.sql.types import INTEGERS
 from foresum.sql.expressions.expression import BETWEEN, Expr, conjuncts, operator
 from foresum.sql.pruning.probe import MIRRORS
 

@@ -10,10 +10,10 @@ from dataclasses import replace
 
 import pyarrow as pa
 
-from foresum.engine import Engine, quote
-from foresum.model.table import Column
 from foresum.compiler import expressions as bound
 from foresum.compiler import tree as rels
+from foresum.compiler.determinism.serial import serial_sql, with_item_places
+from foresum.compiler.determinism.ties import listed_scans
 from foresum.compiler.leaf.block import Block, Sort, Tangled
 from foresum.compiler.leaf.cut import Cut
 from foresum.compiler.leaf.joins import Join, Lookup
@@ -21,9 +21,9 @@ from foresum.compiler.leaf.reduce import in_order, ties_of
 from foresum.compiler.leaf.translator import Translator
 from foresum.compiler.leaf.typer import Typer
 from foresum.compiler.printer import renumbered, subquery_sql, unnest_items, with_names
-from foresum.compiler.determinism.serial import serial_sql, with_item_places
-from foresum.compiler.determinism.ties import listed_scans
 from foresum.compiler.tree import Rel, Tree
+from foresum.engine import Engine, quote
+from foresum.model.table import Column
 from foresum.sql.expressions.expression import (
     TRUE,
     Expr,

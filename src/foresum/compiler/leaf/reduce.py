@@ -5,11 +5,11 @@ from dataclasses import replace
 from functools import cache
 from typing import NamedTuple
 
+from foresum.compiler.leaf.holistic import Holistic, holistic
 from foresum.engine import Engine
 from foresum.model.plan import Function
 from foresum.model.sql.macros import PRODUCT_ERROR
 from foresum.model.sql.types import in_byte_order
-from foresum.compiler.leaf.holistic import Holistic, holistic
 from foresum.sql.expressions.expression import (
     NULL,
     ONE,

@@ -5,10 +5,10 @@ DuckDB drops a zero's sign. So where the type has such twins, that struct gains 
 them apart.
 """
 
-from foresum.model.plan import Plan
-from foresum.model.sql.types import FLOATS, has_twins
 from foresum.compiler.leaf.block import Block
 from foresum.compiler.leaf.reduce import Primitive
+from foresum.model.plan import Plan
+from foresum.model.sql.types import FLOATS, has_twins
 from foresum.sql.expressions.expression import Expr, cast, operator
 
 

@@ -7,17 +7,17 @@ from typing import TypeVar
 
 import pyarrow as pa
 
-from foresum.engine import Engine, quote
-from foresum.model.errors import QueryError
-from foresum.model.plan import Aggregate, Key, Plan
-from foresum.model.sql.types import FLOATS, is_moment, is_numeric
-from foresum.model.table import Column
 from foresum.compiler.leaf.cut import Cut
 from foresum.compiler.leaf.fanout import most_matches_sql
 from foresum.compiler.leaf.holistic import rounded_once
 from foresum.compiler.leaf.joins import Join
 from foresum.compiler.leaf.reduce import Primitive, with_sort_key
 from foresum.compiler.leaf.twins import told_apart
+from foresum.engine import Engine, quote
+from foresum.model.errors import QueryError
+from foresum.model.plan import Aggregate, Key, Plan
+from foresum.model.sql.types import FLOATS, is_moment, is_numeric
+from foresum.model.table import Column
 from foresum.sql.expressions.expression import BETWEEN, TRUE, Expr, cast, conjuncts, operator
 from foresum.sql.expressions.fallible import partition
 from foresum.sql.pruning.cutoffs import cutoff_of

@@ -10,8 +10,8 @@ import re
 from collections.abc import Callable
 from dataclasses import replace
 
-from foresum.model.sql.types import FLOATS
 from foresum.compiler.leaf.block import Block
+from foresum.model.sql.types import FLOATS
 from foresum.sql.expressions.expression import Expr
 
 BY_PEERS = {"rank", "dense_rank", "percent_rank", "cume_dist"}

@@ -5,8 +5,8 @@ from collections.abc import Iterable, Mapping, Sequence
 from math import inf
 from typing import NamedTuple, TypeVar
 
-from foresum.model.sql.types import FLOATS, INTEGERS, is_numeric
 from foresum.compiler.expressions import Call, Expr
+from foresum.model.sql.types import FLOATS, INTEGERS, is_numeric
 
 T = TypeVar("T")
 

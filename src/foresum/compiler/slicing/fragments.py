@@ -8,19 +8,19 @@ exchange, which the largest table skips if it is read from shards. It cannot spl
 from collections.abc import Mapping
 from dataclasses import replace
 
-from foresum.model.fragments import Fragment, FragmentGraph, Input, Partitioning
-from foresum.model.table import Column
 from foresum.compiler.carrying import carrier
 from foresum.compiler.checking import through
-from foresum.compiler.fragments.reads import table_reads
-from foresum.compiler.expressions import Expr, columns_in
-from foresum.compiler.printer import to_sql
 from foresum.compiler.determinism.sums import make_exact
 from foresum.compiler.determinism.ties import break_ties
+from foresum.compiler.expressions import Expr, columns_in
+from foresum.compiler.fragments.reads import table_reads
+from foresum.compiler.printer import to_sql
 from foresum.compiler.simplifying import with_strict_keys
 from foresum.compiler.slicing.totals import Outer
 from foresum.compiler.tree import Filter, Project, Received, Rel, Scan, Tree
 from foresum.compiler.trimming import trim
+from foresum.model.fragments import Fragment, FragmentGraph, Input, Partitioning
+from foresum.model.table import Column
 
 
 def can_cut_by_key(totals: Tree, keys: Mapping[str, str]) -> bool:

@@ -8,10 +8,10 @@ from collections.abc import Iterator
 from functools import reduce
 from typing import NamedTuple
 
-from foresum.model.plan import Key
 from foresum.compiler.expressions import Expr, columns_in
 from foresum.compiler.slicing.series import PADDED, Origin, Tracer
 from foresum.compiler.tree import Aggregate, Filter, Join, Project, Rel, Sort, Window
+from foresum.model.plan import Key
 
 
 class Grid(NamedTuple):

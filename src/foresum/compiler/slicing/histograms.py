@@ -7,11 +7,11 @@ the bucket's own value, so that sum follows from the count.
 from math import ceil, floor, inf
 from typing import NamedTuple
 
-from foresum.model.sql.types import INTEGERS
 from foresum.compiler.expressions import Call, Expr, compared
 from foresum.compiler.slicing.absence import beneath
 from foresum.compiler.slicing.amounts import Amount, is_null
 from foresum.compiler.tree import Aggregate
+from foresum.model.sql.types import INTEGERS
 
 _INSIDE = {"least": "<", "greatest": ">"}
 

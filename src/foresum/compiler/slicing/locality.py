@@ -5,7 +5,6 @@ from dataclasses import dataclass, field, replace
 from math import inf, prod
 from typing import NamedTuple
 
-from foresum.model.sql.types import INTEGERS
 from foresum.compiler.expressions import Expr, cast, function
 from foresum.compiler.printer import tree_sql
 from foresum.compiler.slicing.amounts import (
@@ -32,6 +31,7 @@ from foresum.compiler.tree import (
     Window,
     adding,
 )
+from foresum.model.sql.types import INTEGERS
 
 _WITHIN_A_DAY = ("'day'", "'hour'", "'minute'")
 

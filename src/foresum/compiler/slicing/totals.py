@@ -6,9 +6,6 @@ from itertools import product
 from math import inf, isnan
 from typing import NamedTuple
 
-from foresum.model import plan as model
-from foresum.model.sql.types import is_numeric
-from foresum.model.table import Column
 from foresum.compiler.expressions import (
     Call,
     Expr,
@@ -42,6 +39,9 @@ from foresum.compiler.tree import (
     Tree,
     Window,
 )
+from foresum.model import plan as model
+from foresum.model.sql.types import is_numeric
+from foresum.model.table import Column
 
 BATCH_BITS = 4
 """A slice's keys are cut into `2**BATCH_BITS` batches, by another hash."""

@@ -1,1 +1,1 @@
-"""A tree that one leaf cannot hold is cut into stages, each a leaf. See docs/sql.md."""
+"""A tree that one leaf cannot hold is cut into stages, each a leaf. See docs/guide/sql.md."""

@@ -10,12 +10,12 @@ from dataclasses import replace
 
 import pyarrow as pa
 
-from foresum.engine import literal
-from foresum.model.sql.types import INTEGERS
+from foresum.compiler.determinism.serial import serial_sql
 from foresum.compiler.expressions import Expr, constant, slots
 from foresum.compiler.printer import subquery_sql
-from foresum.compiler.determinism.serial import serial_sql
 from foresum.compiler.tree import Filter, Join, Rel, Subquery, Tree, adding, outer_columns
+from foresum.engine import literal
+from foresum.model.sql.types import INTEGERS
 
 LONGEST_LIST = 1000
 

@@ -17,18 +17,13 @@ from typing import NamedTuple
 
 import pyarrow as pa
 
-from foresum.engine import Engine, quote
-from foresum.model.errors import QueryError
-from foresum.model.job import Request
-from foresum.model.plan import Plan
-from foresum.model.table import Column, Layout
 from foresum.compiler.checking import everywhere, through
+from foresum.compiler.determinism.serial import comes_from, serial_sql, with_ties_broken
 from foresum.compiler.expressions import Expr, constant, escaped
 from foresum.compiler.leaf.compiler import compile_query
 from foresum.compiler.printer import renumbered, tree_sql
 from foresum.compiler.query import binder_of, written_tree
 from foresum.compiler.series import Listed
-from foresum.compiler.determinism.serial import comes_from, serial_sql, with_ties_broken
 from foresum.compiler.sharing import inlined
 from foresum.compiler.simplifying import with_conditions_in_joins
 from foresum.compiler.stages.constants import Constants
@@ -50,6 +45,11 @@ from foresum.compiler.tree import (
     outer_columns,
 )
 from foresum.compiler.trimming import trim
+from foresum.engine import Engine, quote
+from foresum.model.errors import QueryError
+from foresum.model.job import Request
+from foresum.model.plan import Plan
+from foresum.model.table import Column, Layout
 from foresum.sql.syntax.mistake import Mistake, pointing_into, unsupported
 from foresum.sql.syntax.parse import table_key
 from foresum.sql.syntax.pivot import Values

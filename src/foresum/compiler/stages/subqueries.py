@@ -8,7 +8,6 @@ each value of their inner sides.
 
 from typing import NamedTuple
 
-from foresum.model.sql.types import INTEGERS, has_twins, is_moment
 from foresum.compiler.expressions import (
     Call,
     Expr,
@@ -36,6 +35,7 @@ from foresum.compiler.tree import (
     adding,
     outer_columns,
 )
+from foresum.model.sql.types import INTEGERS, has_twins, is_moment
 
 _COMPARISONS = ("=", "<>", "<", "<=", ">", ">=", "BETWEEN", "IS NOT DISTINCT FROM")
 _SECOND_ROW = "'More than one row returned by a subquery"

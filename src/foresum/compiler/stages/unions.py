@@ -6,8 +6,6 @@ have no match. An aggregation or a LIMIT of such rows is run in each arm, and th
 
 from dataclasses import replace
 
-from foresum.model.sql.macros import ROUNDED_SUM
-from foresum.model.sql.types import FLOATS, decimal_scale
 from foresum.compiler.expressions import Call, Expr, cast, columns_in, constant, function, only_if
 from foresum.compiler.leaf.block import MOST_ROWS
 from foresum.compiler.lowering import Lowering
@@ -28,6 +26,8 @@ from foresum.compiler.tree import (
     adding,
     keeping,
 )
+from foresum.model.sql.macros import ROUNDED_SUM
+from foresum.model.sql.types import FLOATS, decimal_scale
 from foresum.sql.syntax.mistake import unsupported
 
 TERMS = 3

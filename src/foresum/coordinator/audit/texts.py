@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from foresum.coordinator.access.rules import Access, finds_values
 from foresum.coordinator.audit import records
-from foresum.executors.errands import Errands, errand
 from foresum.engine import Engine, literal
+from foresum.executors.errands import Errands, errand
 from foresum.model.catalog.audit import AuditRecord
 from foresum.model.errors import Error
 from foresum.model.messages.service import DescribeQuery, Submit

@@ -10,10 +10,10 @@ A statement has no receipt. Its write shares one commit with a change to its job
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 
+from foresum.coordinator.access.guards import left_behind
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.receipts import Call, Receipt
-from foresum.coordinator.access.guards import left_behind
 from foresum.ledger import Change, Mirror, View, fits, require_fit, revision_of
 from foresum.model.catalog.entry import Entry, key_of
 from foresum.model.codec import decode, encode

@@ -12,9 +12,9 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
-from foresum.coordinator.files.refresher import Refresher
 from foresum.coordinator.files.reconcile import SLOWEST_BYTES_S, batches
+from foresum.coordinator.files.refresher import Refresher
+from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
 from foresum.coordinator.pool.workers import Workers
 from foresum.model.catalog.entry import Entry
 from foresum.model.errors import Error

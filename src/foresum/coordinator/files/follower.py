@@ -21,7 +21,6 @@ from math import inf
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.files.unexplained import back_empty
 from foresum.coordinator.files.listings import (
     LOOK_SECONDS,
     Looker,
@@ -29,7 +28,6 @@ from foresum.coordinator.files.listings import (
     differences,
     has_overtaken,
 )
-from foresum.coordinator.files.refresher import Refresher, Unsettled
 from foresum.coordinator.files.reconcile import (
     await_workers,
     expected,
@@ -37,6 +35,8 @@ from foresum.coordinator.files.reconcile import (
     process_of,
     with_stored_digests,
 )
+from foresum.coordinator.files.refresher import Refresher, Unsettled
+from foresum.coordinator.files.unexplained import back_empty
 from foresum.model.catalog.entry import Entry, Places
 from foresum.model.errors import Error, HasDeletes, NotFound, TableError, Unavailable
 from foresum.model.table import Table

@@ -18,17 +18,17 @@ from math import inf
 
 from msgspec.structs import replace
 
-from foresum.coordinator.synopses.pack_holders import ask_all
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.files.lookups import Lookups
 from foresum.coordinator.files import content_hashes
 from foresum.coordinator.files.follower import Follower
 from foresum.coordinator.files.listings import Differences, Looker, differences
+from foresum.coordinator.files.lookups import Lookups
 from foresum.coordinator.files.old_copies import UNKNOWN_LISTING
 from foresum.coordinator.files.open_files import Races
-from foresum.coordinator.files.refresher import Refresher
 from foresum.coordinator.files.reconcile import in_brief, told_lost
+from foresum.coordinator.files.refresher import Refresher
 from foresum.coordinator.files.upgrades import Upgrades
+from foresum.coordinator.synopses.pack_holders import ask_all
 from foresum.model.catalog.entry import Entry, Places
 from foresum.model.errors import ChunkError, Fenced, TableError, Unavailable
 from foresum.model.table import Chunk

@@ -11,8 +11,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
 from foresum.coordinator.files.listings import Differences, Looks, copy_of
+from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
 from foresum.coordinator.pool.workers import Workers
 from foresum.model.catalog.entry import Places
 from foresum.model.table import Table

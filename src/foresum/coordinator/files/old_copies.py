@@ -14,9 +14,9 @@ from math import inf
 import numpy as np
 from msgspec.structs import replace
 
-from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
 from foresum.coordinator.files.listings import Looks, copy_of
 from foresum.coordinator.files.losses import Lost, tenancy_of
+from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
 from foresum.coordinator.pool.workers import Workers
 from foresum.model.catalog.entry import Places
 from foresum.model.codec import encode

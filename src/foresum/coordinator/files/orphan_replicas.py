@@ -15,14 +15,14 @@ from typing import NamedTuple, get_args
 
 from msgspec.structs import replace
 
-from foresum.coordinator.synopses.pack_holders import ask_all
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.files.history import Histories
 from foresum.coordinator.files import reconcile
-from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
+from foresum.coordinator.files.history import Histories
 from foresum.coordinator.files.losses import tenancy_of
 from foresum.coordinator.files.retired_replicas import Retirements
+from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
 from foresum.coordinator.pool.workers import Workers
+from foresum.coordinator.synopses.pack_holders import ask_all
 from foresum.model.catalog.entry import GivenUp, Places
 from foresum.model.errors import TableError, Unavailable
 from foresum.model.table import POOL, Chunk, Table

@@ -19,10 +19,7 @@ from typing import NamedTuple
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.coordinator.files import unexplained
-from foresum.coordinator.files import losses
-from foresum.coordinator.files import old_copies
-from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
+from foresum.coordinator.files import losses, old_copies, unexplained
 from foresum.coordinator.files.listings import (
     Looker,
     Looks,
@@ -31,6 +28,7 @@ from foresum.coordinator.files.listings import (
 )
 from foresum.coordinator.files.losses import Listings, Lost
 from foresum.coordinator.files.purge_filter import screened
+from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
 from foresum.coordinator.pool.workers import Workers
 from foresum.engine import Engine, quote
 from foresum.model.catalog.entry import Places

@@ -18,19 +18,16 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.files.history import Histories, may_share_files
-from foresum.coordinator.files.lookups import Lookups
 from foresum.coordinator.catalog.renames import with_renames
-from foresum.coordinator.files import losses
-from foresum.coordinator.files import old_copies
-from foresum.coordinator.files import orphan_replicas
-from foresum.coordinator.files import reconcile
-from foresum.coordinator.files.shared_replicas import borrow
+from foresum.coordinator.files import losses, old_copies, orphan_replicas, reconcile
 from foresum.coordinator.files.compactions import compacted
+from foresum.coordinator.files.history import Histories, may_share_files
 from foresum.coordinator.files.listings import Looker, Looks
+from foresum.coordinator.files.lookups import Lookups
 from foresum.coordinator.files.rechecking import rechecked
-from foresum.coordinator.files.retired_replicas import Retirements, retirements
 from foresum.coordinator.files.reconcile import Surveyed, in_brief
+from foresum.coordinator.files.retired_replicas import Retirements, retirements
+from foresum.coordinator.files.shared_replicas import borrow
 from foresum.model.catalog.entry import Entry, Places, key_of
 from foresum.model.errors import NotFound, TableError, Unavailable
 from foresum.model.messages.api import NO_WAIVER, Waiver

@@ -14,9 +14,9 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.files.history import Histories, may_share_files
-from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
 from foresum.coordinator.files.orphan_replicas import lists, trace
 from foresum.coordinator.files.retired_replicas import Retirements
+from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
 from foresum.coordinator.pool.workers import Workers
 from foresum.model.catalog.entry import Entry, Places
 from foresum.model.catalog.purge import HISTORIES, History

@@ -18,7 +18,6 @@ from itertools import chain
 
 from msgspec.structs import replace
 
-from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
 from foresum.coordinator.files.listings import Differences, Looks, copy_of
 from foresum.coordinator.files.losses import (
     Checked,
@@ -27,6 +26,7 @@ from foresum.coordinator.files.losses import (
     note_folders,
     tenancy_of,
 )
+from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
 from foresum.coordinator.pool.workers import Workers
 from foresum.model.catalog.entry import GivenUp, Places
 from foresum.model.table import Chunk, Table

@@ -19,10 +19,10 @@ from msgspec.structs import replace
 
 from foresum.coordinator.access.rules import is_given
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.files import content_hashes
-from foresum.coordinator.files.refresher import Refresher
-from foresum.coordinator.files.reconcile import await_workers, inspect_chunks
 from foresum.coordinator.catalog.uploads.errands import renewed
+from foresum.coordinator.files import content_hashes
+from foresum.coordinator.files.reconcile import await_workers, inspect_chunks
+from foresum.coordinator.files.refresher import Refresher
 from foresum.coordinator.pool.workers import Workers
 from foresum.model.arrow.crossing import needs_note, stored_types
 from foresum.model.catalog.entry import Entry
@@ -142,7 +142,9 @@ class Upgrades:
     async def _hash(self, entry: Entry) -> None:
         if entry.lineage not in self._hashing:
             self._hashing.add(entry.lineage)
-            task = self._background.start(content_hashes.fill_in(self._entries, self._refresher, entry))
+            task = self._background.start(
+                content_hashes.fill_in(self._entries, self._refresher, entry)
+            )
             task.add_done_callback(lambda _: self._hashing.discard(entry.lineage))
             await asyncio.wait([task], timeout=HASHING_SECONDS)
 

@@ -7,8 +7,8 @@ from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
-from foresum.coordinator.synopses.build_tasks import RemoteTask, assign
 from foresum.coordinator.pool.workers import Worker, Workers
+from foresum.coordinator.synopses.build_tasks import RemoteTask, assign
 from foresum.model.errors import Error, Unavailable
 
 T = TypeVar("T")

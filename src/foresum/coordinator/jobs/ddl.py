@@ -20,10 +20,10 @@ from foresum.coordinator.audit.records import of_made_table, of_statement
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.attempts import Rule
 from foresum.coordinator.catalog.receipts import Call
-from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.catalog.uploads.errands import StoredRows, made
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.store import JobStore
+from foresum.coordinator.tables.service import Catalog
 from foresum.ledger import Change as Commit
 from foresum.ledger import View as Records
 from foresum.ledger import revision_of

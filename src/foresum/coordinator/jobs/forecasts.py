@@ -1,7 +1,7 @@
 """A planner's forecast, corrected by how the most similar recent jobs really went.
 
 The catalog does not show how fast the machines are, what an expression costs, or whether bounds
-will be narrow enough. journal/predicting-cost.md says how near it comes.
+will be narrow enough. journal/design/jobs/predicting-cost.md says how near it comes.
 """
 
 import asyncio

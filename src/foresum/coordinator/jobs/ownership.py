@@ -20,15 +20,15 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.attempts import Rule
 from foresum.coordinator.jobs import rules
+from foresum.coordinator.jobs.client_liveness import while_wanted
+from foresum.coordinator.jobs.copy_to import Unloads
 from foresum.coordinator.jobs.ddl import Changes, Check, Settle, assume_waiting
 from foresum.coordinator.jobs.failure_detector import FAILOVER_SECONDS, FailureDetector
 from foresum.coordinator.jobs.kept_partials import Keeping
 from foresum.coordinator.jobs.manifests import Manifests
-from foresum.coordinator.jobs.version_moves import Moves, resumable
 from foresum.coordinator.jobs.repinning import Told
 from foresum.coordinator.jobs.store import JobStore, Status
-from foresum.coordinator.jobs.copy_to import Unloads
-from foresum.coordinator.jobs.client_liveness import while_wanted
+from foresum.coordinator.jobs.version_moves import Moves, resumable
 from foresum.coordinator.planners.supervisor import Planner, Planners
 from foresum.ledger import Change, View
 from foresum.model.causes import cause_of

@@ -17,10 +17,10 @@ from msgspec.structs import replace
 from foresum.blobs import Blobs
 from foresum.coordinator.access.rules import given_guard, is_given, seen_in
 from foresum.coordinator.catalog.entries import OWNER
-from foresum.coordinator.tables.service import Catalog
-from foresum.coordinator.jobs.transactions import Holding
 from foresum.coordinator.jobs.store import JobStore, Status
+from foresum.coordinator.jobs.transactions import Holding
 from foresum.coordinator.planners.supervisor import Planners
+from foresum.coordinator.tables.service import Catalog
 from foresum.model.catalog import information
 from foresum.model.catalog.access import Caller, Seen
 from foresum.model.catalog.entry import Entry, is_name

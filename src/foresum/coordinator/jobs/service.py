@@ -12,14 +12,12 @@ from contextlib import suppress
 import pyarrow as pa
 
 from foresum.blobs import Blobs
+from foresum.coordinator.access.job_tables import listed
 from foresum.coordinator.audit.records import of_cancel_by_key
-from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.admission import Admission
 from foresum.coordinator.jobs.ddl import Changes, Check, assume_waiting, has_taken_effect
-from foresum.coordinator.jobs.transactions import Holding
 from foresum.coordinator.jobs.manifests import Manifests, owner_for
-from foresum.coordinator.jobs.version_moves import Moves
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.pages import PageCount
 from foresum.coordinator.jobs.repinning import Repinning
@@ -29,8 +27,10 @@ from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.jobs.stories import Stories
 from foresum.coordinator.jobs.stranded import Stranded
 from foresum.coordinator.jobs.submitting import Submits
-from foresum.coordinator.access.job_tables import listed
+from foresum.coordinator.jobs.transactions import Holding
+from foresum.coordinator.jobs.version_moves import Moves
 from foresum.coordinator.restoring import own_revision
+from foresum.coordinator.tables.service import Catalog
 from foresum.ledger import Change, View
 from foresum.model.catalog.access import Caller
 from foresum.model.catalog.versions import is_root

@@ -9,9 +9,9 @@ import asyncio
 from contextlib import suppress
 from functools import partial
 
-from foresum.coordinator.jobs.version_moves import Moves
 from foresum.coordinator.jobs.ownership import Ownership, Tenure
 from foresum.coordinator.jobs.store import JobStore
+from foresum.coordinator.jobs.version_moves import Moves
 from foresum.model.errors import Fenced, JobStopped, TableError
 from foresum.system import Background
 

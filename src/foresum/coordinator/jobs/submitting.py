@@ -22,25 +22,25 @@ from typing import NamedTuple
 from cachetools import TTLCache
 from msgspec.structs import replace
 
+from foresum.coordinator.access.job_tables import listed
 from foresum.coordinator.access.rules import is_given
 from foresum.coordinator.audit import records
 from foresum.coordinator.catalog.entries import key_of
-from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.admission import Admission
+from foresum.coordinator.jobs.client_liveness import while_wanted
+from foresum.coordinator.jobs.copy_to import outline_of_report
 from foresum.coordinator.jobs.ddl import Changes, Check, Settle, Statement, report
-from foresum.coordinator.jobs.purged_jobs import origins_of
 from foresum.coordinator.jobs.forecasts import Forecaster
 from foresum.coordinator.jobs.overtaking import if_overtaken
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.pinning import large_of, pin
+from foresum.coordinator.jobs.purged_jobs import origins_of
 from foresum.coordinator.jobs.reading import statement_of
 from foresum.coordinator.jobs.resolving import Resolver
 from foresum.coordinator.jobs.reuse import Reuse
 from foresum.coordinator.jobs.store import JobStore, Status
-from foresum.coordinator.jobs.copy_to import outline_of_report
-from foresum.coordinator.jobs.client_liveness import while_wanted
-from foresum.coordinator.access.job_tables import listed
+from foresum.coordinator.tables.service import Catalog
 from foresum.engine import quote
 from foresum.ledger import revision_of
 from foresum.model.catalog.access import Caller, Guard

@@ -8,12 +8,12 @@ from foresum.blobs import Blobs
 from foresum.coordinator.access.rules import seen_in
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.entries import OWNER
-from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.ddl import Changes, Check
 from foresum.coordinator.jobs.manifests import Manifests
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.planners.supervisor import Planners
+from foresum.coordinator.tables.service import Catalog
 from foresum.ledger import Change
 from foresum.ledger import View as Records
 from foresum.model.catalog.access import Caller, Guard, Uncommitted

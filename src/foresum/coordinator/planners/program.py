@@ -10,10 +10,10 @@ from pathlib import Path
 import uvloop
 
 from foresum import native
-from foresum.planner.process.server import run_planner
 from foresum.executors import Executors
 from foresum.model.config import Config, Member
 from foresum.planner import warm
+from foresum.planner.process.server import run_planner
 from foresum.system import TICK, forgo_pandas, log_as_json
 
 log = logging.getLogger(__package__)

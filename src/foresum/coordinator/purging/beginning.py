@@ -19,17 +19,17 @@ from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.receipts import mark_key
 from foresum.coordinator.files import content_hashes
-from foresum.coordinator.files.refresher import Refresher
 from foresum.coordinator.files.reconcile import expected, in_brief
+from foresum.coordinator.files.refresher import Refresher
 from foresum.coordinator.jobs.ddl import has_taken_effect
 from foresum.coordinator.jobs.purged_jobs import purge_of
 from foresum.coordinator.jobs.store import JobStore
+from foresum.coordinator.pool.workers import NAMES
 from foresum.coordinator.purging import erasing, made
 from foresum.coordinator.purging.outputs import Outputs
 from foresum.coordinator.purging.rewriting import rewritten
 from foresum.coordinator.purging.strays import stray_folders
 from foresum.coordinator.restoring import RESTORED
-from foresum.coordinator.pool.workers import NAMES
 from foresum.ledger import Change, revision_of
 from foresum.model.catalog.entry import FENCE, Entry, Places
 from foresum.model.catalog.purge import (

@@ -18,11 +18,10 @@ from functools import partial
 from pathlib import Path
 
 from foresum.coordinator.access import job_tables
-from foresum.coordinator.tables.service import ROSTER
 from foresum.coordinator.files.reconcile import in_brief
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.purged_jobs import AUDIT, QUOTING, is_earlier, purge_of
 from foresum.coordinator.jobs.copy_to import STAGINGS, Staging, is_foreign
+from foresum.coordinator.jobs.purged_jobs import AUDIT, QUOTING, is_earlier, purge_of
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.purging import clearing, erasing, granted
 from foresum.coordinator.purging.beginning import Beginning
@@ -31,6 +30,7 @@ from foresum.coordinator.purging.unlearning import Unlearning
 from foresum.coordinator.replicas.purge_exceptions import untraced
 from foresum.coordinator.replicas.strays import take_stock
 from foresum.coordinator.restoring import CLOSED, LEDGER_ID
+from foresum.coordinator.tables.service import ROSTER
 from foresum.ledger import BARRIERS, revision_of
 from foresum.model.catalog.entry import FENCE, key_of
 from foresum.model.catalog.purge import MOST_NAMED, PURGE_CLEARED, PURGES, Purge, origin_key

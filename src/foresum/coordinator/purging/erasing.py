@@ -13,9 +13,9 @@ import numpy as np
 from cachetools import TTLCache
 from msgspec.structs import replace
 
-from foresum.coordinator.files.history import Histories
-from foresum.coordinator.files.deleted import deleted_in, united
 from foresum.coordinator.files.content_hashes import identified
+from foresum.coordinator.files.deleted import deleted_in, united
+from foresum.coordinator.files.history import Histories
 from foresum.coordinator.files.listings import Looker, copy_of
 from foresum.coordinator.files.orphan_replicas import covers, trace
 from foresum.model.catalog.entry import Places

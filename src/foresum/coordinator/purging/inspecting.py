@@ -11,12 +11,12 @@ import asyncio
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass, field
 
-from foresum.coordinator.synopses.pack_holders import Holdings, ask_all, mismatches
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.files.reconcile import in_brief
 from foresum.coordinator.jobs.store import JobStore
-from foresum.coordinator.replicas.strays import remove_strays, take_stock
 from foresum.coordinator.pool.workers import Workers
+from foresum.coordinator.replicas.strays import remove_strays, take_stock
+from foresum.coordinator.synopses.pack_holders import Holdings, ask_all, mismatches
 from foresum.model.catalog.purge import CheckDisk, DropDrafts, Inventory, TakeInventory
 from foresum.model.job import STAGE_MARK
 from foresum.model.synopses.synopsis import Synopsis

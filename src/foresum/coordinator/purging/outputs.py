@@ -14,10 +14,10 @@ from msgspec.structs import replace
 
 from foresum.coordinator.audit.archive import Archive
 from foresum.coordinator.files.worker_calls import CALL_SECONDS
-from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.jobs.copy_to import is_foreign
-from foresum.coordinator.purging import clearing
+from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.pool.workers import Workers
+from foresum.coordinator.purging import clearing
 from foresum.model.catalog.purge import MOST_NAMED, FindOutputs, Purge, ReadTokens, purge_key
 from foresum.model.codec import decode
 from foresum.model.errors import Error

@@ -14,14 +14,14 @@ from functools import cache, partial
 from msgspec.structs import replace
 
 from foresum.blobs import owner_of
-from foresum.coordinator.synopses.traffic import Traffic
-from foresum.coordinator.synopses.upkeep import CLAIMS
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.purged_jobs import purge_of
 from foresum.coordinator.jobs.ownership import Ownership, Tenure
+from foresum.coordinator.jobs.purged_jobs import purge_of
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.purging.clearing import AT_ONCE, MOST_BYTES
+from foresum.coordinator.synopses.traffic import Traffic
+from foresum.coordinator.synopses.upkeep import CLAIMS
 from foresum.ledger import Change, View, revision_of
 from foresum.model.catalog.entry import FENCE, Entry
 from foresum.model.catalog.purge import PURGE_BEGUN, PURGES

@@ -4,10 +4,10 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
-from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.files.follower import HOLDER_SECONDS
 from foresum.coordinator.files.listings import differences
 from foresum.coordinator.replicas.copy_counts import Pool, Short
+from foresum.coordinator.tables.service import Catalog
 from foresum.model.catalog.entry import Entry, Places
 from foresum.model.table import Chunk
 from foresum.tables.replicas import Replica

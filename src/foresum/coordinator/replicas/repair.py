@@ -21,23 +21,23 @@ from math import inf
 from cachetools import TTLCache
 from msgspec.structs import replace
 
-from foresum.coordinator.synopses.build_tasks import speed
-from foresum.coordinator.synopses.pack_holders import ask_all
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.tables.service import Catalog
-from foresum.coordinator.files.worker_calls import CALL_SECONDS
 from foresum.coordinator.files.losses import joined
-from foresum.coordinator.files.retired_replicas import Retirements
 from foresum.coordinator.files.reconcile import in_brief, still_drained
-from foresum.coordinator.replicas import draining
-from foresum.coordinator.replicas.members import Member
+from foresum.coordinator.files.retired_replicas import Retirements
+from foresum.coordinator.files.worker_calls import CALL_SECONDS
 from foresum.coordinator.pool.placement import Copy, Need, plan
+from foresum.coordinator.pool.workers import Workers
+from foresum.coordinator.replicas import draining
 from foresum.coordinator.replicas.copy_counts import Pool, Reckoning, Short, reckon
+from foresum.coordinator.replicas.drain_proofs import Vouching
+from foresum.coordinator.replicas.members import Member
 from foresum.coordinator.replicas.strays import Sweeper
 from foresum.coordinator.replicas.surplus import Surplus
-from foresum.coordinator.replicas.drain_proofs import Vouching
 from foresum.coordinator.restoring import CLOSED, RESTORED
-from foresum.coordinator.pool.workers import Workers
+from foresum.coordinator.synopses.build_tasks import speed
+from foresum.coordinator.synopses.pack_holders import ask_all
+from foresum.coordinator.tables.service import Catalog
 from foresum.ledger import Mirror
 from foresum.model.catalog.access import Caller
 from foresum.model.catalog.entry import TABLES, Entry, Places

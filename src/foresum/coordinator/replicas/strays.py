@@ -27,15 +27,15 @@ from urllib.parse import unquote
 import numpy as np
 from msgspec.structs import replace
 
-from foresum.coordinator.synopses.pack_holders import ask_all
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.files.history import Histories
 from foresum.coordinator.files.orphan_replicas import covers, shelve, trace
-from foresum.coordinator.files.retired_replicas import Retirements
 from foresum.coordinator.files.reconcile import in_brief
+from foresum.coordinator.files.retired_replicas import Retirements
+from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.replicas.purge_exceptions import later_than, spared
 from foresum.coordinator.restoring import CLOSED
-from foresum.coordinator.pool.workers import Workers
+from foresum.coordinator.synopses.pack_holders import ask_all
 from foresum.ledger import Mirror, View
 from foresum.model.catalog.entry import TABLES, Entry, Places
 from foresum.model.catalog.purge import HISTORIES, PURGES, Purge

@@ -10,10 +10,10 @@ from math import inf
 
 from cachetools import TTLCache
 
-from foresum.coordinator.replicas import strays
-from foresum.coordinator.replicas.members import Member
-from foresum.coordinator.replicas.copy_counts import Reckoning
 from foresum.coordinator.pool.workers import Workers
+from foresum.coordinator.replicas import strays
+from foresum.coordinator.replicas.copy_counts import Reckoning
+from foresum.coordinator.replicas.members import Member
 from foresum.ledger import Mirror
 from foresum.model.catalog.entry import Entry, key_of
 from foresum.model.codec import decode

@@ -15,16 +15,16 @@ from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from functools import partial
 from typing import Any, NamedTuple
 
+from foresum.coordinator.access.job_tables import listed
+from foresum.coordinator.access.tokens import Tokens
 from foresum.coordinator.audit import records
 from foresum.coordinator.audit.recorder import Recorder
 from foresum.coordinator.audit.texts import Texts
 from foresum.coordinator.catalog.columns import censored
-from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.jobs.overtaking import if_overtaken
 from foresum.coordinator.jobs.store import JobStore
-from foresum.coordinator.access.job_tables import listed
 from foresum.coordinator.restoring import require_open
-from foresum.coordinator.access.tokens import Tokens
+from foresum.coordinator.tables.service import Catalog
 from foresum.model.catalog.audit import AuditRecord
 from foresum.model.errors import (
     Denied,

@@ -7,10 +7,10 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from foresum.coordinator.access.job_tables import names_of
 from foresum.coordinator.access.rules import Access
 from foresum.coordinator.catalog.columns import Columns, censored
 from foresum.coordinator.jobs.service import Jobs, Status
-from foresum.coordinator.access.job_tables import names_of
 from foresum.coordinator.service.cancels import Cancels
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.model.catalog.access import Caller

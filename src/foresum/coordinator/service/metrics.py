@@ -23,13 +23,13 @@ from prometheus_client import (
     generate_latest,
 )
 
-from foresum.coordinator.tables.health import Censuses
-from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.restoring import CLOSED
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.service.network import Network
 from foresum.coordinator.service.pool import PoolAnswers
 from foresum.coordinator.service.table_gauges import TableGauges
+from foresum.coordinator.tables.health import Censuses
+from foresum.coordinator.tables.service import Catalog
 from foresum.model.catalog.purge import Purge
 from foresum.model.errors import Denied, Error, Overloaded, Refused, Unavailable
 from foresum.model.job import JobState, Progress

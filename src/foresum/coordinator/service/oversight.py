@@ -2,12 +2,12 @@
 
 import pyarrow as pa
 
+from foresum.coordinator.access.tokens import Tokens
 from foresum.coordinator.audit import records
 from foresum.coordinator.audit.archive import Archive
 from foresum.coordinator.audit.recorder import Recorder
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.service.dispatch import Answers, Visit
-from foresum.coordinator.access.tokens import Tokens
 from foresum.ledger import Change, View
 from foresum.model.catalog.access import Caller, Token
 from foresum.model.catalog.audit import AuditFilter, NoteRefusal, NoteStranger, ReadAudit

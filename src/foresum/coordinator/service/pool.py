@@ -10,13 +10,13 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from foresum.coordinator.access.rules import Access
-from foresum.coordinator.tables.service import ROSTER
 from foresum.coordinator.jobs.failure_detector import FailureDetector
 from foresum.coordinator.jobs.service import Jobs
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.planners.supervisor import Planners
-from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.pool.workers import Workers
+from foresum.coordinator.service.dispatch import Answers, Visit
+from foresum.coordinator.tables.service import ROSTER
 from foresum.ledger import Ledger, Mirror
 from foresum.ledger.base import retried
 from foresum.model.codec import decode

@@ -20,8 +20,8 @@ from foresum.blobs import Blobs
 from foresum.coordinator.access.rules import Access
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.planners.supervisor import Planners
-from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.pool.workers import Workers
+from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.model.codec import ChunkSet, decode, encode, table_to_bytes
 from foresum.model.digests import Rerun
 from foresum.model.errors import ChunkError, Denied, NotFound, QueryError, Unavailable

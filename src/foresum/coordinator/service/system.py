@@ -14,13 +14,13 @@ from itertools import starmap
 
 import pyarrow as pa
 
-from foresum.coordinator.tables.health import Censuses, build_state, freshness
-from foresum.coordinator.tables.service import Catalog
-from foresum.coordinator.jobs.store import Status
 from foresum.coordinator.access.job_tables import names_of
+from foresum.coordinator.jobs.store import Status
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.service.outlook import OutlookAnswers
 from foresum.coordinator.service.pool import PoolAnswers
+from foresum.coordinator.tables.health import Censuses, build_state, freshness
+from foresum.coordinator.tables.service import Catalog
 from foresum.model.catalog.access import NO_SOURCE, WITHHELD, Caller
 from foresum.model.catalog.entry import Entry
 from foresum.model.catalog.purge import Purge

@@ -8,6 +8,7 @@ from typing import Any, get_args
 
 from prometheus_client import Gauge
 
+from foresum.coordinator.purging.made import remaining
 from foresum.coordinator.tables.health import (
     BuildState,
     Censuses,
@@ -16,7 +17,6 @@ from foresum.coordinator.tables.health import (
     freshness,
 )
 from foresum.coordinator.tables.service import Catalog
-from foresum.coordinator.purging.made import remaining
 from foresum.ledger import View
 from foresum.model.catalog.access import Caller
 from foresum.model.catalog.entry import Entry

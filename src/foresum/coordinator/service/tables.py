@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from foresum.coordinator.audit import records
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.receipts import RECEIPTS, Call
-from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.restoring import era, own_revision
 from foresum.coordinator.service.dispatch import Answers, Visit
+from foresum.coordinator.tables.service import Catalog
 from foresum.ledger import Mirror
 from foresum.model.catalog.access import NO_SOURCE, WITHHELD, Caller
 from foresum.model.catalog.entry import Entry

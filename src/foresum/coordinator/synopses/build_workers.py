@@ -17,6 +17,7 @@ from uuid import uuid4
 
 from msgspec.structs import replace
 
+from foresum.coordinator.pool.workers import Worker, Workers
 from foresum.coordinator.synopses.build_tasks import (
     Lane,
     RemoteTask,
@@ -25,7 +26,6 @@ from foresum.coordinator.synopses.build_tasks import (
 )
 from foresum.coordinator.synopses.pack_holders import ask_all
 from foresum.coordinator.synopses.piggyback import Piggyback
-from foresum.coordinator.pool.workers import Worker, Workers
 from foresum.model.errors import DiskFull, Error, Unavailable
 from foresum.model.synopses.synopsis import Choice
 from foresum.model.table import Chunk

@@ -14,6 +14,8 @@ from collections.abc import Callable, Collection
 from cachetools import LRUCache, TTLCache
 from msgspec.structs import replace
 
+from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.synopses import upkeep
 from foresum.coordinator.synopses.build_workers import Crew, Troubles
 from foresum.coordinator.synopses.pack_holders import (
@@ -22,10 +24,8 @@ from foresum.coordinator.synopses.pack_holders import (
     stocks_for,
     unstored,
 )
-from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.synopses.pack_moves import LEAST_SHARE, Move, Pool, moves_for
 from foresum.coordinator.synopses.repair_loop import Rounds
-from foresum.coordinator.pool.workers import Workers
 from foresum.ledger import Mirror
 from foresum.model.catalog.entry import Entry
 from foresum.model.errors import DiskFull, Error, Unavailable

@@ -15,13 +15,13 @@ from typing import NamedTuple
 from cachetools import TTLCache
 from msgspec.structs import replace
 
+from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.pool.workers import Workers
+from foresum.coordinator.restoring import CLOSED
 from foresum.coordinator.synopses.build_tasks import speeds
 from foresum.coordinator.synopses.pack_holders import (
     known_stocks,
 )
-from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.restoring import CLOSED
-from foresum.coordinator.pool.workers import Workers
 from foresum.ledger import Mirror
 from foresum.model.catalog.entry import TABLES, Entry
 from foresum.model.codec import decode

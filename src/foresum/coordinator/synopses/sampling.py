@@ -17,6 +17,7 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
+from foresum.coordinator.pool.workers import Worker, Workers
 from foresum.coordinator.synopses.build_tasks import (
     NO_WORKER_SECONDS,
     TICK,
@@ -27,7 +28,6 @@ from foresum.coordinator.synopses.build_workers import BUILD_BYTES_S, Crew, Trou
 from foresum.coordinator.synopses.pack_holders import Holdings, peers_of
 from foresum.coordinator.synopses.publishing import Commit, Publication
 from foresum.coordinator.synopses.sharding import PoolShards
-from foresum.coordinator.pool.workers import Worker, Workers
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Unavailable
 from foresum.model.pieces import StagedRows

@@ -23,9 +23,9 @@ from typing import Any, NamedTuple, TypeGuard
 import numpy as np
 from msgspec.structs import replace
 
+from foresum.coordinator.pool.workers import Worker
 from foresum.coordinator.synopses.build_tasks import Lane, RemoteTask, speed
 from foresum.coordinator.synopses.build_workers import CHUNK_SECONDS, Crew
-from foresum.coordinator.pool.workers import Worker
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import DiskFull, Error
 from foresum.model.pieces import Lease, Parts, Release

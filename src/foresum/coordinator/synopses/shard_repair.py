@@ -14,13 +14,13 @@ from collections.abc import Awaitable, Callable
 from cachetools import TTLCache
 from msgspec.structs import replace
 
+from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.pool.workers import Worker, Workers
 from foresum.coordinator.synopses import upkeep
 from foresum.coordinator.synopses.build_workers import Crew, Troubles
 from foresum.coordinator.synopses.pack_holders import addresses, ask_all, known_stocks
-from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.synopses.shard_moves import Move, batch_of, moves_for, surplus
 from foresum.coordinator.synopses.repair_loop import ROUND_SECONDS, Rounds
-from foresum.coordinator.pool.workers import Worker, Workers
+from foresum.coordinator.synopses.shard_moves import Move, batch_of, moves_for, surplus
 from foresum.ledger import Mirror
 from foresum.model.catalog.entry import Entry
 from foresum.model.errors import DiskFull, Error

@@ -15,11 +15,11 @@ from typing import Any, NamedTuple, Protocol, TypeVar
 
 from msgspec.structs import replace
 
+from foresum.coordinator.pool.workers import Worker
 from foresum.coordinator.synopses.build_tasks import RemoteTask, speed
 from foresum.coordinator.synopses.build_workers import CHUNK_SECONDS, Crew
-from foresum.coordinator.synopses.shard_exchange import Exchange, Incomplete, lane_for
 from foresum.coordinator.synopses.pack_holders import Holdings, addresses, ask_all, peers_of
-from foresum.coordinator.pool.workers import Worker
+from foresum.coordinator.synopses.shard_exchange import Exchange, Incomplete, lane_for
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Crashed, DiskFull, Error, OutOfMemory, Unavailable
 from foresum.model.synopses.placement import Site, machine_of, place_shards

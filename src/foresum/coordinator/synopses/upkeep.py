@@ -28,19 +28,19 @@ import numpy as np
 from async_lru import alru_cache
 from msgspec.structs import replace
 
+from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.synopses.build_tasks import NO_WORKER_SECONDS
 from foresum.coordinator.synopses.build_workers import Troubles
+from foresum.coordinator.synopses.join_keys import Shared, SharedIds, is_news
 from foresum.coordinator.synopses.pack_holders import (
     Holdings,
     follow_stock,
     known_stocks,
     sweep_packs,
 )
-from foresum.coordinator.synopses.join_keys import Shared, SharedIds, is_news
 from foresum.coordinator.synopses.sampling import build_synopsis
 from foresum.coordinator.synopses.traffic import Traffic, settled_until
-from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.pool.workers import Workers
 from foresum.model.catalog.entry import Entry
 from foresum.model.catalog.purge import PURGE_CLEARED
 from foresum.model.errors import ChunkError, Error, Fenced, TableError, Unavailable

@@ -8,10 +8,10 @@ from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
+from foresum.coordinator.access.guards import guard_after
 from foresum.coordinator.access.rules import Access
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.access.guards import guard_after
 from foresum.model.catalog.access import Caller
 from foresum.model.catalog.entry import Entry, View
 from foresum.model.errors import Fenced, NotFound, QueryError, TableError

@@ -21,28 +21,27 @@ from msgspec.structs import replace as changed
 
 from foresum.blobs import Blobs, blob_id
 from foresum.coordinator.access import job_tables
+from foresum.coordinator.access.guards import guard_after
 from foresum.coordinator.access.rules import Access, made_from, may_change
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.attempts import Attempt, JointAttempt, Rule
+from foresum.coordinator.catalog.columns import Columns
+from foresum.coordinator.catalog.entries import OWNER, TABLES, Entries
+from foresum.coordinator.catalog.renames import with_renames
+from foresum.coordinator.catalog.uploads.errands import StoredRows, uploaded
+from foresum.coordinator.files import reconcile, refresh_lock
+from foresum.coordinator.files.add_notices import announcing
+from foresum.coordinator.files.freshness import Following
+from foresum.coordinator.files.history import may_share_files
+from foresum.coordinator.files.listings import Looker
+from foresum.coordinator.files.lookups import Lookups
+from foresum.coordinator.files.refresher import Refresher
+from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.synopses.pack_holders import known_stocks
 from foresum.coordinator.synopses.traffic import Traffic
 from foresum.coordinator.synopses.upkeep import CLAIMS, Upkeep
-from foresum.coordinator.catalog.columns import Columns
 from foresum.coordinator.tables.definitions import Definitions
-from foresum.coordinator.catalog.entries import OWNER, TABLES, Entries
 from foresum.coordinator.tables.health import count_short_shards
-from foresum.coordinator.files.history import may_share_files
-from foresum.coordinator.files.lookups import Lookups
-from foresum.coordinator.catalog.renames import with_renames
-from foresum.coordinator.files import refresh_lock
-from foresum.coordinator.files import reconcile
-from foresum.coordinator.files.add_notices import announcing
-from foresum.coordinator.files.freshness import Following
-from foresum.coordinator.files.listings import Looker
-from foresum.coordinator.files.refresher import Refresher
-from foresum.coordinator.catalog.uploads.errands import StoredRows, uploaded
-from foresum.coordinator.access.guards import guard_after
-from foresum.coordinator.pool.workers import Workers
 from foresum.ledger import Ledger, Mirror, Record
 from foresum.model.catalog.access import Caller, Grant, Grants
 from foresum.model.catalog.entry import Entry, grants_key

@@ -15,6 +15,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
+from foresum.compiler.expressions import Expr, escaped, listed
+from foresum.compiler.slicing import BATCH_BITS, Core, Outer
 from foresum.engine import Engine
 from foresum.estimate.formulas import Evaluator
 from foresum.estimate.reach import Design
@@ -29,8 +31,6 @@ from foresum.model.snapshot import Answer, Run
 from foresum.model.synopses.shards import Extent, Facts, Sharding, Shards, Span, tabulate
 from foresum.model.table import Chunk, Column, Layout, Table
 from foresum.model.units import units_of
-from foresum.compiler.expressions import Expr, escaped, listed
-from foresum.compiler.slicing import BATCH_BITS, Core, Outer
 from foresum.sql import key_values
 
 BATCHES = 1 << BATCH_BITS

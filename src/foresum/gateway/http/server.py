@@ -1,4 +1,4 @@
-"""A gateway's HTTP server. docs/http-api.md describes the routes.
+"""A gateway's HTTP server. docs/reference/http-api.md describes the routes.
 
 Every request passes one middleware, which checks where it came from, who sent it and how large it
 is, and turns a `foresum.Error` into a status and a JSON body. Only `/v1/` needs a token.

@@ -1,4 +1,4 @@
-"""The columns of the system tables. docs/system-tables.md says what each means."""
+"""The columns of the system tables. docs/reference/system-tables.md says what each means."""
 
 import pyarrow as pa
 

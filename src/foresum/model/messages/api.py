@@ -1,4 +1,4 @@
-"""What clients and coordinators exchange over HTTP. docs/http-api.md describes the routes."""
+"""What clients and coordinators exchange over HTTP. See docs/reference/http-api.md."""
 
 from typing import Annotated, Literal
 

@@ -8,6 +8,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
+from foresum.compiler import Binder, TableFacts, Tree, cut, lookup_facts, plan_tree
+from foresum.compiler.fragments.cutter import SMALL_BYTES
+from foresum.compiler.fragments.stacking import in_turn
+from foresum.compiler.leaf.compiler import check_targets
+from foresum.compiler.slicing import Core, NoSlice, edge_totals
+from foresum.compiler.stages.cutter import blank
 from foresum.engine import Engine, quote
 from foresum.model.catalog.versions import reusable
 from foresum.model.codec import ChunkSet
@@ -21,12 +27,6 @@ from foresum.model.snapshot import Answer, ChunkStates, Manifest, StageSnapshot
 from foresum.model.sql.types import INTEGERS
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Column, Table
-from foresum.compiler import Binder, TableFacts, Tree, cut, lookup_facts, plan_tree
-from foresum.compiler.fragments.cutter import SMALL_BYTES
-from foresum.compiler.fragments.stacking import in_turn
-from foresum.compiler.leaf.compiler import check_targets
-from foresum.compiler.slicing import Core, NoSlice, edge_totals
-from foresum.compiler.stages.cutter import blank
 from foresum.planner.composite.scripts import UNKNOWN_COLUMNS, Question, headline_of, reads_of
 from foresum.planner.composite.slicing import SlicePlan, plan_slices
 from foresum.sql.pruning.summary import Summaries

@@ -7,6 +7,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from foresum.compiler.slicing import (
+    Amount,
+    KeyFacts,
+)
 from foresum.estimate.gamma import Floats
 from foresum.estimate.shards.reach import by_bucket
 from foresum.estimate.shards.slices import Ends
@@ -19,10 +23,6 @@ from foresum.model.synopses.shards import Facts, Shards, heavy_list, marks_in
 from foresum.model.synopses.slices import HEAVY_SHARE, KeySlice
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Column, Table
-from foresum.compiler.slicing import (
-    Amount,
-    KeyFacts,
-)
 from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.shards import peaks
 from foresum.synopses.shards.access import SHARDS

@@ -12,12 +12,12 @@ from math import inf, sqrt
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
+from foresum.compiler import TableFacts, lookup_facts, plan_query
 from foresum.engine import Engine, quote
 from foresum.model.errors import QueryError
 from foresum.model.plan import Plan
 from foresum.model.sql.types import INTEGERS
 from foresum.model.table import Table
-from foresum.compiler import TableFacts, lookup_facts, plan_query
 from foresum.planner.composite.graphs import most_values
 from foresum.planner.composite.scripts import Course, Question
 from foresum.sql.pruning.summary import Summaries

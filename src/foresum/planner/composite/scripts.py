@@ -12,6 +12,10 @@ from typing import NamedTuple, TypeVar
 import pyarrow as pa
 from msgspec.structs import replace
 
+from foresum.compiler import Binder, TableFacts, lookup_facts
+from foresum.compiler.binding.binder import stopped_clock
+from foresum.compiler.leaf.compiler import check_targets
+from foresum.compiler.stages.cutter import Script, Stage, blank, cut_up, plans_of
 from foresum.engine import Engine, is_unbound
 from foresum.estimate.composing import StageAnswer, Unbounded, compose, demands_of
 from foresum.fold.answer import MOST_HEADLINES
@@ -21,10 +25,6 @@ from foresum.model.messages.api import Outline
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer
 from foresum.model.table import Layout, Table
-from foresum.compiler import Binder, TableFacts, lookup_facts
-from foresum.compiler.leaf.compiler import check_targets
-from foresum.compiler.binding.binder import stopped_clock
-from foresum.compiler.stages.cutter import Script, Stage, blank, cut_up, plans_of
 from foresum.sql.syntax.reads import columns_read
 
 T = TypeVar("T")

@@ -18,6 +18,7 @@ import numpy as np
 import pyarrow.compute as pc
 from msgspec import DecodeError, Struct
 
+from foresum.compiler.slicing import Core
 from foresum.estimate.shards.slices import Outlook, Totals, estimate_slices
 from foresum.estimate.terms import aggregates_in
 from foresum.model.codec import ChunkSet, decode
@@ -29,7 +30,6 @@ from foresum.model.snapshot import Answer
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.model.tuning import PlannerTuning
-from foresum.compiler.slicing import Core
 from foresum.planner.composite.slicing import SlicePlan
 from foresum.scheduler import Dispatcher, Execution, Host
 from foresum.scheduler.fragments import ShardedChunks, TableScan

@@ -16,19 +16,6 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.engine import Engine
-from foresum.estimate.shards.significance import swollen
-from foresum.estimate.shards.slices import Ends
-from foresum.model.codec import ChunkSet
-from foresum.model.errors import QueryError
-from foresum.model.fragments import FragmentGraph
-from foresum.model.job import Request
-from foresum.model.messages.exchange import ShardRows
-from foresum.model.sql.types import INTEGERS
-from foresum.model.synopses.numbering import places_of, ranges_of
-from foresum.model.synopses.slices import HEAVY_SHARE, KeySlice
-from foresum.model.synopses.synopsis import Synopsis
-from foresum.model.table import Column, Table
 from foresum.compiler import Tree, cut
 from foresum.compiler.slicing import (
     NoSlice,
@@ -42,6 +29,19 @@ from foresum.compiler.slicing import (
     slice_tree,
 )
 from foresum.compiler.tree import Scan
+from foresum.engine import Engine
+from foresum.estimate.shards.significance import swollen
+from foresum.estimate.shards.slices import Ends
+from foresum.model.codec import ChunkSet
+from foresum.model.errors import QueryError
+from foresum.model.fragments import FragmentGraph
+from foresum.model.job import Request
+from foresum.model.messages.exchange import ShardRows
+from foresum.model.sql.types import INTEGERS
+from foresum.model.synopses.numbering import places_of, ranges_of
+from foresum.model.synopses.slices import HEAVY_SHARE, KeySlice
+from foresum.model.synopses.synopsis import Synopsis
+from foresum.model.table import Column, Table
 from foresum.planner.composite.keyed import KeyedTable, heavy_lists, most_by_range
 from foresum.sql.syntax.mistake import pointing_into
 from foresum.synopses.shards.dealing import KEY_TYPES

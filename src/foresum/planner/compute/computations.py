@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from pyroaring import AbstractBitMap
 
 from foresum import fold
+from foresum.compiler import compile_query
 from foresum.engine import Engine
 from foresum.estimate import Estimate, Estimator, Ranking
 from foresum.model import costs
@@ -25,7 +26,6 @@ from foresum.model.messages.tasks import Probe, Read
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Run
 from foresum.model.table import OPENING_BYTES, Chunk, Column, Layout, Table
-from foresum.compiler import compile_query
 from foresum.planner import partials
 from foresum.planner.compute import checkpoint
 from foresum.planner.compute.checkpoint import Checkpoint

@@ -2,11 +2,11 @@
 
 import time
 
-from foresum.planner.process.graph_jobs import GraphJobs, Process
-from foresum.planner.process.pricing import Work, priced, work_of_graph, work_of_plan
 from foresum.model.forecast import Forecast
 from foresum.model.messages.api import Compiled
 from foresum.planner import Planner
+from foresum.planner.process.graph_jobs import GraphJobs, Process
+from foresum.planner.process.pricing import Work, priced, work_of_graph, work_of_plan
 
 
 async def forecast(

@@ -18,9 +18,7 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from foresum.planner.process.edges import EdgeExecution
-from foresum.planner.process.pivoting import PivotExecution
-from foresum.planner.process.recutting import RecutExecution
+from foresum.compiler.leaf.typer import repeats_much
 from foresum.model.caching import SizedCache
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.config import Config
@@ -35,7 +33,6 @@ from foresum.model.snapshot import Answer, ChunkStates, Manifest
 from foresum.model.synopses.rollup import Demand
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import NO_TABLE, Table
-from foresum.compiler.leaf.typer import repeats_much
 from foresum.planner import Inputs, Planner
 from foresum.planner.composite.graphs import (
     Floors,
@@ -59,6 +56,9 @@ from foresum.planner.composite.slices import (
 from foresum.planner.composite.slicing import UNSTORED, SlicePlan
 from foresum.planner.inputs import Source
 from foresum.planner.packs.rollups import checks_files
+from foresum.planner.process.edges import EdgeExecution
+from foresum.planner.process.pivoting import PivotExecution
+from foresum.planner.process.recutting import RecutExecution
 from foresum.scheduler import Execution, Host
 from foresum.scheduler.fragments import FragmentExecution, ShardedChunks, TableScan
 from foresum.synopses.rollups.layout import demand_key

@@ -10,9 +10,9 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from math import inf
 
-from foresum.planner.process.executor_queue import Meter
 from foresum.model.errors import JobStopped
 from foresum.model.machine import UNTHROTTLED
+from foresum.planner.process.executor_queue import Meter
 
 PRICE_A_SECOND = UNTHROTTLED.price / 3600
 LEAST_SHARE = 0.01

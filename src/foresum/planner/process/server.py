@@ -18,16 +18,8 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 
 from foresum.blobs.versions import KEPT_BYTES, Versions, size_of
-from foresum.executors.errands import carry_out
-from foresum.planner.process.executor_queue import COMPILING, CallQueue, Meter
-from foresum.planner.process.evaluating import evaluate
-from foresum.planner.process.forecasting import forecast
-from foresum.planner.process.graph_jobs import GraphJobs
-from foresum.planner.process.worker_links import Hub
-from foresum.planner.process.outlining import outline_of
-from foresum.planner.process.sending import publish, put_page
-from foresum.planner.process.staged_jobs import Bulky, StagedJobs
 from foresum.executors import Executors
+from foresum.executors.errands import carry_out
 from foresum.executors.lookups import LookupCache
 from foresum.model.catalog.purge import ClearScratch
 from foresum.model.catalog.versions import reusable
@@ -81,6 +73,14 @@ from foresum.planner.job import RunningJob
 from foresum.planner.outlet import WorkerOrder
 from foresum.planner.partials import Recorder, keep
 from foresum.planner.passing import would_pass
+from foresum.planner.process.evaluating import evaluate
+from foresum.planner.process.executor_queue import COMPILING, CallQueue, Meter
+from foresum.planner.process.forecasting import forecast
+from foresum.planner.process.graph_jobs import GraphJobs
+from foresum.planner.process.outlining import outline_of
+from foresum.planner.process.sending import publish, put_page
+from foresum.planner.process.staged_jobs import Bulky, StagedJobs
+from foresum.planner.process.worker_links import Hub
 from foresum.sql.postgres.compared import compared_types
 from foresum.sql.postgres.earlier import translate_and_warn
 from foresum.sql.syntax.hiding import spell_out_granted

@@ -24,9 +24,7 @@ from typing import Protocol, TypeVar
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.planner.process.executor_queue import COMPILING, Meter
-from foresum.planner.process.metering import LastStep
-from foresum.planner.process.sending import RETRY_SECONDS
+from foresum.compiler.stages.cutter import Stage
 from foresum.estimate.composing import StageAnswer, widest_error
 from foresum.model.causes import Sorted, cause_of
 from foresum.model.codec import ChunkSet, decode, table_from_bytes
@@ -36,13 +34,15 @@ from foresum.model.job import EDITION, STAGE_MARK, Job, Note
 from foresum.model.messages.control import Bill, Conclude, Keep, Publish, Start
 from foresum.model.snapshot import Answer, ChunkStates, Manifest, StageSnapshot
 from foresum.model.table import Table
-from foresum.compiler.stages.cutter import Stage
 from foresum.planner.budgets.budget import Budget
 from foresum.planner.composite import routing, scripts
 from foresum.planner.composite.graphs import PreparedGraph, writing_graph
 from foresum.planner.composite.scripts import Course, Question
 from foresum.planner.compute import computations
 from foresum.planner.partials import Kept
+from foresum.planner.process.executor_queue import COMPILING, Meter
+from foresum.planner.process.metering import LastStep
+from foresum.planner.process.sending import RETRY_SECONDS
 from foresum.planner.publisher import Publisher
 
 A = TypeVar("A")

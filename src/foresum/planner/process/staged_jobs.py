@@ -14,8 +14,7 @@ from typing import Any
 from cachetools import LRUCache
 from msgspec.structs import replace
 
-from foresum.planner.process.executor_queue import COMPILING
-from foresum.planner.process.staged_job import Host, StagedJob
+from foresum.compiler.stages.cutter import LOOKUP_LIMIT
 from foresum.model.caching import SizedCache
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.errors import Error, Fenced, NeedsRows, NotFound, QueryError
@@ -24,12 +23,13 @@ from foresum.model.messages.api import Compiled, Outline
 from foresum.model.messages.control import Conclude, Publish, Start, Story
 from foresum.model.plan import Plan
 from foresum.model.table import Table
-from foresum.compiler.stages.cutter import LOOKUP_LIMIT
 from foresum.planner import Planner
 from foresum.planner.composite import routing, scripts
 from foresum.planner.composite.scripts import Course, Question
 from foresum.planner.partials import Kept
 from foresum.planner.planner import ENDED_KEPT
+from foresum.planner.process.executor_queue import COMPILING
+from foresum.planner.process.staged_job import Host, StagedJob
 from foresum.system import Background, vital
 
 BUNDLE_BYTES = 64 << 20

@@ -13,13 +13,13 @@ from collections import deque
 from dataclasses import dataclass, field
 from math import inf
 
-from foresum.planner.process.outbox import Outbox
 from foresum.model.config import Config
 from foresum.model.machine import Hello, MachineClass
 from foresum.model.messages.cells import CellLoad, CellReport, Delegation, OpenCell
 from foresum.model.messages.tasks import Assign, Forget, Merge, Probe, Read, Report, RollupRead
 from foresum.planner import Planner
 from foresum.planner.outlet import WorkerOrder
+from foresum.planner.process.outbox import Outbox
 from foresum.planner.stepping import Stepper
 from foresum.scheduler.pool import Cell, Machine
 from foresum.wire import Handlers, Link

@@ -1,4 +1,4 @@
-"""Running a graph of fragments to its exact answer. docs/exchange.md describes the whole.
+"""Running a graph of fragments to its exact answer. docs/internals/exchange.md describes the whole.
 
 execution   the steps of a job, and what it does when workers or shards are lost
 shaping     which fragment runs when, and which fragments share their tasks

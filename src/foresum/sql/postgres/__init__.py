@@ -4,7 +4,7 @@ Most SQL means the same to both. A form that both accept with different values i
 Postgres's, or is refused with what to write in its place. A form that only DuckDB accepts keeps
 DuckDB's meaning. Rules run from the leaves up, and each sees the types that those below it left.
 The result is plain SQL, so jobs, views and reuse know nothing of this package.
-journal/bug-postgres-sql-had-duckdbs-meaning.md says how the forms were found.
+journal/bugs/clients/postgres-sql-had-duckdbs-meaning.md says how the forms were found.
 """
 
 from collections.abc import Iterator, Mapping, Sequence, Set

@@ -1,7 +1,7 @@
 """What a read of one shard should take, judged from the catalog alone.
 
 The figures order jobs on the workers until a shard has been measured, and `EXPLAIN` prices them.
-journal/predicting-cost.md says how the constants were fitted.
+journal/design/jobs/predicting-cost.md says how the constants were fitted.
 """
 
 import re

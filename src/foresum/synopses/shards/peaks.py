@@ -34,7 +34,7 @@ MOST_LISTED = 256
 FOLLOWED_SHARE = 0.4
 """The largest keys, which have this share of the rows, are followed from value to value. So is any
 with an unusual total. The *small* ones that are left are taken to have all their rows in each
-value. See journal/shard-bounds.md."""
+value. See journal/design/estimates/shard-bounds.md."""
 MOST_DIMENSIONS, MOST_MEASURES = 12, 16
 """Further columns have no peaks, so that a wide table is not much dearer to build."""
 ROWS = "_rows"

@@ -7,7 +7,7 @@ and then counts only the groups of the large values. If the reports leave few gr
 the limit, the exact read counts only the rows that have their keys.
 
 That read may also count some rows of other groups. A part of a group never scores more than the
-whole, so those cannot enter the answer. See journal/top-n-winners-first.md.
+whole, so those cannot enter the answer. See journal/design/sql/top-n-winners-first.md.
 """
 
 from collections.abc import Sequence

@@ -7,7 +7,7 @@ sound unless an arrival was followed by a loss, or a loss by an arrival. A sourc
 or only shrinks, is thus never in doubt.
 
 A file that moves again during the next listing is missed by both. Only a watch can tell of that,
-though folders' change times hint at it: see `Stirs`, and journal/bug-torn-listings.md.
+though folders' change times hint at it: see `Stirs`, and journal/bugs/files/torn-listings.md.
 """
 
 from collections.abc import Iterable, Mapping

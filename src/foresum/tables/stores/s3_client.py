@@ -1,8 +1,8 @@
 """Signed requests to an S3 store, over connections that are kept open.
 
 A scan makes a request for every few hundred KB, so their CPU counts. Signing here and sending with
-`http.client` costs half of what botocore and urllib3 take: see journal/s3-reads.md. botocore is
-used only to find and renew keys that are not in the environment.
+`http.client` costs half of what botocore and urllib3 take: see
+journal/design/files/s3-reads.md. botocore only finds and renews keys that the environment lacks.
 """
 
 import hashlib

@@ -235,7 +235,14 @@ def compiled(function: F) -> F:
 def parameter_types(function: Callable[..., Any]) -> list[np.dtype[Any] | None]:
     """Each array's type of element, and None for an integer."""
     hints = [each.annotation for each in inspect.signature(function).parameters.values()]
-    return [None if hint is int else np.dtype(get_args(get_args(hint)[1])[0]) for hint in hints]
+    return [None if hint is int else _element(hint) for hint in hints]
+
+
+def _element(array: object) -> np.dtype[Any]:
+    """From numpy 2.5 on, `NDArray`'s last argument is the element's type. Before, it is a dtype."""
+    last = get_args(array)[-1]
+    element: np.dtype[Any] = np.dtype((get_args(last) or [last])[0])
+    return element
 
 
 def symbol(function: Callable[..., Any]) -> str:

@@ -6,13 +6,18 @@ export PATH := $(BIN):$(PATH)
 # Left to itself, pytest counts the cores of the host and not those that it may use.
 export PYTEST_XDIST_AUTO_NUM_WORKERS ?= $(shell nproc 2>/dev/null || echo 2)
 
-.PHONY: demo test lint install clean
+.PHONY: demo test test-wheel lint install clean
 
 demo: install demo/logs
 	"$(BIN)/foresum" cluster up --workers 4 --throttle -- sh examples/demo.sh demo/logs
 
 test: .venv/dev .venv/bin/etcd .venv/bin/weed .venv/bin/promtool .venv/bin/helm
 	"$(BIN)/pytest" -n auto --maxprocesses 12 --dist loadfile --no-loadscope-reorder
+
+# The libraries' newest releases need a newer Python than .venv's, so `make test` never meets them.
+test-wheel: | .venv/bin/pip
+	sh scripts/newest-python.sh "$(CURDIR)/.venv/newest-python"
+	sh scripts/try-wheel.sh "$(CURDIR)/.venv/newest-python/bin/python"
 
 lint: .venv/dev
 	"$(BIN)/ruff" check .

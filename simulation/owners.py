@@ -154,7 +154,7 @@ class Coordinator(Process):
 
         async def submit() -> None:
             await self._planners.all_attached.wait()
-            if job.id not in self._ownership.tenures and job.id not in self._store.jobs:
+            if job.id not in self._ownership.owned_jobs and job.id not in self._store.jobs:
                 await self._ownership.begin(job, None, fence)
 
         self._attempt(submit())
@@ -170,7 +170,7 @@ class Coordinator(Process):
 
     def adopt(self, id: str) -> None:
         """Whether or not its owner is lost."""
-        if id in self._store.running and id not in self._ownership.tenures:
+        if id in self._store.running and id not in self._ownership.owned_jobs:
             self._ownership._begin_adoption(self._store.running[id])
 
     def _boot(self) -> None:

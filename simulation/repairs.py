@@ -28,7 +28,7 @@ from foresum.model.machine import STANDARD_POOL, Hello, MachineClass
 from foresum.model.synopses.placement import Site, place_shards
 from foresum.model.synopses.shards import Facts, Sharding, Shards, Span, tabulate
 from foresum.model.synopses.synopsis import Synopsis
-from foresum.synopses.samples.calls import EndBuild, Keep, Remove, Stock, TakeStock
+from foresum.synopses.samples.calls import EndBuild, KeepPacks, Remove, Stock, TakeStock
 from foresum.synopses.shards.building.calls import Copy
 from foresum.tables.replicas import HandOver
 from foresum.wire import WHILE_ALIVE, Handlers, Link, dial, keep, listen
@@ -119,7 +119,7 @@ class Holder(Process):
         server = await listen(f"{self.host.address}:0", serving, None)
         host, port = server.sockets[0].getsockname()
         handlers: Handlers = {TakeStock: self._take_stock, Copy: self._copy, Remove: self._remove}
-        handlers = {**handlers, **dict.fromkeys([Keep, EndBuild], lambda *_: None)}
+        handlers = {**handlers, **dict.fromkeys([KeepPacks, EndBuild], lambda *_: None)}
         await keep(self._scene.address, handlers, None, greet)
 
     async def _take_stock(self, link: Link, call: TakeStock) -> Stock:

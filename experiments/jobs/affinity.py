@@ -7,8 +7,8 @@ from statistics import mean
 from foresum.model.machine import Hello
 from foresum.model.table import bulk
 from foresum.planner.scans import affinity
+from foresum.scheduler.machines import Machine
 from foresum.scheduler.placement import assign
-from foresum.scheduler.pool import Machine
 from simulation.scale import Setting
 
 

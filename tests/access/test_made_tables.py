@@ -91,16 +91,16 @@ def test_a_new_column_is_followed_through_a_table_between(ann, name):
 
 async def test_an_answer_that_outruns_its_jobs_record_is_kept_with_what_the_job_reads():
     job = Job("j", "ann", 0.0, Request("FROM staff"), "", None, makes=Mock())
-    tenure = SimpleNamespace(job=job, epoch=1, turn=asyncio.Lock())
-    ownership = AsyncMock(moves=None, _tenure=lambda *_: tenure, _failing=nullcontext)
+    owned = SimpleNamespace(job=job, epoch=1, turn=asyncio.Lock())
+    ownership = AsyncMock(moves=None, _owned=lambda *_: owned, _failing=nullcontext)
     ownership._persist.return_value = "", None
     manifest = Manifest(**dict.fromkeys(Manifest.__struct_fields__) | {"exact": True})
-    async with tenure.turn:
+    async with owned.turn:
         publishing = asyncio.create_task(Ownership.publish(ownership, Publish(1, manifest)))
         await asyncio.sleep(0)
-        tenure.job = replace(job, reads={"staff": ("desk",)})
+        owned.job = replace(job, reads={"staff": ("desk",)})
     await publishing
-    assert ownership._commit.call_args.args[-1].args[0] is tenure.job
+    assert ownership._commit.call_args.args[-1].args[0] is owned.job
 
 
 @pytest.mark.parametrize("change", ["DROP TABLE {}", "CREATE OR REPLACE TABLE {} AS SELECT 1 AS x"])

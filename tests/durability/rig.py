@@ -125,7 +125,7 @@ class Node:
         self.ownership = Ownership(config, me, self.store, manifests, self.planners, detector)
         self.entries = Entries(self.wire, self.blobs)
         catalog = Catalog(self.wire, mirror, self.blobs, workers, config)
-        self.admission = Admission(config, self.store, self.ownership.tenures)
+        self.admission = Admission(config, self.store, self.ownership.owned_jobs)
         stories = Stories(config, manifests, self.blobs, self.planners)
         self.jobs = Jobs(
             limits,
@@ -155,7 +155,7 @@ class Node:
         return stowed and await stowed.read(self.blobs.get), progress
 
     def publish(self, job, version, epoch=None, **facts) -> asyncio.Task[None]:
-        epoch = epoch or self.ownership.tenures[job].epoch
+        epoch = epoch or self.ownership.owned_jobs[job].epoch
         return self.spawn(self.ownership.publish(Publish(epoch, manifest(job, version, **facts))))
 
     def spawn(self, work) -> asyncio.Task:

@@ -31,16 +31,16 @@ def is_inline():
 @pytest.fixture
 def play(monkeypatch):
     """Each arrival's wait for a server of `RATE`, or None if it was refused."""
-    clock, store, tenures = (
+    clock, store, owned_jobs = (
         SimpleNamespace(),
         SimpleNamespace(listeners=[], jobs={}, running={}),
         {},
     )
     monkeypatch.setattr(admission, "time", clock)
-    door = Admission(Config(()), store, tenures)
+    door = Admission(Config(()), store, owned_jobs)
 
     def commit(id, **progress):
-        store.jobs[id] = store.running[id] = Status(tenures[id], Progress("", **progress))
+        store.jobs[id] = store.running[id] = Status(owned_jobs[id], Progress("", **progress))
         store.listeners[0](id)
 
     def play(
@@ -63,7 +63,7 @@ def play(monkeypatch):
                 assert 1 <= refusal.retry_after <= 8 * INTERVAL
                 waits.append(None)
                 continue
-            tenures[id] = SimpleNamespace(user=user(number), table="t", whole=None)
+            owned_jobs[id] = SimpleNamespace(user=user(number), table="t", whole=None)
             for version in range(1 + has_estimate):
                 commit(id, version=version)
             if is_stuck(number) and stuck_says:
@@ -217,7 +217,7 @@ async def test_a_refusal_leaves_no_job_and_spares_reuse_and_repeats(node):
         await node.jobs.submit("late", BOB, Request(COUNT.sql, reuse=False))
     await node.jobs.submit("copy", BOB, COUNT)
     await node.jobs.submit("first", ANN, COUNT)
-    assert set(node.store.jobs) == set(node.ownership.tenures) == {"first", "copy"}
+    assert set(node.store.jobs) == set(node.ownership.owned_jobs) == {"first", "copy"}
 
 
 @pytest.mark.parametrize("is_published_first", [True, False])

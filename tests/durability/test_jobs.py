@@ -63,7 +63,7 @@ async def test_a_submit_retried_after_its_planner_was_lost_gets_a_new_epoch(node
     node.spawn(node.jobs.submit("a", ANN, COUNT))
     await until(lambda: node.wire.held)
     node.planner.closed.set_result(None)
-    await until(lambda: not node.ownership.tenures)
+    await until(lambda: not node.ownership.owned_jobs)
     node.planners.attach(second := PlannerLink(), 0)
     node.spawn(node.jobs.submit("a", ANN, COUNT))
     await until(lambda: second.starts)

@@ -139,7 +139,9 @@ async def test_an_upload_that_is_refused_is_not_kept_in_memory(node):
 async def test_a_job_of_an_earlier_release_goes_by_its_revision(node, ledger, since):
     job, _ = await node.jobs.submit("a", ANN, MAKE)
     revision = 10**6 if since == "another ledger's" else node.store.mirror.revision
-    job = node.ownership.tenures["a"].job = replace(job, makes=job.makes._replace(since=revision))
+    job = node.ownership.owned_jobs["a"].job = replace(
+        job, makes=job.makes._replace(since=revision)
+    )
     mark = {receipts.mark_key("made"): b""} if since == "before a write" else {}
     await ledger.commit({}, {"job/a": encode(job), **mark}, intents(ledger))
     node.store.jobs["a"] = node.store.jobs["a"]._replace(job=job)
@@ -155,7 +157,7 @@ async def test_a_job_of_an_earlier_release_goes_by_its_revision(node, ledger, si
 async def test_only_its_own_users_idle_drop_fails_an_earlier_releases_job(node, ledger, user):
     job, _ = await node.jobs.submit("a", ANN, MAKE)
     makes = job.makes._replace(since=node.store.mirror.revision)
-    job = node.ownership.tenures["a"].job = replace(job, makes=makes)
+    job = node.ownership.owned_jobs["a"].job = replace(job, makes=makes)
     await ledger.commit({}, {"job/a": encode(job)}, intents(ledger))
     await node.store.mirror.sync()
     node.store.jobs["a"] = node.store.running["a"] = node.store.jobs["a"]._replace(job=job)

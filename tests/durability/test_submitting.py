@@ -71,7 +71,7 @@ async def test_it_respects_an_id_that_was_taken_or_deleted(pair):
     await first.jobs.delete("b")
     with pytest.raises(NotFound, match="deleted"):
         await behind.jobs.submit("b", ANN, COUNT)
-    assert not behind.ownership.tenures
+    assert not behind.ownership.owned_jobs
 
 
 async def test_the_limits_count_what_began_and_ended_before_it(pair):
@@ -88,7 +88,7 @@ async def test_it_shares_with_a_job_that_was_submitted_just_before(pair):
     first, behind = await pair()
     await first.jobs.submit("a", ANN, COUNT)
     await behind.jobs.submit("b", BOB, COUNT)
-    assert behind.ownership.tenures["b"].planner is None
+    assert behind.ownership.owned_jobs["b"].planner is None
 
 
 async def test_a_caller_who_hangs_up_meanwhile_leaves_no_job(pair, ledger):
@@ -100,7 +100,7 @@ async def test_a_caller_who_hangs_up_meanwhile_leaves_no_job(pair, ledger):
 
     with pytest.raises(Unavailable):
         await behind.jobs.submit("a", ANN, COUNT, require_caller)
-    assert "job/a" not in ledger.records and not behind.ownership.tenures
+    assert "job/a" not in ledger.records and not behind.ownership.owned_jobs
 
 
 async def test_a_table_that_is_only_mentioned_is_not_taken_for_the_one_queried(node):

@@ -49,12 +49,12 @@ class Routes:
 
     def stages(self, request, seed):
         question = scripts.Question(request, 0.0, {"events": self._table.layout}, {})
-        course, parts = scripts.course_of(self.engine, question, {}), {}
-        for stage, plan in zip(course.script.stages, course.plans, strict=True):
-            answer = self.samples(replace(course.early[stage.name], sql=stage.sql), seed)[-1]
+        stage_plan, parts = scripts.plan_stages(self.engine, question, {}), {}
+        for stage, plan in zip(stage_plan.script.stages, stage_plan.plans, strict=True):
+            answer = self.samples(replace(stage_plan.early[stage.name], sql=stage.sql), seed)[-1]
             measures = [i for i, output in enumerate(plan.outputs) if output.is_measure]
             parts[stage.name] = StageAnswer(answer, measures)
-        return [scripts.early_answer(self.engine, question, course, {}, parts)]
+        return [scripts.early_answer(self.engine, question, stage_plan, {}, parts)]
 
     def ready(self, route, sql, seed=1):
         """The first ready answer, if it is early, and the first column of the exact one."""

@@ -6,8 +6,8 @@ import pytest
 from foresum.model.machine import CLASSES, Hello
 from foresum.model.tuning import StateTuning
 from foresum.planner.reduce.apportioning import Load, level_shares
+from foresum.scheduler.machines import Machine
 from foresum.scheduler.pacing import at_once
-from foresum.scheduler.pool import Machine
 
 LOAD, TASK_BYTES = Load(10**7, 10**8, 100), 10**9
 

@@ -6,7 +6,7 @@ from foresum.model.messages.tasks import Prefetch, RollupRead
 from foresum.model.synopses.rollup import Rollup
 from foresum.model.synopses.synopsis import Pack
 from foresum.planner.packs.reads import Reads
-from foresum.scheduler.pool import Machine
+from foresum.scheduler.machines import Machine
 from foresum.scheduler.recruits import KEPT_SECONDS, Recruits
 from foresum.synopses.samples import holders
 from tests.planner.rig import KEY, Rig

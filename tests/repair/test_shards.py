@@ -14,7 +14,7 @@ from foresum.model.pieces import FetchBackground
 from foresum.model.synopses.placement import Site
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.pieces import sinks
-from foresum.synopses.samples.calls import EndBuild, Keep
+from foresum.synopses.samples.calls import EndBuild, KeepPacks
 from foresum.synopses.shards.building import calls
 from simulation.repairs import play_repairs
 from tests.samples import test_repair
@@ -94,7 +94,8 @@ async def test_a_dead_worker_an_emptied_disk_and_a_lost_segment_are_made_good(sc
 
 
 @pytest.mark.parametrize(
-    ("victim", "step"), [("e", calls.Copy), ("e", Keep), ("e", EndBuild), ("a", FetchBackground)]
+    ("victim", "step"),
+    [("e", calls.Copy), ("e", KeepPacks), ("e", EndBuild), ("a", FetchBackground)],
 )
 async def test_a_drain_hands_over_all_though_a_worker_dies_in_any_phase(scene, victim, step):
     await scene.pool.start("e")

@@ -501,6 +501,6 @@ async def test_a_late_duplicate_does_not_cost_a_copy_that_was_kept(tmp_path):
     builds, link = Builds(host, Holder(host)), Mock(closed=asyncio.Future())
     with builds.adding("b", builds.join(link, "b"), "p"):
         host.packs.path("p").write_bytes(b"a copy")
-        builds.keep(link, calls.Keep("b", ["p"]))
+        builds.keep(link, calls.KeepPacks("b", ["p"]))
     await builds.end(link, calls.EndBuild("b"))
     assert host.packs.path("p").exists()

@@ -90,7 +90,7 @@ async def test_new_workers_get_their_share(scene):
     assert {name for pack in packs for name in pack.holders} == set("abcde")
 
 
-@pytest.mark.parametrize("step", [None, calls.Adopt, calls.Hold, calls.Keep, calls.EndBuild])
+@pytest.mark.parametrize("step", [None, calls.Adopt, calls.Hold, calls.KeepPacks, calls.EndBuild])
 async def test_a_drain_hands_over_all_though_a_target_dies_in_any_phase(scene, step):
     async def die_if_first(target):
         if not any(each.is_frozen for each in targets):

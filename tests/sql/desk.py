@@ -54,19 +54,19 @@ class Desk:
 
     def _in_stages(self, question: scripts.Question) -> pa.Table:
         engine, results = self.engine, {}
-        course = scripts.course_of(engine, question, results)
-        self._is_eager = course.script.is_eager
-        while due := [s for s in course.script.stages if s.name not in results]:
+        stage_plan = scripts.plan_stages(engine, question, results)
+        self._is_eager = stage_plan.script.is_eager
+        while due := [s for s in stage_plan.script.stages if s.name not in results]:
             lookups = self.lookups | results
             cells = self._run(self._plan(due[0].sql, due[0].table, lookups, is_stage=True), lookups)
             self.stages += 1
-            if course.script.rest is None and len(due) == 1:
-                return cells.rename_columns(course.names)
+            if stage_plan.script.rest is None and len(due) == 1:
+                return cells.rename_columns(stage_plan.names)
             results[due[0].name] = scripts.result_of(engine, due[0], cells)
-            if not course.names or any(stage.needs for stage in due[1:]):
-                course = scripts.course_of(engine, question, results)
-        cells = scripts.exact_answer(engine, question, course, results).cells
-        return cells.rename_columns(course.names)
+            if not stage_plan.names or any(stage.needs for stage in due[1:]):
+                stage_plan = scripts.plan_stages(engine, question, results)
+        cells = scripts.exact_answer(engine, question, stage_plan, results).cells
+        return cells.rename_columns(stage_plan.names)
 
     def _plan(self, sql, table, lookups, params=None, is_stage=False):
         layout, request = (

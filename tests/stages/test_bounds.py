@@ -195,11 +195,11 @@ def test_a_doubtful_row_is_known_only_by_all_the_keys_of_its_stage(keys, is_read
     columns = Column("k", "VARCHAR"), Column("j", "INTEGER"), Column("v", "DOUBLE")
     layout = Layout("parquet", columns)
     question = scripts.Question(Request(sql), 0.0, {"t": layout}, {})
-    course = scripts.course_of(ENGINE, question, {})
+    stage_plan = scripts.plan_stages(ENGINE, question, {})
     total = StageAnswer(Answer(pa.table({"v0": [2.0], "lo0": [2.0], "hi0": [2.0]}), [0], True), [0])
-    stages = zip(course.script.stages, course.plans, strict=True)
+    stages = zip(stage_plan.script.stages, stage_plan.plans, strict=True)
     parts = {stage.name: doubted({"x": B["x"]}) if plan.keys else total for stage, plan in stages}
-    assert scripts.early_answer(ENGINE, question, course, {}, parts).ready == is_ready
+    assert scripts.early_answer(ENGINE, question, stage_plan, {}, parts).ready == is_ready
 
 
 @pytest.mark.parametrize(
@@ -214,13 +214,13 @@ def test_a_doubtful_row_is_known_only_by_all_the_keys_of_its_stage(keys, is_read
 def test_groups_that_are_used_again_keep_their_early_answers(sql):
     layout = Layout("parquet", (Column("j", "INTEGER"), Column("v", "DOUBLE")))
     request = Request(f"WITH g AS (SELECT j, sum(v) AS m FROM t GROUP BY j) {sql}")
-    assert scripts.course_of(ENGINE, scripts.Question(request, 0.0, {"t": layout}, {}), {}).early
+    assert scripts.plan_stages(ENGINE, scripts.Question(request, 0.0, {"t": layout}, {}), {}).early
 
 
 def test_a_stage_has_the_plan_that_it_would_have_as_a_job():
     def plans(sql):
         question = scripts.Question(Request(sql), 0.0, {"t": layout}, {})
-        return scripts.course_of(ENGINE, question, {}).plans
+        return scripts.plan_stages(ENGINE, question, {}).plans
 
     layout = Layout("parquet", (Column("j", "INTEGER"), Column("ts", "TIMESTAMP")))
     where = "ts >= DATE '2026-01-01' AND j + 1 BETWEEN 2 AND 3.5"

@@ -10,12 +10,12 @@ def test_an_earlier_releases_stages_are_not_called_faulty(db, monkeypatch):
     job = db.submit("SELECT count(*) FROM events WHERE user_id > (SELECT avg(user_id) FROM events)")
     job.result(120)
 
-    def course_of(*facts, real=scripts.course_of):
-        course = real(*facts)
-        stages = [stage._replace(sql=stage.sql + " ") for stage in course.script.stages]
-        return course._replace(script=course.script._replace(stages=stages))
+    def plan_stages(*facts, real=scripts.plan_stages):
+        stage_plan = real(*facts)
+        stages = [stage._replace(sql=stage.sql + " ") for stage in stage_plan.script.stages]
+        return stage_plan._replace(script=stage_plan.script._replace(stages=stages))
 
-    monkeypatch.setattr(scripts, "course_of", course_of)
+    monkeypatch.setattr(scripts, "plan_stages", plan_stages)
     assert "was not run with" in job.verify()[0]
     monkeypatch.setattr("foresum.client.staged_verification.EDITION", 10**6)
     with pytest.raises(foresum.Error, match="earlier release"):

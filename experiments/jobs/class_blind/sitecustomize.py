@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from foresum.planner.budgets.allotment import Allotment
 from foresum.planner.scans.stealing import Stealing
 from foresum.planner.scans.tasks import Scans
-from foresum.scheduler.pool import Machine
+from foresum.scheduler.machines import Machine
 from foresum.worker import node
 
 MEAN_CPU = 0.4

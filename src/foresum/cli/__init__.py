@@ -30,6 +30,7 @@ from foresum.cli import (
     system,
     tables,
 )
+from foresum.cli.options import tell_notes
 from foresum.model.errors import Error
 
 NO_ROOM = errno.ENOSPC, errno.EDQUOT, errno.EFBIG
@@ -62,7 +63,7 @@ class Commands(click.Group):
             with _keeping_interrupts():
                 return super().invoke(ctx)
         except KeyboardInterrupt as interrupt:
-            query.tell_notes(interrupt)
+            tell_notes(interrupt)
             ctx.exit(query.INTERRUPTED)
         except Error as error:
             from foresum.client.present import harmless

@@ -1,4 +1,4 @@
-"""The options that several commands share."""
+"""The options that several commands share, and what they say at Ctrl-C."""
 
 import os
 from collections.abc import Callable
@@ -150,3 +150,8 @@ def with_output(command: Command) -> Command:
         command(output=Output(format, output, rows, allow_stale), **rest)
 
     return gather
+
+
+def tell_notes(interrupt: KeyboardInterrupt) -> None:
+    for note in getattr(interrupt, "__notes__", ()):
+        click.echo(note, err=True)

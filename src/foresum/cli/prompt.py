@@ -15,8 +15,7 @@ from prompt_toolkit.history import FileHistory
 
 from foresum.cli import display, listings
 from foresum.cli.completion import Names
-from foresum.cli.options import SHARE, Output
-from foresum.cli.query import tell_notes
+from foresum.cli.options import SHARE, Output, tell_notes
 from foresum.cli.session import Session
 from foresum.model.errors import Error
 from foresum.model.sql.lexing import statements

@@ -25,11 +25,6 @@ from foresum.cli.options import (
 INTERRUPTED = 130
 
 
-def tell_notes(interrupt: KeyboardInterrupt) -> None:
-    for note in getattr(interrupt, "__notes__", ()):
-        click.echo(note, err=True)
-
-
 def _double(text: str) -> float:
     """One that is out of range, such as `123e4567`, is more likely a code than a number."""
     value, digits = float(text), text.lower().partition("e")[0]

@@ -44,12 +44,14 @@ class StagedVerification:
             return
         results, parts = dict[str, pa.Table](), dict[str, StageAnswer]()
         try:
-            course = scripts.course_of(engine, question, results)
+            stage_plan = scripts.plan_stages(engine, question, results)
         except QueryError:
             question = question.over(self._rows(self._job.whole or ""))
-            course = scripts.course_of(engine, question, results)
+            stage_plan = scripts.plan_stages(engine, question, results)
         for number, listed in enumerate(manifest.stages, 1):
-            stage = next((each for each in course.script.stages if each.name == listed.name), None)
+            stage = next(
+                (each for each in stage_plan.script.stages if each.name == listed.name), None
+            )
             given = {name: blob for name, blob in listed.lookups.items() if name in results}
             is_same = all(self._rows(blob).equals(results[name]) for name, blob in given.items())
             if stage is None or stage.sql != listed.request.sql or not is_same:
@@ -65,8 +67,8 @@ class StagedVerification:
             parts[stage.name] = StageAnswer(answer, listed.manifest.measures, listed.manifest.exact)
             if listed.manifest.exact:
                 results[stage.name] = scripts.result_of(engine, stage, answer.cells)
-                course = scripts.course_of(engine, question, results)
-        if len(parts) != len(course.script.stages) or (
+                stage_plan = scripts.plan_stages(engine, question, results)
+        if len(parts) != len(stage_plan.script.stages) or (
             manifest.exact and len(results) < len(parts)
         ):
             yield "it does not rest on all its stages"
@@ -75,12 +77,12 @@ class StagedVerification:
         if own and ChunkStates.joint(own) != manifest.chunks:
             yield "it lists other chunks than its stages do"
         found: Answer | None
-        if course.script.rest is None:
+        if stage_plan.script.rest is None:
             found, is_ordered = answer, stage is not None and stage.is_ordered
         elif is_ordered := manifest.exact:
-            found = scripts.exact_answer(engine, question, course, results)
+            found = scripts.exact_answer(engine, question, stage_plan, results)
         else:
-            found = scripts.early_answer(engine, question, course, results, parts)
+            found = scripts.early_answer(engine, question, stage_plan, results, parts)
         if found is None:
             yield "no early answer can be made of its stages"
         else:

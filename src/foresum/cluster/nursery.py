@@ -17,6 +17,7 @@ import signal
 import sys
 import threading
 import time
+import warnings
 from contextlib import suppress
 from importlib import import_module
 from pathlib import Path
@@ -41,6 +42,8 @@ def main() -> None:
     for module in ("engine", "coordinator.node", "worker.node"):  # the engine configures DuckDB
         import_module(f"foresum.{module}")
     native.is_ready()
+    # The only other thread is Arrow's allocator's, which is made to be forked.
+    warnings.filterwarnings("ignore", ".* use of fork", DeprecationWarning)
     gc.freeze()  # or each node's collector would write to, and so copy, the shared pages
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # or the kernel might discard how a node ended
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())

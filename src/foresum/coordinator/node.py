@@ -138,7 +138,9 @@ class Coordinator:
             config.outputs, self.store, self.blobs, self.catalog.access, self.workers
         )
         self._stories = Stories(config, manifests, self.blobs, self.planners)
-        self._admission = Admission(config, self.store, self.ownership.tenures, self._scan_seconds)
+        self._admission = Admission(
+            config, self.store, self.ownership.owned_jobs, self._scan_seconds
+        )
         self.jobs = Jobs(
             config.limits,
             self.store,

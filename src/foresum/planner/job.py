@@ -30,8 +30,8 @@ from foresum.planner.lifecycle import Lifecycle
 from foresum.planner.publisher import Publisher
 from foresum.planner.stage import RunningStage
 from foresum.scheduler import Dispatcher, Execution, Host
+from foresum.scheduler.machines import Machine
 from foresum.scheduler.pacing import Pace
-from foresum.scheduler.pool import Machine
 
 
 class RunningJob(ABC):

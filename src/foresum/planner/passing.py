@@ -16,7 +16,7 @@ from foresum.model.table import BYTE_SECONDS
 from foresum.planner.compute.computations import Prepared, Quick, is_quick
 from foresum.planner.inputs import Source
 from foresum.planner.planner import Planner
-from foresum.scheduler.pool import usual_users
+from foresum.scheduler.machines import usual_users
 
 PASSING_SECONDS = 2.0
 LEAST_SECONDS = 0.02

@@ -31,7 +31,8 @@ from foresum.planner.scans.affinity import Affinity
 from foresum.planner.scans.sweep import quick_bulk
 from foresum.planner.story import Record
 from foresum.scheduler import Execution, Host
-from foresum.scheduler.pool import Machine, Pool
+from foresum.scheduler.machines import Machine
+from foresum.scheduler.pool import Pool
 
 ENDED_KEPT, ACCOUNTS_KEPT = 512, 8192
 PASSED_SECONDS = 60.0

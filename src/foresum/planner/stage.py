@@ -46,8 +46,8 @@ from foresum.planner.shards.scouting import Scouting
 from foresum.planner.shards.waves import ShardWaves
 from foresum.planner.status import Status
 from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.machines import Machine
 from foresum.scheduler.pacing import Pace, Steps, step_on
-from foresum.scheduler.pool import Machine
 
 SALVAGE_SECONDS = 0.02
 FEW_FILES = 16

@@ -11,7 +11,8 @@ All of it is state machines: time is passed in, and messages are passed out.
 
 from foresum.scheduler.dispatch import Dispatcher, WorkerOrder, WorkerOutlet
 from foresum.scheduler.hosting import Execution, Host
-from foresum.scheduler.pool import Machine, Pool
+from foresum.scheduler.machines import Machine
+from foresum.scheduler.pool import Pool
 from foresum.scheduler.tasks import Attempt, Policy, TaskSet
 
 __all__ = [

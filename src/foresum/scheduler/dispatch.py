@@ -26,8 +26,9 @@ from foresum.model.synopses.synopsis import Pack
 from foresum.model.table import Chunk
 from foresum.model.tuning import Tuning
 from foresum.scheduler.blame import Blame
+from foresum.scheduler.machines import Cell, Machine, Queue
 from foresum.scheduler.pacing import Steps, step_on
-from foresum.scheduler.pool import Cell, Machine, Pool, Queue
+from foresum.scheduler.pool import Pool
 from foresum.scheduler.speculation import Speculation
 from foresum.scheduler.timings import Timings
 

@@ -11,7 +11,7 @@ from typing import Protocol, TypeVar
 from foresum.model.job import Note
 from foresum.model.snapshot import Manifest
 from foresum.scheduler.dispatch import Dispatcher
-from foresum.scheduler.pool import Machine
+from foresum.scheduler.machines import Machine
 
 T = TypeVar("T")
 

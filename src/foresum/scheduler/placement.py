@@ -8,8 +8,8 @@ from itertools import islice
 from math import inf
 from typing import Generic, NamedTuple, TypeVar
 
+from foresum.scheduler.machines import Machine
 from foresum.scheduler.pacing import Steps, at_once
-from foresum.scheduler.pool import Machine
 
 T = TypeVar("T")
 LEAST_GAIN = 1e-9

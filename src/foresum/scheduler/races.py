@@ -9,7 +9,7 @@ from pyroaring import BitMap
 
 from foresum.model.messages.tasks import Failed, Outcome
 from foresum.scheduler.dispatch import Dispatcher
-from foresum.scheduler.pool import Cell, Machine
+from foresum.scheduler.machines import Cell, Machine
 from foresum.scheduler.tasks import Attempt, Policy, TaskSet
 
 

@@ -9,20 +9,15 @@ A crowd is placed within a second, which is too soon to fetch a large pack many 
 that is read again and again also gains recruits beforehand, which fetch it while nobody waits.
 """
 
-from __future__ import annotations
-
 import zlib
 from collections.abc import Mapping
 from itertools import islice
-from typing import TYPE_CHECKING
 
 from cachetools import TTLCache
 
 from foresum.model import costs
 from foresum.model.synopses.synopsis import Pack
-
-if TYPE_CHECKING:
-    from foresum.scheduler.pool import Machine
+from foresum.scheduler.machines import Machine
 
 DECODED_ROW_CPU = 1e-7
 GAIN = 2.0

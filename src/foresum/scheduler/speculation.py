@@ -8,7 +8,7 @@ fit its pool's `DuplicateBudget`.
 """
 
 from foresum.model.tuning import PlannerTuning
-from foresum.scheduler.pool import Machine
+from foresum.scheduler.machines import Machine
 
 
 class Speculation:

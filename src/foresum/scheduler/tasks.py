@@ -20,8 +20,8 @@ from pyroaring import AbstractBitMap, BitMap
 from foresum.model.messages.tasks import Failed, Lane, Outcome, Task
 from foresum.scheduler.blame import History
 from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.machines import Machine
 from foresum.scheduler.placement import Placement, assign, sample, without
-from foresum.scheduler.pool import Machine
 
 USUAL_INPUTS = 16
 """A burst has fewer tasks if they have more inputs than this."""

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from math import inf
 
 from foresum.model.messages.tasks import Outcome, Released
-from foresum.scheduler.pool import Machine
+from foresum.scheduler.machines import Machine
 
 
 @dataclass(slots=True)

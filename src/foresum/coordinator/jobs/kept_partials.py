@@ -16,7 +16,7 @@ from foresum.model.codec import encode
 from foresum.model.config import Config
 from foresum.model.errors import Unavailable
 from foresum.model.job import Job
-from foresum.model.messages.control import GetKept, HasKept, Keep
+from foresum.model.messages.control import GetKept, HasKept, KeepPartials
 from foresum.model.shortcuts import REUSE
 from foresum.system import Background
 from foresum.wire import Channel, Handlers
@@ -44,12 +44,12 @@ class Keeping:
         tls = node_context(config.certificates, server=False)
         self._peers = {m.name: Channel(m.address, tls) for m in config.coordinators if m.name != me}
         self.handlers: Handlers = {
-            Keep: lambda _, order: self._keep(order),
+            KeepPartials: lambda _, order: self._keep(order),
             HasKept: lambda _, news: self._keepers.update({news.hint: news.keeper}),
             GetKept: lambda _, wanted: self._kept.get(wanted.hint, b""),
         }
 
-    async def for_job(self, job: Job) -> Keep | None:
+    async def for_job(self, job: Job) -> KeepPartials | None:
         """What the job may take, which may be nothing, and where it is to keep its own."""
         if (key := hint(job)) is None:
             return None
@@ -57,12 +57,12 @@ class Keeping:
         if peer := self._peers.get(self._keepers.get(key, "")):
             with suppress(Unavailable):
                 data = await peer.call(GetKept(key), bytes, PEER_SECONDS)
-        return Keep(key, data or self._kept.get(key, b""))
+        return KeepPartials(key, data or self._kept.get(key, b""))
 
     def forget_all(self) -> None:
         self._kept.clear()
 
-    def _keep(self, order: Keep) -> None:
+    def _keep(self, order: KeepPartials) -> None:
         async def tell(peer: Channel) -> None:
             with suppress(Unavailable):
                 await peer.call(HasKept(order.hint, self._me), type(None), PEER_SECONDS)

@@ -1,7 +1,7 @@
 """The jobs that this coordinator runs: starting them, committing for them, and adopting others.
 
-A tenure is one epoch of one job, on one planner. It is a belief, and only the ledger's
-compare-and-swap decides. So dropping a tenure is always safe, and is the answer to any trouble:
+A owned is one epoch of one job, on one planner. It is a belief, and only the ledger's
+compare-and-swap decides. So dropping a owned is always safe, and is the answer to any trouble:
 the ledger then shows a job of ours that nobody here runs, and it is adopted like any orphan.
 """
 
@@ -45,7 +45,7 @@ from foresum.model.errors import (
     Unavailable,
 )
 from foresum.model.job import EDITION, ColumnsByTable, Job, Progress
-from foresum.model.messages.control import Bill, Conclude, Keep, Publish, Start, Stop
+from foresum.model.messages.control import Bill, Conclude, KeepPartials, Publish, Start, Stop
 from foresum.model.snapshot import Manifest
 from foresum.system import Background
 
@@ -67,20 +67,20 @@ log = logging.getLogger(__name__)
 
 
 @dataclass(eq=False)
-class Tenure:
+class OwnedJob:
     job: Job
     epoch: int
     planner: Planner | None = None
     began: float = field(default_factory=time.monotonic)
-    kept: Keep | None = None
+    kept: KeepPartials | None = None
     carried: float = 0.0
-    """What the job was known to have spent when the tenure began."""
+    """What the job was known to have spent when this coordinator took it."""
     holders: Told = field(default_factory=dict)
     """Where its planner is told that its files now are."""
     is_recorded: bool = False
     """Whether the ledger has been seen to hold this epoch."""
     turn: asyncio.Lock = field(default_factory=asyncio.Lock)
-    """Keeps the job's commits in order, the first being the one that records the tenure."""
+    """Keeps the job's commits in order, the first being the one that records its owner."""
     is_committing: bool = False
     recorded_at: float = inf
     followed: asyncio.Event = field(default_factory=asyncio.Event)
@@ -88,7 +88,7 @@ class Tenure:
     dropped: asyncio.Future[None] = field(default_factory=asyncio.Future)
 
 
-StandIn = Callable[[Tenure], Awaitable[None]]
+StandIn = Callable[[OwnedJob], Awaitable[None]]
 """Publishes for a job in place of a planner. If it leaves the job running, a planner takes over."""
 
 
@@ -97,12 +97,12 @@ def patience(progress: Progress) -> float:
     return FAILOVER_SECONDS * float(2 ** min(max(progress.restarts - 2, 0), 5))
 
 
-async def _await_follower(tenure: Tenure) -> None:
+async def _await_follower(owned: OwnedJob) -> None:
     """A job that is exact as its submit returns is about to be asked for, which takes a commit to
     catch up. If the snapshot's own commit begins after that call, one does for both."""
-    if (left := tenure.recorded_at + FOLLOWER_SECONDS - time.monotonic()) > 0:
+    if (left := owned.recorded_at + FOLLOWER_SECONDS - time.monotonic()) > 0:
         with suppress(TimeoutError):
-            await asyncio.wait_for(tenure.followed.wait(), min(left, FOLLOWER_SECONDS))
+            await asyncio.wait_for(owned.followed.wait(), min(left, FOLLOWER_SECONDS))
 
 
 class Ownership:
@@ -115,7 +115,7 @@ class Ownership:
         planners: Planners,
         detector: FailureDetector,
     ) -> None:
-        self.tenures: dict[str, Tenure] = {}
+        self.owned_jobs: dict[str, OwnedJob] = {}
         self._me, self._store, self._manifests = me.name, store, manifests
         self.planners, self._detector = planners, detector
         names = sorted(member.name for member in config.coordinators)
@@ -136,7 +136,7 @@ class Ownership:
         stand_in: StandIn | None,
         check: Callable[[], Awaitable[int]],
         retry_after: float = 0.0,
-        kept: Keep | None = None,
+        kept: KeepPartials | None = None,
         beside: Callable[[Job], dict[str, bytes]] = lambda _: {},
         settle: Settle | None = None,
         require_caller: Check = assume_waiting,
@@ -148,15 +148,15 @@ class Ownership:
         Raises `Fenced` if it must be tried again from the start. What `beside` makes of the
         compiled job is written in the same commit, which a statement makes through its `settle`.
         """
-        tenure = self._open(job, 0)
-        epoch, tenure.kept = tenure.epoch, kept
+        owned = self._open(job, 0)
+        epoch, owned.kept = owned.epoch, kept
         try:
-            async with tenure.turn:
+            async with owned.turn:
                 if stand_in is None:
                     async with while_wanted(require_caller):
-                        reads = await self._start(tenure, None, retry_after)
+                        reads = await self._start(owned, None, retry_after)
                     is_short = len(encode(reads)) <= MOST_READS_BYTES
-                    job = tenure.job = replace(job, reads=(is_short and reads) or {})
+                    job = owned.job = replace(job, reads=(is_short and reads) or {})
                 fence, more = await check(), beside(job)
                 await (settle or self._store.settle)(
                     lambda view: rules.create(view, job, self._me, epoch, fence, more)
@@ -164,57 +164,55 @@ class Ownership:
         except BaseException as error:
             if not isinstance(error, QueryError):
                 self._spent = max(self._spent, epoch)
-            self._drop(tenure)
+            self._drop(owned)
             raise
-        self._confirm(tenure)
-        if tenure.dropped.done():  # another try at the same submit came first
+        self._confirm(owned)
+        if owned.dropped.done():  # another try at the same submit came first
             self._spent = max(self._spent, epoch)
         elif stand_in is not None:
-            self._background.start(self._stand_in(tenure, stand_in))
+            self._background.start(self._stand_in(owned, stand_in))
 
     async def publish(self, order: Publish, source: str | None = None) -> None:
         """`source` is the key of the snapshot that this one copies."""
-        tenure = self._tenure(order.manifest.job, order.epoch)
-        async with tenure.turn:
-            job, epoch = tenure.job, tenure.epoch  # only now is it sure to say what it reads
+        owned = self._owned(order.manifest.job, order.epoch)
+        async with owned.turn:
+            job, epoch = owned.job, owned.epoch  # only now is it sure to say what it reads
             manifest = replace(order.manifest, stale=job.stale, checked=job.checked)
             manifest = replace(
                 manifest, moves=len(job.left), rehomed=job.rehomed, absent=job.absent
             )
             is_decided = rules.decision(self._store.mirror.records, job)
             if self.moves and manifest.version == 1 and not is_decided:
-                await self._move(
-                    tenure, self.moves.before_first(job, epoch, tenure.began, manifest)
-                )
+                await self._move(owned, self.moves.before_first(job, epoch, owned.began, manifest))
             if job.unloads and self.unloads:
-                async with self._failing(tenure):
+                async with self._failing(owned):
                     commit = partial(self.unloads.commit, job, epoch, manifest)
-                    manifest = await self._persist(tenure, commit)
+                    manifest = await self._persist(owned, commit)
             if manifest.exact and manifest.version == 1:
-                await _await_follower(tenure)
-            blob, inline = await self._persist(tenure, lambda: self._manifests.put(manifest))
+                await _await_follower(owned)
+            blob, inline = await self._persist(owned, lambda: self._manifests.put(manifest))
 
             def rule(view: View) -> Change | None:
-                facts = blob, time.time(), source, inline, tenure.carried
+                facts = blob, time.time(), source, inline, owned.carried
                 return rules.publish(view, order.epoch, manifest, *facts)
 
             if manifest.exact and job.makes and self.changes:
-                async with self._failing(tenure):
-                    await self._commit(tenure, rule, partial(self.changes.keep, job, manifest))
+                async with self._failing(owned):
+                    await self._commit(owned, rule, partial(self.changes.keep, job, manifest))
             else:
-                await self._commit(tenure, rule)
+                await self._commit(owned, rule)
 
     async def conclude(self, order: Conclude) -> None:
         with suppress(Fenced):
-            tenure = self._tenure(order.job, order.epoch)
-            async with tenure.turn:
+            owned = self._owned(order.job, order.epoch)
+            async with owned.turn:
                 state, message, cause = order.state, order.message, order.cause
                 if self.moves and order.loss:
                     try:
                         moving = self.moves.after_loss(
-                            tenure.job, order.epoch, order.loss, tenure.holders
+                            owned.job, order.epoch, order.loss, owned.holders
                         )
-                        await self._move(tenure, moving)
+                        await self._move(owned, moving)
                     except TableError as refusal:
                         message = f"{message}, and {refusal}"
                     except JobStopped as late:
@@ -222,30 +220,30 @@ class Ownership:
                 facts = order.job, order.epoch, state, message[:4000]
                 try:
                     await self._commit(
-                        tenure,
+                        owned,
                         lambda v: rules.conclude(v, *facts, time.time(), order.awaits, cause),
                     )
                 except Exception:  # its planner will not say so again
-                    self._drop(tenure)
+                    self._drop(owned)
                     raise
 
     async def bill(self, bill: Bill) -> None:
         """A bill that cannot be committed is dropped, as the next one includes it."""
-        tenure = self.tenures.get(bill.job)
-        async with tenure.turn if tenure else nullcontext():
+        owned = self.owned_jobs.get(bill.job)
+        async with owned.turn if owned else nullcontext():
             with suppress(Unavailable):
                 await self._store.settle(lambda v: rules.bill(v, bill.job, bill.epoch, bill.cost))
 
-    async def move(self, tenure: Tenure, moving: Callable[[], Awaitable[bool]]) -> None:
-        async with tenure.turn:
-            await self._move(tenure, moving())
+    async def move(self, owned: OwnedJob, moving: Callable[[], Awaitable[bool]]) -> None:
+        async with owned.turn:
+            await self._move(owned, moving())
 
     def await_commit(self, id: str) -> bool:
         """Note that a client waits on a job. True if its next commit is ours, and yet to begin."""
-        if (tenure := self.tenures.get(id)) is None or not tenure.is_recorded:
+        if (owned := self.owned_jobs.get(id)) is None or not owned.is_recorded:
             return False
-        tenure.followed.set()
-        return not tenure.is_committing
+        owned.followed.set()
+        return not owned.is_committing
 
     async def run(self) -> None:
         try:
@@ -254,7 +252,7 @@ class Ownership:
                 self._leave_lost_planners()
                 if self.planners.answering and (quick := self._detector.quick):
                     for id, status in self._store.running.items():
-                        if id not in self.tenures and self._falls_to_me(status, quick):
+                        if id not in self.owned_jobs and self._falls_to_me(status, quick):
                             self._begin_adoption(status)
         finally:
             self._background.cancel()
@@ -269,112 +267,112 @@ class Ownership:
         return is_orphan and has_room and rules.heir(status.job.id, quick) == self._me
 
     def _begin_adoption(self, status: Status) -> None:
-        tenure = self._open(status.job, status.progress.epoch)
-        adoption = self._background.start(self._adopt(tenure, status.progress))
+        owned = self._open(status.job, status.progress.epoch)
+        adoption = self._background.start(self._adopt(owned, status.progress))
         if status.progress.owner != self._me:
             self._adopting.add(adoption)
             adoption.add_done_callback(self._adopting.discard)
 
     def _leave_lost_planners(self) -> None:
-        for tenure in list(self.tenures.values()):
-            planner = tenure.planner
+        for owned in list(self.owned_jobs.values()):
+            planner = owned.planner
             if planner and (planner.link.closed.done() or planner.silence >= FAILOVER_SECONDS):
-                if not tenure.is_recorded:  # a retried submit must not get the same epoch
-                    self._spent = max(self._spent, tenure.epoch)
-                self._drop(tenure)
+                if not owned.is_recorded:  # a retried submit must not get the same epoch
+                    self._spent = max(self._spent, owned.epoch)
+                self._drop(owned)
 
-    async def _adopt(self, tenure: Tenure, before: Progress) -> None:
-        id, epoch = tenure.job.id, tenure.epoch
+    async def _adopt(self, owned: OwnedJob, before: Progress) -> None:
+        id, epoch = owned.job.id, owned.epoch
         is_setback = not (self.moves and self.moves.is_following(id, before.epoch))
         if before.owner == self._me:  # if one job ends planners, part it from the innocent ones
             await asyncio.sleep(random.uniform(0, patience(before) - FAILOVER_SECONDS))
         try:
             await self._commit(
-                tenure, lambda v: rules.adopt(v, id, before.epoch, self._me, epoch, is_setback)
+                owned, lambda v: rules.adopt(v, id, before.epoch, self._me, epoch, is_setback)
             )
-            self._confirm(tenure)
+            self._confirm(owned)
             log.info("adopted the job under epoch %d", epoch, extra={"job": id})
-            await self._resume(tenure)
+            await self._resume(owned)
         except Fenced:
-            self._drop(tenure)
+            self._drop(owned)
         except Exception:  # or the job would have an owner and no planner
             log.exception("cannot adopt the job", extra={"job": id})
             await asyncio.sleep(RETRY_SECONDS)
-            self._drop(tenure)
+            self._drop(owned)
 
-    async def _stand_in(self, tenure: Tenure, stand_in: StandIn) -> None:
+    async def _stand_in(self, owned: OwnedJob, stand_in: StandIn) -> None:
         try:
-            await stand_in(tenure)
+            await stand_in(owned)
         except Exception:
-            log.exception("cannot reuse another job's answer", extra={"job": tenure.job.id})
+            log.exception("cannot reuse another job's answer", extra={"job": owned.job.id})
         finally:
-            self._drop(tenure)
+            self._drop(owned)
 
-    async def _resume(self, tenure: Tenure) -> None:
+    async def _resume(self, owned: OwnedJob) -> None:
         """Run a recorded job from its last snapshot."""
-        id = tenure.job.id
+        id = owned.job.id
         try:
             last, progress = None, self._store.status(id).progress
-            tenure.carried = progress.cost or 0.0
-            if self.unloads and tenure.job.unloads:
-                decided = await self._persist(tenure, partial(self.unloads.resume, tenure.job))
+            owned.carried = progress.cost or 0.0
+            if self.unloads and owned.job.unloads:
+                decided = await self._persist(owned, partial(self.unloads.resume, owned.job))
                 if decided:
-                    await self.publish(Publish(tenure.epoch, decided))
+                    await self.publish(Publish(owned.epoch, decided))
                     return
             if progress.restarts > MOST_RESTARTS:
                 raise Error(f"it lost its planner {MOST_RESTARTS} times without a new snapshot")
-            if self.moves and tenure.job.edition != EDITION:
-                await self._renew(tenure, self.moves)
+            if self.moves and owned.job.edition != EDITION:
+                await self._renew(owned, self.moves)
             if self.moves:
-                tenure.holders = await self.moves.holders(tenure.job)
+                owned.holders = await self.moves.holders(owned.job)
             if version := progress.version:
-                data = await self._persist(tenure, lambda: self._manifests.get(id, version))
-                last = resumable(tenure.job, decode(data, Manifest))
+                data = await self._persist(owned, lambda: self._manifests.get(id, version))
+                last = resumable(owned.job, decode(data, Manifest))
             try:
-                await self._start(tenure, last)
+                await self._start(owned, last)
             except NeedsRows:
                 if self.moves:
-                    await self._move(tenure, self.moves.to_rows(tenure.job, tenure.epoch))
+                    await self._move(owned, self.moves.to_rows(owned.job, owned.epoch))
                 raise
         except (Unavailable, Fenced):
-            self._drop(tenure)
+            self._drop(owned)
         except Error as error:
             await self.conclude(
-                Conclude(id, tenure.epoch, "failed", str(error), cause=cause_of(error))
+                Conclude(id, owned.epoch, "failed", str(error), cause=cause_of(error))
             )
         except Exception as error:
             log.exception("cannot resume the job", extra={"job": id})
             why = f"internal error: {error!r}"
-            await self.conclude(Conclude(id, tenure.epoch, "failed", why, cause="internal"))
+            await self.conclude(Conclude(id, owned.epoch, "failed", why, cause="internal"))
 
-    async def _renew(self, tenure: Tenure, moves: Moves) -> None:
+    async def _renew(self, owned: OwnedJob, moves: Moves) -> None:
         """Raises `Fenced` once it has moved. Meanwhile it says what it waits for."""
         until = time.monotonic() + STALE_SECONDS
         while True:
-            self._require(tenure)
+            self._require(owned)
             try:
-                await moves.to_this_edition(tenure.job, tenure.epoch, time.monotonic() < until)
+                await moves.to_this_edition(owned.job, owned.epoch, time.monotonic() < until)
             except Unavailable as error:
-                said = Conclude(tenure.job.id, tenure.epoch, "running", str(error), awaits="table")
+                said = Conclude(owned.job.id, owned.epoch, "running", str(error), awaits="table")
                 await self.conclude(said)
                 await asyncio.sleep(RENEW_SECONDS)
             else:
-                raise Fenced(f"job {tenure.job.id} starts again in this edition")
+                raise Fenced(f"job {owned.job.id} starts again in this edition")
 
     async def _start(
-        self, tenure: Tenure, last: Manifest | None, retry_after: float = 0.0
+        self, owned: OwnedJob, last: Manifest | None, retry_after: float = 0.0
     ) -> ColumnsByTable:
-        self._require(tenure)
-        tenure.planner = planner = self.planners.least_busy()
-        planner.jobs.add(tenure.job.id)
-        async with planner.turn_to_start(tenure.job.user):
-            self._require(tenure)
-            past = tenure.kept, tenure.carried, tenure.is_recorded
-            later = {version: newest for version, (newest, _) in tenure.holders.items()}
-            order = Start(tenure.job, tenure.epoch, last, retry_after, *past, holders=later)
+        self._require(owned)
+        owned.planner = planner = self.planners.least_busy()
+        planner.jobs.add(owned.job.id)
+        async with planner.turn_to_start(owned.job.user):
+            self._require(owned)
+            past = owned.kept, owned.carried, owned.is_recorded
+            later = {version: newest for version, (newest, _) in owned.holders.items()}
+            order = Start(owned.job, owned.epoch, last, retry_after, *past, holders=later)
             reply = planner.link.begin_call(order, ColumnsByTable)
-            tenure.dropped.add_done_callback(lambda _: reply.cancel())
-            ends: list[asyncio.Future[Any]] = [reply, tenure.dropped]
+            owned.dropped.add_done_callback(lambda _: reply.cancel())
+            ends: list[asyncio.Future[Any]] = [reply, owned.dropped]
             await asyncio.wait(ends, timeout=LONGEST_TURN, return_when=asyncio.FIRST_COMPLETED)
         if not reply.done():
             await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
@@ -382,7 +380,7 @@ class Ownership:
             raise Fenced(f"a planner of {self._me} stopped answering")
         return reply.result()
 
-    async def _move(self, tenure: Tenure, moving: Awaitable[bool]) -> None:
+    async def _move(self, owned: OwnedJob, moving: Awaitable[bool]) -> None:
         """Raises `Fenced` if the job has moved, or may have to. It is then adopted."""
         try:
             if not await moving:
@@ -390,83 +388,83 @@ class Ownership:
         except Error as error:
             if isinstance(error, TableError | JobStopped) and not isinstance(error, ChunkError):
                 raise  # it is out of time, or its table would refuse a new job
-            log.warning("cannot move the job yet: %s", error, extra={"job": tenure.job.id})
+            log.warning("cannot move the job yet: %s", error, extra={"job": owned.job.id})
         except Exception:  # one job's bug costs it one of its restarts, and the others nothing
-            log.exception("cannot move the job", extra={"job": tenure.job.id})
-        self._drop(tenure)
-        raise Fenced(f"job {tenure.job.id} moves to its table's new version")
+            log.exception("cannot move the job", extra={"job": owned.job.id})
+        self._drop(owned)
+        raise Fenced(f"job {owned.job.id} moves to its table's new version")
 
     @asynccontextmanager
-    async def _failing(self, tenure: Tenure) -> AsyncIterator[None]:
+    async def _failing(self, owned: OwnedJob) -> AsyncIterator[None]:
         """If what the job is to write is refused, the job fails, and this raises `Fenced`."""
         try:
             yield
         except Fenced:
             raise
         except Error as error:
-            id, epoch, why, cause = tenure.job.id, tenure.epoch, str(error), cause_of(error)
+            id, epoch, why, cause = owned.job.id, owned.epoch, str(error), cause_of(error)
             await self._commit(
-                tenure,
+                owned,
                 lambda v: rules.conclude(v, id, epoch, "failed", why, time.time(), cause=cause),
             )
             raise Fenced(why) from error
 
-    async def _commit(self, tenure: Tenure, rule: Rule, settle: Settle | None = None) -> None:
-        tenure.is_committing = True
+    async def _commit(self, owned: OwnedJob, rule: Rule, settle: Settle | None = None) -> None:
+        owned.is_committing = True
         try:
-            await self._persist(tenure, partial(settle or self._store.settle, rule))
+            await self._persist(owned, partial(settle or self._store.settle, rule))
         finally:
-            tenure.is_committing = False
+            owned.is_committing = False
 
-    async def _persist(self, tenure: Tenure, step: Callable[[], Awaitable[T]]) -> T:
-        """Try until the step succeeds, or raise `Fenced` once the tenure is over."""
+    async def _persist(self, owned: OwnedJob, step: Callable[[], Awaitable[T]]) -> T:
+        """Try until the step succeeds, or raise `Fenced` once the job is no longer ours."""
         while True:
-            self._require(tenure)
+            self._require(owned)
             try:
                 return await step()
             except Fenced:
-                self._drop(tenure)
+                self._drop(owned)
                 raise
             except Unavailable as error:
-                log.warning("will try again: %s", error, extra={"job": tenure.job.id})
+                log.warning("will try again: %s", error, extra={"job": owned.job.id})
                 await asyncio.sleep(RETRY_SECONDS)
 
-    def _open(self, job: Job, after: int) -> Tenure:
+    def _open(self, job: Job, after: int) -> OwnedJob:
         epoch = rules.next_epoch(max(after, self._spent), *self._seat)
-        tenure = self.tenures[job.id] = Tenure(job, epoch)
-        return tenure
+        owned = self.owned_jobs[job.id] = OwnedJob(job, epoch)
+        return owned
 
-    def _tenure(self, id: str, epoch: int) -> Tenure:
-        tenure = self.tenures.get(id)
-        if tenure is None or tenure.epoch != epoch:
+    def _owned(self, id: str, epoch: int) -> OwnedJob:
+        owned = self.owned_jobs.get(id)
+        if owned is None or owned.epoch != epoch:
             raise Fenced(f"{self._me} does not run job {id} in epoch {epoch}")
-        return tenure
+        return owned
 
-    def _require(self, tenure: Tenure) -> None:
-        if tenure.dropped.done():
-            raise Fenced(f"{self._me} no longer runs job {tenure.job.id}")
+    def _require(self, owned: OwnedJob) -> None:
+        if owned.dropped.done():
+            raise Fenced(f"{self._me} no longer runs job {owned.job.id}")
 
-    def _confirm(self, tenure: Tenure) -> None:
-        tenure.is_recorded, tenure.recorded_at = True, time.monotonic()
-        self._check(tenure.job.id)
+    def _confirm(self, owned: OwnedJob) -> None:
+        owned.is_recorded, owned.recorded_at = True, time.monotonic()
+        self._check(owned.job.id)
 
     def _check(self, id: str) -> None:
-        """Drop a tenure that the ledger no longer shows."""
-        if (tenure := self.tenures.get(id)) and tenure.is_recorded:
+        """Drop a job that the ledger no longer shows as ours."""
+        if (owned := self.owned_jobs.get(id)) and owned.is_recorded:
             job, progress = self._store.jobs.get(id, (None, None))
-            if progress is None or (job, progress.epoch) != (tenure.job, tenure.epoch):
-                self._drop(tenure)
+            if progress is None or (job, progress.epoch) != (owned.job, owned.epoch):
+                self._drop(owned)
             elif progress.state != "running":
-                self._drop(tenure, tell_planner=progress.state != "exact")
+                self._drop(owned, tell_planner=progress.state != "exact")
 
-    def _drop(self, tenure: Tenure, tell_planner: bool = True) -> None:
-        if tenure.dropped.done():
+    def _drop(self, owned: OwnedJob, tell_planner: bool = True) -> None:
+        if owned.dropped.done():
             return
-        tenure.dropped.set_result(None)
-        del self.tenures[tenure.job.id]
-        if planner := tenure.planner:
-            planner.jobs.discard(tenure.job.id)
+        owned.dropped.set_result(None)
+        del self.owned_jobs[owned.job.id]
+        if planner := owned.planner:
+            planner.jobs.discard(owned.job.id)
             if tell_planner:
-                running = self._store.running.get(tenure.job.id)
-                is_over = running is None or running.job != tenure.job  # or it has moved
-                planner.link.send(Stop(tenure.job.id, tenure.epoch, is_over))
+                running = self._store.running.get(owned.job.id)
+                is_over = running is None or running.job != owned.job  # or it has moved
+                planner.link.send(Stop(owned.job.id, owned.epoch, is_over))

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.manifests import Manifests
-from foresum.coordinator.jobs.ownership import Ownership, Tenure
+from foresum.coordinator.jobs.ownership import OwnedJob, Ownership
 from foresum.coordinator.jobs.store import JobStore
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Error
@@ -51,11 +51,11 @@ class Reuse:
         useful = [id for id, state in states.items() if state in PREFERENCE]
         return min(useful, key=lambda id: PREFERENCE[states[id]], default=None)
 
-    async def copy(self, tenure: Tenure, leader: str) -> None:
-        """Returns when the tenure's job has ended, or must be run after all."""
-        job, seen, version, said = tenure.job, 0, 0, Note()
+    async def copy(self, owned: OwnedJob, leader: str) -> None:
+        """Returns when the job has ended, or must be run after all."""
+        job, seen, version, said = owned.job, 0, 0, Note()
         with suppress(Error):
-            while not tenure.dropped.done():
+            while not owned.dropped.done():
                 pinned, progress = self._store.status(leader)
                 if pinned.pins != job.pins:  # it has moved
                     break
@@ -63,27 +63,27 @@ class Reuse:
                     is_over = progress.state != "running"
                     seen = progress.version if is_over else rules.next_version(progress, seen)
                     version += 1
-                    await self._copy_snapshot(tenure, version, leader, seen)
+                    await self._copy_snapshot(owned, version, leader, seen)
                 elif progress.state == "running" and (progress.message, progress.awaits) != said:
                     why, awaits = said = Note(progress.message, progress.awaits)
-                    order = Conclude(job.id, tenure.epoch, "running", why, awaits=awaits)
+                    order = Conclude(job.id, owned.epoch, "running", why, awaits=awaits)
                     await self._ownership.conclude(order)
                 elif progress.state == "running":
                     await self._store.change(leader)
                 elif progress.state == "stopped":
-                    ending = Conclude(job.id, tenure.epoch, "stopped", progress.message)
+                    ending = Conclude(job.id, owned.epoch, "stopped", progress.message)
                     return await self._ownership.conclude(ending)
                 else:
                     break
         return None
 
-    async def _copy_snapshot(self, tenure: Tenure, version: int, leader: str, of: int) -> None:
+    async def _copy_snapshot(self, owned: OwnedJob, version: int, leader: str, of: int) -> None:
         data = await self._manifests.get(leader, of)
-        elapsed = max(time.time() - tenure.job.submitted, 0.0)
-        manifest = replace(decode(data, Manifest), job=tenure.job.id, version=version)
+        elapsed = max(time.time() - owned.job.submitted, 0.0)
+        manifest = replace(decode(data, Manifest), job=owned.job.id, version=version)
         manifest = replace(manifest, cost=0.0, elapsed=elapsed, reused=True)
         await self._ownership.publish(
-            Publish(tenure.epoch, manifest), rules.snapshot_key(leader, of)
+            Publish(owned.epoch, manifest), rules.snapshot_key(leader, of)
         )
 
     def _follow(self, id: str) -> None:

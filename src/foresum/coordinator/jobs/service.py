@@ -108,7 +108,9 @@ class Jobs:
     async def cancel_all(self, prefix: str) -> None:
         """Those that are running here, or are about to be recorded."""
         for id in [
-            id for id in {*self._store.running, *self._ownership.tenures} if id.startswith(prefix)
+            id
+            for id in {*self._store.running, *self._ownership.owned_jobs}
+            if id.startswith(prefix)
         ]:
             with suppress(NotFound):
                 await self._await_record(id)

@@ -424,7 +424,7 @@ class Submits:
         if not may_reuse:
             newer = await self._checked(stored, with_rows)
             job, kept = await self._job_of(submission, newer, with_rows), None
-        if earlier := self._ownership.tenures.get(id):  # another try at the same submit
+        if earlier := self._ownership.owned_jobs.get(id):  # another try at the same submit
             async with earlier.turn:
                 return
         self._admit(id, user)
@@ -476,7 +476,7 @@ class Submits:
         with suppress(QueryError):
             if self._reuse.leader(pin("", "", submission.request, stored, {})):
                 return True
-        return submission.id in self._ownership.tenures
+        return submission.id in self._ownership.owned_jobs
 
     def _is_view(self, name: str) -> bool:
         entry = self._catalog.access.entry(name)
@@ -550,12 +550,12 @@ class Submits:
 
     def _admit(self, id: str, user: str) -> None:
         """Submits that race on other coordinators are not counted."""
-        running, tenures = self._store.running, self._ownership.tenures
+        running, owned_jobs = self._store.running, self._ownership.owned_jobs
         most, most_each = self._limits.running_jobs, self._limits.running_jobs_per_user
-        if len(running) + len(tenures) < min(most, most_each):
+        if len(running) + len(owned_jobs) < min(most, most_each):
             return
         users = {id: status.job.user for id, status in running.items()}
-        users |= {id: tenure.job.user for id, tenure in tenures.items()}
+        users |= {id: owned.job.user for id, owned in owned_jobs.items()}
         users.pop(id, None)
         if len(users) >= most:
             raise Refused(f"the cluster is running its limit of {most} jobs. Try again later")

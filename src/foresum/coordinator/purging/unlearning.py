@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from foresum.blobs import owner_of
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.ownership import Ownership, Tenure
+from foresum.coordinator.jobs.ownership import OwnedJob, Ownership
 from foresum.coordinator.jobs.purged_jobs import purge_of
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.purging.clearing import AT_ONCE, MOST_BYTES
@@ -101,18 +101,18 @@ class Unlearning:
             while _rewrite(self.store.mirror.records, pinned, fence):
                 await self.store.settle(partial(_rewrite, jobs=pinned, fence=fence))
         for id in running:
-            status, tenure = self.store.running.get(id), self.ownership.tenures.get(id)
-            if status and tenure and status.progress.awaits not in ("", "retry"):
-                await self._restart(tenure, found, live)
+            status, owned = self.store.running.get(id), self.ownership.owned_jobs.get(id)
+            if status and owned and status.progress.awaits not in ("", "retry"):
+                await self._restart(owned, found, live)
         return running
 
     async def _restart(
-        self, tenure: Tenure, found: dict[str, dict[str, Rollup]], live: Set[int]
+        self, owned: OwnedJob, found: dict[str, dict[str, Rollup]], live: Set[int]
     ) -> None:
         """It may wait for ever, so its owner has it start again without those rollups."""
         view, copies = self.store.mirror.records, {}
         fence = revision_of(view, FENCE)
-        for pin in tenure.job.pins:
+        for pin in owned.job.pins:
             if (blob := pin.synopsis or "") in found:
                 synopsis = without(await self.entries.load(blob, Synopsis), found[blob].keys())
                 synopsis = keys.without_rows_of(synopsis, keys.dead_keys(synopsis, live))
@@ -120,10 +120,10 @@ class Unlearning:
                 copies[blob] = await self.entries.store_synopsis(synopsis, table, blob)
                 await self.entries.write_out(copies[blob])
         is_due = copies and revision_of(view, FENCE) == fence and _are_cleared(view)
-        if is_due and (moves := self.ownership.moves) and not tenure.turn.locked():
-            move = partial(moves.to_synopses, _pinning(tenure.job, copies), tenure.epoch, fence)
+        if is_due and (moves := self.ownership.moves) and not owned.turn.locked():
+            move = partial(moves.to_synopses, _pinning(owned.job, copies), owned.epoch, fence)
             with suppress(Fenced):
-                await self.ownership.move(tenure, move)
+                await self.ownership.move(owned, move)
 
     async def _copy(self, blob: str, rollups: dict[str, Rollup], live: Set[int]) -> str:
         versions, put = self.entries.versions, self.entries.blobs.put

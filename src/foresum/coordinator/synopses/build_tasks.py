@@ -34,8 +34,9 @@ from foresum.model.tuning import Tuning
 from foresum.scheduler import Policy, TaskSet, WorkerOrder
 from foresum.scheduler.blame import REREAD_SECONDS
 from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.machines import Machine
 from foresum.scheduler.placement import Placement
-from foresum.scheduler.pool import Machine, Pool
+from foresum.scheduler.pool import Pool
 from foresum.scheduler.tasks import Attempt
 from foresum.system import wait_for
 

@@ -133,7 +133,7 @@ class PackRepair(Rounds):
             kept = defaultdict[str, list[str]](list)
             for pack in await self._commit(entry, moves, is_lacking):
                 kept[pack.holders[0]].append(pack.id)
-            await crew.tell({name: calls.Keep(crew.build, ids) for name, ids in kept.items()})
+            await crew.tell({name: calls.KeepPacks(crew.build, ids) for name, ids in kept.items()})
             return sum(map(len, kept.values()))
         finally:
             await crew.disband()

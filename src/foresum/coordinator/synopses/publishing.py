@@ -70,7 +70,9 @@ class Publication:
             self._placed[pack.id] = pack.holders
         self.written -= {pack.id for pack in packs}
         self._cold |= {(name, pack.id): pack for name, pack in new}
-        await self._crew.tell({name: calls.Keep(self._crew.build, keep[name]) for name in keep})
+        await self._crew.tell(
+            {name: calls.KeepPacks(self._crew.build, keep[name]) for name in keep}
+        )
         if is_final:
             now = {pack.id: pack for pack in packs}
             cold = [(name, now[id]) for name, id in self._cold if id in now]

@@ -27,7 +27,7 @@ from foresum.model.errors import DiskFull, Error
 from foresum.model.synopses.shards import Shards
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.synopses.samples.calls import Keep, Remove, Stock, TakeStock
+from foresum.synopses.samples.calls import KeepPacks, Remove, Stock, TakeStock
 from foresum.synopses.shards.building.calls import Copy
 
 COPY_SECONDS, SLOWEST_BYTES_S = 30.0, 1e6
@@ -103,7 +103,7 @@ class ShardRepair(Rounds):
                 async with asyncio.timeout(COPY_SECONDS + sizes[name] / SLOWEST_BYTES_S):
                     call = Copy(crew.build, wanted[name], sizes[name])
                     ids = await crew.call(worker, call, list[str])
-                    await crew.call(worker, Keep(crew.build, ids), type(None))
+                    await crew.call(worker, KeepPacks(crew.build, ids), type(None))
                     worker.stock = await crew.call(worker, TakeStock(), Stock)
                 arrived[name] = set(ids)
                 is_unable = not ids and all(map(self._answers, set().union(*wanted[name].values())))

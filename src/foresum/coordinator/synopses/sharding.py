@@ -26,7 +26,7 @@ from foresum.model.synopses.placement import Site, machine_of, place_shards
 from foresum.model.synopses.shards import Facts, Sharding, Shards, Span
 from foresum.model.synopses.synopsis import Choice
 from foresum.model.table import Chunk, Table
-from foresum.synopses.samples.calls import Keep
+from foresum.synopses.samples.calls import KeepPacks
 from foresum.synopses.shards.building import calls
 from foresum.synopses.shards.building.upkeep import Stored
 
@@ -301,4 +301,4 @@ class _Making:
         for shard in wanted:
             for name in self.holders[shard]:
                 ids[name].append(self._id(shard))
-        await self._crew.tell({name: Keep(self._crew.build, own) for name, own in ids.items()})
+        await self._crew.tell({name: KeepPacks(self._crew.build, own) for name, own in ids.items()})

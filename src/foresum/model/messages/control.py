@@ -34,7 +34,7 @@ class Preload(Struct, frozen=True):
     synopsis: str | None
 
 
-class Keep(Struct, frozen=True):
+class KeepPartials(Struct, frozen=True):
     """Runs that a job has kept for the next one with this hint: see `planner.partials`."""
 
     hint: bytes
@@ -60,7 +60,7 @@ class Start(Struct, frozen=True):
     last: Manifest | None = None
     retry_after: float = 0.0
     """If it is not 0, a job that would scan is refused as `Overloaded`, for so many seconds."""
-    kept: Keep | None = None
+    kept: KeepPartials | None = None
     """If the job may take runs from an earlier one, and is to keep its own."""
     spent: float = 0.0
     """By its earlier owners."""

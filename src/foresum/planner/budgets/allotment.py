@@ -16,7 +16,7 @@ from foresum.model.messages.tasks import Probe
 from foresum.model.tuning import PlannerTuning
 from foresum.planner.budgets.budget import Budget
 from foresum.planner.scans.tasks import Scans
-from foresum.scheduler.pool import Machine
+from foresum.scheduler.machines import Machine
 
 CHECKS = 20
 """About how often in a sweep each worker reports, and the classes are chosen again."""

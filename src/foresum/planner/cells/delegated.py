@@ -41,7 +41,7 @@ from foresum.planner.scans.tasks import Reporting, Scans
 from foresum.planner.shards.reads import HEDGE_SLACK
 from foresum.scheduler import Attempt, Policy, TaskSet
 from foresum.scheduler.dispatch import Dispatcher
-from foresum.scheduler.pool import Machine
+from foresum.scheduler.machines import Machine
 
 
 @dataclass

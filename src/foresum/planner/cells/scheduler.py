@@ -40,8 +40,9 @@ from foresum.model.table import Chunk
 from foresum.model.tuning import Tuning
 from foresum.planner.cells.delegated import DelegatedRead, DelegatedScan, DelegatedShards, Site
 from foresum.scheduler.dispatch import Dispatcher, WorkerOutlet
+from foresum.scheduler.machines import Machine
 from foresum.scheduler.pacing import Pace
-from foresum.scheduler.pool import Machine, Pool
+from foresum.scheduler.pool import Pool
 
 SURPRISE, LEAST_SURPRISE = 0.25, 0.02
 """A member's load is reported if it is off by this share of its wait, and so many seconds more."""

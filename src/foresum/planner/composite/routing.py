@@ -19,7 +19,7 @@ from foresum.model.plan import Plan
 from foresum.model.sql.types import INTEGERS
 from foresum.model.table import Table
 from foresum.planner.composite.graphs import most_values
-from foresum.planner.composite.scripts import Course, Question
+from foresum.planner.composite.scripts import Question, StagePlan
 from foresum.sql.pruning.summary import Summaries
 
 LEAST_ROWS = 2_000_000
@@ -39,21 +39,21 @@ LEAST_IDS, ID_BYTES = 100_000, 0.5
 """Integers are taken for serial ids if they span so many values, and each row stores so much."""
 
 
-def has_bulky_result(course: Course, tables: Sequence[Table], lookup_bytes: int) -> bool:
+def has_bulky_result(stage_plan: StagePlan, tables: Sequence[Table], lookup_bytes: int) -> bool:
     """Whether some stage is likely to hand on millions of groups, for no early answer.
 
     There is none either if a later stage needs those groups, and they cannot fit in a lookup, or
     would take longer to pass on than the whole query takes as fragments.
     """
-    if not course.plans:
+    if not stage_plan.plans:
         return False
-    (stages, rest, *_), last = course.script, course.plans[-1]
-    is_early = course.early and (rest is not None or last.outer is None)
+    (stages, rest, *_), last = stage_plan.script, stage_plan.plans[-1]
+    is_early = stage_plan.early and (rest is not None or last.outer is None)
     # Listed rows come in the order of their files, which fragments do not keep.
-    is_listed = any(plan.listing for plan in course.plans)
+    is_listed = any(plan.listing for plan in stage_plan.plans)
     needed = {name for stage in stages for name in stage.lookups}
     by_name = {table.name: table for table in tables}
-    for stage, plan in zip(stages, course.plans, strict=True):
+    for stage, plan in zip(stages, stage_plan.plans, strict=True):
         if plan is not last or rest is not None or last.outer is not None:
             # With nothing to lose, a filter is not trusted to keep few rows.
             judged = plan if is_early or is_listed or plan.steps[1:] else replace(plan, filter=None)
@@ -72,17 +72,17 @@ def _is_most_of_the_work(table: Table, size: float, last: Table) -> bool:
     return bool(likely > 8 * LEAST_ROWS and table.sizes.sum() >= last.sizes.sum())
 
 
-def is_copied_by_fragments(course: Course) -> bool:
+def is_copied_by_fragments(stage_plan: StagePlan) -> bool:
     """Whether a COPY need not run these stages first, to write the rows that they would give.
 
     Fragments give the same rows for one plain aggregation. And only they can list any number.
     """
-    listings = [plan.listing for plan in course.plans if plan.listing]
-    if any(each.is_by_place for each in listings) or course.script.minds_order:
+    listings = [plan.listing for plan in stage_plan.plans if plan.listing]
+    if any(each.is_by_place for each in listings) or stage_plan.script.minds_order:
         return False
-    if any(plan.has_windows for plan in course.plans):
+    if any(plan.has_windows for plan in stage_plan.plans):
         return False
-    is_plain = course.script.rest is None
+    is_plain = stage_plan.script.rest is None
     return is_plain or any(each.most is None or each.most > MOST_PASSED_ROWS for each in listings)
 
 

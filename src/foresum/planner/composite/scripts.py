@@ -51,7 +51,7 @@ class Question(NamedTuple):
         return self._replace(layouts={}, lookups=self.lookups | {name: rows})
 
 
-class Course(NamedTuple):
+class StagePlan(NamedTuple):
     """A script, and what its stages are asked for."""
 
     script: Script
@@ -81,7 +81,7 @@ def reads_of(engine: Engine, question: Question) -> ColumnsByTable:
     return columns_read(engine, question.request.sql, tables)
 
 
-def course_of(engine: Engine, question: Question, results: Results) -> Course:
+def plan_stages(engine: Engine, question: Question, results: Results) -> StagePlan:
     """Raises `QueryError` if the query is refused."""
     request, submitted, layouts, lookups = question
     engine.use_time_zone(request.time_zone)
@@ -92,16 +92,16 @@ def course_of(engine: Engine, question: Question, results: Results) -> Course:
         if layouts and is_unbound(error) and _binds(question):
             error.is_unsupported = True  # DuckDB refuses only what was made of the query.
         raise
-    course = Course(script, plans, [], {})
+    stage_plan = StagePlan(script, plans, [], {})
     if script.columns is None or not plans:
-        return course
-    course = (
-        _ending_in_a_stage(course, request)
+        return stage_plan
+    stage_plan = (
+        _ending_in_a_stage(stage_plan, request)
         if script.rest is None
-        else _joint(engine, course, question)
+        else _joint(engine, stage_plan, question)
     )
-    check_targets(request, [course.names[i] for i in course.measures])
-    return course
+    check_targets(request, [stage_plan.names[i] for i in stage_plan.measures])
+    return stage_plan
 
 
 def _binds(question: Question) -> bool:
@@ -113,20 +113,20 @@ def _binds(question: Question) -> bool:
     return False
 
 
-def _ending_in_a_stage(course: Course, request: Request) -> Course:
-    outputs = course.plans[-1].outputs
-    own = dict(zip(course.names, (output.name for output in outputs), strict=True))
+def _ending_in_a_stage(stage_plan: StagePlan, request: Request) -> StagePlan:
+    outputs = stage_plan.plans[-1].outputs
+    own = dict(zip(stage_plan.names, (output.name for output in outputs), strict=True))
     targets = {own[name]: target for name, target in request.targets.items() if name in own}
-    early = {course.script.stages[-1].name: replace(request, targets=targets)}
-    return course._replace(measures=_measures(course.plans[-1]), early=early)
+    early = {stage_plan.script.stages[-1].name: replace(request, targets=targets)}
+    return stage_plan._replace(measures=_measures(stage_plan.plans[-1]), early=early)
 
 
-def _joint(engine: Engine, course: Course, question: Question) -> Course:
+def _joint(engine: Engine, stage_plan: StagePlan, question: Question) -> StagePlan:
     """Each stage gets an equal share of the misses and of the error that one value may have."""
-    script, request = course.script, question.request
+    script, request = stage_plan.script, question.request
     needed = {name for stage in script.stages for name in stage.needs}
     lookups, parts = dict(question.lookups), {}
-    for stage, plan in zip(script.stages, course.plans, strict=True):
+    for stage, plan in zip(script.stages, stage_plan.plans, strict=True):
         rows, measures = blank(engine, stage.columns), _measures(plan)
         if stage.name in needed:
             lookups[stage.name] = rows
@@ -145,8 +145,8 @@ def _joint(engine: Engine, course: Course, question: Question) -> Course:
                 targets={},
                 stop_when_ready=False,
             )
-            return course._replace(measures=measures, early=dict.fromkeys(parts, asked))
-    return course._replace(measures=list(script.measures))
+            return stage_plan._replace(measures=measures, early=dict.fromkeys(parts, asked))
+    return stage_plan._replace(measures=list(script.measures))
 
 
 def _measures(plan: Plan) -> list[int]:
@@ -158,10 +158,12 @@ def result_of(engine: Engine, stage: Stage, cells: pa.Table) -> pa.Table:
     return cells if stage.is_ordered else engine.query("FROM cells ORDER BY ALL", cells=cells)
 
 
-def exact_answer(engine: Engine, question: Question, course: Course, results: Results) -> Answer:
+def exact_answer(
+    engine: Engine, question: Question, stage_plan: StagePlan, results: Results
+) -> Answer:
     request = question.request
     engine.use_time_zone(request.time_zone)
-    with stopped_clock(engine, sql := course.script.rest or "", question.submitted):
+    with stopped_clock(engine, sql := stage_plan.script.rest or "", question.submitted):
         rows = engine.query(sql, **question.lookups, **results)
     cells = rows.rename_columns([f"v{i}" for i in range(rows.num_columns)])
     return Answer(cells, headline_of(request, len(rows)), ready=True)
@@ -176,25 +178,25 @@ def headline_of(request: Request, rows: int) -> list[int]:
 def early_answer(
     engine: Engine,
     question: Question,
-    course: Course,
+    stage_plan: StagePlan,
     results: Results,
     parts: dict[str, StageAnswer],
 ) -> Answer | None:
     """None if the query fails on the estimates, which the exact values may not."""
-    request, names = question.request, (stage.name for stage in course.script.stages)
-    plans = dict(zip(names, course.plans, strict=True))
-    parts = {n: parts[n]._replace(shows_keys=plans[n].shows_keys) for n in course.early}
-    for stage in course.script.stages if not isinstance(request.headline, int) else ():
+    request, names = question.request, (stage.name for stage in stage_plan.script.stages)
+    plans = dict(zip(names, stage_plan.plans, strict=True))
+    parts = {n: parts[n]._replace(shows_keys=plans[n].shows_keys) for n in stage_plan.early}
+    for stage in stage_plan.script.stages if not isinstance(request.headline, int) else ():
         if stage.is_series and stage.name in parts and not plans[stage.name].is_series:
             parts[stage.name] = parts[stage.name]._replace(is_listed_later=True)
     lookups = question.lookups | {name: results[name] for name in results.keys() - parts}
     engine.use_time_zone(request.time_zone)
     with suppress(Unbounded, QueryError):
-        return compose(engine, course.script.rough, lookups, parts, request, course.names)
+        return compose(engine, stage_plan.script.rough, lookups, parts, request, stage_plan.names)
     return None
 
 
-def outline_of(engine: Engine, course: Course) -> Outline:
-    if course.script.columns is None:
+def outline_of(engine: Engine, stage_plan: StagePlan) -> Outline:
+    if stage_plan.script.columns is None:
         raise QueryError(UNKNOWN_COLUMNS)
-    return Outline(course.names, course.measures, blank(engine, course.script.columns))
+    return Outline(stage_plan.names, stage_plan.measures, blank(engine, stage_plan.script.columns))

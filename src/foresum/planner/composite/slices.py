@@ -33,7 +33,7 @@ from foresum.model.tuning import PlannerTuning
 from foresum.planner.composite.slicing import SlicePlan
 from foresum.scheduler import Dispatcher, Execution, Host
 from foresum.scheduler.fragments import ShardedChunks, TableScan
-from foresum.scheduler.pool import Machine
+from foresum.scheduler.machines import Machine
 
 ROW_CPU, QUICK_SCANS = 4e-7, 10
 """A join or a window is taken to cost so many seconds a row. A job is sliced if it should take as

@@ -19,7 +19,7 @@ from foresum.model.messages.tasks import Failed, Held, Measure, Merge, Merged, O
 from foresum.model.snapshot import Run
 from foresum.scheduler import Attempt, Policy, TaskSet
 from foresum.scheduler.dispatch import Dispatcher
-from foresum.scheduler.pool import Machine
+from foresum.scheduler.machines import Machine
 
 LEAST_BATCH, MOST_BATCH = 4, 64
 

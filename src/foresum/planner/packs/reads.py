@@ -29,7 +29,7 @@ from foresum.model.synopses.synopsis import Pack
 from foresum.model.table import BYTE_SECONDS, Chunk
 from foresum.scheduler import Attempt, Policy
 from foresum.scheduler.dispatch import Dispatcher
-from foresum.scheduler.pool import Cell, Machine
+from foresum.scheduler.machines import Cell, Machine
 from foresum.scheduler.races import RacingSet
 
 WEIGHED_READERS, FEW_READERS = 512, 4

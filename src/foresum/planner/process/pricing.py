@@ -15,7 +15,7 @@ from foresum.model.forecast import FIXED_SECONDS, Forecast
 from foresum.model.plan import Plan
 from foresum.model.table import Table
 from foresum.planner.composite.graphs import PinnedTable, PreparedGraph
-from foresum.scheduler.pool import Machine
+from foresum.scheduler.machines import Machine
 from foresum.synopses.access import access_paths, pruned_by_summaries
 from foresum.synopses.shards.effort import keeps_values
 

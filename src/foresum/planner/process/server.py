@@ -38,7 +38,7 @@ from foresum.model.messages.control import (
     Conclude,
     Describe,
     GetBlob,
-    Keep,
+    KeepPartials,
     Load,
     MentionTables,
     NameTables,
@@ -183,7 +183,7 @@ class PlannerProcess:
             with suppress(Exception):  # it is only a hint, and the executors log what is odd
                 id, data = job.inputs.job.id, cast(bytes, await self._calls.submit(call, seconds))
                 data = self._staged.bundle(id, data) if STAGE_MARK in id else data
-                self._coordinator.send(Keep(hint, data))
+                self._coordinator.send(KeepPartials(hint, data))
 
     def to_executor(self, computation: Computation) -> None:
         def settle(done: "asyncio.Future[object]") -> None:

@@ -31,13 +31,13 @@ from foresum.model.codec import ChunkSet, decode, table_from_bytes
 from foresum.model.config import Config
 from foresum.model.errors import Error, Fenced, JobStopped, Overloaded, QueryError, Unavailable
 from foresum.model.job import EDITION, STAGE_MARK, Job, Note
-from foresum.model.messages.control import Bill, Conclude, Keep, Publish, Start
+from foresum.model.messages.control import Bill, Conclude, KeepPartials, Publish, Start
 from foresum.model.snapshot import Answer, ChunkStates, Manifest, StageSnapshot
 from foresum.model.table import Table
 from foresum.planner.budgets.budget import Budget
 from foresum.planner.composite import routing, scripts
 from foresum.planner.composite.graphs import PreparedGraph, writing_graph
-from foresum.planner.composite.scripts import Course, Question
+from foresum.planner.composite.scripts import Question, StagePlan
 from foresum.planner.compute import computations
 from foresum.planner.partials import Kept
 from foresum.planner.process.executor_queue import COMPILING, Meter
@@ -112,10 +112,10 @@ class Host(Protocol):
 
 class StagedJob:
     def __init__(
-        self, host: Host, order: Start, table: Table, question: Question, course: Course
+        self, host: Host, order: Start, table: Table, question: Question, stage_plan: StagePlan
     ) -> None:
         self._host, self._order, self._job = host, order, order.job
-        self._table, self._question, self._course = table, question, course
+        self._table, self._question, self._stage_plan = table, question, stage_plan
         self._publisher = Publisher(self, order.epoch, order.last, host.config.tuning.planner)
         age = max(time.time() - self._job.submitted, order.last.elapsed if order.last else 0.0)
         self._born = time.monotonic() - age
@@ -167,8 +167,8 @@ class StagedJob:
 
     async def begin(self) -> None:
         """Raises `Overloaded` as a job of one stage would."""
-        retry_after, stages = self._order.retry_after, self._course.script.stages
-        if retry_after and (any(stage.needs for stage in stages) or not self._course.names):
+        retry_after, stages = self._order.retry_after, self._stage_plan.script.stages
+        if retry_after and (any(stage.needs for stage in stages) or not self._stage_plan.names):
             raise Overloaded.of("the workers have more scans than they can do", retry_after)
         await self._start_due(retry_after)
 
@@ -204,12 +204,12 @@ class StagedJob:
     async def _go_on_as(self, job: Job, graph: PreparedGraph | None) -> None:
         self.release()
         order = replace(self._order, job=job, last=self._last, spent=self._cost, retry_after=0.0)
-        measures = self._course.measures if self._course.names and not job.unloads else None
+        measures = self._stage_plan.measures if self._stage_plan.names and not job.unloads else None
         await self._patiently(lambda own: self._host.start_graph(own, graph, measures), order)
 
     async def _write(self) -> bool:
         """Gives whether a COPY's answer is exact. It has then been handed on to be written."""
-        job, script, results = self._job, self._course.script, self._results
+        job, script, results = self._job, self._stage_plan.script, self._results
         if not (job.unloads and script.columns) or len(self._latest) < len(script.stages):
             return False
         last = None if script.rest else self._latest[script.stages[-1].name]
@@ -251,15 +251,15 @@ class StagedJob:
         self._news.clear()
         ending = self._ending
         has_failed = ending and ending.state == "failed" and not ending.loss
-        if ending and has_failed and (self._course.script.is_eager or self._job.unloads):
+        if ending and has_failed and (self._stage_plan.script.is_eager or self._job.unloads):
             raise _Outgrown(ending.message, ending.cause)
         while not ending and await self._take_results():
-            if len(self.stages) < len(self._course.script.stages) or not self._course.names:
-                args = scripts.course_of, self._question, self._results
-                course = await self._compute(COMPILING, scripts.attempt, *args)
-                if isinstance(course, QueryError):
-                    raise _Uncut(str(course)) if course.is_unsupported else course
-                self._course = course
+            if len(self.stages) < len(self._stage_plan.script.stages) or not self._stage_plan.names:
+                args = scripts.plan_stages, self._question, self._results
+                stage_plan = await self._compute(COMPILING, scripts.attempt, *args)
+                if isinstance(stage_plan, QueryError):
+                    raise _Uncut(str(stage_plan)) if stage_plan.is_unsupported else stage_plan
+                self._stage_plan = stage_plan
                 await self._start_due()
         if not ending and await self._write():
             return True
@@ -287,7 +287,7 @@ class StagedJob:
                 self._publisher.acknowledge()
 
     async def _narrow(self) -> None:
-        names, latest = self._course.early if self._course.script.rest else (), self._latest
+        names, latest = self._stage_plan.early if self._stage_plan.script.rest else (), self._latest
         are_ready = all(
             name in latest
             and latest[name].answer.ready
@@ -311,7 +311,7 @@ class StagedJob:
                 )
 
     async def _start_due(self, retry_after: float = 0.0) -> None:
-        stages, last = self._course.script.stages, self._order.last
+        stages, last = self._stage_plan.script.stages, self._order.last
         due = [s for s in stages if s.name not in self.stages and s.needs <= self._results.keys()]
         earlier = {each.name: each for each in last.stages} if last else {}
         starts = []
@@ -335,15 +335,15 @@ class StagedJob:
             if outcome is not None:
                 raise outcome
 
-    def _kept_by(self, stage: Job) -> Keep | None:
+    def _kept_by(self, stage: Job) -> KeepPartials | None:
         """The runs of the same stage in the last job that asked this. It checks that they fit."""
         if (kept := self._order.kept) is None:
             return None
         stages = decode(kept.data, Kept).stages if kept.data else {}
-        return Keep(kept.hint, stages.get(stage.id.partition(STAGE_MARK)[2], b""))
+        return KeepPartials(kept.hint, stages.get(stage.id.partition(STAGE_MARK)[2], b""))
 
     async def _job_of(self, stage: Stage, number: int) -> Job:
-        job, early = self._job, self._course.early.get(stage.name)
+        job, early = self._job, self._stage_plan.early.get(stage.name)
         request = early or replace(job.request, targets={}, stop_when_ready=False)
         if most := job.request.max_cost:
             given = (
@@ -352,7 +352,7 @@ class StagedJob:
                 if n not in self._results
             )
             left = most - self._cost - sum(given)
-            share = left / (len(self._course.script.stages) - len(self.stages))
+            share = left / (len(self._stage_plan.script.stages) - len(self.stages))
             request = replace(request, max_cost=max(share, most * 1e-9))
         for name in stage.lookups:
             if name in self._results and name not in self._blobs:
@@ -364,7 +364,7 @@ class StagedJob:
 
     async def _take_results(self) -> bool:
         """Gives whether any stage has newly ended. The job's own answer is left in its pages."""
-        script, count = self._course.script, len(self._results)
+        script, count = self._stage_plan.script, len(self._results)
         for stage in script.stages[: -1 if script.rest is None else None]:
             manifest = self._latest.get(stage.name)
             if manifest and manifest.exact and stage.name not in self._results:
@@ -384,7 +384,7 @@ class StagedJob:
 
     async def _require_few(self, stage: Stage, groups: int) -> None:
         """One executor may take longer over so many groups than the pool takes to begin again."""
-        if groups < routing.LEAST_ROWS or any(plan.listing for plan in self._course.plans):
+        if groups < routing.LEAST_ROWS or any(plan.listing for plan in self._stage_plan.plans):
             return
         tables = [await self._patiently(self._host.table, pin.table) for pin in self._job.pins]
         is_bulky = groups * GROUP_BYTES > sum(table.sizes.sum() for table in tables)
@@ -403,26 +403,26 @@ class StagedJob:
 
     async def _offer(self) -> bool:
         """Offer the best answer that the stages give. True if that is the exact one."""
-        course, latest, results = self._course, dict(self._latest), self._results
-        stages, is_stale, self._is_stale = course.script.stages, self._is_stale, False
-        if not course.names or len(latest) < len(stages):
+        stage_plan, latest, results = self._stage_plan, dict(self._latest), self._results
+        stages, is_stale, self._is_stale = stage_plan.script.stages, self._is_stale, False
+        if not stage_plan.names or len(latest) < len(stages):
             return False
         answer: Answer | None = None
         subtotals: list[int] = []
-        if course.script.rest is None:
+        if stage_plan.script.rest is None:
             last = latest[stages[-1].name]
             answer, subtotals, is_exact = last.answer, last.subtotals, last.exact
         elif is_exact := len(results) == len(stages):
             answer = await self._exact()
-        elif is_stale and course.early and not all(each.exact for each in latest.values()):
+        elif is_stale and stage_plan.early and not all(each.exact for each in latest.values()):
             parts = {
                 n: StageAnswer(m.answer, m.measures, m.exact)
                 for n, m in latest.items()
-                if n in course.early
+                if n in stage_plan.early
             }
             if any(p.answer.pages or len(p.answer.cells) > EARLY_ROWS for p in parts.values()):
                 return False
-            args = self._question, course, results
+            args = self._question, stage_plan, results
             answer = await self._compute("estimating", scripts.early_answer, *args, parts)
         if answer is None or not (is_exact or is_stale):
             return False
@@ -438,7 +438,7 @@ class StagedJob:
     async def _exact(self) -> Answer:
         most, args = (
             self._host.config.limits.result_mb,
-            (self._question, self._course, self._results),
+            (self._question, self._stage_plan, self._results),
         )
         call = computations.within_limit, most, scripts.exact_answer, *args
         async with self._last_step.metered(self._cost) as meter:
@@ -455,10 +455,10 @@ class StagedJob:
     def _manifest(
         self, answer: Answer, subtotals: list[int], is_exact: bool, latest: dict[str, Manifest]
     ) -> Manifest:
-        job, course = self._job, self._course
+        job, stage_plan = self._job, self._stage_plan
         stages = [
             _snapshot(stage, self._begun[latest[stage.name].job], latest[stage.name], is_exact)
-            for stage in course.script.stages
+            for stage in stage_plan.script.stages
         ]
         own = [each.manifest for each in stages if each.manifest.table == job.table]
         scanned, sampled, pruned = ChunkStates.joint(own) if own else self._unstaged
@@ -467,8 +467,8 @@ class StagedJob:
             job=job.id,
             version=0,
             table=job.table,
-            names=course.names,
-            measures=course.measures,
+            names=stage_plan.names,
+            measures=stage_plan.measures,
             subtotals=subtotals,
             answer=answer,
             exact=is_exact,

@@ -25,7 +25,7 @@ from foresum.model.plan import Plan
 from foresum.model.table import Table
 from foresum.planner import Planner
 from foresum.planner.composite import routing, scripts
-from foresum.planner.composite.scripts import Course, Question
+from foresum.planner.composite.scripts import Question, StagePlan
 from foresum.planner.partials import Kept
 from foresum.planner.planner import ENDED_KEPT
 from foresum.planner.process.executor_queue import COMPILING
@@ -82,19 +82,19 @@ class StagedJobs:
             return False
         if plan.outer is not None and not plan.is_part:
             try:
-                _, _, course = await self._course(job, key, None)
+                _, _, stage_plan = await self._stage_plan(job, key, None)
             except QueryError as refusal:
                 return isinstance(refusal, Bulky)
-            return bool(plan.outer and course.early and course.script.rest)
+            return bool(plan.outer and stage_plan.early and stage_plan.script.rest)
         return False
 
     async def outline(self, job: Job, refusal: QueryError | None) -> Outline:
-        _, _, course = await self._course(job, "", refusal)
-        return await self._host.compute("", job.user, COMPILING, scripts.outline_of, course)
+        _, _, stage_plan = await self._stage_plan(job, "", refusal)
+        return await self._host.compute("", job.user, COMPILING, scripts.outline_of, stage_plan)
 
     async def compiled(self, job: Job, refusal: QueryError | None) -> Compiled:
-        _, _, course = await self._course(job, "", refusal)
-        return Compiled(job, None, course.plans, course.script.rest)
+        _, _, stage_plan = await self._stage_plan(job, "", refusal)
+        return Compiled(job, None, stage_plan.plans, stage_plan.script.rest)
 
     def story(self, id: str) -> Story:
         """Its chunks are as the last stage over its own table has them."""
@@ -115,11 +115,11 @@ class StagedJobs:
     ) -> None:
         job, key = order.job, (order.job.id, order.epoch)
         try:
-            course = await self._course(job, f"{job.id}/{order.epoch}", refusal)
-            self._running[key] = running = StagedJob(self._host, order, *course)
+            stage_plan = await self._stage_plan(job, f"{job.id}/{order.epoch}", refusal)
+            self._running[key] = running = StagedJob(self._host, order, *stage_plan)
             self._stages[job.id] = job.table, job.submitted, running.stages
             await running.begin()
-            call = f"{job.id}/{order.epoch}", job.user, COMPILING, scripts.reads_of, course[1]
+            call = f"{job.id}/{order.epoch}", job.user, COMPILING, scripts.reads_of, stage_plan[1]
             begun.set_result(await self._host.compute(*call))
             await vital(running.run())
         finally:
@@ -127,36 +127,36 @@ class StagedJobs:
             if ended := self._running.pop(key, None):
                 ended.release()
 
-    async def _course(
+    async def _stage_plan(
         self, job: Job, key: str, refusal: QueryError | None
-    ) -> tuple[Table, Question, Course]:
+    ) -> tuple[Table, Question, StagePlan]:
         host = self._host
         tables = [await host.table(pin.table) for pin in job.pins]
         if [table.name for table in tables[1:]] != list(job.others):  # `Job.stage` goes by these
             raise Error("internal error: a job's tables are not pinned under their own names")
         lookups = {name: await host.lookup(blob) for name, blob in job.lookups.items()}
         question, own = Question.of(job, tables, lookups), await host.table(job.table)
-        call = key, job.user, COMPILING, scripts.attempt, scripts.course_of
-        course = await host.compute(*call, question, {})
-        if isinstance(course, QueryError) and course.is_unsupported and job.whole:
+        call = key, job.user, COMPILING, scripts.attempt, scripts.plan_stages
+        stage_plan = await host.compute(*call, question, {})
+        if isinstance(stage_plan, QueryError) and stage_plan.is_unsupported and job.whole:
             question = question.over(await host.lookup(job.whole))
-            course = await host.compute(*call, question, {})
-            if isinstance(course, Course) and not job.unloads:  # as if the table were large
-                course = course._replace(measures=await host.graph_measures(job, key))
-        elif isinstance(course, QueryError) and course.is_unsupported:
+            stage_plan = await host.compute(*call, question, {})
+            if isinstance(stage_plan, StagePlan) and not job.unloads:  # as if the table were large
+                stage_plan = stage_plan._replace(measures=await host.graph_measures(job, key))
+        elif isinstance(stage_plan, QueryError) and stage_plan.is_unsupported:
             limit = f"{LOOKUP_LIMIT} ({host.config.limits.lookup_mb} MB)"
-            raise NeedsRows(str(course).replace(LOOKUP_LIMIT, limit, 1))
-        if isinstance(course, QueryError):
-            is_vaguer = refusal and not (refusal.is_unsupported or course.is_unsupported)
-            raise refusal if refusal and is_vaguer else course
-        is_bulky = routing.has_bulky_result(course, tables, host.config.limits.lookup_mb << 20)
+            raise NeedsRows(str(stage_plan).replace(LOOKUP_LIMIT, limit, 1))
+        if isinstance(stage_plan, QueryError):
+            is_vaguer = refusal and not (refusal.is_unsupported or stage_plan.is_unsupported)
+            raise refusal if refusal and is_vaguer else stage_plan
+        is_bulky = routing.has_bulky_result(stage_plan, tables, host.config.limits.lookup_mb << 20)
         if job.unloads:
-            if course.script.columns:
-                job.unloads.require_fit(course.script.columns)
-            is_bulky |= routing.is_copied_by_fragments(course)
-            course = course._replace(early={})
+            if stage_plan.script.columns:
+                job.unloads.require_fit(stage_plan.script.columns)
+            is_bulky |= routing.is_copied_by_fragments(stage_plan)
+            stage_plan = stage_plan._replace(early={})
         if is_bulky and await host.compute(
             key, job.user, COMPILING, routing.can_be_graph, question
         ):
             raise Bulky("a stage's result would be too large to pass on quickly")
-        return own, question, course
+        return own, question, stage_plan

@@ -21,7 +21,7 @@ from foresum.planner import Planner
 from foresum.planner.outlet import WorkerOrder
 from foresum.planner.process.outbox import Outbox
 from foresum.planner.stepping import Stepper
-from foresum.scheduler.pool import Cell, Machine
+from foresum.scheduler.machines import Cell, Machine
 from foresum.wire import Handlers, Link
 from foresum.wire.tunnel import CLOSED, Line, Parcel, Post, Tunnel
 

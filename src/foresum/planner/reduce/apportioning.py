@@ -17,9 +17,9 @@ from pyroaring import AbstractBitMap
 
 from foresum.model.costs import FETCH_BYTE_SECONDS, FETCH_SECONDS, STATE_ROW_CPU
 from foresum.model.tuning import StateTuning
+from foresum.scheduler.machines import Machine
 from foresum.scheduler.pacing import Steps
 from foresum.scheduler.placement import assigning
-from foresum.scheduler.pool import Machine
 
 
 class Share(NamedTuple):

@@ -23,8 +23,8 @@ from foresum.planner.reduce.gathering import Gathering, Sketches
 from foresum.planner.reduce.reduction import Reduction
 from foresum.planner.scans.tasks import Scans
 from foresum.planner.shards.reads import ShardReads
+from foresum.scheduler.machines import Machine
 from foresum.scheduler.placement import without
-from foresum.scheduler.pool import Machine
 
 
 class Finishing:

@@ -34,9 +34,9 @@ from foresum.model.plan import Plan
 from foresum.planner.accumulator import Accumulator
 from foresum.scheduler import Attempt, Policy, TaskSet
 from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.machines import Machine
 from foresum.scheduler.pacing import Steps, step_on
 from foresum.scheduler.placement import without
-from foresum.scheduler.pool import Machine
 
 Sketches = dict[str, pa.Table]
 

@@ -34,9 +34,9 @@ from foresum.planner.reduce.custody import Spares
 from foresum.planner.reduce.gathering import Gathering, holders_of
 from foresum.scheduler import Policy, TaskSet
 from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.machines import Machine
 from foresum.scheduler.pacing import Steps, step_on
 from foresum.scheduler.placement import without
-from foresum.scheduler.pool import Machine
 
 _DOING = {"total": "counting values", "finish": "merging groups", "answer": "sorting groups"}
 _DOING["window"] = "evaluating windows"

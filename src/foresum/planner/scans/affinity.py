@@ -14,9 +14,9 @@ import numpy.typing as npt
 from cachetools import LRUCache
 
 from foresum.model.table import OPENING_BYTES, Table
+from foresum.scheduler.machines import Machine
 from foresum.scheduler.pacing import Steps, at_once
 from foresum.scheduler.placement import assigning
-from foresum.scheduler.pool import Machine
 
 Hashes = npt.NDArray[np.uint32]
 Floats = npt.NDArray[np.float64]

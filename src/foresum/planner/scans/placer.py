@@ -15,9 +15,9 @@ from foresum.model.messages.tasks import Lane, Outcome
 from foresum.model.table import BYTE_SECONDS, OPENING_BYTES, Chunk
 from foresum.scheduler import Attempt, Policy, TaskSet
 from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.machines import Cell, Machine
 from foresum.scheduler.pacing import Steps, at_once
 from foresum.scheduler.placement import Placement, assigning, without
-from foresum.scheduler.pool import Cell, Machine
 
 MEASURED = 4
 """The reports after which a job's pace is taken as known."""

@@ -12,8 +12,8 @@ from foresum.estimate import Ranking
 from foresum.planner.budgets.allotment import Allotment
 from foresum.planner.context import Context
 from foresum.planner.scans.tasks import Reporting, Scans
+from foresum.scheduler.machines import usual_users
 from foresum.scheduler.pacing import Steps
-from foresum.scheduler.pool import usual_users
 
 REPORT_EVERY = 0.02
 

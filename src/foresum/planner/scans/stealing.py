@@ -7,7 +7,8 @@ cells that have no work.
 from math import ceil
 
 from foresum.planner.scans.tasks import Scans
-from foresum.scheduler.pool import NEARLY_IDLE, Cell, Machine
+from foresum.scheduler.machines import Cell, Machine
+from foresum.scheduler.pool import NEARLY_IDLE
 from foresum.scheduler.tasks import SHORTLIST
 
 

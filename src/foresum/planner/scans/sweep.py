@@ -22,8 +22,9 @@ from foresum.planner.context import Context
 from foresum.planner.packs.rounds import EstimationRounds
 from foresum.planner.publisher import Publisher
 from foresum.planner.scans.tasks import FEW_CHUNKS, Reporting, Scans
+from foresum.scheduler.machines import Machine
 from foresum.scheduler.pacing import Steps
-from foresum.scheduler.pool import NEARLY_IDLE, Machine
+from foresum.scheduler.pool import NEARLY_IDLE
 
 BUSY_SHARE = 0.4
 RACING_MOVES, LEAD = 2, 8

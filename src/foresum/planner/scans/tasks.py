@@ -25,8 +25,8 @@ from foresum.model.table import Chunk, bulk
 from foresum.planner.scans.placer import ScanPlacer
 from foresum.scheduler import Attempt
 from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.machines import Cell, Machine
 from foresum.scheduler.pacing import Steps, at_once
-from foresum.scheduler.pool import Cell, Machine
 
 TASK_EFFORT = 8
 """To send a task takes as long as to place so many chunks."""

@@ -24,8 +24,9 @@ from foresum.planner.budgets.budget import Budget
 from foresum.planner.context import Context
 from foresum.planner.shards.reads import ShardReads
 from foresum.scheduler import Attempt, TaskSet
+from foresum.scheduler.machines import Cell
 from foresum.scheduler.pacing import Steps, step_on
-from foresum.scheduler.pool import Cell, Pool
+from foresum.scheduler.pool import Pool
 from foresum.synopses.shards.access import ShardPath
 
 LEAST_STANDING = 512

@@ -11,8 +11,8 @@ from random import Random
 from statistics import fmean
 
 from foresum.planner.shards.reads import ShardReads
+from foresum.scheduler.machines import Machine
 from foresum.scheduler.placement import sample, usual
-from foresum.scheduler.pool import Machine
 
 LEAST_WORKERS, MOST_WORKERS, MOST_CELLS = 32, 160, 100_000
 """A wave may call the first number at a time, and up to the second if their digests should have no

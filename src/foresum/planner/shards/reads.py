@@ -31,8 +31,8 @@ from foresum.planner.budgets.budget import Budget
 from foresum.planner.context import Context
 from foresum.planner.packs.rollups import checks_files
 from foresum.scheduler import Attempt, Policy
+from foresum.scheduler.machines import Machine, usual_users
 from foresum.scheduler.placement import Placement, Taker, balance, sample, without
-from foresum.scheduler.pool import Machine, usual_users
 from foresum.scheduler.races import RacingSet
 from foresum.scheduler.speculation import Speculation
 from foresum.synopses.shards.access import ShardPath

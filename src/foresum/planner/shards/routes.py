@@ -36,8 +36,8 @@ from foresum.planner.composite.graphs import most_values
 from foresum.planner.context import Context
 from foresum.planner.scans.sweep import usual_urgent_wait
 from foresum.planner.shards.reads import ShardReads
+from foresum.scheduler.machines import Machine
 from foresum.scheduler.placement import without
-from foresum.scheduler.pool import Machine
 from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.shards.effort import USUAL_VALUES
 from foresum.synopses.shards.scouting import contest_of

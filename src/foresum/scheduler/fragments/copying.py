@@ -17,7 +17,7 @@ from foresum.model.messages.exchange import CopyOutput, Source
 from foresum.model.messages.tasks import Outcome
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.fragments.lineage import Lineage, Output
-from foresum.scheduler.pool import Machine
+from foresum.scheduler.machines import Machine
 from foresum.scheduler.tasks import Policy, TaskSet
 
 STEADY_LOSSES, STEADY_SHARE = 2, 0.01

@@ -15,7 +15,7 @@ from foresum.scheduler.fragments.inheriting import Inheritance
 from foresum.scheduler.fragments.programs import Work
 from foresum.scheduler.fragments.shaping import Shaper
 from foresum.scheduler.fragments.stage import SILENCE, Outputs
-from foresum.scheduler.pool import Machine
+from foresum.scheduler.machines import Machine
 
 
 class FragmentExecution:

@@ -13,7 +13,7 @@ from foresum.pieces.leases import LEASE_SECONDS
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.fragments.copying import MOST_AT_ONCE, SURVEY_GAP
 from foresum.scheduler.fragments.stage import Outputs
-from foresum.scheduler.pool import Machine
+from foresum.scheduler.machines import Machine
 from foresum.scheduler.tasks import Policy, TaskSet
 
 PATIENCE = 2.0

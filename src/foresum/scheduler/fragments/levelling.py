@@ -6,8 +6,8 @@ three, and the stage takes half as long again.
 
 from collections.abc import Callable, Mapping
 
+from foresum.scheduler.machines import Machine
 from foresum.scheduler.placement import Placement
-from foresum.scheduler.pool import Machine
 
 PASSES, TOLERANCE = 12, 0.05
 

@@ -28,8 +28,8 @@ from foresum.scheduler.fragments.datasets import Dataset, Order, Read, ShardedCh
 from foresum.scheduler.fragments.levelling import level
 from foresum.scheduler.fragments.lineage import Lineage, Output
 from foresum.scheduler.fragments.naming import name_for
+from foresum.scheduler.machines import Machine
 from foresum.scheduler.placement import Placement, without
-from foresum.scheduler.pool import Machine
 from foresum.scheduler.tasks import Policy, TaskSet
 
 SILENCE = 3.0

@@ -123,7 +123,7 @@ class Written(Struct, frozen=True):
     """The peers that did not give their rows. If there are any, nothing was written."""
 
 
-class Keep(Struct, frozen=True):
+class KeepPacks(Struct, frozen=True):
     """These packs are about to be committed, so they must outlast the build."""
 
     build: str
@@ -131,7 +131,7 @@ class Keep(Struct, frozen=True):
 
 
 class EndBuild(Struct, frozen=True):
-    """Remove what the build left here, but for the packs to `Keep`. So does a closing link."""
+    """Remove what the build left here, but for the packs to `KeepPacks`. So does a closing link."""
 
     build: str
 

@@ -110,7 +110,7 @@ class Builds:
         except OSError as error:
             raise DiskFull(f"{self._host.name} cannot store samples: {error}") from error
 
-    def keep(self, _: Link, call: calls.Keep) -> None:
+    def keep(self, _: Link, call: calls.KeepPacks) -> None:
         self._written.get(call.build, set()).difference_update(call.ids)
         self._to_keep.get(call.build, set()).update(call.ids)
 

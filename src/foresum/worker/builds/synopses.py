@@ -69,7 +69,7 @@ def handlers(host: WorkerHost) -> Handlers:
         calls.MergePacks: builds.pressing(builder.merge_packs),
         calls.Adopt: builder.adopt,
         calls.Hold: builder.hold,
-        calls.Keep: builds.keep,
+        calls.KeepPacks: builds.keep,
         calls.EndBuild: builds.end,
         calls.TakeCosts: lambda *_: {name: host.chore_cpu.pop(name) for name in [*host.chore_cpu]},
     }

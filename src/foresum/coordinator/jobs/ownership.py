@@ -1,7 +1,7 @@
 """The jobs that this coordinator runs: starting them, committing for them, and adopting others.
 
 A owned is one epoch of one job, on one planner. It is a belief, and only the ledger's
-compare-and-swap decides. So dropping a owned is always safe, and is the answer to any trouble:
+compare-and-swap decides. So dropping a job is always safe, and is the answer to any trouble:
 the ledger then shows a job of ours that nobody here runs, and it is adopted like any orphan.
 """
 

@@ -1,6 +1,5 @@
 """What a purge must know is in every backup, and a restore skips none of it."""
 
-import asyncio
 import json
 import re
 import shutil
@@ -18,6 +17,7 @@ from foresum.coordinator.audit import records
 from foresum.coordinator.audit.archive import Archive
 from foresum.coordinator.catalog.receipts import Receipt
 from foresum.coordinator.jobs.copy_to import STAGINGS, Staging
+from foresum.coordinator.jobs.purged_jobs import origins_of
 from foresum.coordinator.purging import clearing, made
 from foresum.ledger import Record
 from foresum.model.catalog.access import Caller
@@ -100,8 +100,8 @@ async def test_earlier_records_lose_the_names_of_a_made_tables_columns():
     create = records.as_put(AuditRecord("2", 2.0, "", "create_table", tables=("m",)))
     mirror.listeners[0]({key: Record(value, 1) for key, value in create.items()})
     clean = await archive._cleaner(None)
-    assert clean(before) == before
-    assert clean(after) == replace(after, columns=("m.*", "t.n"), sql='?, ?, "n"')
+    for record in before, after:  # the first may have come from a clock that lagged
+        assert clean(record) == replace(record, columns=("m.*", "t.n"), sql='?, ?, "n"')
 
 
 def test_both_records_of_a_purge_keep_their_bars_and_absent_workers():
@@ -111,32 +111,39 @@ def test_both_records_of_a_purge_keep_their_bars_and_absent_workers():
     assert (both.began, both.source) == (1.0, "workers:")
 
 
-def test_a_table_that_0_3_0_made_is_known_by_the_audit_log():
-    writes = {"old": ["upload", "create"], "uploaded": ["create", "upload"]}
+@pytest.mark.parametrize("verbs", [["upload", "create"], ["create", "upload"], ["create"], []])
+async def test_an_unmarked_table_is_cleared_only_if_the_audit_log_has_nothing_but_uploads(verbs):
+    """The records' order is only that of their coordinators' clocks, and old ones expire."""
     archive = Archive(Mock(), mirror := Mock(listeners=[]), Mock())
-    for table, verbs in writes.items():
-        for at, verb in enumerate(verbs):
+    for table, own in ("old", verbs), ("uploaded", ["upload"]):
+        for at, verb in enumerate(own):
             record = AuditRecord(table + verb, float(at), "", f"{verb}_table", tables=(table,))
             mirror.listeners[0]({k: Record(v, 1) for k, v in records.as_put(record).items()})
-    entries = [*(Entry(name=n) for n in writes), Entry(name="heir", origins={origin_key("old"): 0})]
+    heir = Entry(name="heir", origins={origin_key("old"): 0})
+    entries = Entry(name="old"), Entry(name="uploaded"), heir
     view = {key_of(entry.name): Record(encode(entry), 1) for entry in entries}
-    unknown = asyncio.run(archive.made_by_queries(made.untraced(view)))
+    unknown = made.untraced(view) - await archive.only_uploaded()
     assert made.at_first(view, BEGUN, [], None, unknown) == ("heir", "old")
+
+
+@pytest.mark.parametrize("source", ["people", "system.jobs"])
+def test_a_made_table_is_named_though_the_purges_clock_lags(source):
+    """It is made from one table of before the purge, and one of after."""
+    view = {purge_key("people"): Record(encode(replace(BEGUN, began=100.0)), 1)}
+    old = Entry(name="old", origins=origins_of(view, {source: Entry(name=source)}, True))
+    view[key_of("old")] = Record(encode(old), 2)
+    lagging = replace(BEGUN, began=60.0, ordinal=made.next_rank(view, [], 60.0))
+    view[purge_key("people")] = Record(encode(lagging), 3)
+    new = Entry(name="new", origins=origins_of(view, {source: Entry(name=source)}, True))
+    both = Entry(name="both", origins=origins_of(view, {"old": old, "new": new}, True))
+    view |= {key_of(entry.name): Record(encode(entry), 4) for entry in (new, both)}
+    assert made.remaining(view, lagging) == ("both", "old")
 
 
 def test_this_releases_upload_is_known_with_no_help_from_the_audit_logs_clocks():
     entries = Entry(name="earlier"), Entry(name="upload", kinds=())
     view = {key_of(entry.name): Record(encode(entry), 1) for entry in entries}
     assert made.untraced(view) == {"earlier"}
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="records are ordered by their times")
-def test_an_earlier_releases_made_table_is_known_though_its_coordinators_clock_lagged():
-    archive = Archive(Mock(), mirror := Mock(listeners=[]), Mock())
-    for at, verb in (41.0, "upload"), (2.0, "create"):
-        record = AuditRecord(verb, at, "", f"{verb}_table", tables=("old",))
-        mirror.listeners[0]({k: Record(v, 1) for k, v in records.as_put(record).items()})
-    assert asyncio.run(archive.made_by_queries({"old"})) == {"old"}
 
 
 def test_a_second_cluster_names_the_staging_of_the_first_and_leaves_it_alone(tmp_path):

@@ -138,11 +138,21 @@ def test_an_output_that_is_written_again_no_longer_counts(db, tmp_path, out):
     assert purge(db, "daily").written_results == (f"{out}/daily",)
 
 
-def test_a_copy_that_wrote_nothing_hides_no_output(db, tmp_path, out):
-    """The output is moved aside, as if its job were still running when the second is accepted."""
-    db.add_table("winner", put(tmp_path / "a.parquet", ["zoe"]), samples=False)
-    db.add_table("loser", put(tmp_path / "b.parquet", ["ann"]), samples=False)
+@pytest.mark.parametrize(
+    "success", [None, "", '{"token":"f","moves":0,"files":1,"rows":1,"size":1}']
+)
+def test_a_copy_that_wrote_nothing_hides_no_output(db, tmp_path, out, success):
+    """The output is moved aside, as if its job were still running when the second is accepted.
+
+    Its `_SUCCESS` may be gone, or have a token that no record has, as under 0.4.0.
+    """
+    db.add_table("winner", put(tmp_path / "a.parquet", ["zoe"]), replace=True)
+    db.add_table("loser", put(tmp_path / "b.parquet", ["ann"]), replace=True)
     db.query(f"COPY winner TO '{out}/raced'")
+    if success is not None:
+        (out / "raced/_SUCCESS").unlink()
+    if success:
+        (out / "raced/_SUCCESS").write_text(success)
     (out / "raced").rename(tmp_path / "aside")
     with pytest.raises(foresum.Error, match="ann"):
         db.query(f"COPY (SELECT email::INT AS n FROM loser) TO '{out}/raced'")
@@ -151,6 +161,16 @@ def test_a_copy_that_wrote_nothing_hides_no_output(db, tmp_path, out):
     shutil.rmtree(out / "raced")
     db.query(f"COPY loser TO '{out}/raced'")
     eventually(lambda: db.last_purge("winner").is_clean)
+    shutil.rmtree(out / "raced")
+
+
+def test_a_copy_of_other_jobs_sql_is_named(db, tmp_path, out):
+    db.add_table("quoted", put(tmp_path / "a.parquet", ["zoe"]), samples=False)
+    db.query("FROM quoted WHERE email = 'zoe'")
+    db.query(f"COPY (SELECT sql FROM system.jobs) TO '{out}/sql'")
+    assert purge(db, "quoted").written_results == (f"{out}/sql",)
+    shutil.rmtree(out / "sql")
+    eventually(lambda: db.last_purge("quoted").is_clean)
 
 
 def test_a_purge_takes_values_that_pass_for_names_from_the_audit_log(cluster, db, tmp_path, out):

@@ -7,6 +7,7 @@ import pytest
 import foresum
 from faults.decoding import files_with
 from foresum.cluster import operate
+from tests.purge.test_leftovers import is_over
 from tests.repair import rig
 from tests.repair.test_last_copies import retire
 from tests.waiting import eventually
@@ -72,8 +73,7 @@ def test_a_file_that_came_back_is_kept_though_a_clock_was_behind(pool, tmp_path,
     assert pool.total() == 11
 
 
-@pytest.mark.xfail(raises=LookupError, strict=True, reason="it may be of a file that was accepted")
-def test_it_erases_an_absent_workers_replica_though_a_clock_was_ahead(pool, tmp_path):
+def test_it_names_an_absent_workers_replica_that_it_cannot_clear(pool, tmp_path):
     (tmp_path / "ahead").touch()
     pool.put([0], x=[1], who=["ed@erased.org"])
     pool.put([0, 1, 2], "b.parquet", x=[10], who=["bob"])
@@ -87,9 +87,8 @@ def test_it_erases_an_absent_workers_replica_though_a_clock_was_ahead(pool, tmp_
     pool.lose(0)
     restore(pool, tmp_path / "backup.tar")
     pool.start_all()
-    eventually(lambda: pool.db.last_purge(pool.name).is_clean)
-    if left := files_with("ed@erased.org", pool.cluster.folder):
-        eventually(lambda: "a.parquet" in str(pool.total()))
-        pool.db.purge(pool.name)
-        eventually(lambda: not files_with("ed@erased.org", pool.cluster.folder))
-        raise LookupError(f"only a second purge has erased {left}")
+    eventually(lambda: is_over(pool.db, pool.name))
+    info = pool.db.last_purge(pool.name)
+    assert not info.is_clean and [path[-9:] for path in info.unseen_files] == ["a.parquet"]
+    assert pool.db.purge(pool.name).unseen_files == ()
+    assert files_with("ed@erased.org", pool.cluster.folder) == []

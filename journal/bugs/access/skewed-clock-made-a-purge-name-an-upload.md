@@ -10,9 +10,7 @@ It asked that of every upload too, and the log's records are ordered by their co
 
 **Fix:** An upload of this release is marked in its own entry, so the log is not asked about it.
 
-**Left:** An earlier release's entry has no mark, and a sealed record keeps no ledger revision, so only the times can order its writes.
-If a name was both uploaded and made within the skew, a purge can take it for the other kind, and so be wrongly clean or unclean.
-The same order decides whether a purge of a dropped name trims its grants' columns.
+**Later:** An earlier release's entry has no mark, so the times still decided for it. They no longer do: see
+[a purge is clean only on proof](../../design/access/purge-is-clean-only-on-proof.md).
 
-**Tests:** `test_this_releases_upload_is_known_with_no_help_from_the_audit_logs_clocks`, and the expected failure after it, in
-`tests/purge/test_after_restores.py`.
+**Test:** `test_this_releases_upload_is_known_with_no_help_from_the_audit_logs_clocks`, in `tests/purge/test_after_restores.py`.

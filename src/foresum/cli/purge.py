@@ -41,12 +41,12 @@ def purge(address: Address, name: str, status: bool, yes: bool) -> None:
         say(f"Absent, and to be cleaned when they return: {', '.join(info.absent)}.")
     if info.made_tables:
         names = ", ".join(info.made_tables)
-        say(f"Not clean: these tables were made from its old rows: {names}.")
+        say(f"Not clean: these tables may have been made from its old rows: {names}.")
         say("Drop each or make it again, and purge it too.")
     if info.unseen_files:
         say(f"Not clean: the originals of these files are missing: {', '.join(info.unseen_files)}.")
         say("Put each back, corrected, or give it up with `tables refresh`.")
-        say("If the table has been dropped or replaced since, purge it again.")
+        say("If no table has the file any more, purge again to delete its replicas.")
     if info.stray_folders:
         say(f"Not clean: a COPY before a restore may have left {', '.join(info.stray_folders)}.")
         say("Delete each .foresum folder there that no other cluster is writing.")

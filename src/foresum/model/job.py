@@ -142,7 +142,7 @@ class Job(Struct, frozen=True):
     """Whose categories those ENUMs list."""
     origins: dict[str, float] = {}
     """The tables whose rows went into the made tables that it reads or makes, by `origin_key`. Each
-    has the time of its last purge before those rows were read, or 0."""
+    has the rank of its last purge before those rows were read, or 0."""
     rehomed: int = 0
     """How many of the last moves in `left` changed nothing but the holders of its chunks."""
     unloads: Destination | None = None

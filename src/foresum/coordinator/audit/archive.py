@@ -9,15 +9,14 @@ the catalog's, so they are repaired, backed up and swept as those are.
 """
 
 import asyncio
+import dataclasses
 import io
 import logging
 import secrets
 import time
-from bisect import bisect
-from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping, Set
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -36,13 +35,14 @@ from foresum.ledger import Change, Mirror, Record, revision_of
 from foresum.ledger.batcher import MOST_KEYS
 from foresum.model.catalog.audit import AuditFilter, AuditRecord
 from foresum.model.catalog.entry import FENCE
+from foresum.model.catalog.purge import MOST_NAMED, PURGES, History, Purge, history_key
 from foresum.model.codec import decode, encode
 from foresum.model.config import Audit
 from foresum.model.errors import NotFound, Unavailable
 
 SEALED = "audit/sealed/"
 TICK, DAY = 2.0, 86_400.0
-MADE, *_ = WRITES = "create_table", "upload_table", "add_table"
+MADE, UPLOADED = WRITES = "create_table", "upload_table"
 CLEANING = 2
 """Raise it when a purge learns to find more values, so that it looks through all records again."""
 OPEN_BYTES = 4 << 20
@@ -50,6 +50,7 @@ OPEN_SECONDS = 3600.0
 TEXTS = pa.list_(pa.string())
 TYPES = {"time": pa.float64(), "tables": TEXTS, "columns": TEXTS}
 SCHEMA = pa.schema((name, TYPES.get(name, pa.string())) for name in AuditRecord.__struct_fields__)
+T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 
@@ -71,7 +72,6 @@ class Segment(Struct, frozen=True):
 class Copied(NamedTuple):
     """From the record of a COPY, for one of the tables that it read."""
 
-    at: float
     table: str
     path: str
     id: str
@@ -121,6 +121,7 @@ class Archive:
     async def remask(self, forget: Forgetting | None = None) -> None:
         """Rewrite the records that may hold values. A purge does this before it sweeps."""
         async with self._turn:
+            forget = forget and dataclasses.replace(forget, gone=await self._gone())
             view, clean = self._mirror.records, await self._cleaner(forget)
             opened = [(key, view[key]) for key in self._open if key in view]
             changes = await asyncio.to_thread(_changes, opened, clean)
@@ -130,10 +131,30 @@ class Archive:
                 for key in filter(self._sealed.__contains__, due):
                     await self._rewrite(key, clean)
 
+    async def _gone(self) -> set[str]:
+        """The ids of the COPYs whose outputs a purge has looked for, and has not found."""
+        copies, view, gone = await self.copies(), self._mirror.records, set[str]()
+        for key in [key for key in view if key.startswith(PURGES)]:
+            purge = decode(view[key].value, Purge)
+            has_just_looked = purge.audit_step == "mask"  # 0.5.0's also suspects later COPYs
+            if len(purge.outputs) < MOST_NAMED and (purge.ordinal or has_just_looked):
+                ids = await self.suspects(purge, copies)
+                gone |= {c.id for c in copies if c.id in ids and c.path not in purge.outputs}
+        return gone
+
+    async def suspects(self, purge: Purge, copies: list[Copied]) -> set[str]:
+        """The ids of the COPYs that may have written its old rows. 0.5.0 did not list them."""
+        if not purge.ordinal:
+            table = purge.table.lower()
+            return {c.id for c in copies if c.table == table or c.path in purge.outputs}
+        record = self._mirror.records.get(history_key(purge.table))
+        blob = record and decode(record.value, History).copies
+        return decode(await self._blobs.get(blob), set[str]) if blob else set()
+
     async def _is_dirty(self, segment: Segment, forget: Forgetting | None) -> bool:
-        if segment.is_clean and forget and any(p.copied_until for p in forget.purges.values()):
+        if segment.is_clean and forget and forget.gone:
             with suppress(NotFound):
-                return any(forget.is_gone(*copy[:3]) for copy in await self._copies(segment.blob))
+                return any(copy.id in forget.gone for copy in await self._copies(segment.blob))
         return not segment.is_clean
 
     async def _rewrite(self, key: str, clean: Callable[[AuditRecord], AuditRecord]) -> None:
@@ -152,25 +173,16 @@ class Archive:
             await self._mirror.sync()
 
     async def _cleaner(self, forget: Forgetting | None) -> Callable[[AuditRecord], AuditRecord]:
-        writes, by_table = await self._open_writes(), defaultdict(list)
-        for segment in [each for each in self._sealed.values() if not each.is_clean]:
-            with suppress(NotFound):
-                writes += await self._writes(segment.blob)
-        for at, table, action in sorted(writes):
-            by_table[table].append((at, action))
+        """Only clocks order the records, so a name that a query has ever made counts as made."""
+        made = await self.ever_made()
 
         def clean(record: AuditRecord) -> AuditRecord:
             for table in record.tables:
-                earlier = bisect(own := by_table.get(table.lower(), []), (record.time, ""))
-                if earlier and own[earlier - 1][1] == MADE:
+                if table.lower() in made:
                     record = without_columns(record, table)
             return forget(remasked(record)) if forget else remasked(record)
 
         return clean
-
-    async def _open_writes(self) -> list[tuple[float, str, str]]:
-        values = [value for value, _ in self._open.values()]
-        return await asyncio.to_thread(lambda: _writes_in(_rows(_decoded(values))))
 
     async def read(self, wanted: AuditFilter) -> pa.Table:
         """Newest first. It has every record whose call was answered before this one."""
@@ -188,35 +200,40 @@ class Archive:
         times = micros.cast(pa.timestamp("us", "UTC"))
         return found.set_column(SCHEMA.get_field_index("time"), "time", times)
 
-    async def made_by_queries(self, tables: Set[str]) -> set[str]:
-        """Those of these, in lower case, whose rows were last written by a query."""
-        writes = await self._open_writes()
-        for segment in sorted(self._sealed.values(), key=lambda segment: -segment.last):
-            writes = [write for write in writes if write[1] in tables]
-            if tables <= {table for at, table, _ in writes if at > segment.last}:
-                break
-            with suppress(NotFound):
-                writes += await self._writes(segment.blob)
-        last = {table: action for _, table, action in sorted(writes)}
-        return {table for table in tables if last.get(table) == MADE}
+    async def ever_made(self) -> set[str]:
+        """The names, in lower case, under which the log shows that a query has made a table."""
+        return {table for table, action in await self._all_writes() if action == MADE}
+
+    async def only_uploaded(self) -> set[str]:
+        """Those under which it shows an upload, and no such table."""
+        writes = await self._all_writes()
+        return {table for table, _ in writes if (table, MADE) not in writes}
+
+    async def _all_writes(self) -> set[tuple[str, str]]:
+        return set(await self._gathered(_writes_in, self._writes))
 
     async def copies(self) -> list[Copied]:
-        """Raises if the log changed meanwhile."""
+        return await self._gathered(_copies_in, self._copies)
+
+    async def _gathered(
+        self, in_rows: Callable[[pa.Table], list[T]], in_blob: Callable[[str], Awaitable[list[T]]]
+    ) -> list[T]:
+        """From all the records. Raises if the log changed meanwhile."""
         values, segments = [value for value, _ in self._open.values()], [*self._sealed.values()]
-        copies = await asyncio.to_thread(lambda: _copies_in(_rows(_decoded(values))))
+        found = await asyncio.to_thread(lambda: in_rows(_rows(_decoded(values))))
         for segment in segments:
             try:
-                copies += await self._copies(segment.blob)
+                found += await in_blob(segment.blob)
             except NotFound:
                 if segment not in self._sealed.values():
                     raise Unavailable("the audit log is being rewritten") from None
-        return copies
+        return found
 
     async def _load_copies(self, blob: str) -> list[Copied]:
         data = await self._blobs.get(blob)
         return await asyncio.to_thread(lambda: _copies_in(_read(data)))
 
-    async def _load_writes(self, blob: str) -> list[tuple[float, str, str]]:
+    async def _load_writes(self, blob: str) -> list[tuple[str, str]]:
         data = await self._blobs.get(blob)
         return await asyncio.to_thread(lambda: _writes_in(_read(data)))
 
@@ -264,21 +281,17 @@ def _read(data: bytes | memoryview) -> pa.Table:
     return pq.ParquetFile(pa.BufferReader(data)).read(use_threads=False).cast(SCHEMA)
 
 
-def _writes_in(rows: pa.Table) -> list[tuple[float, str, str]]:
-    """The time, table and action of each."""
+def _writes_in(rows: pa.Table) -> list[tuple[str, str]]:
+    """The table and action of each."""
     rows = rows.filter(pc.field("action").isin(WRITES) & (pc.field("outcome") == "ok"))
-    return [(r["time"], t.lower(), r["action"]) for r in rows.to_pylist() for t in r["tables"]]
+    return [(t.lower(), r["action"]) for r in rows.to_pylist() for t in r["tables"]]
 
 
 def _copies_in(rows: pa.Table) -> list[Copied]:
     is_accepted = (pc.field("action") == "query") & (pc.field("outcome") == "ok")
     rows = rows.filter(is_accepted & (pc.field("detail") != ""))
     known = (r for r in rows.to_pylist() if not r["detail"].endswith(FORGOTTEN))
-    return [
-        Copied(r["time"], t.lower(), r["detail"], r["id"])
-        for r in known
-        for t in r["tables"] or [""]
-    ]
+    return [Copied(t.lower(), r["detail"], r["id"]) for r in known for t in r["tables"] or [""]]
 
 
 def _changes(

@@ -7,7 +7,7 @@ too. It stays for as long as its files do, as purges find them by it.
 
 import asyncio
 import re
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Sequence, Set
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache
@@ -21,7 +21,6 @@ from foresum.ledger import View
 from foresum.model.catalog.access import Caller
 from foresum.model.catalog.audit import AuditRecord
 from foresum.model.catalog.entry import TABLES, Entry
-from foresum.model.catalog.purge import PURGES, Purge
 from foresum.model.codec import decode
 from foresum.model.errors import NotFound
 
@@ -50,29 +49,24 @@ def _vocabulary() -> tuple[Set[str], Set[str]]:
 @dataclass(frozen=True)
 class Forgetting:
     names: Set[str]
-    """Of the catalog's tables, and of the columns of those that no query made."""
-    purges: Mapping[str, Purge]
-    """By table. These two are in lower case."""
+    """Of the catalog's tables, and of the columns of those that no query made. In lower case."""
     places: Sequence[str]
+    gone: Set[str] = frozenset()
+    """The ids of the records of COPYs whose outputs a purge has seen to be gone."""
 
     @classmethod
     async def of(cls, view: View, columns: Columns, places: Sequence[str]) -> "Forgetting":
         entries = [decode(view[key].value, Entry) for key in view if key.startswith(TABLES)]
-        purges = [decode(view[key].value, Purge) for key in view if key.startswith(PURGES)]
         names = {entry.name for entry in entries}
         for entry in (entry for entry in entries if not (entry.view or entry.is_made)):
             with suppress(NotFound):
                 names.update(await columns.visible(Caller("", True, True), entry))
         await asyncio.to_thread(_vocabulary)
-        return cls(set(map(str.lower, names)), {p.table.lower(): p for p in purges}, places)
-
-    def is_gone(self, at: float, table: str, path: str) -> bool:
-        """Whether a purge of that table has seen that what was then written there is gone."""
-        return (purge := self.purges.get(table.lower())) is not None and purge.outlived(at, path)
+        return cls(set(map(str.lower, names)), places)
 
     def __call__(self, record: AuditRecord) -> AuditRecord:
-        path = record.detail if is_of_an_output(record) else ""
-        if path and any(self.is_gone(record.time, table, path) for table in record.tables):
+        if is_of_an_output(record) and record.id in self.gone:
+            path = record.detail
             places = (place.rstrip("/") for place in self.places)
             place = next((place for place in places if path.startswith(f"{place}/")), "")
             record = replace(record, detail=place + FORGOTTEN)

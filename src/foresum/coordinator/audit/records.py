@@ -74,10 +74,15 @@ def of_query(caller: Caller, job: Job) -> dict[str, bytes]:
     """For the commit of a job that has been compiled."""
     record = _about(_by(caller, ACTIONS[service.Submit]), job)
     if output := job.unloads:  # the token in its `_SUCCESS` then tells which COPY wrote a folder
-        record = replace(record, id=output.token[:ID_LETTERS], detail=output.path[:MOST_TEXT])
+        record = replace(record, id=id_of_copy(output.token), detail=output.path[:MOST_TEXT])
     values = _value_names(job)
     names = *job.guards, *(set(chain(*job.reads.values())) - values)
     return as_put(replace(record, sql=masked((job.written or job.request).sql, names, values)))
+
+
+def id_of_copy(token: str) -> str:
+    """That of the record of the COPY whose destination has this token, since 0.5.0."""
+    return token[:ID_LETTERS]
 
 
 def of_statement(caller: Caller, tag: str, table: str, sql: str) -> tuple[tuple[str, bytes], ...]:

@@ -4,7 +4,6 @@ No job can be recorded on a table's old version once its purge has begun, as tha
 fence. So they are those that were recorded before it, and until they are gone they may not move.
 """
 
-import time
 from collections.abc import Mapping
 
 from msgspec.structs import replace
@@ -32,8 +31,9 @@ def origins_of(view: View, entries: Mapping[str, Entry], makes: bool) -> dict[st
     """The `Job.origins` of a job that reads these tables, and perhaps `makes` one."""
     found = [origin for entry in entries.values() for origin in (entry.origins or {}).items()]
     for name in filter(is_name, entries) if makes else ():
-        key, never = purge_key(name), time.time() if name in QUOTING else 0.0  # any purge counts
-        found.append((origin_key(name), purge_of(view, key).began if key in view else never))
+        keys = [key for key in view if key.startswith(PURGES)] if name in QUOTING else []
+        ranks = (purge_of(view, key).rank for key in (*keys, purge_key(name)) if key in view)
+        found.append((origin_key(name), max(ranks, default=0.0)))
     return dict(sorted(found, reverse=True))
 
 

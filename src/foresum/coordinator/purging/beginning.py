@@ -25,7 +25,7 @@ from foresum.coordinator.jobs.ddl import has_taken_effect
 from foresum.coordinator.jobs.purged_jobs import purge_of
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.pool.workers import NAMES
-from foresum.coordinator.purging import erasing, made
+from foresum.coordinator.purging import erasing, made, replicas
 from foresum.coordinator.purging.outputs import Outputs
 from foresum.coordinator.purging.rewriting import rewritten
 from foresum.coordinator.purging.strays import stray_folders
@@ -65,6 +65,11 @@ class Beginning:
     archive: Archive | None = None
     outputs: tuple[str, ...] = ()
 
+    @property
+    def written(self) -> Outputs | None:
+        workers = self.refresher.looker.workers
+        return Outputs(self.archive, self.store, workers) if self.archive else None
+
     async def begin(self, attempt: Attempt, name: str, user: str) -> None:
         """The table may have been dropped, in which case only what it left behind goes."""
         refreshed: str | None = None
@@ -80,26 +85,29 @@ class Beginning:
             jobs, view = await self.jobs_on(name), self.store.mirror.records
             if not (old or jobs or mark_key(name) in view or purge_key(name) in view):
                 raise NotFound(f"there is no table {name}, and no trace of one")
+            ranked = {PURGE_BEGUN: revision_of(view, PURGE_BEGUN)}  # or two could share a rank
             new, purge, left = await self._prepare(name, user, old, jobs)
             await self.note_made(purge)
-            await attempt.commit(new, revision, beside=_records(purge) | left)
+            await attempt.commit(new, revision, rewriting=ranked, beside=_records(purge) | left)
 
         await attempt.run(step)
 
     async def note_made(self, purge: Purge) -> None:
-        rule = partial(made.note, began=purge.began, unknown=await self._of_unknown_origin())
+        rule = partial(made.note, rank=purge.rank, unknown=await self._of_unknown_origin())
         while rule(self.store.mirror.records):
             await self.store.settle(rule)
 
     async def unseen_files(self, purge: Purge) -> tuple[str, ...]:
         """Those of absent workers are not named, as the workers are."""
+        kept = await replicas.remaining(self.entries, self.refresher.looker.workers, purge)
+        aside = tuple(sorted(kept.union(purge.aside))[:MOST_NAMED])
         if purge.unlisted or not purge.unseen:
-            return purge.aside
+            return aside
         entry, paths = (await self.entries.read(purge.table))[0], list[str]()
         if entry and entry.lineage == purge.successor:
             table = await self.refresher.table(entry)
             paths = [chunk.path for chunk in table.chunks if chunk.id in purge.unseen]
-        return tuple(paths[:MOST_NAMED]) or (JUST_REMOVED,)
+        return (*(paths or [JUST_REMOVED]), *aside)[:MOST_NAMED]
 
     async def catch_up(
         self, purge: Purge, has_returned: bool, forgotten: Set[str]
@@ -115,6 +123,7 @@ class Beginning:
             await self.refresher.refresh(name)
         histories, looker = self.refresher.histories, self.refresher.looker
         read = {k: revision_of(self.store.mirror.records, k) for k in (history_key(name), FENCE)}
+        ranked = {PURGE_BEGUN: revision_of(self.store.mirror.records, PURGE_BEGUN)}
         old, revision = await self.entries.read(name)
         if old and old.source and old.lineage == purge.successor:
             table, places = await self._taken(old)
@@ -137,7 +146,7 @@ class Beginning:
         if purge_of(view, key).revision == purge.revision:
             again = replace(again, removed=purge.removed, asked=purge.asked or purge.began)
             again = replace(again, knew_until=purge.knew_until)
-            change = Change({key: view[key].revision}, _records(again) | left)
+            change = Change({key: view[key].revision} | ranked, _records(again) | left)
             if new is None:
                 for blob in history.blobs:
                     await self.entries.write_out(blob)
@@ -183,7 +192,8 @@ class Beginning:
         workers, removed = frozenset(await self.enrol()), await self._count(name, old, jobs)
         lineage = old.lineage if old else ""
         purge = Purge(name, user, time.time(), removed, self.coordinators, workers, lineage)
-        view = self.store.mirror.records
+        view, everyones = self.store.mirror.records, (job for job, _ in self.store.jobs.values())
+        purge = replace(purge, ordinal=made.next_rank(view, everyones, purge.began))
         last = purge_of(view, purge_key(name)) if purge_key(name) in view else None
         forgotten = {key.removeprefix(NAMES) for key in view if key.startswith(NAMES)} - workers
         if last and is_repeat:  # it has seen the others' disks
@@ -196,9 +206,10 @@ class Beginning:
         purge = erasing.with_bars(purge, last, source, forgotten, history.places)
         unknown = await self._of_unknown_origin()
         purge = replace(purge, made=made.at_first(view, purge, jobs, last, unknown))
-        if self.archive:
-            outputs = Outputs(self.archive, self.store, looker.workers)
-            purge = await outputs.noted_in(purge, last, jobs)
+        if outputs := self.written:
+            purge, ids = await outputs.noted_in(purge, last, jobs)
+            copies = await self.entries.put(encode(sorted(ids))) if ids else None
+            history = replace(history, copies=copies)
         if RESTORED in view:
             purge = replace(purge, strays=await stray_folders(looker.workers, view, self.outputs))
         erase, unseen = erasing.after_repeat if is_repeat else erasing.after_purge, NONE
@@ -217,14 +228,17 @@ class Beginning:
         return old, purge, {history_key(name): encode(history)}
 
     async def _of_unknown_origin(self) -> set[str]:
+        """The unmarked tables, but for those that the audit log shows to be uploads."""
         untraced = made.untraced(self.store.mirror.records)
-        return await self.archive.made_by_queries(untraced) if self.archive and untraced else set()
+        if self.archive and untraced:
+            return untraced - await self.archive.only_uploaded()
+        return untraced
 
     async def _of_successor(self, purge: Purge, forgotten: Set[str]) -> Purge:
         nodes = self.coordinators, frozenset(await self.enrol())
         again = Purge(purge.table, purge.user, purge.began, Removed(), *nodes, purge.successor)
         again = replace(again, made=purge.made, noted=purge.noted, strays=purge.strays)
-        again = replace(again, outputs=purge.outputs, copied_until=purge.copied_until)
+        again = replace(again, outputs=purge.outputs, ordinal=purge.ordinal, kept=purge.kept)
         again = replace(again, audit_step=purge.audit_step)
         return replace(again, is_of_lineage=True, barred=purge.bars(forgotten), source=purge.source)
 

@@ -23,17 +23,15 @@ from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.copy_to import STAGINGS, Staging, is_foreign
 from foresum.coordinator.jobs.purged_jobs import AUDIT, QUOTING, is_earlier, purge_of
 from foresum.coordinator.planners.supervisor import Planners
-from foresum.coordinator.purging import clearing, erasing, granted
+from foresum.coordinator.purging import clearing, erasing, granted, replicas
 from foresum.coordinator.purging.beginning import Beginning
 from foresum.coordinator.purging.inspecting import Inspector, Tell
 from foresum.coordinator.purging.unlearning import Unlearning
-from foresum.coordinator.replicas.purge_exceptions import untraced
-from foresum.coordinator.replicas.strays import take_stock
 from foresum.coordinator.restoring import CLOSED, LEDGER_ID
 from foresum.coordinator.tables.service import ROSTER
 from foresum.ledger import BARRIERS, revision_of
 from foresum.model.catalog.entry import FENCE, key_of
-from foresum.model.catalog.purge import MOST_NAMED, PURGE_CLEARED, PURGES, Purge, origin_key
+from foresum.model.catalog.purge import PURGE_CLEARED, PURGES, Purge, origin_key
 from foresum.model.codec import decode
 from foresum.model.errors import Error, TableError
 from foresum.system import drafted, files_under
@@ -103,7 +101,10 @@ class Cleaner:
                 continue
             jobs = await self.beginning.jobs_on(purge.table, *QUOTING)
             jobs = [job for job in jobs if job.id in self._store.jobs]
-            ids = [job.id for job in jobs if is_earlier(self._view, purge, job)]
+            jobs = [job for job in jobs if is_earlier(self._view, purge, job)]
+            if outputs := self.beginning.written:
+                await outputs.note_late(purge, jobs)
+            ids = [job.id for job in jobs]
             blanks = clearing.blank_receipts, clearing.blank_views
             for rule in partial(clearing.delete_jobs, ids=ids), *blanks:
                 while rule(self._view, key):
@@ -134,13 +135,14 @@ class Cleaner:
         for key, purge in self._cleared().items():
             has_returned = not purge.unlisted.isdisjoint(self.inspector.workers.live)
             lacks_files = purge.unseen and not purge.unlisted and self._has_changed(key, purge)
-            if has_returned or lacks_files or purge.unlisted & self._forgotten(purge):
+            if has_returned or lacks_files or self._forgotten(purge.unlisted & purge.workers):
                 why = await _trying(partial(self._catch_up, key, purge, has_returned)) or why
         return why
 
     async def _catch_up(self, key: str, purge: Purge, has_returned: bool) -> None:
         state = self._state(key, purge)
-        holders, unseen = await self.beginning.catch_up(purge, has_returned, self._forgotten(purge))
+        forgotten = self._forgotten(purge.workers)
+        holders, unseen = await self.beginning.catch_up(purge, has_returned, forgotten)
         rule = partial(clearing.mark_listed, holders=holders, unseen=unseen)
         await self._store.settle(partial(rule, key=key, revision=purge.revision))
         self._compared[key] = state
@@ -154,27 +156,31 @@ class Cleaner:
     async def _clean_workers(self, tell: Tell) -> str | None:
         purges, live = self._cleared(), self.inspector.workers.live.keys()
         for key, purge in purges.items():
-            if forgotten := self._forgotten(purge):
+            if forgotten := self._forgotten(purge.workers):
                 rule = partial(clearing.bar, key=key, revision=purge.revision, forgotten=forgotten)
                 await self._store.settle(rule)
                 await self._strike_off({key: purge}, set(), forgotten)
+            if gone := self._forgotten(purge.kept.keys()):
+                rule = partial(clearing.note_kept, kept=dict.fromkeys(gone, frozenset[str]()))
+                await self._store.settle(partial(rule, key=key, revision=purge.revision))
         names = {name for purge in purges.values() for name in purge.workers & live}
         clean = await self.inspector.await_clean(names, tell) if names else set()
         refresher = self.beginning.refresher
         for key, purge in purges.items():
             if back := clean & purge.workers:
                 await erasing.spare(refresher.histories, refresher.looker, purge.table, back)
-                clean -= await self._note_aside(key, purge, back) if purge.is_of_lineage else set()
+                clean -= await self._note_kept(key, purge, back)
         await self._strike_off(purges, set(), clean)
         silent = names.intersection(live) - clean
         return f"{in_brief(silent)} does not answer, or cannot read its folder" if silent else None
 
-    async def _note_aside(self, key: str, purge: Purge, names: set[str]) -> set[str]:
+    async def _note_kept(self, key: str, purge: Purge, names: set[str]) -> set[str]:
         """Gives those of these workers that did not answer."""
-        stocks = await take_stock(workers := self.inspector.workers, names)
-        labels = await untraced(workers, purge.table, [r for own in stocks.values() for r in own])
-        rule = partial(clearing.note_aside, paths={label.path for label in labels.values()})
-        await self._store.settle(partial(rule, key=key, revision=purge.revision, most=MOST_NAMED))
+        facts = self.beginning.entries, self.inspector.workers, purge.table
+        stocks = await replicas.suspects(*facts, names)
+        kept = {name: {r.id.partition(".")[0] for r in own} for name, own in stocks.items()}
+        rule = partial(clearing.note_kept, key=key, revision=purge.revision, kept=kept)
+        await self._store.settle(rule)
         return names - stocks.keys()
 
     async def _clean_self(self, tell: Tell) -> None:
@@ -234,12 +240,12 @@ class Cleaner:
                 rule = partial(clearing.tell_waits, coordinator=self.name, waits=own)
                 await self._store.settle(partial(rule, key=key, revision=purge.revision))
 
-    def _forgotten(self, purge: Purge) -> frozenset[str]:
-        """Its workers that an operator has since said are gone for good."""
-        if not (purge.workers and ROSTER in self._view):
+    def _forgotten(self, names: Set[str]) -> frozenset[str]:
+        """Those of these workers that an operator has since said are gone for good."""
+        if not (names and ROSTER in self._view):
             return frozenset()
         known = decode(self._view[ROSTER].value, set[str])
-        return purge.workers.difference(known, self.inspector.workers.live)
+        return frozenset(names).difference(known, self.inspector.workers.live)
 
     async def _strike_off(
         self, purges: Mapping[str, Purge], coordinators: Set[str], workers: Set[str]

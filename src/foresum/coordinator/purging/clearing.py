@@ -1,6 +1,6 @@
 """The rules by which a purge empties the ledger, and strikes off nodes, as in `jobs.rules`."""
 
-from collections.abc import Collection, Set
+from collections.abc import Collection, Mapping, Set
 from itertools import islice
 
 from msgspec.structs import replace
@@ -17,6 +17,7 @@ AT_ONCE = 25
 """Jobs, views or receipts. etcd takes 128 writes in a commit."""
 MOST_BYTES = 256 << 10
 """Of the records that one commit rewrites. A larger one goes alone."""
+MOST_KEPT = 1000
 PURGED = "the reason has been purged"
 
 
@@ -111,10 +112,23 @@ def mark_listed(
     return _changed(view, key, revision, new)
 
 
-def note_aside(view: View, key: str, revision: int, paths: Set[str], most: int) -> Change | None:
+def note_kept(view: View, key: str, revision: int, kept: Mapping[str, Set[str]]) -> Change | None:
+    """`kept` has the ids of some workers' replicas. Only so many are listed, to fit in a commit."""
     old = purge_of(view, key)
-    aside = tuple(sorted({*old.aside, *paths})[:most])
-    return _changed(view, key, revision, replace(old, aside=aside))
+    noted = {name: ids for name, ids in old.kept.items() if name not in kept}
+    room = MOST_KEPT - sum(len(ids or ()) for ids in noted.values())
+    for name, ids in kept.items():
+        if ids:
+            room -= len(ids)
+            noted[name] = frozenset(ids) if room >= 0 else None
+    return _changed(view, key, revision, replace(old, kept=noted))
+
+
+def add_outputs(view: View, key: str, revision: int, paths: Set[str]) -> Change | None:
+    """Their COPYs are not among its suspects, so no `_SUCCESS` clears them."""
+    old = purge_of(view, key)
+    outputs = old.outputs | dict.fromkeys(paths, 1.0)
+    return _changed(view, key, revision, replace(old, outputs=outputs))
 
 
 def note_outputs(

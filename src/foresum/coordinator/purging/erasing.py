@@ -66,7 +66,7 @@ async def after_purge(
     erased = np.union1d(await histories.load(history.erased), departed)
     erased = np.setdiff1d(erased, np.union1d(present, elsewhere))
     blobs = await histories.store(elsewhere), await histories.store(erased)
-    after = History(sources, b"", *blobs, deleted=history.deleted)
+    after = History(sources, b"", *blobs, deleted=history.deleted, copies=history.copies)
     own = table.chunks if table else []
     if history.deleted or any(chunk.logged and chunk.logged.deletes for chunk in (*own, *seen)):
         rows = await histories.deleted_rows(history) | await deleted_in(looker.workers, own)

@@ -29,7 +29,7 @@ async def forget_lost_columns(
     if entry and entry.lookup:
         rows = await asyncio.to_thread(table_from_bytes, await blobs.get(entry.lookup))
         columns = set(rows.column_names)
-    elif not (archive and await archive.made_by_queries({name.lower()})):
+    elif not (archive and name.lower() in await archive.ever_made()):
         return
 
     def rule(view: View) -> Change | None:

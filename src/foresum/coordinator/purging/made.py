@@ -4,6 +4,7 @@ A purge cannot tell which of their rows to erase, and they are their makers' dat
 and is not clean until each has been dropped or made again, and after that purged in its turn.
 """
 
+import math
 from collections.abc import Iterable, Set
 
 from msgspec.structs import replace
@@ -14,6 +15,15 @@ from foresum.model.catalog.entry import TABLES, Entry
 from foresum.model.catalog.purge import PURGES, Purge, origin_key, purge_key
 from foresum.model.codec import decode, encode
 from foresum.model.job import Job
+
+
+def next_rank(view: View, jobs: Iterable[Job], now: float) -> float:
+    """The `Purge.rank` for a new one. The time only keeps it apart from those of other clusters."""
+    purges = [purge_of(view, key) for key in view if key.startswith(PURGES)]
+    ranks = [rank for purge in purges for rank in (purge.rank, *purge.noted.values())]
+    for origins in *(entry.origins for entry in _kept_rows(view)), *(job.origins for job in jobs):
+        ranks += (origins or {}).values()
+    return max(now, math.nextafter(max(ranks, default=0.0), math.inf))
 
 
 def untraced(view: View) -> set[str]:
@@ -37,15 +47,15 @@ def at_first(
     return tuple(sorted(found))
 
 
-def note(view: View, began: float, unknown: Set[str] = frozenset()) -> Change | None:
-    """Tell an earlier purge which tables still have its old rows at the purge that `began` then."""
+def note(view: View, rank: float, unknown: Set[str] = frozenset()) -> Change | None:
+    """Tell an earlier purge which tables still have its old rows at the purge of this `rank`."""
     entries = _kept_rows(view)
     for key in (key for key in view if key.startswith(PURGES)):
         purge = purge_of(view, key)
         suspects = unknown & set(map(str.lower, purge.made))
         names = {e.name for e in entries if _has_old_rows(e, purge, suspects)}
-        if news := {name for name in names if _since(purge, name) < began}:
-            noted = purge.noted | dict.fromkeys(map(purge_key, news), began)
+        if news := {name for name in names if _since(purge, name) < rank}:
+            noted = purge.noted | dict.fromkeys(map(purge_key, news), rank)
             new = replace(purge, made=tuple(sorted({*purge.made, *news})), noted=noted)
             return Change({key: view[key].revision}, {key: encode(new)})
     return None
@@ -57,13 +67,13 @@ def remaining(view: View, purge: Purge, is_followed: bool = False) -> tuple[str,
     for name in purge.made:
         own = purge_of(view, key) if (key := purge_key(name)) in view else None
         is_left = own and (own.coordinators or own.workers) and not (is_followed and own.is_cleared)
-        if own is None or own.began <= _since(purge, name) or is_left or own.outputs:
+        if own is None or own.rank <= _since(purge, name) or is_left or own.outputs:
             found.add(name)
     return tuple(sorted(found))
 
 
 def _since(purge: Purge, name: str) -> float:
-    return purge.noted.get(purge_key(name), purge.began)
+    return purge.noted.get(purge_key(name), purge.rank)
 
 
 def _kept_rows(view: View) -> list[Entry]:
@@ -72,10 +82,10 @@ def _kept_rows(view: View) -> list[Entry]:
 
 
 def _has_old_rows(entry: Entry, purge: Purge, suspects: Set[str] = frozenset()) -> bool:
-    name, origins, began = entry.name.lower(), entry.origins or {}, purge.began
+    name, origins, rank = entry.name.lower(), entry.origins or {}, purge.rank
     return name != purge.table.lower() and (
-        origins.get(origin_key(purge.table), began) != began
-        or any(origins.get(origin_key(quoting), began) < began for quoting in QUOTING)
+        origins.get(origin_key(purge.table), rank) != rank
+        or any(origins.get(origin_key(quoting), rank) < rank for quoting in QUOTING)
         or name in suspects
         or not origins.keys().isdisjoint(map(origin_key, suspects))
     )

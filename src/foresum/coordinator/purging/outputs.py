@@ -2,9 +2,10 @@
 
 They are their users' files, so a purge deletes none. It names them, and is not clean until each has
 been deleted, moved away or written again. The audit log says where they are, and a worker whether.
+A folder was written again only if its `_SUCCESS` names a COPY that the purge does not suspect.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Set
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -12,9 +13,11 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from foresum.coordinator.audit.archive import Archive
+from foresum.coordinator.audit.archive import Archive, Copied
+from foresum.coordinator.audit.records import id_of_copy
 from foresum.coordinator.files.worker_calls import CALL_SECONDS
 from foresum.coordinator.jobs.copy_to import is_foreign
+from foresum.coordinator.jobs.purged_jobs import QUOTING
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.purging import clearing
@@ -33,44 +36,56 @@ class Outputs:
     store: JobStore
     workers: Workers
 
-    async def noted_in(self, purge: Purge, last: Purge | None, jobs: Iterable[Job]) -> Purge:
-        """Its jobs include those on tables that were made from it, and have been dropped."""
-        copies = await self.archive.copies()
-        until = max((c.at for c in copies if c.table == purge.table.lower()), default=0.0)
-        known = dict(last.outputs if last else {})
-        for began, path in sorted((job.submitted, job.unloads.path) for job in jobs if job.unloads):
-            known[path] = min((c.at for c in copies if c.path == path and c.at >= began), default=0)
-        purge = replace(purge, outputs=known, copied_until=until, audit_step="mask")
-        return replace(purge, outputs=await self._left(purge))
+    async def noted_in(
+        self, purge: Purge, last: Purge | None, jobs: Iterable[Job]
+    ) -> tuple[Purge, set[str]]:
+        """With the ids of the COPYs that it suspects, for `History.copies`.
+
+        Its jobs include those on tables that were made from it, and have been dropped.
+        """
+        copies, written = await self.archive.copies(), [j.unloads for j in jobs if j.unloads]
+        paths = {output.path for output in written}.union(last.outputs if last else ())
+        ids = {c.id for c in copies if c.table in (purge.table.lower(), *QUOTING)}
+        ids |= {id_of_copy(output.token) for output in written}
+        if last:
+            ids |= await self.archive.suspects(last, copies) & {c.id for c in copies}
+        left = await self._left(dict.fromkeys(paths, 0.0), ids, copies)
+        return replace(purge, outputs=left, audit_step="mask"), ids
+
+    async def note_late(self, purge: Purge, jobs: Iterable[Job]) -> None:
+        """Name the folders of its jobs that were recorded while it began, before those go."""
+        if not (written := [job.unloads for job in jobs if job.unloads]):
+            return
+        ids = await self.archive.suspects(purge, await self.archive.copies())
+        paths = {output.path for output in written if id_of_copy(output.token) not in ids}
+        rule = partial(clearing.add_outputs, revision=purge.revision, paths=paths)
+        await self.store.settle(partial(rule, key=purge_key(purge.table)))
 
     async def review(self, purge: Purge, coordinators: frozenset[str]) -> None:
         """If any has gone, the coordinators must forget its name."""
         if purge.coordinators or not purge.outputs:
             return
-        if (left := await self._left(purge)) != purge.outputs:
+        ids = await self.archive.suspects(purge, copies := await self.archive.copies())
+        if (left := await self._left(purge.outputs, ids, copies)) != purge.outputs:
             rule = partial(clearing.note_outputs, outputs=left, coordinators=coordinators)
             await self.store.settle(partial(rule, key=purge_key(purge.table), old=purge))
 
-    async def _left(self, purge: Purge) -> dict[str, float]:
-        """A COPY is accepted only into an empty folder, which an earlier one may yet fill."""
-        copies = sorted(await self.archive.copies())
-        newest = {c.path: c.at for c in copies}
-        own = (c for c in copies if c.table == purge.table.lower() and c.at <= purge.copied_until)
-        due = purge.outputs | {c.path: c.at for c in own}
-        reused = {path for path, at in due.items() if newest.get(path, at) != at}
-        if (tokens := await self._ask(ReadTokens(sorted(reused)), dict[str, str])) is not None:
-            writers = (c for c in copies if tokens.get(c.path, "").startswith(c.id))
-            reused -= {c.path for c in writers if c.at <= due[c.path]}
-            due = {path: at for path, at in due.items() if path not in reused}
-        return {path: due[path] for path in sorted(await self._present(set(due)))[:MOST_NAMED]}
-
-    async def _present(self, paths: set[str]) -> set[str]:
-        """With those that may yet be put in place, and all if no worker can look."""
+    async def _left(
+        self, paths: Mapping[str, float], suspects: Set[str], copies: list[Copied]
+    ) -> dict[str, float]:
+        """The first few of these folders, and of the suspects', that may hold old rows or yet come
+        to. If no worker can look, any may."""
+        due = {*paths, *(c.path for c in copies if c.id in suspects)}
         view = self.store.mirror.records
         stagings = (decode(view[key].value, Staging) for key in view if key.startswith(STAGINGS))
-        coming = paths & {s.destination.path for s in stagings if not is_foreign(s, self.workers)}
-        found = await self._ask(FindOutputs(sorted(paths)), list[str])
-        return paths if found is None else coming.union(found)
+        coming = due & {s.destination.path for s in stagings if not is_foreign(s, self.workers)}
+        others = {(c.path, c.id) for c in copies if c.id not in suspects and c.path in due}
+        reused = sorted({path for path, _ in others if not paths.get(path)})
+        tokens = await self._ask(ReadTokens(reused), dict[str, str]) or {}
+        due -= {path for path, token in tokens.items() if (path, id_of_copy(token)) in others}
+        found = await self._ask(FindOutputs(sorted(due)), list[str])
+        left = sorted(coming.union(due if found is None else found))
+        return {path: paths.get(path, 0.0) for path in left[:MOST_NAMED]}
 
     async def _ask(self, order: FindOutputs | ReadTokens, reply: type[R]) -> R | None:
         worker = next((each for each in self.workers.live.values() if each.is_answering), None)

@@ -6,7 +6,6 @@ from dataclasses import dataclass
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.purging import made
 from foresum.coordinator.purging.cleaning import Cleaner
-from foresum.coordinator.purging.outputs import Outputs
 from foresum.coordinator.purging.strays import stray_folders
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.service.pool import PoolAnswers
@@ -59,8 +58,7 @@ class PurgeAnswers:
 
     async def _review_outputs(self, name: str) -> None:
         beginning, purges, key = self.cleaner.beginning, self.cleaner.purges, purge_key(name)
-        if key in purges and beginning.archive:
-            outputs = Outputs(beginning.archive, self.pool.store, self.pool.workers)
+        if key in purges and (outputs := beginning.written):
             await outputs.review(purges[key], beginning.coordinators)
 
 

@@ -55,11 +55,13 @@ class History(Struct, frozen=True):
     """The blob of the last purge's unseen files. If it repeats itself, it erases only these."""
     labels: str | None = None
     """The blob of the labels of its ended tables' replicas. 0.4.0 put none beside them."""
+    copies: str | None = None
+    """The blob of the audit ids of the COPYs that may have written the last purge's old rows."""
 
     @property
     def blobs(self) -> set[str]:
         blobs = self.departed, self.erased, self.held, self.deleted, self.unseen, self.labels
-        return set(filter(None, blobs))
+        return set(filter(None, (*blobs, self.copies)))
 
     def with_notes(self, places: Places) -> "History":
         """With what 0.3.0 noted for a table that is ending, or is being purged."""
@@ -111,26 +113,28 @@ class Purge(Struct, frozen=True):
     made: tuple[str, ...] = ()
     """The tables that queries had made from its rows when it began, or have been since."""
     noted: dict[str, float] = {}
-    """Of those, by key, the time of the last purge at which each still had the old rows."""
+    """Of those, by key, the `rank` of the last purge at which each still had the old rows."""
     strays: tuple[str, ...] = ()
     """As `PurgeInfo.stray_folders`, when it began."""
     aside: tuple[str, ...] = ()
-    """Some files of which it has left replicas, as their table ended before it saw them."""
+    """What 0.5.0 noted in place of `kept`: some files of which it has left replicas."""
+    kept: dict[str, frozenset[str] | None] = {}
+    """By cleaned worker, the ids of the replicas that it could not clear. None if they are many."""
     asked: float | None = None
     """When a user asked for it, if it has since repeated itself."""
     outputs: dict[str, float] = {}
-    """As `PurgeInfo.written_results`, each with the time of its audit record."""
-    copied_until: float = 0.0
-    """That time for the table's last COPY before it began."""
+    """As `PurgeInfo.written_results`. Each has 0 if `History.copies` lists all that wrote there."""
     audit_step: Literal["mask", "drop jobs", ""] = ""
     """What it has yet to do about the audit log, which jobs on `system.audit` have copied."""
     knew_until: float | None = None
     """If it came from a backup: it knows nothing of a file that has counted since this time."""
+    ordinal: float = 0.0
+    """Its `rank`. 0.5.0 and earlier had none."""
 
-    def outlived(self, at: float, path: str) -> bool:
-        """Whether it has seen that what a COPY of its table then wrote there is gone."""
-        is_whole = len(self.outputs) < MOST_NAMED
-        return is_whole and at <= self.copied_until and path not in self.outputs
+    @property
+    def rank(self) -> float:
+        """Higher than that of any purge, and any of `Job.origins`, that was recorded before it."""
+        return self.ordinal or self.began
 
     def bars(self, forgotten: Set[str]) -> dict[str, float]:
         """With those that are now forgotten, and have not been back since it began."""
@@ -150,10 +154,11 @@ class PurgeInfo(Struct, frozen=True):
     waiting: tuple[str, ...] = ()
     """A sentence for each thing that it has long been waiting for."""
     made_tables: tuple[str, ...] = ()
-    """The tables that were made from its old rows. Drop or remake each, and purge it too."""
+    """The tables that may have been made from its old rows. Drop or remake each, and purge it."""
     unseen_files: tuple[str, ...] = ()
     """The first few files whose originals are missing, so that the table may have old rows of them.
-    Put each back, corrected, or give it up. If the table has ended since, purge its name again."""
+    Put each back, corrected, or give it up. If it lives on as a replica that no table has, purge
+    the name again."""
     stray_folders: tuple[str, ...] = ()
     """The hidden folders of COPYs that a restore has forgotten. Delete each."""
     written_results: tuple[str, ...] = ()

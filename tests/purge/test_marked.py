@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import foresum
-from benchmarks import seaweed
+from benchmarks.rig import seaweed
 from faults.decoding import files_with, holds
 from foresum.cluster import certificates, operate
 from foresum.coordinator import prefixes

@@ -181,6 +181,10 @@ class Cleaner:
         kept = {name: {r.id.partition(".")[0] for r in own} for name, own in stocks.items()}
         rule = partial(clearing.note_kept, key=key, revision=purge.revision, kept=kept)
         await self._store.settle(rule)
+        if purge.is_of_lineage:
+            paths = {r.label.path for own in stocks.values() for r in own if r.label}
+            rule = partial(clearing.note_aside, key=key, revision=purge.revision, paths=paths)
+            await self._store.settle(rule)
         return names - stocks.keys()
 
     async def _clean_self(self, tell: Tell) -> None:

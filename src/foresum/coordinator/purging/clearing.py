@@ -10,7 +10,7 @@ from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.purged_jobs import purge_of
 from foresum.ledger import BARRIERS, Change, View
 from foresum.model.catalog.entry import FENCE, TABLES, Entry, is_name, key_of
-from foresum.model.catalog.purge import PURGE_BEGUN, PURGE_CLEARED, Purge
+from foresum.model.catalog.purge import MOST_NAMED, PURGE_BEGUN, PURGE_CLEARED, Purge
 from foresum.model.codec import ChunkSet, decode, encode
 
 AT_ONCE = 25
@@ -122,6 +122,12 @@ def note_kept(view: View, key: str, revision: int, kept: Mapping[str, Set[str]])
             room -= len(ids)
             noted[name] = frozenset(ids) if room >= 0 else None
     return _changed(view, key, revision, replace(old, kept=noted))
+
+
+def note_aside(view: View, key: str, revision: int, paths: Set[str]) -> Change | None:
+    old = purge_of(view, key)
+    aside = tuple(sorted({*old.aside, *paths})[:MOST_NAMED])
+    return _changed(view, key, revision, replace(old, aside=aside))
 
 
 def add_outputs(view: View, key: str, revision: int, paths: Set[str]) -> Change | None:

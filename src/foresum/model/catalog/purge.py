@@ -117,7 +117,8 @@ class Purge(Struct, frozen=True):
     strays: tuple[str, ...] = ()
     """As `PurgeInfo.stray_folders`, when it began."""
     aside: tuple[str, ...] = ()
-    """What 0.5.0 noted in place of `kept`: some files of which it has left replicas."""
+    """Some files of which it has left replicas, as their table ended before it saw them. They stay
+    named if another table takes those back, as their originals may have been corrected."""
     kept: dict[str, frozenset[str] | None] = {}
     """By cleaned worker, the ids of the replicas that it could not clear. None if they are many."""
     asked: float | None = None

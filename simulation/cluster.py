@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
 from foresum.model.config import Config, Member
-from foresum.model.job import EDITION, Job, Request
+from foresum.model.job import ANSWERS_EDITION, Job, Request
 from foresum.model.synopses.synopsis import Pack
 from foresum.model.table import Chunk, Layout, Table
 from simulation.checker import Checker, History
@@ -85,7 +85,7 @@ class Cluster:
 
     def submit(self, request: Request, user: str = "ann", after: float = 0.0) -> History:
         id = f"j{len(self.checker.jobs)}"
-        job = Job(id, user, self.world.now + after, request, "t", None, edition=EDITION)
+        job = Job(id, user, self.world.now + after, request, "t", None, edition=ANSWERS_EDITION)
         history = self.checker.jobs[id] = History(job)
         self.world.after(after, None, self._try_to_submit, history)
         return history

@@ -9,14 +9,14 @@ from foresum.coordinator.jobs.reuse import question
 from foresum.engine import Engine
 from foresum.model import shortcuts
 from foresum.model.codec import decode, encode
-from foresum.model.job import EDITION, Job, Request
+from foresum.model.job import ANSWERS_EDITION, Job, Request
 from foresum.model.plan import Aggregate, Plan
 from foresum.model.table import Column, Layout
 
 ALL = {name: s for name, s in vars(shortcuts).items() if isinstance(s, shortcuts.Shortcut)}
 COUNT = Aggregate("count", "1", "INTEGER", "BIGINT")
 PLAN = Plan("t", ("x",), '(t."x" > 5)', (), (COUNT,), ())
-JOB = Job("a", "ann", 1.0, Request("SELECT count(*) FROM t"), "t", None, edition=EDITION)
+JOB = Job("a", "ann", 1.0, Request("SELECT count(*) FROM t"), "t", None, edition=ANSWERS_EDITION)
 
 
 @pytest.mark.parametrize("name", ALL)

@@ -9,7 +9,7 @@ import foresum
 from foresum.bench.adlog import AdLog
 from foresum.client.verification import Verification
 from foresum.model.codec import ChunkSet, encode
-from foresum.model.job import EDITION
+from foresum.model.job import ANSWERS_EDITION
 from foresum.model.messages.api import Compiled
 from foresum.model.messages.tasks import Read, Scan
 from foresum.model.table import Chunk
@@ -45,7 +45,7 @@ def test_only_an_earlier_releases_float_sum_may_differ_by_its_rounding(db):
         return list(Verification(db._transport, old).faults(foresum.Snapshot(manifest, db._store)))
 
     assert faults(0, 1 + 1e-15) == []
-    assert faults(0, 1.001) == faults(EDITION, 1 + 1e-15) == ["the values of bids differ"]
+    assert faults(0, 1.001) == faults(ANSWERS_EDITION, 1 + 1e-15) == ["the values of bids differ"]
 
 
 def test_a_wrong_value_or_chunk_list_is_caught(db):

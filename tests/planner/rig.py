@@ -2,7 +2,7 @@
 
 from foresum.model.codec import ChunkSet
 from foresum.model.config import Limits
-from foresum.model.job import EDITION, Job, Request
+from foresum.model.job import ANSWERS_EDITION, Job, Request
 from foresum.model.machine import CLASSES, Hello
 from foresum.model.messages.control import Conclude, Publish
 from foresum.model.messages.custody import FindRuns
@@ -63,7 +63,7 @@ class Rig:
         self.computations.clear()
 
     def start(self, last: Manifest | None = None, **ask) -> "Rig":
-        job = Job("j", "ann", 0.0, Request("q", **ask), "t", None, edition=EDITION)
+        job = Job("j", "ann", 0.0, Request("q", **ask), "t", None, edition=ANSWERS_EDITION)
         with self.load.installed():
             inputs = Inputs(job, 1, last, self.load.table, self.load.synopsis, {}, 0.0)
             resumed = inputs.resume.chunks if inputs.resume else ChunkSet()

@@ -1,18 +1,9 @@
 """A purge knows a file by all its bytes and live rows, and erases only what no disk has."""
 
-import asyncio
-from unittest.mock import AsyncMock, MagicMock, patch
-
 import pyarrow as pa
 import pytest
-from msgspec.structs import replace
 
 import foresum
-from foresum.coordinator.files import content_hashes
-from foresum.model.catalog.entry import Entry
-from foresum.model.table import NO_TABLE
-from foresum.tables.erased import identify_all
-from foresum.tables.inspection import identify
 from tests.purge import test_leftovers
 from tests.purge.test_leftovers import is_over, purge, put, stop
 from tests.tables.deleting import Delta
@@ -38,30 +29,6 @@ def test_a_large_file_is_masked_twice(db, tmp_path):
     write("back.csv", "*** bob")
     with pytest.raises(foresum.TableError, match=r"back\.csv has rows that were purged"):
         table.refresh()
-
-
-def test_an_upgrade_reads_the_files_that_lack_a_hash(tmp_path):
-    paths = [tmp_path / name for name in ("same", "masked")]
-    for path in paths:
-        path.write_bytes(bytes(9 << 20))
-    known = [replace(identify(str(path), tmp_path), id=n) for n, path in enumerate(paths)]
-    versions = [replace(NO_TABLE, chunks=[replace(c, content="", outline="") for c in known])]
-    paths[1].write_bytes(b"*".center(9 << 20, b"\0"))
-
-    entry, refresher = Entry(name="t", samples=True), MagicMock()
-    refresher.table = AsyncMock(side_effect=lambda _: versions[-1])
-    refresher.amend = AsyncMock(side_effect=lambda _, table: versions.append(table))
-
-    async def ask_each(_, orders, *__):
-        return [identify_all(order, tmp_path) for order, *_ in orders]
-
-    with patch.object(content_hashes, "ask_each", ask_each):
-        asyncio.run(
-            content_hashes.fill_in(
-                MagicMock(read=AsyncMock(return_value=(entry, 1))), refresher, entry
-            )
-        )
-    assert [chunk.content for chunk in versions[-1].chunks] == [known[0].content, ""] != ["", ""]
 
 
 def test_a_table_is_dropped_while_its_purge_waits(cluster, db, tmp_path):

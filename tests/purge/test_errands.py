@@ -4,9 +4,9 @@ from unittest.mock import AsyncMock, Mock
 
 import pyarrow as pa
 import pytest
+from foresum.coordinator.files.upgrades import Upgrades
 
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.files.upgrades import Upgrades
 from foresum.coordinator.jobs.repinning import Repinning
 from foresum.executors.errands import Errands, carry_out
 from foresum.model.catalog.entry import Entry

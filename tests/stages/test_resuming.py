@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.model.config import Config
-from foresum.model.job import EDITION, Request
+from foresum.model.job import ANSWERS_EDITION, Request
 from foresum.model.snapshot import StageSnapshot
 from foresum.planner.process.staged_job import StagedJob
 from tests.stages.test_withheld import EARLY
@@ -25,7 +25,7 @@ async def test_its_state_is_kept_only_if_that_result_is_the_same_again(result, h
     order = Mock(last=last, kept=None, job=Mock(submitted=time.time()))
     host = Mock(config=Config(()), start_stage=AsyncMock(return_value=None))
     job = StagedJob(host, order, Mock(), Mock(), Mock(script=Mock(stages=[stage])))
-    job._job_of = AsyncMock(return_value=Mock(lookups={"r": result}, edition=EDITION))
+    job._job_of = AsyncMock(return_value=Mock(lookups={"r": result}, edition=ANSWERS_EDITION))
     await job._start_due()
     starts = [call.args[0] for call in host.start_stage.call_args_list]
     begins_afresh = [start.last.resume is None for start in starts] == [True]

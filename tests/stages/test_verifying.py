@@ -17,6 +17,6 @@ def test_an_earlier_releases_stages_are_not_called_faulty(db, monkeypatch):
 
     monkeypatch.setattr(scripts, "plan_stages", plan_stages)
     assert "was not run with" in job.verify()[0]
-    monkeypatch.setattr("foresum.client.staged_verification.EDITION", 10**6)
+    monkeypatch.setattr("foresum.client.staged_verification.ANSWERS_EDITION", 10**6)
     with pytest.raises(foresum.Error, match="earlier release"):
         job.verify()

@@ -8,9 +8,10 @@ import tempfile
 
 import pytest
 
+from foresum.coordinator.upgrade.reassembly import keeps_samples
 from foresum.model.errors import TableError
 from tests.tables.rig import add, ask, contents, table_of, write
-from tests.tables.test_misreading import as_of_the_last_release
+from tests.tables.upgrading import upgraded
 
 ROWS = [("x", 1), ("y", 2)]
 ZONED = {"types": {"t": "TIMESTAMPTZ"}, "date_format": "%d/%m/%Y %H:%M %Z"}
@@ -230,8 +231,7 @@ def test_a_folders_long_number_is_not_rounded_to_a_stored_double(engine, tmp_pat
 
 def test_what_the_last_release_derived_from_reprinted_numbers_is_not_kept(engine, tmp_path):
     table = table_of(engine, tmp_path, '{"x":1.10}', '{"x":"a"}', suffix="jsonl")
-    again = add(engine, tmp_path, as_of_the_last_release(table))
-    assert [again.by_path[c.path].id == c.id for c in table.chunks] == [False, True]
+    assert not keeps_samples(table, upgraded(engine, table))
 
 
 def test_a_year_that_two_rows_share_is_no_total(engine, tmp_path):

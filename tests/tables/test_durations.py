@@ -1,6 +1,7 @@
 """The units of durations in tables that an earlier release added are found with no operator."""
 
 import os
+import re
 from pathlib import Path
 
 import pyarrow as pa
@@ -64,5 +65,7 @@ def test_nor_is_a_new_file_mixed_with_its_old_ones(db, folder):
     assert total(db, "alike") == 10
 
 
-def test_a_file_that_has_gone_holds_up_no_job_that_does_without_it(db):
+def test_a_pinned_file_that_has_gone_is_not_pruned_by_what_the_last_release_found(db):
+    assert re.search(r"1\.parquet: it is missing.*a refresh", total(db, "drifted WHERE n = 0"))
+    db.table("drifted").refresh()
     assert total(db, "drifted WHERE n = 0") == 5

@@ -10,8 +10,8 @@ from deltalake import DeltaTable, write_deltalake
 from msgspec.structs import replace
 from pyiceberg.types import LongType
 
-from foresum.coordinator.files import reconcile
 from foresum.coordinator.files.listings import differences
+from foresum.coordinator.upgrade.lakes import as_logged
 from foresum.model.errors import TableError
 from foresum.tables.sources import watching
 from foresum.tables.sources.watching import Look, Watch
@@ -57,7 +57,7 @@ def test_a_pinned_table_with_an_old_digest_differs_only_if_its_schema_does(engin
     table = replace(table, chunks=old)
 
     def changed():
-        return differences(table, "", reconcile.with_stored_digests(table, looker(tmp_path)())).lost
+        return differences(as_logged(table, seen := looker(tmp_path)())[0], "", seen).lost
 
     assert changed() == []
     lake.rename({"x": "y"})

@@ -11,20 +11,25 @@ from msgspec.structs import replace
 from pyiceberg import types
 
 import foresum
+from foresum.coordinator.upgrade.reassembly import keeps_samples
 from foresum.model.errors import ChunkError, TableError
-from foresum.tables import list_files, misreading
+from foresum.tables import list_files
 from foresum.tables.stores import s3
 from tests.tables.rig import add, ask, contents, summary, table_of, write
+from tests.tables.test_lake_changes import looker
 from tests.tables.test_lakes import catalog_in, hinted, iceberg, read, rows
+from tests.tables.upgrading import upgraded
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*may differ from its files")
 CITIES = ["Zürich", "O'Hare", "a\\x41"]
 APRIL = 20_544 * 86_400 * 10**9
 
 
-def as_of_the_last_release(table):
-    shapes = tuple(replace(shape, edition=1) for shape in table.layout.shapes)
-    return replace(table, layout=replace(table.layout, shapes=shapes))
+def as_if_stated(table, **kinds):
+    """As an edition that did not check them stored it."""
+    columns = tuple(replace(c, type=kinds.get(c.name, c.type)) for c in table.layout.columns)
+    layout = replace(table.layout, columns=columns, stated=tuple(kinds))
+    return replace(table, layout=layout, reader=replace(table.reader, types=kinds))
 
 
 def with_text(kind):
@@ -110,14 +115,12 @@ def test_a_file_whose_nested_field_comes_back_is_a_new_chunk(engine, tmp_path):
 )
 def test_a_folder_must_hold_a_value_of_its_stated_type(engine, tmp_path, kind, good, bad):
     write(tmp_path / f"k={good}/a.parquet", {"x": [1]})
-    old = as_of_the_last_release(add(engine, tmp_path, types={"k": kind}))
-    write(path := tmp_path / f"k={bad}/a.parquet", {"x": [1]})
+    upgraded(engine, add(engine, tmp_path, types={"k": kind}))
+    write(tmp_path / f"k={bad}/a.parquet", {"x": [2]})
     with pytest.raises(TableError, match="the folder k="):
         add(engine, tmp_path, types={"k": kind})
-    misreading.refuse_misread_folders(old)
-    old = replace(old, chunks=[replace(old.chunks[0], path=str(path))])
     with pytest.raises(TableError, match="the folder k="):
-        misreading.refuse_misread_folders(old)
+        upgraded(engine, as_if_stated(add(engine, tmp_path, types={"k": "VARCHAR"}), k=kind))
 
 
 @pytest.mark.parametrize("kind", ["TIMESTAMPTZ", "TIMESTAMPTZ_NS", "TIMESTAMP", "DATE"])
@@ -128,7 +131,7 @@ def test_a_folder_must_hold_a_value_of_its_stated_type(engine, tmp_path, kind, g
 def test_a_partition_takes_a_stated_type_as_a_stored_column_does(engine, tmp_path, value, kind):
     write_deltalake(tmp_path, rows(1, 2, k=[value, None], own=[value, None]), partition_by=["k"])
     table = add(engine, tmp_path, types={"k": kind, "own": kind})
-    misreading.refuse_misread_folders(as_of_the_last_release(table))
+    assert upgraded(engine, table).summaries.equals(table.summaries)
     least = {*summary(table, "min", "k")} - {None}
     engine.use_time_zone("America/New_York")
     same = ask(engine, table, "SELECT bool_and(k IS NOT DISTINCT FROM own) FROM t")
@@ -149,14 +152,14 @@ def test_a_partition_must_hold_a_value_of_its_stated_type(
     engine, tmp_path, kind, good, bad, is_told_by_text
 ):
     write_deltalake(tmp_path, rows(1, k=[good]), partition_by=["k"])
-    old = as_of_the_last_release(add(engine, tmp_path, types={"k": kind}))
-    misreading.refuse_misread_folders(old)
+    upgraded(engine, add(engine, tmp_path, types={"k": kind}))
     write_deltalake(tmp_path, rows(2, k=[bad]), mode="append")
     with pytest.raises(TableError, match="the partition k="):
         add(engine, tmp_path, types={"k": kind})
-    if is_told_by_text:
+    old = as_if_stated(add(engine, tmp_path), k=kind)
+    for seen in looker(tmp_path)(), *[None] * is_told_by_text:
         with pytest.raises(TableError, match="the partition k="):
-            misreading.refuse_misread_folders(replace(old, chunks=add(engine, tmp_path).chunks))
+            upgraded(engine, old, seen)
 
 
 @pytest.mark.parametrize(
@@ -217,16 +220,11 @@ def test_a_copy_of_a_partition_is_left_out(tmp_path, monkeypatch, is_in_s3, name
     assert "".join(file.path.removesuffix(".parquet")[-1] for file in found) == counted
 
 
-def test_only_the_chunks_that_were_misread_are_made_anew(engine, tmp_path):
+def test_no_sample_is_kept_of_a_table_with_some_files_that_were_misread(engine, tmp_path):
     write(tmp_path / "a.parquet", {"x": [1], "s": [b"a"]})
     write(tmp_path / "b.parquet", {"x": [2], "s": ["b"]})
-    write(tmp_path / "c.parquet", {"x": [3], "s": [b"c"]})
-    table = add(engine, tmp_path, types={"s": "VARCHAR"})
-    assert misreading.mended(table) is None
-    mended = misreading.mended(as_of_the_last_release(table))
-    assert list(mended.everything & table.everything) == [1] and mended.next_id > mended.ids[-1]
-    assert summary(mended, "min", "x") == [2, 1, 3] and read(engine, mended) == read(engine, table)
-    assert misreading.mended(mended) is None
+    new = upgraded(engine, old := add(engine, tmp_path, types={"s": "VARCHAR"}))
+    assert not keeps_samples(old, new) and read(engine, new) == read(engine, old)
 
 
 def test_an_upgrade_drops_all_that_was_derived_from_a_misreading(tmp_path, monkeypatch):

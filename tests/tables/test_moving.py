@@ -263,7 +263,7 @@ async def test_a_lookup_that_loses_a_file_as_it_is_read_is_refreshed_and_read_ag
 
     entry = Entry(name="t", source="/t", lineage="t", table="0", version=0)
     follower = Mock(entry=entry, is_failing=False, await_round=take_the_loss)
-    following = Following(Mock(), Mock(), Mock(), Mock(complete=complete), (0, 1))
+    following = Following(Mock(), Mock(), Mock(), Mock(complete=complete), (0, 1), AsyncMock())
     following._followers["t"], following._verify_lookup = follower, AsyncMock()
     with pytest.raises(error) if error else nullcontext():
         assert (await following._joinable(follower)).version == losses

@@ -10,9 +10,11 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.client.uploading import rows_of
+from foresum.coordinator.upgrade.reassembly import keeps_samples
 from foresum.model.errors import TableError
-from foresum.tables import amending, misreading, partitions
+from foresum.tables import amending, partitions
 from tests.tables.rig import add, ask, contents, table_of, write
+from tests.tables.upgrading import upgraded
 
 PRICES = "id,price\n" + "".join(f"{n},123456\n" for n in range(60))
 LATE = "2026-12-31 23:59:59.999999900"
@@ -166,29 +168,23 @@ def test_an_upload_heeds_a_units_multiplier_and_any_iterable():
         assert rows_of({"x": column})["x"][-1].as_py() == noon
 
 
-def upgraded(engine, source, old):
-    table = add(engine, source, misreading.doubted(old, misreading.suspects(old)))
-    assert not misreading.suspects(table)
-    return table
-
-
 def test_an_old_table_learns_that_flinks_folder_is_of_nulls(engine, tmp_path, monkeypatch):
     for name in "7", partitions.FLINK_NULL:
         write(tmp_path / f"k={name}/a.parquet", {"x": [1]})
     with monkeypatch.context() as patch:
         patch.setattr(partitions, "FLINK_NULL", "unknown then")
         old = add(engine, tmp_path)
-    table = upgraded(engine, tmp_path, old)
+    table = upgraded(engine, old)
     assert ask(engine, table, "SELECT count(k), count(*) FROM t") == [(1, 2)]
-    assert list(old.everything & table.everything) == [0]
+    assert not keeps_samples(old, table)
 
 
 def test_an_old_table_learns_which_maps_repeat_a_key(engine, tmp_path):
     for n, entries in enumerate([[("k", 1)], [("k", 10), ("k", 20)]]):
         write(tmp_path / f"{n}.parquet", {"m": pa.array([entries], pa.map_("string", "int64"))})
     old = add(engine, tmp_path)
-    layout = replace(old.layout, shapes=(replace(old.layout.shapes[0], has_checked_maps=False),))
+    layout = replace(old.layout, shapes=(old.layout.shapes[0],))
     old = replace(old, layout=layout, chunks=[replace(c, shape=0) for c in old.chunks])
-    table = upgraded(engine, tmp_path, old)
+    table = upgraded(engine, old)
     assert ask(engine, table, "SELECT sum(m['k']) FROM t") == [(21,)]
-    assert list(old.everything & table.everything) == [0]
+    assert not keeps_samples(old, table)

@@ -10,7 +10,7 @@ import pytest
 
 from foresum.model.errors import ChunkError, TableError
 from tests.tables.rig import add, ask, contents, table_of, write
-from tests.tables.test_misreading import as_of_the_last_release
+from tests.tables.upgrading import as_of, upgraded
 
 ROWS = [("x", 1), ("y", 2)]
 WORDS = [a + b for a in "ghijklmn" for b in "opqrstuv"]
@@ -160,5 +160,4 @@ def test_durations_of_two_units_are_not_mixed(engine, tmp_path):
 
 def test_text_that_the_last_release_inspected_is_inspected_again(engine, tmp_path):
     table = table_of(engine, tmp_path, "k,n\nx,1\n")
-    old = as_of_the_last_release(table)
-    assert old.layout.outdated and add(engine, tmp_path, old).layout == table.layout
+    assert upgraded(engine, as_of(1, table, columns=())).layout == table.layout

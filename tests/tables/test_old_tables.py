@@ -66,7 +66,8 @@ def test_a_false_range_hides_no_row(db, pinned):
 def test_nor_does_that_of_a_file_that_was_away_at_the_upgrade(db, folder):
     names = "late_False", "late_True"
     for name in names:
-        db.submit(f"SELECT count(*) FROM {name}")  # which waits for its table's upgrade
+        with pytest.raises(foresum.TableError, match=r"older release.*a\.parquet: it is missing"):
+            total(db, f"{name} WHERE x > 4998")
     (folder / "away").rename(folder / "t/late")
     assert [total(db, f"{name} WHERE x > 4998") for name in names] == [4999, 4999]
 

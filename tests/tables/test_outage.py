@@ -7,24 +7,24 @@ from unittest.mock import AsyncMock, Mock
 from foresum.coordinator.files import follower, reconcile
 from foresum.coordinator.files.freshness import Following
 from foresum.coordinator.files.listings import Looker
-from foresum.coordinator.files.upgrades import Upgrades
 from foresum.model.catalog.entry import Entry, Places
 from foresum.tables import SHARED
 from foresum.tables.sources.unfinished import CLOSED_SECONDS
 from foresum.tables.sources.watching import Seen
+
+NO_UPGRADES = AsyncMock(for_job=AsyncMock(side_effect=lambda entry: entry))
 
 
 async def test_the_first_job_after_an_outage_has_the_files_checked(monkeypatch):
     entry, workers = Entry(name="t", source="/t"), Mock(live={})
     monkeypatch.setattr(follower, "LEAST_GAP", 3600)
     monkeypatch.setattr(reconcile, "WORKER_WAIT_SECONDS", 0)
-    monkeypatch.setattr(Upgrades, "for_job", AsyncMock(return_value=entry))
     refresher = Mock(
         table=AsyncMock(return_value=Mock(chunks=[])),
         places=AsyncMock(return_value=Places([SHARED], digests={SHARED: 1})),
         correct=AsyncMock(return_value=entry),
     )
-    following = Following(Mock(), Looker(workers), refresher, Mock(), (0, 1))
+    following = Following(Mock(), Looker(workers), refresher, Mock(), (0, 1), NO_UPGRADES)
     unchanged = Seen(1, [], [], False, 0, 0, True, time.time())
     worker = Mock(link=Mock(call=AsyncMock(return_value=unchanged)))
     for _ in "before any look", "after one":
@@ -48,10 +48,8 @@ async def test_a_job_outwaits_a_deletion_that_lets_a_new_file_lie_still(monkeypa
 
     entry = Entry(name="t", source="/t")
     monkeypatch.setattr(follower.Follower, "_round", take_loss)
-    monkeypatch.setattr(follower.Follower, "_await_upgrade", AsyncMock())
-    monkeypatch.setattr(Upgrades, "for_job", AsyncMock(return_value=entry))
     refresher = Mock(correct=AsyncMock(return_value=entry))
-    following = Following(Mock(), Looker(Mock(live={})), refresher, Mock(), (0, 1))
+    following = Following(Mock(), Looker(Mock(live={})), refresher, Mock(), (0, 1), NO_UPGRADES)
     following.learn(entry)
     following._followers[entry.lineage].checked = time.monotonic()
     following.suspect(entry.lineage)

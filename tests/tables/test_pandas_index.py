@@ -9,9 +9,10 @@ import pytest
 from msgspec.structs import replace
 
 import foresum
-from foresum.tables import misreading
+from foresum.coordinator.upgrade.reassembly import keeps_samples
 from foresum.tables.parquet import indexes, proving
 from tests.tables.rig import add, ask, contents, summary, types
+from tests.tables.upgrading import upgraded
 
 
 def save(path, keys, name="store", **options):
@@ -62,12 +63,9 @@ def test_an_old_table_learns_of_it(engine, tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(indexes, "named_range", lambda _: ("", range(0)))
         old = add(engine, tmp_path)
-    shapes = tuple(replace(shape, edition=2) for shape in old.layout.shapes)
-    old = replace(old, layout=replace(old.layout, shapes=shapes))
-    assert [chunk.id for chunk in misreading.examples(old, ())] == [0, 1, 3]
-    table = add(engine, tmp_path, misreading.doubted(old, misreading.suspects(old, shapes[1:])))
+    table = upgraded(engine, old)
     assert ask(engine, table, "SELECT count(store) FROM t") == [(12,)]
-    assert list(old.everything & table.everything) == [0]
+    assert not keeps_samples(old, table)
 
 
 def test_jobs_count_it_before_and_after_a_build(tmp_path):
@@ -82,11 +80,10 @@ def test_jobs_count_it_before_and_after_a_build(tmp_path):
             assert not table.wait().info.problem
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an upgrade tries two files a shape")
 def test_an_old_table_learns_of_it_in_any_file(engine, tmp_path, monkeypatch):
     for n, name in enumerate([None, "store", None]):
         save(tmp_path / f"{n}.parquet", pd.RangeIndex(3), name)
-    monkeypatch.setattr(indexes, "named_range", lambda _: ("", range(0)))
-    old = add(engine, tmp_path)
-    layout = replace(old.layout, shapes=(replace(old.layout.shapes[0], edition=2),))
-    assert old.chunks[1] in misreading.examples(replace(old, layout=layout), ())
+    with monkeypatch.context() as patch:
+        patch.setattr(indexes, "named_range", lambda _: ("", range(0)))
+        old = add(engine, tmp_path)
+    assert ask(engine, upgraded(engine, old), "SELECT count(store) FROM t") == [(3,)]

@@ -8,6 +8,7 @@ from foresum.coordinator.files.listings import differences
 from tests.tables.rig import add, ask, write
 from tests.tables.test_lake_changes import looker
 from tests.tables.test_lakes import catalog_in, hinted, rows
+from tests.tables.upgrading import upgraded
 
 
 def with_a_reused_name(tmp_path, has_ids):
@@ -35,8 +36,8 @@ def test_even_if_a_name_has_been_used_again(engine, tmp_path, has_ids):
     assert ask(engine, after, "SELECT sum(price) FROM t") == [(4,)]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a shape does not say if it has ids")
 def test_so_has_one_that_an_earlier_release_pinned(engine, tmp_path):
     table = add(engine, source := hinted(with_a_reused_name(tmp_path, has_ids=True)))
     old = [replace(chunk, logged=replace(chunk.logged, reused=None)) for chunk in table.chunks]
-    assert not any(differences(replace(table, chunks=old), "", looker(source)()))
+    table = upgraded(engine, replace(table, chunks=old), looker(source)())
+    assert not any(differences(table, "", looker(source)()))

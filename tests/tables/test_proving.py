@@ -19,14 +19,11 @@ from foresum.model.synopses.synopsis import Synopsis
 from foresum.synopses import witness
 from foresum.synopses.reading import read_chunk
 from foresum.synopses.samples.calls import Reading
-from foresum.tables import Survey
 from foresum.tables.parquet import proving
 from foresum.tables.parquet.unproved import as_proved
-from foresum.tables.stores import storage
-from tests.tables.rig import PLAIN, SOURCE, add, ask, flip, summary, write
+from tests.tables.rig import PLAIN, SOURCE, add, ask, summary, write
 from tests.tables.test_freshness import answer
 from tests.tables.test_lakes import catalog_in, commit_file, hinted, iceberg, rows
-from tests.tables.test_versions import as_of_the_first_release, survey
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*may differ from its files")
@@ -145,19 +142,6 @@ def test_a_file_that_has_been_replaced_is_no_problem_of_the_samples(engine, tmp_
     write(tmp_path / "a.parquet", {"x": [2, 3]})
     assert "a.parquet" in upkeep._why_unsampled(old, unread, Troubles(), old)
     assert upkeep._why_unsampled(old, unread, Troubles(), add(engine, tmp_path, old)) is None
-
-
-def test_a_copy_that_the_upgrade_could_not_compare_is_set_aside(engine, tmp_path, monkeypatch):
-    monkeypatch.setattr(storage, "HASHED_WHOLE", 200_000)
-    for worker in "xy":
-        path = write(tmp_path / worker / "a.parquet", {"x": range(100_000)}, **PLAIN)
-    flip(path, 400_000)
-    with monkeypatch.context() as patch:
-        patch.setattr(Survey, "to_compare", lambda _: [])
-        table = as_of_the_first_release(survey(engine, tmp_path, "xy")[0])
-    for present in "x", "xy":
-        table = survey(engine, tmp_path, present, table)[0]
-        assert table.chunks[0].holders == ("x",)
 
 
 def test_no_job_runs_on_a_file_that_awaits_its_inspection(tmp_path, monkeypatch):

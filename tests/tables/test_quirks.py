@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from foresum.model.errors import ChunkError, TableError
 from tests.tables.rig import INT96, add, ask, contents, summary, write, write_as_spark
+from tests.tables.upgrading import upgraded
 
 
 def rewrite_footer(path, change):
@@ -216,7 +217,7 @@ def test_early_times_that_depend_on_sparks_time_zone_are_refused(engine, tmp_pat
         contents(engine, add(engine, path))
 
 
-def test_a_refresh_inspects_the_files_of_an_older_release_again(engine, tmp_path):
+def test_an_upgrade_inspects_the_files_of_an_older_release_again(engine, tmp_path):
     write(tmp_path / "0.parquet", {"x": [1]})
     claim(write(tmp_path / "1.parquet", {"x": [1000, 3000]}), 1000, 5000)
     table = add(engine, tmp_path)
@@ -225,6 +226,6 @@ def test_a_refresh_inspects_the_files_of_an_older_release_again(engine, tmp_path
     )
     old = replace(table, layout=layout, chunks=[replace(c, shape=0) for c in table.chunks])
     assert not old.layout.is_plain(0, ["x"])
-    new = add(engine, tmp_path, old)
-    assert [chunk.id for chunk in new.chunks] == [0, 2]
+    new = upgraded(engine, old)
+    assert new.summaries.equals(table.summaries)
     assert new.layout == table.layout

@@ -35,7 +35,7 @@ async def test_a_loss_that_awaits_its_second_listing(is_rewritten, took, is_stal
 @pytest.mark.parametrize(("waited", "is_stale"), [(40, False), (5, True)])
 async def test_a_job_that_has_waited_is_fresh_as_of_its_submit(waited, is_stale):
     entry, now = Entry(name="t", source="/logs", lineage="t"), time.monotonic()
-    following = Following(*(MagicMock() for _ in range(4)), (0, 1))
+    following = Following(*(MagicMock() for _ in range(4)), (0, 1), MagicMock())
     follower = following._followers["t"] = Follower(entry, True, *following._parts)
     follower.checked, follower.doubts = now - 45, {SHARED: _BeingTaken("a.csv has gone")}
     assert bool(following._pin(follower, entry, now - waited).refresh_problem) == is_stale

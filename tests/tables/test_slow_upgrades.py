@@ -1,57 +1,83 @@
-"""An old table with many shapes takes long to search for pandas' indexes."""
+"""An upgrade may take long. Its table's jobs wait for it, and those of other tables do not."""
 
 import asyncio
 from unittest.mock import AsyncMock, Mock
 
-import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from foresum.coordinator.files import upgrades as upgrading
-from foresum.coordinator.pool.workers import Workers
+from foresum.coordinator.files.follower import Follower
+from foresum.coordinator.files.freshness import Following
+from foresum.coordinator.upgrade.tables import Upgrades
+from foresum.model.catalog.entry import Entry
+from foresum.model.errors import TableError
+from foresum.model.table import READER_EDITION
 from tests.durability.rig import until
-from tests.tables.rig import add, write
-from tests.tables.test_old_rows import stored
-from tests.tables.test_turns import catalog_in
 
 
-async def test_a_slow_search_is_made_once_and_ends(engine, tmp_path, monkeypatch):
-    table = add(engine, write(tmp_path / "a.parquet", {"x": [1]}))
-    shapes = tuple(replace(shape, edition=2) for shape in table.layout.shapes)
-    table = replace(table, layout=replace(table.layout, shapes=shapes))
-    begun, ended, may_end, workers = [], [], asyncio.Event(), Workers()
+class Slow:
+    """Outdated tables, each of whose upgrades ends when it is told to."""
 
-    async def inspect_chunks(_, chunks, reader):
-        begun.append(chunks)
-        await may_end.wait()
-        ended.append(chunks)
-        return []
+    def __init__(self, count=1):
+        self.old = [
+            Entry(name=str(n), source="/t", table="old", lineage=str(n), pinned=True)
+            for n in range(count)
+        ]
+        self.now, self.begun, self.error = {entry.name: entry for entry in self.old}, [], None
+        self.may_end = [asyncio.Event() for _ in self.old]
+        entries = Mock(require=AsyncMock(side_effect=lambda name: (self.now[name], 1)))
+        self.upgrades = Upgrades(entries, Mock())
+        self.upgrades._try = self._try
 
-    monkeypatch.setattr(upgrading, "inspect_chunks", inspect_chunks)
-    monkeypatch.setattr(upgrading, "EXAMPLE_SECONDS", 0.05)
-    monkeypatch.setitem(workers.live, "w", None)
-    async with catalog_in(tmp_path) as (catalog, _):
-        entries = catalog._entries
-        old = await stored(
-            entries, pa.table({"x": [1]}), table=await entries.store(table), lineage="l"
-        )
-        upgrades = upgrading.Upgrades(entries, workers, catalog.refresher)
-        for _ in range(3):
-            await upgrades.for_job(old)
-        await until(lambda: begun)
-        assert len(begun) == 1 and "l" not in upgrades._current
-        may_end.set()
-        await until(lambda: ended)
-        await upgrades.for_job(old)
-        assert len(begun) == 1 and "l" in upgrades._current
+    async def _try(self, entry, _):
+        self.begun.append(entry)
+        await self.may_end[int(entry.name)].wait()
+        if self.error:
+            raise self.error
+        self.now[entry.name] = replace(entry, table="new", edition=READER_EDITION)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a source may hang for long")
-async def test_no_job_goes_on_before_it_ends(monkeypatch):
-    monkeypatch.setattr(upgrading, "EXAMPLE_SECONDS", 0)
-    upgrades = upgrading.Upgrades(AsyncMock(), Mock(), Mock())
-    upgrades._find_indexed = lambda _: asyncio.sleep(0.2, set())
-    try:
-        assert await upgrades._indexed(Mock(lineage="l")) is not None
-    finally:
-        upgrades.stop()
+async def test_no_job_goes_on_before_it_ends_and_it_is_made_once():
+    slow = Slow()
+    jobs = [asyncio.create_task(slow.upgrades.for_job(slow.old[0])) for _ in range(3)]
+    assert not (await asyncio.wait(jobs, timeout=0.2))[0]
+    slow.may_end[0].set()
+    late = slow.upgrades.for_job(slow.old[0])  # which read the entry before its upgrade
+    assert [entry.table for entry in [*await asyncio.gather(*jobs), await late]] == ["new"] * 4
+    assert len(slow.begun) == 1
+
+
+async def test_a_job_goes_on_once_another_coordinator_has_made_it():
+    slow = Slow()
+    job = asyncio.create_task(slow.upgrades.for_job(slow.old[0]))
+    await until(lambda: slow.begun)
+    slow.now["0"] = replace(slow.old[0], edition=READER_EDITION)
+    slow.upgrades.look_after([slow.now["0"]])
+    assert await job == slow.now["0"]
+
+
+async def test_many_tables_are_upgraded_a_few_at_a_time_and_a_job_waits_for_none_of_them():
+    slow = Slow(50)
+    slow.upgrades.look_after(slow.old)
+    await until(lambda: slow.begun)
+    slow.may_end[-1].set()
+    await slow.upgrades.for_job(slow.old[-1])
+    assert len(slow.begun) < 10
+    for event in slow.may_end:
+        event.set()
+    await until(lambda: len(slow.begun) == len(slow.old))
+
+
+@pytest.mark.parametrize("error", [None, TableError("refused")])
+async def test_a_follower_waits_for_the_first_attempt_however_that_ends(monkeypatch, error):
+    monkeypatch.setattr(Follower, "run", run := AsyncMock())
+    slow = Slow()
+    following = Following(Mock(), Mock(), Mock(), Mock(), (0, 1), slow.upgrades)
+    following.learn(slow.old[0])
+    slow.upgrades.look_after(slow.old)
+    await until(lambda: slow.begun)
+    assert not run.called
+    slow.error = error
+    slow.may_end[0].set()
+    await until(lambda: run.called)
+    slow.upgrades.stop()

@@ -16,7 +16,7 @@ async def test_a_job_is_fresh_only_once_such_a_live_worker_is_listed_again(is_li
     places = Places(["a", "b"], digests={"a": 1, "b": UNKNOWN_LISTING})
     refresher = Mock(places=AsyncMock(return_value=places), correct=AsyncMock(return_value=entry))
     looker = Mock(workers=SimpleNamespace(live={"a": None, "b": None}))
-    following = Following(Mock(), looker, refresher, Mock(), (0, 3))
+    following = Following(Mock(), looker, refresher, Mock(), (0, 3), AsyncMock())
     stirred = set()
 
     async def await_round(*_):

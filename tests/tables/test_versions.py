@@ -4,7 +4,6 @@ import shutil
 from decimal import Decimal
 
 import pytest
-from msgspec.structs import replace
 
 from foresum.model.errors import TableError
 from foresum.model.synopses.synopsis import Synopsis
@@ -164,31 +163,3 @@ def test_a_new_file_whose_columns_conflict_holds_up_no_other(engine, tmp_path):
     write(tmp_path / "b.parquet", {"x": ["text"]})
     write(tmp_path / "c.parquet", {"x": [2], "y": [3]})
     assert contents(engine, add(engine, tmp_path, before)) == [(1, None), (2, 3)]
-
-
-def as_of_the_first_release(table):
-    shapes = tuple(replace(shape, quirks=None, edition=0) for shape in table.layout.shapes)
-    return replace(table, layout=replace(table.layout, shapes=shapes))
-
-
-def test_an_old_chunk_is_brought_up_to_date_by_any_of_its_copies(engine, disks):
-    old = as_of_the_first_release(survey(engine, disks, "xyz")[0])
-    new, _ = survey(engine, disks, "y", old)
-    assert holders(new) == holders(old)
-    assert [new.layout.shapes[chunk.shape].edition > 0 for chunk in new.chunks] == [
-        True,
-        True,
-        False,
-    ]
-
-
-def test_copies_that_the_first_release_did_not_compare_are_compared(engine, tmp_path, monkeypatch):
-    monkeypatch.setattr(storage, "HASHED_WHOLE", 200_000)
-    for worker in "xy":
-        path = write(tmp_path / worker / "a.parquet", {"x": range(100_000)}, **PLAIN)
-    flip(path, 400_000)
-    with monkeypatch.context() as patch:
-        patch.setattr(Survey, "to_compare", lambda _: [])
-        old = as_of_the_first_release(survey(engine, tmp_path, "xy")[0])
-    with pytest.raises(TableError, match=r"copies of a\.parquet on x, y differ"):
-        survey(engine, tmp_path, "xy", old)

@@ -13,7 +13,7 @@ from tests.upgrade.make_sources import LAID_OUT, SHARED, SOURCES, plain, state
 from tests.waiting import eventually
 
 pytestmark = [
-    pytest.mark.parametrize("release", ["sources-4", "sources-5"], indirect=True),
+    pytest.mark.parametrize("release", ["sources-4", "sources-5", "sources-6"], indirect=True),
     pytest.mark.filterwarnings("ignore:.*(new version|may differ)"),  # the files were unpacked anew
 ]
 

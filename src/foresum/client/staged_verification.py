@@ -19,7 +19,7 @@ from foresum.estimate.composing import StageAnswer
 from foresum.model.catalog.versions import load
 from foresum.model.codec import table_from_bytes
 from foresum.model.errors import Error, QueryError
-from foresum.model.job import EDITION
+from foresum.model.job import ANSWERS_EDITION
 from foresum.model.messages.api import Compiled
 from foresum.model.snapshot import Answer, ChunkStates
 from foresum.model.table import Table
@@ -55,7 +55,7 @@ class StagedVerification:
             given = {name: blob for name, blob in listed.lookups.items() if name in results}
             is_same = all(self._rows(blob).equals(results[name]) for name, blob in given.items())
             if stage is None or stage.sql != listed.request.sql or not is_same:
-                if self._job.edition < EDITION:
+                if self._job.edition < ANSWERS_EDITION:
                     raise Error("it cannot be recomputed, as an earlier release chose its stages")
                 yield f"{listed.name} was not run with the results of the stages before it"
                 return

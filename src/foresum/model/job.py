@@ -12,7 +12,7 @@ from foresum.model.sql.parameters import Parameters
 from foresum.model.table import Layout
 from foresum.model.unload import Destination
 
-EDITION = 6
+ANSWERS_EDITION = 7
 """Raised by a release that changes any query's answer, so that older results are not reused."""
 STAGE_MARK = ":"
 """A stage runs under its job's id, this and its number. No client's id may hold it."""
@@ -99,7 +99,7 @@ class Job(Struct, frozen=True):
     lookups: dict[str, str] = {}
     """For each lookup table that the query names, the id of its Arrow blob."""
     edition: int = 0
-    """The `EDITION` of the program that took it."""
+    """The `ANSWERS_EDITION` of the program that took it."""
     format: int = 1
     stale: tuple[str, ...] = ()
     """A sentence for each of its tables that was known, at submit, to differ from its files."""

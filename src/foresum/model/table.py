@@ -38,16 +38,12 @@ Quirk = Literal[
 | renamed | is stored under another name, which is empty or was taken |
 | in s, and so on | has durations, which are read as whole numbers of that unit |
 | repeats | has maps that may have a key more than once |
-| unfiled | is given by the folder in which Flink puts nulls. 0.3.0 took its name for a value. |
+| unfiled | is given by the folder in which Flink puts nulls. |
 """
 
-EDITION = 3
-"""Raised by a release that reads files, or derives synopses, differently. The summaries and views
-of stored tables are then built again."""
-INSPECTED = {"parquet": 1, "csv": 2, "jsonl": 2}
-"""By format. Files that an earlier edition than this inspected are inspected again."""
-CUTTING = 3
-"""The first edition that cut every time to a coarser unit, and checked a stated list's items."""
+READER_EDITION = 4
+"""Raised by a release that reads files, or derives synopses, differently. Every file of a stored
+table is then inspected again: see `coordinator.upgrade`. Raise `ANSWERS_EDITION` with it."""
 POOL = "\0pool"
 """No worker has this name."""
 OPENING_BYTES = 2_000_000
@@ -244,16 +240,14 @@ class Shape(Struct, frozen=True, array_like=True):
     quirks: tuple[tuple[str, Quirk], ...] | None = None
     """Each with its column. None if the files were inspected by 0.1.0, which looked for none."""
     edition: int = 0
-    """The `EDITION` that found it."""
+    """The `READER_EDITION` that found it."""
     has_units: bool = False
-    """Of Parquet: whether `quirks` has the units of any durations, and a small file's footer has
-    been held to its rows. 0.2.0 did neither."""
+    """This and `has_checked_maps` are unused. They keep the later fields in their places."""
     written: tuple[Column, ...] = ()
     """The columns under the files' own names, if a log has given `columns` other ones."""
     has_deletes: bool = False
     """Whether a log has deleted some of the files' rows."""
     has_checked_maps: bool = False
-    """Of Parquet: whether it has maps, and they are known to have been searched for repeats."""
     key_types: tuple[Column, ...] = ()
     """Of Parquet that COPY wrote: the types that its footer gives to `partitions`."""
     index: str = ""
@@ -298,11 +292,6 @@ class Layout(Struct, frozen=True):
             for c in self.columns
             if c.name in columns
         )
-
-    @property
-    def outdated(self) -> set[int]:
-        """The shapes whose files must be inspected again."""
-        return {n for n, shape in enumerate(self.shapes) if shape.edition < INSPECTED[self.format]}
 
     def share(self, columns: Collection[str]) -> float:
         """About how much of a file must be read for these columns."""

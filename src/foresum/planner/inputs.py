@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import pyarrow as pa
 
 from foresum.model.catalog.versions import reusable
-from foresum.model.job import EDITION, Job
+from foresum.model.job import ANSWERS_EDITION, Job
 from foresum.model.snapshot import Manifest, Run
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
@@ -13,7 +13,7 @@ from foresum.model.table import Table
 
 def resume_of(job: Job, last: Manifest | None) -> Run | None:
     """The state that a job's last snapshot carries, unless another edition may have made it."""
-    return last.resume if last and job.edition == EDITION else None
+    return last.resume if last and job.edition == ANSWERS_EDITION else None
 
 
 @dataclass(frozen=True)

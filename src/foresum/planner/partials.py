@@ -28,7 +28,7 @@ from foresum import fold
 from foresum.engine import Engine
 from foresum.fold.state import SPARED
 from foresum.model.codec import ChunkSet, encode
-from foresum.model.job import EDITION
+from foresum.model.job import ANSWERS_EDITION
 from foresum.model.plan import Plan
 from foresum.model.shortcuts import PARTIALS
 from foresum.model.snapshot import Answer, Run, ShardList
@@ -179,7 +179,7 @@ def _key(source: Source, plan: Plan, window: Window) -> bytes:
     job, layout = source.job, source.table.layout
     steps = [replace(step, filter=None) if n == 0 else step for n, step in enumerate(plan.steps)]
     plan = replace(plan, filter=window.rest, steps=tuple(steps))
-    facts = plan, job.lookups, job.lineage, layout.columns, layout.stated, EDITION
+    facts = plan, job.lookups, job.lineage, layout.columns, layout.stated, ANSWERS_EDITION
     return hashlib.sha256(encode(facts)).digest()
 
 

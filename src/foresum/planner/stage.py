@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from foresum.estimate import Estimate, Ranking
 from foresum.model.codec import ChunkSet, encode
-from foresum.model.job import EDITION, Note
+from foresum.model.job import ANSWERS_EDITION, Note
 from foresum.model.messages.tasks import Held, JobSpec
 from foresum.model.snapshot import Answer, Run
 from foresum.model.units import has_shards, shards_in
@@ -87,7 +87,7 @@ class RunningStage:
         path = prepared.paths.shards
         spec = JobSpec(job.user, job.submitted, plan, table.layout, job.lookups, partitions)
         units = path and (replace(path.read, size=0, rows=0, work=0.0, files=[]), path.chunks)
-        self._lineage = sha256(encode((spec, job.table, EDITION, units))).hexdigest()[:32]
+        self._lineage = sha256(encode((spec, job.table, ANSWERS_EDITION, units))).hexdigest()[:32]
         spec = replace(spec, lineage=self._lineage, is_racing=is_racing(job))
         self.dispatcher = Dispatcher(
             name, spec, shared.pool, shared.outlet, shared.tuning, job.table, life.note

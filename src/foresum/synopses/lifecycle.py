@@ -35,7 +35,7 @@ from foresum.model.errors import Unavailable
 from foresum.model.synopses.placement import COPIES
 from foresum.model.synopses.rollup import Demand, Rollup
 from foresum.model.synopses.synopsis import Choice, Pack, Recipe, Synopsis, View
-from foresum.model.table import EDITION, Table
+from foresum.model.table import READER_EDITION, Table
 from foresum.model.tuning import RollupTuning
 from foresum.synopses.kinds import KINDS
 from foresum.synopses.rollups.layout import ranged_columns
@@ -113,13 +113,13 @@ def trusted(synopsis: Synopsis, table: Table) -> Synopsis:
 
     A partitioned lake's may be those of an earlier table of its name, with other partition values.
     """
-    if synopsis.edition == EDITION:
+    if synopsis.edition == READER_EDITION:
         return synopsis
     summaries = complete(None, pa.array(table.ids), table.summaries)
     if any(chunk.logged and chunk.logged.values for chunk in table.chunks):
-        return Synopsis(summaries, edition=EDITION)
+        return Synopsis(summaries, edition=READER_EDITION)
     packs = [pack for pack in synopsis.packs if pack.part in SAMPLES]
-    return Synopsis(summaries, synopsis.recipe, packs, edition=EDITION)
+    return Synopsis(summaries, synopsis.recipe, packs, edition=READER_EDITION)
 
 
 class _Build:

@@ -29,8 +29,6 @@ def needs_no_build(before: Table, after: Table) -> bool:
 def extract(table: Table, paths: Collection[str]) -> Table:
     """The chunks at these paths, and the witnesses. Or all, if that is no more."""
     shapes = table.layout.shapes
-    if table.layout.outdated:
-        return table
     touched = {table.by_path[path].id for path in paths if path in table.by_path}
     others = (
         [chunk for chunk in table.chunks if chunk.id not in touched] if touched else table.chunks

@@ -14,8 +14,7 @@ same as those of a copy that has not been touched.
 A first version has every finished file or fails. In a later one, a path that cannot be taken is
 left as it was, absent or with its old chunk, so that one bad file does not hold up the others. It
 loses that chunk if a new file may have its rows, or if it has been waited for too long, unless
-replicas still have it. A file that an older release inspected fails the survey: left as it was, it
-might be misread. Nor is a table that has a log ever taken in part: each of its versions is one
+replicas still have it. A table that has a log is never taken in part: each of its versions is one
 commit. Only such a table can have no files, since an empty folder may be a mistake, but an empty
 commit is a fact.
 """
@@ -32,9 +31,9 @@ from msgspec.structs import replace
 from foresum.engine import Engine
 from foresum.model.errors import FarTimes, TableError
 from foresum.model.table import (
-    EDITION,
     NO_TABLE,
     POOL,
+    READER_EDITION,
     Chunk,
     Column,
     FileFormat,
@@ -50,7 +49,6 @@ from foresum.tables.inspection import Findings, Hashed, Inspect, inspect
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.lakes.evolution import declared_columns, field_ids, uncovered, zoneless
 from foresum.tables.lakes.finding import Source
-from foresum.tables.misreading import was_misread
 from foresum.tables.schema import stated_types, unify
 from foresum.tables.sources.listing import Listed, kind_of, list_files, settle
 from foresum.tables.stores.storage import is_conclusive
@@ -87,24 +85,18 @@ class Survey:
         reader: ReaderOptions = ReaderOptions(),
         declared: Declared | None = None,
         busy: Collection[str] = (),
+        typed_as: Table = NO_TABLE,
     ) -> None:
         """`declared` is the schema that came with the listing, if that was of a log. The `busy`
-        paths have been waited for too long."""
+        paths have been waited for too long. With no `previous`, columns keep the types that they
+        have in `typed_as`, as far as a refresh would keep them."""
         if previous and all(chunk.logged for chunk in previous.chunks[:1]) and not declared:
             raise TableError(f"{source} has lost its log, which tells which of its files count")
         self._name, self._previous, self._source, self._declared = name, previous, source, declared
         self._reader = previous.reader if previous else reader
         self._old = {chunk.path: chunk for chunk in previous.chunks} if previous else {}
         self._shapes = {s: i for i, s in enumerate(previous.layout.shapes if previous else ())}
-        outdated = previous.layout.outdated if previous else ()
-        self._outdated = {i: shape for shape, i in self._shapes.items() if i in outdated}
-        """The shapes that older releases found. Their files are inspected again, once."""
-        self._doubted = {path for path, c in self._old.items() if c.shape in self._outdated}
-        self._uncompared = {
-            path for path in self._doubted if self._outdated[self._old[path].shape].quirks is None
-        }
-        """The first release took copies to be alike by their fingerprints."""
-        layout = previous.layout if previous and not self._doubted else NO_TABLE.layout
+        layout = (previous or typed_as).layout
         unstated = (column for column in layout.columns if column.name not in layout.stated)
         self._settled = {column.name.lower(): column.type for column in unstated}
         """The types that were found before, which must not turn into text."""
@@ -148,13 +140,11 @@ class Survey:
         for holder, files in listings.items():
             for file in files:
                 old = known.get((holder, file.path))
-                is_untouched = old and old.at(file.path).is_like(file)
-                if old and is_untouched:
+                if old and old.at(file.path).is_like(file):
                     self._copies[file.path][holder] = old
-                else:
-                    self._written[file.path] = file.inode
-                is_known = old and is_untouched and old.shape not in self._outdated
-                if not is_known and file.path not in strays:
+                    continue
+                self._written[file.path] = file.inode
+                if file.path not in strays:
                     self.wanted[holder].append(file)
         paths = {*self._copies, *(file.path for files in self.wanted.values() for file in files)}
         self.format: FileFormat = (
@@ -187,7 +177,7 @@ class Survey:
             self._problems[path] = f"{problem} (on {holder})" if holder else problem
         for group in findings.groups:
             shape = self._shapes.setdefault(
-                replace(group.shape, edition=EDITION), len(self._shapes)
+                replace(group.shape, edition=READER_EDITION), len(self._shapes)
             )
             self._summaries[shape].append(group.summaries)
             for file, fingerprint in zip(group.files, group.fingerprints, strict=True):
@@ -200,41 +190,19 @@ class Survey:
                 copy = copy._replace(sums=group.sums.get(file.path, ""))
                 if not copy.content:
                     copy = copy._replace(outline=group.outlines.get(file.path, ""))
-                self._copies[file.path][holder] = self._updated(
-                    holder, file.path, copy, group.shape
-                )
+                if (old := self._old.get(file.path)) and old.logged != copy.logged:
+                    copy = self._logged_anew(old, copy, group.shape)
+                self._copies[file.path][holder] = copy
                 self._counts[shape] += 1
 
-    def _updated(self, holder: str, path: str, copy: _Copy, shape: Shape) -> _Copy:
-        """An outdated chunk keeps its id and samples only if it is still read as it was."""
-        old = self._old.get(path)
-        if old and old.logged != copy.logged:
-            return self._logged_anew(old, copy, shape)
-        if old is None or old.shape not in self._outdated or old.fingerprint != copy.fingerprint:
-            return copy
-        then = self._outdated[old.shape]
-        is_wrong = self._previous and was_misread(self._previous.layout, then, bool(old.logged))
-        then = replace(then, edition=shape.edition, has_units=shape.has_units)
-        then = replace(then, has_checked_maps=shape.has_checked_maps)
-        noted = {
-            n: getattr(shape.dialect, n) for n in ("has_empty_rows", "may_lack_header", "worded")
-        }
-        then = replace(then, dialect=replace(then.dialect, **noted))
-        if is_wrong or shape != replace(then, quirks=then.quirks or ()):
-            del self._old[path]
-            return copy
-        was = self._copies[path].get(holder)
-        return copy._replace(row=None) if was and was.stamp == copy.stamp else copy
-
     def _logged_anew(self, old: Chunk, copy: _Copy, shape: Shape) -> _Copy:
-        """It keeps them unless it has other rows, or shows values that it did not before."""
+        """It keeps its id and samples unless it has other rows, or shows more values."""
         assert self._previous and self._declared and copy.logged
         layout = self._previous.layout
         now = copy.logged
         is_alike = old.logged and replace(old.logged, schema=now.schema, reused=now.reused) == now
         is_alike = is_alike and layout.shapes[old.shape].columns == shape.columns
         is_alike = is_alike and (old.fingerprint, *old.stamps) == (copy.fingerprint, copy.stamp)
-        is_alike = is_alike and not was_misread(layout, layout.shapes[old.shape], is_logged=True)
         if is_alike and not uncovered(self._declared, layout.columns, shape.columns):
             return copy._replace(row=None)
         del self._old[old.path]
@@ -251,15 +219,13 @@ class Survey:
                 holders = [*touched, witnesses[0]] if touched and witnesses else []
                 if not untouched and len({copy.fingerprint for copy in copies.values()}) == 1:
                     holders = list(copies)
-                if path in self._uncompared:
-                    holders = [holder for holder in copies if holder in self._listed]
                 found += [(h, Listed(path, copies[h].size, copies[h].stamp)) for h in holders]
         return found
 
     def can_put_off(self, path: str) -> bool:
         """Whether its copies are compared only so that another may join a chunk that stays."""
         old = self._old.get(path)
-        return bool(old and path not in self._doubted and self._likenesses(old)[1])
+        return bool(old and self._likenesses(old)[1])
 
     def receive_hash(self, holder: str, hashed: Hashed) -> None:
         self._digests[holder, hashed.file.path, hashed.file.stamp] = hashed.digest
@@ -268,7 +234,7 @@ class Survey:
         try:
             return self._assemble(engine, {})
         except TableError:
-            if self._previous is None or self._doubted or self._declared:
+            if self._previous is None or self._declared:
                 raise
         copies = (copy for copies in self._copies.values() for copy in copies.values())
         shapes = sorted({copy.shape for copy in copies if copy.row is not None})
@@ -312,7 +278,7 @@ class Survey:
             except TableError as error:
                 flaw = None if self._copies.get(path) else self._flaws.get(path)
                 may_wait = self._previous or flaw in ("open", "overtaken")
-                if not may_wait or path in self._doubted or self._declared:
+                if not may_wait or self._declared:
                     raise
                 self.left_out.append(str(error))
                 self.is_overtaken |= flaw == "overtaken"
@@ -384,10 +350,6 @@ class Survey:
     def _reconcile(self, path: str, new_id: int) -> tuple[Chunk, int | None]:
         """The chunk that a path's copies make and, if it is a new one, its summaries' row."""
         copies, old = self._copies.get(path, {}), self._old.get(path)
-        if path in self._doubted:
-            passed = {h: copy for h, copy in copies.items() if copy.shape not in self._outdated}
-            if old is None or (not passed and path in self._problems):
-                copies = passed
         if not copies:
             raise TableError(self._problems[path])
         same = self._still_holding(old) if old else []
@@ -395,16 +357,13 @@ class Survey:
         if old and old.replicas and is_emptied and not self._is_rotated(old):
             raise TableError(f"{path} has been cut to no bytes: put it back, or delete it")
         contents = {(c.fingerprint, self._digest(h, path, c)) for h, c in copies.items()}
-        digests = {digest for _, digest in contents if digest and path in self._uncompared}
-        if len(digests) > 1 or (not same and len(contents) > 1):
+        if not same and len(contents) > 1:
             raise TableError(f"the copies of {path} on {', '.join(sorted(copies))} differ")
         awaited = self._likenesses(old)[0] if old and path in self.put_off else []
         if same and (others := ", ".join(sorted(copies.keys() - {*same, *awaited}))):
             self.unsure.append(f"{path} on {others} is not proved the same as the table's copy")
         holders = sorted(same or copies)
-        if path in self._uncompared and digests:  # the others join once they are proved the same
-            holders = [h for h in holders if self._digest(h, path, copies[h])] or holders
-        first = min((copies[h] for h in holders), key=lambda copy: copy.shape in self._outdated)
+        first = copies[holders[0]]
         inodes = tuple(copies[holder].inode for holder in holders)
         chunk = Chunk(
             old.id if old and same else new_id,
@@ -434,8 +393,7 @@ class Survey:
         used: dict[Shape, str] = {shapes[number]: path for number, path in examples.items()}
         stated, is_text = stated_types(engine, self._reader.types), self.format != "parquet"
         if self.format == "csv":
-            old = self._previous.layout.shapes if self._previous else ()
-            judged = [shape for n, shape in enumerate(old) if n not in self._outdated]
+            judged = self._previous.layout.shapes if self._previous else ()
             ambiguity.refuse_misread_csv(used, self._reader, judged)
         as_text = [key for key, kind in stated.items() if kind == "VARCHAR"]
         by_folder = partitions.folder_values(engine, chunks, shapes, as_text, self._settled)
@@ -447,14 +405,13 @@ class Survey:
             partitions.refuse_misfits(engine, by_folder, stated)
             settled = self._settled if kept or is_text else {}  # Parquet declares its new types
             columns = unify(engine, used, is_text, list(by_folder), stated, settled)
-            if not self._doubted:
-                new = {shapes[chunk.shape]: chunk.path for chunk in reversed(fresh)}
-                ambiguity.refuse_nested_far_times(new, columns)
-                if self._previous:
-                    ambiguity.refuse_nested_far_times(used, columns, self._previous.layout.columns)
+            new = {shapes[chunk.shape]: chunk.path for chunk in reversed(fresh)}
+            ambiguity.refuse_nested_far_times(new, columns)
+            if self._previous:
+                ambiguity.refuse_nested_far_times(used, columns, self._previous.layout.columns)
 
         def converted(of: list[Chunk], taken: pa.Table, had: tuple[Column, ...]) -> pa.Table:
-            if not (self._doubted or self._declared):  # or a table that was in use would be lost
+            if not self._declared:
                 ambiguity.refuse_far_times(engine, of, taken, had, columns)
             return summaries.convert(engine, taken, had, columns, is_text)
 

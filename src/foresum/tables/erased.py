@@ -111,9 +111,7 @@ def without(findings: Findings, holder: str, denied: Collection[tuple[str, str]]
     groups = []
     for group in findings.groups:
         if kept := [n for n, file in enumerate(group.files) if (holder, file.path) not in denied]:
-            files, marks = [group.files[n] for n in kept], [group.fingerprints[n] for n in kept]
-            rows = group.summaries.take(kept)
-            groups.append(replace(group, files=files, fingerprints=marks, summaries=rows))
+            groups.append(group.at(kept))
     return replace(findings, groups=groups)
 
 

@@ -137,6 +137,11 @@ class Group(Struct, frozen=True):
     """These four are by path, as the fields of `Chunk`."""
     unproved: list[str] = []
 
+    def at(self, places: list[int]) -> "Group":
+        """Only some of its files."""
+        files, marks = [self.files[n] for n in places], [self.fingerprints[n] for n in places]
+        return replace(self, files=files, fingerprints=marks, summaries=self.summaries.take(places))
+
 
 class Findings(Struct, frozen=True):
     groups: list[Group]
@@ -490,8 +495,7 @@ def _read_footer(
     quirks = find_quirks(old_fields, path, footer, stored, columns)
     quirks += tuple(own.disproved(footer, stored, columns))
     quirks += tuple(maps.with_repeats(listed, path, footer, stored, columns))
-    shape = Shape(columns, quirks=tuple(dict.fromkeys(quirks)), has_units=True)
-    shape = replace(shape, has_checked_maps=any("MAP(" in column.type for column in columns))
+    shape = Shape(columns, quirks=tuple(dict.fromkeys(quirks)))
     far_times = tuple(footers.far_times(footer, stored, shape))
     far_times += tuple(footers.far_unranged(path, footer, shape) if own.is_read else ())
     is_split = any(map(splitting.is_split, stored))
@@ -514,14 +518,20 @@ def _read_footer(
     return _as_logged(shape, row, described[key], order.logged[listed])
 
 
+def under_names(shape: Shape, columns: tuple[Column, ...]) -> Shape:
+    """With the names that a log now gives to its columns."""
+    if columns == shape.columns:
+        return shape
+    names = {old.name: new.name for old, new in zip(shape.columns, columns, strict=True)}
+    quirks = tuple((names[name], quirk) for name, quirk in shape.quirks or ())
+    return replace(shape, columns=columns, written=shape.columns, quirks=quirks)
+
+
 def _as_logged(
     shape: Shape, row: dict[str, Any], columns: tuple[Column, ...], logged: Logged
 ) -> tuple[Shape, dict[str, Any]]:
     """With the present names of its `columns`, and without its deleted rows."""
-    if columns != shape.columns:
-        names = {old.name: new.name for old, new in zip(shape.columns, columns, strict=True)}
-        quirks = tuple((names[name], quirk) for name, quirk in shape.quirks or ())
-        shape = replace(shape, columns=columns, written=shape.columns, quirks=quirks)
+    shape = under_names(shape, columns)
     deleted, stored = positions(logged.deletes), row["rows"]
     if (deleted or shape.written) and hides((*columns, *shape.written), ROW_NUMBER):
         raise ValueError(f"it has deleted rows or renamed fields, and a column named {ROW_NUMBER}")

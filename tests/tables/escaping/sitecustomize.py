@@ -2,10 +2,8 @@
 
 from foresum.model import table
 
-table.EDITION = table.CUTTING = 1
-table.INSPECTED = dict.fromkeys(table.INSPECTED, 1)
+table.READER_EDITION = 1
 
-from foresum.tables import conversion, misreading  # noqa: E402
+from foresum.tables import conversion  # noqa: E402
 
 conversion.fitted = lambda value, *_: value
-misreading.FITTING = 1

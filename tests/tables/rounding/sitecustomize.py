@@ -2,7 +2,7 @@
 
 from foresum.model import table
 
-table.EDITION = table.CUTTING = 2
+table.READER_EDITION = 2
 
 from foresum.tables import conversion  # noqa: E402
 

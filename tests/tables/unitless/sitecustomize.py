@@ -2,19 +2,10 @@
 
 import re
 
-from msgspec.structs import replace
+from foresum.model import table
 
-from foresum.tables import inspection
-from foresum.tables.parquet import durations, quirks
+table.READER_EDITION = 1
 
-read_footer = inspection._read_footer
-
-
-def without_units(*facts):
-    shape, row = read_footer(*facts)
-    return replace(shape, has_units=False), row
-
+from foresum.tables.parquet import quirks  # noqa: E402
 
 quirks.DURATION = re.compile("(?!)")
-inspection._read_footer = without_units
-durations.unknown = lambda table: []

@@ -21,7 +21,7 @@ from foresum.model.errors import Error
 from foresum.model.table import Chunk, ReaderOptions, Table
 from foresum.tables import Listed, replicas
 from foresum.tables.erased import Identify
-from foresum.tables.inspection import Findings, Inspect, needs_content
+from foresum.tables.inspection import Findings, Inspect
 from foresum.tables.parquet import proving
 from foresum.tables.stores import s3
 
@@ -44,10 +44,9 @@ async def fill_in(
     entries: Entries,
     refresher: Refresher,
     first: Entry,
-    is_old: bool = True,
     delay: float | None = None,
 ) -> None:
-    """The contents that 0.4.0 did not store or, unless `is_old`, those that surveys have put off.
+    """The contents that surveys have put off.
 
     It lasts while a holder is absent. With no samples, footers are held to the rows too. Given
     a `delay`, nobody waits for it: it begins after so long, and gives way to jobs.
@@ -61,7 +60,7 @@ async def fill_in(
                 return
             table = await refresher.table(entry)
             proves = not entry.samples and table.layout.format == "parquet"
-            lacking = await asyncio.to_thread(_lacking, table, is_old, proves and delay is not None)
+            lacking = await asyncio.to_thread(_lacking, table, proves and delay is not None)
             if new := [
                 now for c in lacking if (now := _as_read(c, read.get(c.id), c.id in proved)) != c
             ]:
@@ -94,11 +93,8 @@ def _as_read(chunk: Chunk, found: Chunk | None, is_proved: bool) -> Chunk:
     )
 
 
-def _lacking(table: Table, is_old: bool, proves: bool) -> list[Chunk]:
-    if not is_old:
-        return [chunk for chunk in table.chunks if chunk.outline or (proves and chunk.is_unproved)]
-    unknown = (chunk for chunk in table.chunks if not (chunk.content or chunk.outline))
-    return [chunk for chunk in unknown if needs_content(chunk.path, chunk.size)]
+def _lacking(table: Table, proves: bool) -> list[Chunk]:
+    return [chunk for chunk in table.chunks if chunk.outline or (proves and chunk.is_unproved)]
 
 
 def _homes(chunk: Chunk) -> tuple[str, ...]:

@@ -33,7 +33,6 @@ from foresum.coordinator.files.reconcile import (
     expected,
     in_brief,
     process_of,
-    with_stored_digests,
 )
 from foresum.coordinator.files.refresher import Refresher, Unsettled
 from foresum.coordinator.files.unexplained import back_empty
@@ -61,7 +60,6 @@ JOIN_SECONDS = 3.0
 SLOW_LISTING_SECONDS = 2.0
 """A submit waits for no slower one to confirm that a file has been rewritten. An answer that is
 known to count the replaced rows is stale meanwhile."""
-UPGRADE_GAP = 0.2
 GATHER_SECONDS = 0.02
 """Changes come in bursts."""
 log = logging.getLogger(__name__)
@@ -224,8 +222,6 @@ class Follower:
         return self.tried >= since
 
     async def run(self) -> None:
-        with suppress(Error):  # which its rounds will meet too, and tell of
-            await self._await_upgrade()
         while True:
             self._is_hurried, self._is_running, self.began = False, True, time.monotonic()
             had_workers = bool(self._looker.workers.live)
@@ -242,16 +238,6 @@ class Follower:
             self._ended.set()
             self._ended = asyncio.Event()
             await self._pause()
-
-    async def _await_upgrade(self) -> None:
-        """A round would inspect all its outdated files. `upgrading` does a few tables at a time."""
-        while True:
-            table = await self._refresher.table(entry := self.entry)
-            old = table.layout.outdated
-            if not (old and any(chunk.shape in old for chunk in table.chunks)):
-                return
-            while self.entry.table == entry.table:
-                await asyncio.sleep(UPGRADE_GAP)
 
     async def _pause(self) -> None:
         while not self._is_hurried:
@@ -536,7 +522,6 @@ class Follower:
                 doubts[holder] = seen.doubt
             if seen.files or seen.gone or seen.is_whole:
                 table = await self._refresher.table(entry)
-                seen = await asyncio.to_thread(with_stored_digests, table, seen)
                 found = differences(table, holder, seen)
                 if found.lost:
                     drifted[holder] = found.lost

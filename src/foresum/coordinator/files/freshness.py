@@ -15,6 +15,7 @@ import zlib
 from collections.abc import Collection, Mapping
 from contextlib import nullcontext
 from math import inf
+from typing import Protocol
 
 from msgspec.structs import replace
 
@@ -27,7 +28,6 @@ from foresum.coordinator.files.old_copies import UNKNOWN_LISTING
 from foresum.coordinator.files.open_files import Races
 from foresum.coordinator.files.reconcile import in_brief, told_lost
 from foresum.coordinator.files.refresher import Refresher
-from foresum.coordinator.files.upgrades import Upgrades
 from foresum.coordinator.synopses.pack_holders import ask_all
 from foresum.model.catalog.entry import Entry, Places
 from foresum.model.errors import ChunkError, Fenced, TableError, Unavailable
@@ -48,6 +48,13 @@ MOVE_SECONDS = 60.0
 LOOKUP_TRIES = 3
 
 
+class Upgrader(Protocol):
+    """See `upgrade.tables.Upgrades`."""
+
+    async def for_job(self, entry: Entry) -> Entry: ...
+    async def await_attempt(self, entry: Entry) -> None: ...
+
+
 class Following:
     def __init__(
         self,
@@ -56,11 +63,12 @@ class Following:
         refresher: Refresher,
         lookups: Lookups,
         seat: tuple[int, int],
+        upgrades: Upgrader,
     ) -> None:
         """`seat` is this coordinator's number, and how many there are."""
         self._parts, self._seat = (entries, looker, refresher), seat
         self._looker, self._refresher, self._lookups = looker, refresher, lookups
-        self._upgrades = Upgrades(entries, looker.workers, refresher)
+        self._upgrades = upgrades
         self._followers: dict[str, Follower] = {}
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._hashing: dict[str, tuple[object, asyncio.Task[None]]] = {}
@@ -72,7 +80,6 @@ class Following:
 
     def look_after(self, entries: list[Entry]) -> None:
         followed = {entry.lineage: entry for entry in entries if entry.source}
-        self._upgrades.look_after(entries)
         for lineage in self._followers.keys() - followed.keys():
             del self._followers[lineage]
             self._proved.pop(lineage, None)
@@ -83,11 +90,11 @@ class Following:
             if (follower := self._follower(entry)).newcomers():
                 follower.stir(())
             version, task = self._hashing.get(entry.lineage, (None, None))
-            is_due = version != (entry.table, entry.samples)
+            is_due = version != (entry.table, entry.samples) and not entry.is_outdated
             is_due = is_due and not (entry.samples and entry.source.startswith(ON_WORKERS))
             if is_due and (task is None or task.done()):
                 delay = 0.0 if self._leads(entry) else content_hashes.LEADERS_SECONDS
-                work = content_hashes.fill_in(self._parts[0], self._refresher, entry, False, delay)
+                work = content_hashes.fill_in(self._parts[0], self._refresher, entry, delay)
                 task = self._background.start(work)
                 self._hashing[entry.lineage] = (entry.table, entry.samples), task
 
@@ -99,7 +106,6 @@ class Following:
 
     def stop(self) -> None:
         self._background.cancel()
-        self._upgrades.stop()
 
     def hear(self, notice: Stirred) -> None:
         for follower in self._followers.values():
@@ -148,9 +154,8 @@ class Following:
     async def for_job(self, entry: Entry, is_joined: bool, asked: float = inf) -> Entry:
         """The entry to pin, for a job that is submitted now, or was by then. It may be newer."""
         asked = min(asked, time.monotonic())
-        if not entry.source:
-            return await self._upgrades.retyped(entry)
-        entry = await self._upgrades.for_job(entry)
+        if not (entry := await self._upgrades.for_job(entry)).source:
+            return entry
         if self._proved.get(entry.lineage) != (built := entry.built):
             entry = await self._refresher.correct(entry)
             self._proved[entry.lineage] = built
@@ -325,9 +330,13 @@ class Following:
         if (follower := self._followers.get(entry.lineage)) is None:
             follower = Follower(entry, self._leads(entry), *self._parts)
             self._followers[entry.lineage] = follower
-            self._tasks[entry.lineage] = self._background.start(follower.run())
+            self._tasks[entry.lineage] = self._background.start(self._follow(follower))
         follower.learn(entry)
         return follower
+
+    async def _follow(self, follower: Follower) -> None:
+        await self._upgrades.await_attempt(follower.entry)  # which each new version would spoil
+        await follower.run()
 
     async def _unlisted(self, follower: Follower) -> set[str]:
         """The workers that have just connected, and that the table's last survey did not see.

@@ -23,7 +23,6 @@ from foresum.coordinator.files import losses, old_copies, unexplained
 from foresum.coordinator.files.listings import (
     Looker,
     Looks,
-    copy_of,
     differences,
 )
 from foresum.coordinator.files.losses import Listings, Lost
@@ -41,7 +40,6 @@ from foresum.tables import (
     Findings,
     Hashed,
     HashWhole,
-    Inspect,
     Listed,
     ReadWhole,
     Survey,
@@ -51,7 +49,6 @@ from foresum.tables import (
 from foresum.tables.erased import Screen
 from foresum.tables.inspection import MOST_COPIED
 from foresum.tables.lakes.commit import Declared
-from foresum.tables.lakes.evolution import declared_columns, field_ids
 from foresum.tables.parquet.proving import remembering
 from foresum.tables.sources.listing import as_listed
 from foresum.tables.sources.watching import Seen
@@ -299,28 +296,6 @@ async def without_lost(
     return after, unexplained.with_doubts(places, table, after, doubted, workers.live)
 
 
-def with_stored_digests(table: Table, seen: Seen) -> Seen:
-    """If a Delta table's schema is still the table's. Older releases' digests did not repeat."""
-    declared, layout = seen.declared, table.layout
-    if declared is None or declared.has_ids or field_ids(declared) != table.field_ids:
-        return seen
-    held = (copy_of(table, SHARED, file.path) for file in seen.files)
-    files = [
-        replace(file, logged=replace(file.logged, schema=old.logged.schema))
-        if file.logged and old and old.logged
-        else file
-        for file, old in zip(seen.files, held, strict=True)
-    ]
-    stated = {c.name.lower(): c.type for c in layout.columns if c.name in layout.stated}
-    with suppress(TableError):
-        if (
-            files != seen.files
-            and declared_columns(Engine(), declared, {}, stated) == layout.columns
-        ):
-            return replace(seen, files=files)
-    return seen
-
-
 def _examined(places: Places, workers: Workers, seen: Mapping[str, Seen]) -> Places:
     before = {name: process for name, process in places.examined.items() if name in places.digests}
     now = {h: process for h in seen if seen[h].is_whole and (process := process_of(workers, h))}
@@ -434,8 +409,9 @@ def _only(holder: str) -> list[str]:
     return [] if holder == SHARED else [holder]
 
 
-def _is_light(found: Survey) -> bool:
-    large = [f for f in chain(*found.wanted.values()) if f.size > storage.HASHED_WHOLE]
+def is_light(files: list[Listed]) -> bool:
+    """Whether they are to be read whole before they count."""
+    large = [f for f in files if f.size > storage.HASHED_WHOLE]
     most = LIGHT_OBJECT_BYTES if large and s3.is_url(large[0].path) else LIGHT_BYTES
     return sum(file.size for file in large) <= most
 
@@ -450,7 +426,7 @@ async def _inspect(
 ) -> tuple[Survey, Table, list[str]]:
     """Surveys the listings, as if they lacked the files that the screen denies. Says which."""
     found = await asyncio.to_thread(begin, listings)
-    orders, is_light = [], _is_light(found)
+    orders, is_few = [], is_light([*chain(*found.wanted.values())])
     for holder, files in found.wanted.items():
         sharers = max(1, len(_only(holder) or workers.live))
         for batch in batches(files, math.ceil(len(files) / sharers)):
@@ -459,9 +435,9 @@ async def _inspect(
                 reading += SLOWEST_TEXT_SECONDS * len(batch)
             order = replace(
                 found.order(batch),
-                is_only_proof=proves or is_light,
+                is_only_proof=proves or is_few,
                 is_hashed=True,
-                may_put_off=holder == SHARED and not (is_light or screen.is_purged),
+                may_put_off=holder == SHARED and not (is_few or screen.is_purged),
                 is_screened=screen.is_purged,
             )
             orders.append((order, _only(holder), CALL_SECONDS + reading))
@@ -528,17 +504,6 @@ async def read_whole(workers: Workers, table: Table, most_bytes: int) -> pa.Tabl
         if not all(part.num_columns for part in parts):
             return None
     return pa.concat_tables(parts)
-
-
-async def inspect_chunks(
-    workers: Workers, chunks: list[Chunk], reader: ReaderOptions
-) -> list[Findings]:
-    """Of one copy of each, as it now is."""
-    orders = [
-        (Inspect([chunk.path for chunk in some], reader=reader), holders, CALL_SECONDS)
-        for some, holders in _by_holders(chunks)
-    ]
-    return await ask_each(workers, orders, Findings)
 
 
 def _by_holders(chunks: list[Chunk]) -> list[tuple[list[Chunk], tuple[str, ...]]]:

@@ -24,7 +24,6 @@ from foresum.coordinator.files.compactions import compacted
 from foresum.coordinator.files.history import Histories, may_share_files
 from foresum.coordinator.files.listings import Looker, Looks
 from foresum.coordinator.files.lookups import Lookups
-from foresum.coordinator.files.rechecking import rechecked
 from foresum.coordinator.files.reconcile import Surveyed, in_brief
 from foresum.coordinator.files.retired_replicas import Retirements, retirements
 from foresum.coordinator.files.shared_replicas import borrow
@@ -32,8 +31,8 @@ from foresum.model.catalog.entry import Entry, Places, key_of
 from foresum.model.errors import NotFound, TableError, Unavailable
 from foresum.model.messages.api import NO_WAIVER, Waiver
 from foresum.model.synopses.synopsis import Synopsis
-from foresum.model.table import Table
-from foresum.tables import ON_WORKERS, amending, misreading, replicas
+from foresum.model.table import READER_EDITION, Table
+from foresum.tables import ON_WORKERS, amending, replicas
 from foresum.tables.erased import Digests, Screen
 from foresum.tables.parquet import proving
 from foresum.tables.stores import s3
@@ -156,36 +155,6 @@ class Refresher:
         paths = await compacted(self._workers, before, found.table, doubted) if doubted else ()
         return await survey(compacted=paths) if paths else found
 
-    async def mend(self, name: str) -> None:
-        """Make a new version, if an older release misread some files or counted spare copies."""
-        while True:
-            entry, _ = await self._entries.require(name)
-            if entry.table is None:
-                return
-            before = await self.table(entry)
-            table = await asyncio.to_thread(misreading.without_copies, before, entry.source)
-            if table is None:
-                await asyncio.to_thread(misreading.refuse_misread_folders, before, entry.source)
-                table = await rechecked(self._workers, entry.source, before)
-                if (table := table or await asyncio.to_thread(misreading.mended, before)) is None:
-                    return
-            await self.amend(entry, table)
-
-    async def inspect_again(self, name: str) -> None:
-        """Its outdated files. A pinned table is not listed, so that it keeps to those it has."""
-        while (entry := (await self._entries.require(name))[0]).pinned:
-            before, places = await self.table(entry), await self.places(entry)
-            facts = entry.source, before, places, Looks({}, {}, {}, {}), places.listed, Screen()
-            try:
-                found = await reconcile.resurvey(self._workers, *facts)
-                await asyncio.to_thread(misreading.refuse_changed, before, found.table)
-            except TableError as error:
-                advice = "The table is pinned: a refresh takes its files as they now are"
-                raise TableError(f"{error}. {advice}") from error
-            if await self._commit(entry, found, None):
-                return
-        await self.refresh(name)
-
     async def correct(self, entry: Entry) -> Entry:
         """Without the footers that its synopsis has disproved. It may be a newer entry."""
         while entry.synopsis:
@@ -279,7 +248,7 @@ class Refresher:
             await borrow(self._workers, self._entries, blank.source, found.table)
         found = await self._with_reclaimed(blank.source, found, screen)
         found = found._replace(table=await self._as_wanted_before(blank, found.table))
-        entry = await self._uncommitted(blank, found)
+        entry = await self._uncommitted(replace(blank, edition=READER_EDITION), found)
         return await self.caught_up(entry, screen) if found.is_overtaken else entry
 
     async def _as_wanted_before(self, blank: Entry, table: Table) -> Table:

@@ -44,7 +44,7 @@ from foresum.model.errors import (
     TableError,
     Unavailable,
 )
-from foresum.model.job import EDITION, ColumnsByTable, Job, Progress
+from foresum.model.job import ANSWERS_EDITION, ColumnsByTable, Job, Progress
 from foresum.model.messages.control import Bill, Conclude, KeepPartials, Publish, Start, Stop
 from foresum.model.snapshot import Manifest
 from foresum.system import Background
@@ -321,7 +321,7 @@ class Ownership:
                     return
             if progress.restarts > MOST_RESTARTS:
                 raise Error(f"it lost its planner {MOST_RESTARTS} times without a new snapshot")
-            if self.moves and owned.job.edition != EDITION:
+            if self.moves and owned.job.edition != ANSWERS_EDITION:
                 await self._renew(owned, self.moves)
             if self.moves:
                 owned.holders = await self.moves.holders(owned.job)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from foresum.model.catalog.access import WITHHELD
 from foresum.model.catalog.entry import Entry
 from foresum.model.catalog.withholding import STALE
-from foresum.model.job import EDITION, ColumnsByTable, Job, Pin, Request
+from foresum.model.job import ANSWERS_EDITION, ColumnsByTable, Job, Pin, Request
 
 
 def staleness(entry: Entry, visible: ColumnsByTable) -> tuple[str, ...]:
@@ -37,7 +37,7 @@ def pin(
     pinned = main.table or "", main.synopsis, lookups
     times = [entry.checked or 0.0 for entry in entries.values() if entry.source]
     return replace(
-        Job(id, user, time.time(), request, *pinned, EDITION, stale=stale, guards=guards),
+        Job(id, user, time.time(), request, *pinned, ANSWERS_EDITION, stale=stale, guards=guards),
         lineage=main.lineage,
         follows=not main.pinned,
         checked=min(times, default=0.0) or None,

@@ -17,7 +17,7 @@ from foresum.model.catalog.access import Guard
 from foresum.model.catalog.entry import Entry, is_name
 from foresum.model.catalog.withholding import STALE
 from foresum.model.errors import Fenced, TableError
-from foresum.model.job import EDITION, ColumnsByTable, Job, Pin
+from foresum.model.job import ANSWERS_EDITION, ColumnsByTable, Job, Pin
 from foresum.model.table import Chunk, Table
 from foresum.tables import ON_WORKERS
 from foresum.tables.replicas import relocated
@@ -163,7 +163,7 @@ class Repinning:
             copies, loans = await widened(own, self._named, job.request.sql, bool(job.makes))
             originals = {name: own[name] for name in copies} | job.originals
             job = replace(job, lookups=job.lookups | copies, originals=originals, loans=loans)
-        return replace(job, edition=EDITION, reads={})
+        return replace(job, edition=ANSWERS_EDITION, reads={})
 
     async def _with_lookup(self, job: Job, name: str, asked: float = inf) -> Job:
         """Files are read again. Of an upload, it keeps the rows that it pinned."""

@@ -79,7 +79,7 @@ class Beginning:
             old, revision = await self.entries.read(name)
             if old and old.source and old.lineage != refreshed:
                 await self.refresher.refresh(name)
-                await content_hashes.fill_in(self.entries, self.refresher, old, is_old=False)
+                await content_hashes.fill_in(self.entries, self.refresher, old)
                 refreshed = old.lineage
                 return
             jobs, view = await self.jobs_on(name), self.store.mirror.records

@@ -214,7 +214,7 @@ class Upkeep:
 
     async def look_after(self, entries: list[Entry]) -> None:
         """Start the builds that are due, and stop those of tables that are gone."""
-        wanted = {entry.lineage: entry for entry in entries if entry.wants_synopses}
+        wanted = {e.lineage: e for e in entries if e.wants_synopses and not e.is_outdated}
         for lineage in self._watches.keys() - wanted.keys():
             if build := self._watches.pop(lineage).build:
                 build.cancel()

@@ -42,6 +42,7 @@ from foresum.coordinator.synopses.traffic import Traffic
 from foresum.coordinator.synopses.upkeep import CLAIMS, Upkeep
 from foresum.coordinator.tables.definitions import Definitions
 from foresum.coordinator.tables.health import count_short_shards
+from foresum.coordinator.upgrade.tables import Upgrades
 from foresum.ledger import Ledger, Mirror, Record
 from foresum.model.catalog.access import Caller, Grant, Grants
 from foresum.model.catalog.entry import Entry, grants_key
@@ -95,7 +96,10 @@ class Catalog:
         looker, lookups = Looker(workers), Lookups(self._entries, workers, config.limits.lookup_mb)
         self.refresher = Refresher(self._entries, looker, lookups)
         seats = seat, len(config.coordinators)
-        self.following = Following(self._entries, looker, self.refresher, lookups, seats)
+        self._upgrades = Upgrades(self._entries, self.refresher)
+        self.following = Following(
+            self._entries, looker, self.refresher, lookups, seats, self._upgrades
+        )
         self.definitions = Definitions(self._entries, self.access, self._admit_upload)
         self._roster: set[str] = set()
         self._fenced: TTLCache[tuple[str, int], Surveyed] = TTLCache(*KEPT_SURVEYS)
@@ -385,6 +389,7 @@ class Catalog:
                     await self._mirror.sync(within)
                     entries = list(tables.values())
                     await self._upkeep.look_after(entries)
+                    self._upgrades.look_after(list(tables.values()))
                     self.following.look_after(list(tables.values()))
                 with suppress(TimeoutError):
                     await wait_for(self._entries.changed.wait(), TICK_SECONDS)
@@ -393,6 +398,7 @@ class Catalog:
             sweeping.cancel()
             expiring.cancel()
             self.following.stop()
+            self._upgrades.stop()
             self._upkeep.stop()
 
     async def _expire_receipts(self) -> None:

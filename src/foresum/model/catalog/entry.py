@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from foresum.model.catalog.access import Guard, Source
 from foresum.model.errors import TableError
-from foresum.model.table import ReaderOptions
+from foresum.model.table import READER_EDITION, ReaderOptions
 
 FENCE = "cluster/fence"
 """A key written before tables' blobs are removed. A commit that newly names one expects it."""
@@ -201,6 +201,13 @@ class Entry(Struct, frozen=True, kw_only=True):
     """For each of those, the keys that have very many rows here, listed as in a `Sharding`."""
     others_keys: dict[str, bytes] = {}
     """The same of the other tables that have the column, as they were known at that choice."""
+    edition: int = 0
+    """The `READER_EDITION` that has inspected all its files."""
+
+    @property
+    def is_outdated(self) -> bool:
+        """If so, no job or build may read its files until it has been upgraded."""
+        return self.table is not None and self.edition < READER_EDITION
 
     @property
     def kind(self) -> str:

@@ -13,11 +13,11 @@ class Dumped(Struct, frozen=True):
     records: dict[str, bytes]
     blobs: list[str]
     """The ids of all that they name."""
-    format: int = 6
+    format: int = 7
     """In format 1, no snapshot's record holds its manifest. In 2, no table is private. In 3, there
     is no checksum, and a job that makes a table has no intent. In 4, no table has a lake's
     deletes, copies that the pool made, or erased files' fingerprints. In 5, no replica is
-    retired or set aside, and no original is struck off."""
+    retired or set aside, and no original is struck off. In 6, no entry has an edition."""
     derived: list[str] = []
     """Those of the blobs that only synopses consist of. A backup can do without them."""
     lost: list[str] = []

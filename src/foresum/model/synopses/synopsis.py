@@ -89,7 +89,7 @@ class Synopsis(Struct, frozen=True, dict=True, weakref=True):
     chosen_at: int = 0
     """The table's bytes when its views were chosen."""
     edition: int = 0
-    """The `table.EDITION` that read the files for it."""
+    """The `table.READER_EDITION` that read the files for it."""
     forebears: tuple[str, ...] = ()
     """The `Demand.table` of earlier versions, which had fewer or narrower columns."""
     shards: Shards | None = None

@@ -30,7 +30,7 @@ from foresum.model.causes import Sorted, cause_of
 from foresum.model.codec import ChunkSet, decode, table_from_bytes
 from foresum.model.config import Config
 from foresum.model.errors import Error, Fenced, JobStopped, Overloaded, QueryError, Unavailable
-from foresum.model.job import EDITION, STAGE_MARK, Job, Note
+from foresum.model.job import ANSWERS_EDITION, STAGE_MARK, Job, Note
 from foresum.model.messages.control import Bill, Conclude, KeepPartials, Publish, Start
 from foresum.model.snapshot import Answer, ChunkStates, Manifest, StageSnapshot
 from foresum.model.table import Table
@@ -324,7 +324,7 @@ class StagedJob:
             if before and before.lookups != job.lookups:  # a result came out otherwise this time
                 stale = replace(before.manifest, resume=None)
                 before = replace(before, manifest=stale, has_rows=False)
-            if before and before.has_rows and job.edition == EDITION:
+            if before and before.has_rows and job.edition == ANSWERS_EDITION:
                 self._latest[stage.name] = replace(before.manifest, job=job.id, cost=0.0)
                 self._news.set()
             else:

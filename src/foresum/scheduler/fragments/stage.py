@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap
 
 from foresum.model.errors import ChunkError, QueryError
-from foresum.model.job import EDITION
+from foresum.model.job import ANSWERS_EDITION
 from foresum.model.messages.exchange import (
     OUTPUT_PREFIX,
     ChunkRead,
@@ -146,7 +146,7 @@ class Stage(TaskSet):
         self._splits: list[Split] = []
         self._shared = [*program.wholes, *([program.test[1]] if program.test else [])]
         self._broadcasts = [o for r in self._shared if r.is_broadcast for o in r.bundle.outputs]
-        self._digest = name_for(EDITION, dispatcher.time_zone, program)
+        self._digest = name_for(ANSWERS_EDITION, dispatcher.time_zone, program)
         self._asked: dict[Output, str] = {}
         """The holders for the attempt that is being sent or heard."""
         self._spares = set[str]()

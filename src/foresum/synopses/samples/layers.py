@@ -10,7 +10,7 @@ import numpy as np
 
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.synopses.synopsis import Pack, Recipe, Sample
-from foresum.model.table import EDITION, Table
+from foresum.model.table import READER_EDITION, Table
 from foresum.synopses.samples.draw import RATES
 from foresum.synopses.samples.weights import Floats
 
@@ -88,7 +88,7 @@ def order_of(table: Table, part: str, layer: int, chunks: ChunkSet, how: object 
         table.reader,
         [shapes[n] for n in sorted({c.shape for c in own})],
     )
-    what = EDITION, table.name, reading, part, layer, how, files
+    what = READER_EDITION, table.name, reading, part, layer, how, files
     return Pack(blake2b(encode(what), digest_size=12).hexdigest(), part, layer, chunks, 0, 0, ())
 
 

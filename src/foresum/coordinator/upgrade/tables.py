@@ -1,0 +1,171 @@
+"""Upgrades each table that an earlier edition inspected, before any job or build reads it.
+
+The steps are the same for every edition, so none needs to know what another misread:
+
+1. One copy of each file is inspected, as it would be for a new table. See `inspections`.
+2. The table is assembled from those findings alone. See `reassembly`.
+3. One commit stores it, stamps its entry, and drops what was derived from the old reading.
+
+A table that would now be refused stays outdated, and its jobs fail with the reason. Unless it is
+pinned, it is first refreshed, as the file at fault may have been deleted or put right.
+"""
+
+import asyncio
+import logging
+import time
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.files.refresher import OF_A_VERSION, Refresher
+from foresum.coordinator.upgrade import lakes, reassembly, uploads
+from foresum.coordinator.upgrade.inspections import Inspections
+from foresum.model.catalog.entry import Entry
+from foresum.model.errors import Error, NotFound, TableError
+from foresum.model.table import READER_EDITION, Table
+from foresum.synopses.lifecycle import trusted
+from foresum.system import Background
+from foresum.tables.erased import without_deleted_values
+
+RETRY_SECONDS = 30.0
+UNASKED_AT_ONCE = 4
+"""Of tables that no job waits for. Or else a job would wait behind them all."""
+MOST_REFRESHES = 3
+"""In one attempt. Each but the first follows one that found changes."""
+log = logging.getLogger(__name__)
+
+
+@dataclass
+class _Upgrade:
+    inspections: Inspections
+    attempt: asyncio.Task[None] | None = None
+    """The latest."""
+    has_tried: asyncio.Event = field(default_factory=asyncio.Event)
+    retry: asyncio.Task[None] | None = None
+    """It makes the attempts that no job asks for."""
+
+
+class Upgrades:
+    def __init__(self, entries: Entries, refresher: Refresher) -> None:
+        self._entries, self._refresher = entries, refresher
+        self._workers, self._uploads = refresher.looker.workers, uploads.Uploads(entries)
+        self._due: dict[str, _Upgrade] = {}
+        """By lineage."""
+        self._background = Background(is_vital=False)
+        self._turns = asyncio.Semaphore(UNASKED_AT_ONCE)
+
+    async def for_job(self, entry: Entry) -> Entry:
+        """The entry to pin. Raises `TableError` if its files can no longer be taken as they are,
+        and `Unavailable` while some file has no copy at hand."""
+        if not entry.source:
+            return await self._uploads.for_job(entry)
+        while entry.is_outdated:
+            await asyncio.wait([attempt := self._attempt(entry)])
+            entry, _ = await self._entries.require(entry.name)
+            if entry.is_outdated and not attempt.cancelled():
+                attempt.result()
+        return entry
+
+    async def await_attempt(self, entry: Entry) -> None:
+        """Returns once the table's first attempt has ended, well or not."""
+        if entry.is_outdated:
+            await self._upgrade_of(entry).has_tried.wait()
+
+    def look_after(self, entries: list[Entry]) -> None:
+        """So that the first job seldom has to wait."""
+        outdated = {entry.lineage: entry for entry in entries if entry.is_outdated}
+        for lineage in self._due.keys() - outdated.keys():
+            upgrade = self._due.pop(lineage)
+            upgrade.has_tried.set()
+            for task in filter(None, (upgrade.attempt, upgrade.retry)):
+                task.cancel()
+        for entry in outdated.values() if self._workers.live else ():
+            upgrade = self._upgrade_of(entry)
+            upgrade.retry = upgrade.retry or self._background.start(self._keep_trying(entry))
+
+    def stop(self) -> None:
+        self._background.cancel()
+
+    def _upgrade_of(self, entry: Entry) -> _Upgrade:
+        return self._due.setdefault(entry.lineage, _Upgrade(Inspections(self._workers)))
+
+    def _attempt(self, entry: Entry) -> asyncio.Task[None]:
+        upgrade = self._upgrade_of(entry)
+        if upgrade.attempt is None or upgrade.attempt.done():
+            upgrade.attempt = self._background.start(self._upgrade(entry, upgrade.inspections))
+            upgrade.attempt.add_done_callback(lambda _: upgrade.has_tried.set())
+        return upgrade.attempt
+
+    async def _keep_trying(self, entry: Entry) -> None:
+        while True:
+            async with self._turns:
+                began = time.monotonic()
+                try:
+                    return await asyncio.shield(self._attempt(entry))
+                except Error as error:
+                    log.warning("cannot upgrade %s yet: %s", entry.name, error)
+            await asyncio.sleep(max(RETRY_SECONDS, time.monotonic() - began))
+
+    async def _upgrade(self, first: Entry, inspections: Inspections) -> None:
+        try:
+            await self._until_stamped(first, inspections)
+        except TableError as error:
+            pinned = "It is pinned: a refresh takes its files as they now are. " * first.pinned
+            raise TableError(
+                f"{first.name} was added by an older release, which may have misread it: {error}. "
+                f"{pinned}Put that right, or add the table again with replace"
+            ) from error
+
+    async def _until_stamped(self, first: Entry, inspections: Inspections) -> None:
+        refreshed: list[str | None] = []
+        while True:
+            entry, _ = await self._entries.require(first.name)
+            if entry.lineage != first.lineage or not entry.is_outdated:
+                return
+            try:
+                await self._try(entry, inspections)
+            except Error as error:
+                if (await self._entries.require(first.name))[0].table != entry.table:
+                    continue
+                is_spent = entry.table in refreshed or len(refreshed) == MOST_REFRESHES
+                if entry.pinned or is_spent or isinstance(error, NotFound):
+                    if isinstance(error, TableError) and entry.refresh_problem:
+                        raise TableError(f"{error}; {entry.refresh_problem}") from error
+                    raise
+                refreshed.append(entry.table)
+                with suppress(Error):  # the first error names the file
+                    await self._refresher.refresh(entry.name)
+
+    async def _try(self, entry: Entry, inspections: Inspections) -> None:
+        """It may commit only a part, or nothing if a survey comes first."""
+        before = await self._refresher.table(entry)
+        if rest := await asyncio.to_thread(reassembly.without_spares, before, entry.source):
+            await self._refresher.amend(entry, rest)
+            return
+        is_purged = await self._refresher.histories.last_purge(entry.name) is not None
+        table, declared = await lakes.with_log(self._refresher.looker, entry.source, before)
+        found = await inspections.of(entry, table, declared, is_purged)
+        table = await asyncio.to_thread(
+            reassembly.reassembled, table, entry.source, found, declared
+        )
+        if is_purged:
+            table = await asyncio.to_thread(without_deleted_values, table)
+        await self._commit(entry, before, table)
+
+    async def _commit(self, old: Entry, before: Table, table: Table) -> None:
+        bare = replace(old, table=None)  # or unchanged chunks would share their old summaries
+        version = await self._refresher.with_table(bare, table, may_defer=True)
+        is_kept = await asyncio.to_thread(reassembly.keeps_samples, before, table)
+        fields = {name: getattr(version, name) for name in OF_A_VERSION}
+        while True:
+            entry, revision = await self._entries.require(old.name)
+            if entry.survey != old.survey:
+                return
+            new = replace(entry, **fields, surveys=entry.surveys + 1, edition=READER_EDITION)
+            if is_kept and (stored := await self._entries.synopsis_of(entry)):
+                kept = await self._entries.store_synopsis(trusted(stored, table), table, None)
+                new = replace(new, synopsis=kept)
+            if await self._entries.write(new, revision):
+                return

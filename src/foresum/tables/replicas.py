@@ -319,10 +319,14 @@ def carried_over(before: Table, after: Table) -> Table:
 
 
 def unmatched(table: Table, places: Places, absent: set[str], live: Collection[str]) -> set[str]:
-    """Those absent workers that have had a file which did not also arrive on a live one."""
+    """Those absent workers that may have gained a file which did not also arrive on a live one.
+
+    Each has had such a file before, or last listed the source's folder with no file to judge it by.
+    """
     homes = {chunk.holders[: len(chunk.stamps)] for chunk in table.chunks}
     alone = (name for names in homes if not any(n in live for n in names) for name in names)
-    return absent & {*places.loners, *alone}
+    empty = (name for name in places.with_folder if places.digests.get(name) == 0)
+    return absent & {*places.loners, *alone, *empty}
 
 
 def orphans(table: Table, live: Collection[str]) -> list[Chunk]:

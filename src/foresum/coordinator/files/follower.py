@@ -422,9 +422,13 @@ class Follower:
             return True
         if not entry.refresh_problem and any(seen.doubt for seen in looks.seen.values()):
             return True
-        listed = set(places.listed)
+        listed, with_folder = set(places.listed), set(places.with_folder)
         return any(
-            s.is_whole or s.left or s.digest != places.digests.get(h) or h not in listed
+            s.is_whole
+            or s.left
+            or s.digest != places.digests.get(h)
+            or h not in listed
+            or s.has_folder != (h in with_folder)
             for h, s in looks.seen.items()
         )
 
@@ -457,6 +461,8 @@ class Follower:
                 self.doubts.setdefault(holder, kind(f"{why}, and is being refreshed"))
                 self.lost_at, again = time.monotonic(), set(holders)
                 self.loss_round = max(self.loss_round, self.began)
+        missing = (table.by_path[path] for own in found.values() for path in own.lost)
+        again |= {name for chunk in missing for name, _, _ in chunk.copies} & set(holders)
         looks = looks.then(await self._look(places, again - looks.failed.keys()))
         if not looks.seen:
             return looks

@@ -212,7 +212,7 @@ async def resurvey(
         for holder, found in changes.items()
     }
     previous, kept = await asyncio.to_thread(
-        losses.sort_out, previous, news, missing, removed, set(workers.live)
+        losses.sort_out, previous, news, missing, removed, workers.live.keys() & seen.keys()
     )
     given_up = set[str]()
     if forgets:
@@ -242,6 +242,7 @@ async def resurvey(
     places = await asyncio.to_thread(old_copies.with_struck, places, first, table, seen, missing)
     drained = {n: id for n, id in still_drained(workers, places).items() if n not in dropped}
     places = replace(places, drained=drained, loners=sorted(set(places.loners) - dropped))
+    places = replace(places, with_folder=sorted(set(places.with_folder) - dropped))
     places = _examined(places, workers, seen)
     diskless = unexplained.with_their_disks(checked, rewound)
     noted = await asyncio.to_thread(unexplained.given_up, first, table, notes, dropped, diskless)
@@ -374,6 +375,9 @@ def _placed(places: Places, table: Table, seen: Mapping[str, Seen], first_new: i
     lost = {h: {p: at[p] for p in pending.get(h, ()) if p in at} for h, at in places.lost.items()}
     return replace(
         places,
+        with_folder=sorted(
+            {*places.with_folder} - seen.keys() | {h for h in seen if seen[h].has_folder}
+        ),
         heard=places.heard | unexplained.heard(seen),
         digests=places.digests | {holder: reply.digest for holder, reply in seen.items()},
         pending={holder: paths for holder, paths in pending.items() if paths},

@@ -94,6 +94,8 @@ class Places(Struct, frozen=True):
     """The workers that have handed over their files, each with the process that did."""
     loners: list[str] = []
     """The workers that have had the only original of a file which the table no longer has there."""
+    with_folder: list[str] = []
+    """The workers that have the source's folder, if only an empty one."""
     given_up: dict[str, GivenUp] = {}
     doubted: dict[int, str] = {}
     """By id, the chunks that replicas keep though a user may have ended them, and where."""

@@ -90,6 +90,8 @@ class Seen(Struct, frozen=True):
     """On a worker's own disk, the files that were heard to go, if only unlisted, and when."""
     touched: list[str] = []
     """Those of them that were written to or moved since the known listing, and not just deleted."""
+    has_folder: bool = False
+    """Whether the worker's own disk has the folder that the source spells out."""
 
 
 class Stirred(Struct, frozen=True):
@@ -177,7 +179,7 @@ class Watch:
         self._changes = 0
         """How many entries the history has had."""
         self._sure_until = inf
-        self._has_new_folder = False
+        self._has_new_folder = self._has_folder = False
         self._footing: object = None
         self._deleted: set[str] = set()
         self._times = self._latest_times = _Times()
@@ -221,6 +223,9 @@ class Watch:
             self._sure_until = inf if doubt else sure_until
             self._declare(declared)
             self._watch_log()
+            if not self._is_shared:
+                root = self._folder / listing.Walk(self._source, self._folder).root
+                self._has_folder = os.path.isdir(root)  # noqa: PTH112
             if self._listings.may_lack and self._walking and not (self._walk or declared):
                 stirs = stirs._replace(has_changed_folder=self._walking.has_changed_folder())
             found = self._marked(files)
@@ -256,7 +261,8 @@ class Watch:
         left = {path: at for path, at in self._left if at > order.heard and path not in self._files}
         touched = {path for path, at in self._touched if at >= since and path in left}
         rest = self._doubt, deleted, bare, created
-        return Seen(self._digest, files, gone, *facts, *rest, left=left, touched=list(touched))
+        seen = Seen(self._digest, files, gone, *facts, *rest, left=left, touched=list(touched))
+        return replace(seen, has_folder=self._has_folder)
 
     def hear(self, folder: str, name: str, mask: int) -> None:
         walk = self._walking

@@ -33,6 +33,8 @@ def test_it_is_stale_unless_all_that_workers_files_also_came_to_a_live_one(pool)
         assert paired.total() == 1
     pool.start_all()
     assert pool.total() == 11
+    for each in paired, empty:
+        pool.db.table(each.name).drop()
 
 
 @pytest.mark.filterwarnings("ignore::UserWarning")

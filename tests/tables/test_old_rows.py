@@ -9,6 +9,7 @@ import pytest
 from foresum.client.uploading import rows_of
 from foresum.coordinator.catalog.receipts import Call
 from foresum.coordinator.catalog.uploads import errands
+from foresum.model.catalog.access import Guard
 from foresum.model.catalog.entry import Entry
 from foresum.model.codec import table_from_bytes, table_to_bytes
 from foresum.model.synopses.synopsis import Synopsis
@@ -41,8 +42,8 @@ async def test_a_small_tables_rows_and_summaries_are_not_kept(engine, tmp_path):
         synopsis = await entries.store_synopsis(Synopsis(table.summaries, edition=1), table, None)
         fields = {"table": await entries.store(table), "synopsis": synopsis, "sampled": True}
         old = await stored(entries, rows, source="/t", lineage="l", **fields)
-        await catalog._upgrades._commit(old, table, table)
-        new = await catalog._upgrades.for_job(old)
+        await catalog.upgrades._commit(old, table, table)
+        new = await catalog.upgrades.for_job(old)
         assert (new.lookup, new.is_deferred, new.sampled) == (None, True, False)
         assert new.synopsis != synopsis and not new.is_outdated
 
@@ -69,10 +70,15 @@ async def test_an_upload_can_still_be_repeated(tmp_path):
         assert (new.version, new.guard) == (old.version, old.guard)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its bytes are those of text")
-async def test_a_made_tables_rows_that_lack_their_types(engine, tmp_path):
+@pytest.mark.parametrize(
+    ("value", "guard", "is_stale"),
+    [("md5('')::UUID", "g", True), ("md5('')", "g", False), ("md5('')::UUID", "", False)],
+)
+async def test_a_made_tables_rows_that_lack_their_types(engine, tmp_path, value, guard, is_stale):
+    """Only 0.1.0, which made no tables, gave no guard."""
     async with catalog_in(tmp_path) as (catalog, _):
-        old = await stored(catalog._entries, engine.query("SELECT md5('')::UUID AS x"))
-        new = await catalog.following.for_job(old, is_joined=True)
-        rows = table_from_bytes(await catalog._entries.blobs.get(new.lookup))
-    assert engine.query("SELECT typeof(x) FROM t", t=rows)[0].to_pylist() == ["UUID"]
+        rows = engine.query(f"SELECT {value} AS x")
+        old = await stored(catalog._entries, rows, guard=Guard(guard))
+        for _ in range(2):
+            new = await catalog.following.for_job(old, is_joined=True)
+            assert ("x (UUID)" in (new.refresh_problem or "")) == is_stale

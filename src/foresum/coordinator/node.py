@@ -159,6 +159,7 @@ class Coordinator:
         shared = entries, self.store, self.workers
         catalog = self.catalog
         self._archive = Archive(config.audit, self.mirror, self.blobs)
+        self.catalog.upgrades.uploads.only_uploaded = self._archive.only_uploaded
         self._outputs = config.outputs
         purging = frozenset(members), catalog.enrol, self._archive, config.outputs
         beginning = Beginning(shared[0], self.store, catalog.refresher, *purging)

@@ -96,9 +96,9 @@ class Catalog:
         looker, lookups = Looker(workers), Lookups(self._entries, workers, config.limits.lookup_mb)
         self.refresher = Refresher(self._entries, looker, lookups)
         seats = seat, len(config.coordinators)
-        self._upgrades = Upgrades(self._entries, self.refresher)
+        self.upgrades = Upgrades(self._entries, self.refresher)
         self.following = Following(
-            self._entries, looker, self.refresher, lookups, seats, self._upgrades
+            self._entries, looker, self.refresher, lookups, seats, self.upgrades
         )
         self.definitions = Definitions(self._entries, self.access, self._admit_upload)
         self._roster: set[str] = set()
@@ -389,7 +389,7 @@ class Catalog:
                     await self._mirror.sync(within)
                     entries = list(tables.values())
                     await self._upkeep.look_after(entries)
-                    self._upgrades.look_after(list(tables.values()))
+                    self.upgrades.look_after(list(tables.values()))
                     self.following.look_after(list(tables.values()))
                 with suppress(TimeoutError):
                     await wait_for(self._entries.changed.wait(), TICK_SECONDS)
@@ -398,7 +398,7 @@ class Catalog:
             sweeping.cancel()
             expiring.cancel()
             self.following.stop()
-            self._upgrades.stop()
+            self.upgrades.stop()
             self._upkeep.stop()
 
     async def _expire_receipts(self) -> None:

@@ -50,7 +50,7 @@ class _Upgrade:
 class Upgrades:
     def __init__(self, entries: Entries, refresher: Refresher) -> None:
         self._entries, self._refresher = entries, refresher
-        self._workers, self._uploads = refresher.looker.workers, uploads.Uploads(entries)
+        self._workers, self.uploads = refresher.looker.workers, uploads.Uploads(entries)
         self._due: dict[str, _Upgrade] = {}
         """By lineage."""
         self._background = Background(is_vital=False)
@@ -60,7 +60,7 @@ class Upgrades:
         """The entry to pin. Raises `TableError` if its files can no longer be taken as they are,
         and `Unavailable` while some file has no copy at hand."""
         if not entry.source:
-            return await self._uploads.for_job(entry)
+            return await self.uploads.for_job(entry)
         while entry.is_outdated:
             await asyncio.wait([attempt := self._attempt(entry)])
             entry, _ = await self._entries.require(entry.name)

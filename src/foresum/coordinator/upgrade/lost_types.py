@@ -1,0 +1,68 @@
+"""Finds the columns of a table that 0.2.0 made whose types Arrow may have lost.
+
+That release kept no note of a query's types, so a `UUID` is stored just as text is. A column is in
+doubt only if every one of its values is one that such a type would have left.
+"""
+
+import re
+from collections.abc import Iterator
+
+import msgspec
+import pyarrow as pa
+
+from foresum.executors.errands import errand
+from foresum.model.arrow.crossing import stored_types
+from foresum.model.codec import table_from_bytes
+
+UUID = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
+
+
+@errand
+def lost_types(data: memoryview) -> dict[str, str]:
+    """By column, a type that it, or a member of it, may have had."""
+    rows = table_from_bytes(bytes(data))
+    if b"pandas" in (rows.schema.metadata or {}) or stored_types(rows.schema):
+        return {}
+    columns = zip(rows.column_names, rows.columns, strict=True)
+    return {name: kind for name, column in columns for kind in _kinds(column.combine_chunks())}
+
+
+def _kinds(values: pa.Array) -> Iterator[str]:
+    kind, values = values.type, values.drop_null()
+    if not len(values):
+        return
+    if pa.types.is_struct(kind):
+        for member in values.flatten():
+            yield from _kinds(member)
+    elif pa.types.is_union(kind):
+        for number in range(kind.num_fields):
+            yield from _kinds(values.field(number))
+    elif pa.types.is_nested(kind):
+        yield from _kinds(values.values)
+    elif pa.types.is_dictionary(kind) and not kind.ordered:
+        yield "ENUM"
+    elif kind == pa.time64("us"):
+        yield "TIMETZ"
+    elif kind == pa.decimal128(38, 0) and any(abs(n) >= 2**63 for n in values.to_pylist()):
+        yield "HUGEINT"  # a smaller one was stored as a BIGINT
+    elif kind == pa.binary() and all(map(_is_bits, values.to_pylist())):
+        yield "BIT"
+    elif kind == pa.string():
+        texts = values.unique().to_pylist()
+        if all(map(UUID.fullmatch, texts)):
+            yield "UUID"
+        elif all(map(_is_json, texts)) and any(text.lstrip()[0] in '{["' for text in texts):
+            yield "JSON"
+
+
+def _is_bits(value: bytes) -> bool:
+    """DuckDB's first byte counts the bits that pad the second, which are all set."""
+    return len(value) > 1 and value[0] < 8 and value[1] >> (8 - value[0]) == (1 << value[0]) - 1
+
+
+def _is_json(text: str) -> bool:
+    try:
+        msgspec.json.decode(text, type=msgspec.Raw)
+    except msgspec.DecodeError:
+        return False
+    return True

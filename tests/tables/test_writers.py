@@ -105,6 +105,37 @@ def test_error_records_under_a_custom_prefix_count_only_if_asked_for(engine, tmp
         assert ask(engine, table, "SELECT sum(attemptsMade) FROM t") == [(4,)]
 
 
+@pytest.mark.parametrize("stem", ["bids+0+7", "bids_3_0000000007"])
+def test_kafka_connects_keys_and_headers_count_only_if_named(engine, tmp_path, source, stem):
+    for part, value in ("", 1), (".keys", 10), (".headers", 100):
+        write(tmp_path / f"t/partition=0/{stem}{part}.snappy.parquet", {"v": [value]})
+    for glob, total in ("", 1), ("/*/bids*", 1), ("/**/*.parquet", 1), ("/*/*.keys.*", 10):
+        assert ask(engine, add(engine, source + glob), SUM) == [(total,)]
+
+
+def test_keys_beside_a_file_of_another_name_are_refused(engine, tmp_path):
+    write(tmp_path / "a.parquet", {"id": [1], "v": [1]})
+    write(tmp_path / "b.keys.parquet", {"id": [2]})
+    assert ask(engine, add(engine, tmp_path), SUM) == [(1,)]
+    write(tmp_path / "a.keys.parquet", {"id": [1]})
+    with pytest.raises(TableError, match=r"a\.keys\.parquet seems to hold the keys"):
+        add(engine, tmp_path)
+
+
+def test_a_file_that_shares_no_column_is_refused_until_a_type_is_stated(engine, tmp_path):
+    for name, row in ("a", {"u": 0, "v": 1}), ("b", {"v": 2}), ("c", {"u": 3}):
+        (tmp_path / f"{name}.json").write_text(json.dumps(row))
+    table = add(engine, tmp_path)
+    (tmp_path / "0.json").write_text('{"exported": 3}')
+    assert len(add(engine, tmp_path, table).chunks) == 3
+    with pytest.raises(TableError, match=r"0\.json shares no column .* type of exported"):
+        add(engine, tmp_path, types={"v": "BIGINT"})
+    assert len(add(engine, tmp_path, types={"exported": "BIGINT"}).chunks) == 4
+    for name in "0a":  # the second had joined the other two
+        (tmp_path / f"{name}.json").unlink()
+    assert len(add(engine, tmp_path, table).chunks) == 2
+
+
 def test_gzip_is_read_under_a_name_that_does_not_say_so(engine, tmp_path):
     (tmp_path / "logs-1-2024-03-01-7c1e").write_bytes(gzip.compress(b'{"v": 1}{"v": 2}'))
     assert ask(engine, add(engine, tmp_path, format="jsonl"), SUM) == [(3,)]

@@ -75,7 +75,7 @@ class FarTimes(TableError):
 
 
 class HasDeletes(TableError):
-    """A table's log says that rows of its files are deleted, which Foresum does not apply."""
+    """A table's log deletes rows, or its catalog hides some, in a way that is not applied."""
 
 
 class Stale(TableError):

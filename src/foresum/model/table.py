@@ -244,7 +244,7 @@ class Shape(Struct, frozen=True, array_like=True):
     has_units: bool = False
     """This and `has_checked_maps` are unused. They keep the later fields in their places."""
     written: tuple[Column, ...] = ()
-    """The columns under the files' own names, if a log has given `columns` other ones."""
+    """The columns as DuckDB reads them, if a log has renamed some or it unwraps an old list."""
     has_deletes: bool = False
     """Whether a log has deleted some of the files' rows."""
     has_checked_maps: bool = False

@@ -52,6 +52,7 @@ from foresum.tables.lakes.finding import Source
 from foresum.tables.schema import stated_types, unify
 from foresum.tables.sources.listing import Listed, kind_of, list_files, settle
 from foresum.tables.stores.storage import is_conclusive
+from foresum.tables.strangers import refuse_strangers
 
 SHARED = ""
 
@@ -392,8 +393,8 @@ class Survey:
             examples.setdefault(chunk.shape, chunk.path)
         used: dict[Shape, str] = {shapes[number]: path for number, path in examples.items()}
         stated, is_text = stated_types(engine, self._reader.types), self.format != "parquet"
+        judged = self._previous.layout.shapes if self._previous else ()
         if self.format == "csv":
-            judged = self._previous.layout.shapes if self._previous else ()
             ambiguity.refuse_misread_csv(used, self._reader, judged)
         as_text = [key for key, kind in stated.items() if kind == "VARCHAR"]
         by_folder = partitions.folder_values(engine, chunks, shapes, as_text, self._settled)
@@ -402,6 +403,7 @@ class Survey:
             partitions.refuse_misfits(engine, by_folder, stated, zoneless(self._declared))
         else:
             partitions.refuse_half_stored(used, self._source)
+            refuse_strangers(chunks, shapes, stated.keys(), judged)
             partitions.refuse_misfits(engine, by_folder, stated)
             settled = self._settled if kept or is_text else {}  # Parquet declares its new types
             columns = unify(engine, used, is_text, list(by_folder), stated, settled)

@@ -269,7 +269,8 @@ def _restated(
     """Makes what DuckDB reads into the `kind` that its shape says, at any depth.
 
     Fields get their present names. INT96 times that are instants get their zone. A map keeps only
-    the last value of a repeated key, as Parquet's specification asks.
+    the last value of a repeated key, as Parquet's specification asks. A list's items get back the
+    struct that DuckDB has unwrapped: see `parquet.lists`.
     """
     if kind == INSTANT and "instant" in quirks:
         return f"make_timestamptz(epoch_us({value}))"
@@ -277,7 +278,12 @@ def _restated(
         return value
     item = f"item{depth}"
     if kind.endswith("[]"):
-        inner = _restated(item, written[:-2], kind[:-2], quirks, depth + 1)
+        if lone_fields(kind[:-2]) > lone_fields(written[:-2]):
+            [(name, own)] = fields_of(kind[:-2])
+            field = _restated(item, written[:-2], own, quirks, depth + 1)
+            inner = f"struct_pack({name} := {field})"
+        else:
+            inner = _restated(item, written[:-2], kind[:-2], quirks, depth + 1)
         return value if inner == item else f"list_transform({value}, lambda {item}: {inner})"
     if kind.startswith("MAP("):
         entries = plain = f"map_entries({value})"
@@ -305,6 +311,12 @@ def _entries(kind: str) -> str:
 def fields_of(kind: str) -> list[tuple[str, str]]:
     """A struct's names, as SQL spells them, and types."""
     return [(NAME.findall(m)[0], NAME.sub("", m, count=1).lstrip()) for m in members_of(kind)]
+
+
+def lone_fields(kind: str) -> int:
+    """How many structs of one field each lie directly inside one another, from this type down."""
+    fields = fields_of(kind) if kind.startswith("STRUCT(") and kind.endswith(")") else []
+    return 1 + lone_fields(fields[0][1]) if len(fields) == 1 else 0
 
 
 def unquoted(name: str) -> str:

@@ -38,7 +38,7 @@ from foresum.tables.flaws import Flaw, Flawed
 from foresum.tables.lakes.commit import AMBIGUOUS, Declared
 from foresum.tables.lakes.deletes import positions
 from foresum.tables.lakes.evolution import given_keys, renamed, require_nested_keys
-from foresum.tables.parquet import footers, indexes, maps, proving, splitting
+from foresum.tables.parquet import footers, indexes, lists, maps, proving, splitting
 from foresum.tables.parquet.quirks import OldFields, find_quirks, is_from_spark, with_instants
 from foresum.tables.parquet.sums import sums_of
 from foresum.tables.partitions import key_types, partition_keys, quirks_of
@@ -490,12 +490,15 @@ def _read_footer(
         described[schema] = tuple(engine.describe(f"FROM {files}"))
         if has_instants:
             described[schema] = with_instants(engine, path, described[schema])
-    columns = described[schema]
+    if (key := f"{schema} nested") not in described:
+        arrows = footer.schema.to_arrow_schema()
+        described[key] = lists.with_lost_structs(engine, arrows, described[schema])
+    columns, written = described[key], described[schema] * (described[key] != described[schema])
     stored = footers.stored_columns(footer)
     quirks = find_quirks(old_fields, path, footer, stored, columns)
     quirks += tuple(own.disproved(footer, stored, columns))
     quirks += tuple(maps.with_repeats(listed, path, footer, stored, columns))
-    shape = Shape(columns, quirks=tuple(dict.fromkeys(quirks)))
+    shape = Shape(columns, quirks=tuple(dict.fromkeys(quirks)), written=written)
     far_times = tuple(footers.far_times(footer, stored, shape))
     far_times += tuple(footers.far_unranged(path, footer, shape) if own.is_read else ())
     is_split = any(map(splitting.is_split, stored))
@@ -524,7 +527,7 @@ def under_names(shape: Shape, columns: tuple[Column, ...]) -> Shape:
         return shape
     names = {old.name: new.name for old, new in zip(shape.columns, columns, strict=True)}
     quirks = tuple((names[name], quirk) for name, quirk in shape.quirks or ())
-    return replace(shape, columns=columns, written=shape.columns, quirks=quirks)
+    return replace(shape, columns=columns, written=shape.written or shape.columns, quirks=quirks)
 
 
 def _as_logged(

@@ -130,7 +130,8 @@ class Source:
         root = self._root
         if root.startswith(CATALOG):
             with self._blame("iceberg"):
-                file = _module("iceberg").current(*root.removeprefix(CATALOG).split("/", 1))
+                catalog, table = root.removeprefix(CATALOG).split("/", 1)
+                file = _module("iceberg", "catalogs").current(catalog, table)
             return _Log("iceberg", file, lambda iceberg: iceberg.read(file))
         if self._names_metadata():
             with self._blame("iceberg"):
@@ -162,9 +163,9 @@ class Source:
             raise (Unavailable if may_pass else kind)(message) from error
 
 
-def _module(format: str) -> Any:
+def _module(format: str, name: str = "") -> Any:
     try:
-        return import_module(f"foresum.tables.lakes.{format}")
+        return import_module(f"foresum.tables.lakes.{name or format}")
     except ImportError as error:
         raise TableError(f"every worker needs `pip install 'foresum[{format}]'`: {error}") from None
 

@@ -9,24 +9,20 @@ import re
 import threading
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
-from concurrent.futures import Future, wait
-from functools import cache
 from typing import Any, NamedTuple, NoReturn
 
 from cachetools import LRUCache, cached
 from msgspec.structs import replace
 from pyiceberg import manifest as manifests
 from pyiceberg.avro.file import AvroFile
-from pyiceberg.catalog import Catalog, load_catalog
-from pyiceberg.io import PY_IO_IMPL, FileIO, InputFile
+from pyiceberg.io import FileIO, InputFile
 from pyiceberg.io.pyarrow import schema_to_pyarrow
 from pyiceberg.manifest import DataFileContent, FileFormat, ManifestFile
 from pyiceberg.schema import index_by_id, index_name_by_id
-from pyiceberg.serializers import NOOP_COMPRESSOR, FromByteStream, GzipCompressor
 from pyiceberg.table.name_mapping import MappedField
 from pyiceberg.transforms import IdentityTransform
 
-from foresum.model.errors import TableError, Unavailable
+from foresum.model.errors import TableError
 from foresum.model.table import Deletes
 from foresum.tables.lakes.commit import (
     AMBIGUOUS,
@@ -40,23 +36,18 @@ from foresum.tables.lakes.commit import (
     unsupported,
 )
 from foresum.tables.lakes.deletes import listed_in
-from foresum.tables.stores import s3
+from foresum.tables.lakes.metadata import read_metadata
 from foresum.tables.stores.downloads import SmallThreads
 
 KEPT_ENTRIES = 200_000
-CATALOG_STALLS = 3
-"""A catalog is given so many times as long to answer as S3 is."""
 COMPACT = "Apply them with rewrite_data_files"
 HINT = "version-hint.text"
-GZIPPED = re.compile(r"\.(gz|gzip)\.metadata\.json$|\.gz$")
 NAME_IT = "Name it in its catalog, as iceberg://CATALOG/NAMESPACE.TABLE, or name one metadata file"
 FILE_PATH = 2147483546
 """The id of the column in which a position delete file names its data files."""
 ANY_FILE = "*"
 """The target of a position delete file, until it is matched to a data file."""
 _PLACES = {field.name: n for n, field in enumerate(manifests.DATA_FILE_TYPE[3].fields)}
-_calls: dict[tuple[str, str], set[Future[str]]] = defaultdict(set)
-"""By catalog and table, those that have no reply yet."""
 
 
 class Entry(NamedTuple):
@@ -70,35 +61,6 @@ class Entry(NamedTuple):
     """Of a delete file. Its `url` is then that of its data file, or empty if it has several."""
     snapshot: int | None = None
     """The one that added it."""
-
-
-def current(catalog: str, table: str) -> str:
-    """The metadata file that a catalog has committed.
-
-    pyiceberg waits for a reply for ever. So a call is left behind if it is late, and the next is
-    given longer, lest their threads pile up.
-    """
-
-    def ask() -> None:
-        try:
-            reply.set_result(_catalog(catalog).load_table(table).metadata_location)
-        except Exception as error:
-            reply.set_exception(error)
-
-    reply, calls = Future[str](), _calls[catalog, table]
-    calls.add(reply)
-    reply.add_done_callback(calls.discard)
-    seconds = CATALOG_STALLS * s3.STALL_SECONDS * len(calls)
-    threading.Thread(target=ask, daemon=True).start()
-    if not wait([reply], seconds).done:
-        raise Unavailable(f"its catalog gave no answer in {seconds:.0f} s")
-    return located(reply.result())
-
-
-@cache
-def _catalog(name: str) -> Catalog:
-    """Left to itself, it would read metadata with credentials and an endpoint of its own."""
-    return load_catalog(name, **{PY_IO_IMPL: f"{__name__}.{_Files.__name__}"})
 
 
 def read_folder(files: list[str]) -> Commit:
@@ -121,7 +83,7 @@ def read_folder(files: list[str]) -> Commit:
         raise TableError(f"its folder does not tell which metadata file is committed. {NAME_IT}")
     ends = min(numbers.values()), max(numbers.values())
     witnesses = {*found, *(name for name in paths if numbers[name] in ends)}
-    if len({_metadata(paths[name]).table_uuid for name in witnesses}) > 1:
+    if len({read_metadata(paths[name]).table_uuid for name in witnesses}) > 1:
         raise TableError(f"its folder has the metadata of two tables. {NAME_IT}")
     commit, newest = read(paths[found[0]]), max(paths, key=numbers.__getitem__)
     if numbers[newest] == numbers[found[0]]:
@@ -134,7 +96,7 @@ def read_folder(files: list[str]) -> Commit:
 
 
 def read(path: str) -> Commit:
-    metadata = _metadata(path)
+    metadata = read_metadata(path)
     schema, snapshot = metadata.schema(), metadata.current_snapshot()
     with SmallThreads() as threads:
         parts = snapshot.manifests(_Files()) if snapshot else []
@@ -223,11 +185,6 @@ def _targets(mark: Entry) -> list[str]:
     """Only the data files that a delete file names become new chunks."""
     assert mark.deletes
     return list(listed_in(mark.deletes.path, mark.deletes.size))
-
-
-def _metadata(path: str) -> Any:
-    codec = GzipCompressor() if GZIPPED.search(path) else NOOP_COMPRESSOR
-    return FromByteStream.table_metadata(_File(path).open(), compression=codec)
 
 
 @cached(

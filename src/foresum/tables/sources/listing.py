@@ -36,6 +36,8 @@ SIDE_FOLDERS = re.compile(
 )
 SIDE_FILES = re.compile(r"manifest-(files|summary)\.(json|md5|checksum)")  # DynamoDB's exports
 """What writers leave among their output, in its own format, that is none of its rows."""
+KAFKA_PARTS = re.compile(r".+(?:\+\d+\+\d+|([\W_])\d+\1\d{10,})(?P<part>\.keys|\.headers)\..+")
+"""Kafka Connect's S3 sink may store these beside the file of the same records' values."""
 CODEC_NAMED = re.compile(r".*\.parquet\.(snappy|gz|gzip|zst|zstd|lz4|brotli)")
 """The ending names the compression of the pages, as in pandas' manual."""
 COMPRESSIONS = {".gz": "gzip", ".zst": "zstd"}
@@ -396,6 +398,9 @@ def _is_wanted(names: list[str], pattern: list[str], so_far: bool = False) -> bo
         is_partition = "=" in name and (rest or so_far) and not asides.SCRATCH.match(name)
         is_marker |= not is_partition or isinstance(name, asides.Aside)
     if not (rest or so_far) and NOTES.fullmatch(name):
+        return False
+    kafka = None if rest else KAFKA_PARTS.fullmatch(name)
+    if kafka and kafka["part"] not in "".join(pattern):
         return False
     if not pattern:
         return not is_marker and _is_wanted(rest, pattern, so_far)

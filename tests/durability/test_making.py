@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.uploads import errands
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.ddl import assume_waiting, record_old_intents
+from foresum.coordinator.jobs.ddl import assume_waiting
+from foresum.coordinator.upgrade.records import record_old_intents
 from foresum.model.catalog.access import Caller
 from foresum.model.codec import encode
 from foresum.model.errors import Fenced, TableError

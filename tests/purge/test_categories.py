@@ -9,7 +9,7 @@ import pytest
 import foresum
 from faults.decoding import files_with
 from foresum.coordinator.catalog.uploads import categories
-from foresum.coordinator.catalog.uploads.retyping import renewed
+from foresum.coordinator.upgrade.old_rows import renewed
 from foresum.engine import Engine
 from foresum.model.arrow.crossing import stored_types
 from foresum.model.codec import table_from_bytes, table_to_bytes

@@ -4,10 +4,10 @@ from unittest.mock import AsyncMock, Mock
 
 import pyarrow as pa
 import pytest
-from foresum.coordinator.files.upgrades import Upgrades
 
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.jobs.repinning import Repinning
+from foresum.coordinator.upgrade.uploads import Uploads
 from foresum.executors.errands import Errands, carry_out
 from foresum.model.catalog.entry import Entry
 from foresum.model.codec import table_from_bytes, table_to_bytes
@@ -32,7 +32,7 @@ async def test_the_main_process_has_only_its_bytes(values, is_for_a_job):
         entries = Entries(Mock(), blobs, errands)
         entries.require, entries.write = AsyncMock(return_value=(entry, 1)), AsyncMock()
         entries.put = put
-        await Upgrades(entries, Mock(), Mock()).retyped(entry)
+        await Uploads(entries).for_job(entry)
     call.assert_awaited_once()
     stored = [table_from_bytes(bytes(each.args[0]))["x"].type for each in put.await_args_list]
     assert stored == [pa.float32()] * (values.type == pa.float16())

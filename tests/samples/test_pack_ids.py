@@ -2,9 +2,8 @@
 
 from msgspec.structs import replace
 
-from foresum.model.synopses.synopsis import Synopsis
+from foresum.coordinator.upgrade.reassembly import keeps_samples
 from foresum.model.table import Logged
-from foresum.synopses.lifecycle import trusted
 from foresum.synopses.samples.layers import order_of
 from tests.samples.lab import Lab
 
@@ -23,8 +22,6 @@ def test_the_same_files_read_another_way_have_other_packs(tmp_path):
 def test_an_earlier_releases_samples_are_not_kept_where_a_log_gives_values(tmp_path):
     """Their ids did not cover those values."""
     table = Lab(tmp_path).fill(1, rows=10)
-    packs = [order_of(table, "rank", 0, table.everything)]
-    old = Synopsis(table.summaries, packs=packs, edition=1)
-    for values, kept in ((), packs), ((("kind", "a"),), []):
-        lake = replace(table, chunks=[replace(table.chunks[0], logged=Logged("", values))])
-        assert trusted(old, lake).packs == kept
+    for logged in None, Logged("", (("kind", "a"),)):
+        lake = replace(table, chunks=[replace(table.chunks[0], logged=logged)])
+        assert keeps_samples(lake, lake) == (logged is None)

@@ -22,7 +22,8 @@ from msgspec import DecodeError
 from msgspec.structs import replace
 
 from foresum.blobs import blob_id, owner_of
-from foresum.coordinator.backup import loading_order, slimmed
+from foresum.coordinator.backup import loading_order
+from foresum.coordinator.upgrade.backups import slimmed
 from foresum.ledger import WriteOff
 from foresum.ledger.base import MOST_RESTORED_MB
 from foresum.model.codec import decode, encode

@@ -7,22 +7,19 @@ begins by removing what the first has loaded.
 
 import asyncio
 import hashlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs
-from foresum.coordinator.audit.archive import SEALED, Segment, unsealed
-from foresum.coordinator.audit.records import OPEN
 from foresum.coordinator.catalog.entries import OWNER
-from foresum.coordinator.catalog.receipts import FLOOR, MARKS, mark_key
+from foresum.coordinator.catalog.receipts import FLOOR, MARKS
 from foresum.coordinator.files import deleted
 from foresum.coordinator.files.retired_replicas import as_restored
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.copy_to import STAGINGS, Staging
-from foresum.coordinator.jobs.ddl import record_old_intents
 from foresum.coordinator.jobs.purged_jobs import purge_of
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.prefixes import KEPT, MERGED
@@ -36,8 +33,9 @@ from foresum.coordinator.restoring import (
 )
 from foresum.coordinator.retention import Retention, blobs_named
 from foresum.coordinator.tables.service import ROSTER
+from foresum.coordinator.upgrade.backups import with_marks
+from foresum.coordinator.upgrade.records import upgrade_records
 from foresum.ledger import Change, View, revision_of
-from foresum.model.catalog.audit import AuditRecord
 from foresum.model.catalog.entry import FENCE, RETIRED, TABLES, Entry, Retired
 from foresum.model.catalog.purge import HISTORIES, PURGE_CLEARED, PURGES, History, Purge
 from foresum.model.codec import decode, encode
@@ -55,27 +53,14 @@ from foresum.tables import ON_WORKERS
 from foresum.tables.erased import DIGEST, Digests
 from foresum.wire import Handlers
 
-ABANDONED = "cluster/restoring"
-"""An earlier release served with it for ever, if a restore was given up."""
 PURGE_SECONDS, POLL_SECONDS = 30.0, 0.1
 
 
 def loading_order(dumped: Dumped, blob: Callable[[str], memoryview]) -> dict[str, bytes]:
-    """A job exists once it has its progress, and is as old as that record.
-
-    An earlier release's job that makes a table has no intent, and fails if that table's mark is
-    newer than itself. Nothing says which tables were written while it ran, so all count as written,
-    and so do those that the audit log shows to have been dropped.
-    """
-    records = dict(dumped.records)
+    """A job exists once it has its progress, and is as old as that record."""
     for key, value in dumped.records.items():
         blobs_named(key, value)  # a record that cannot be decoded would stop every coordinator
-        if key.startswith(TABLES):
-            records[MARKS + key.removeprefix(TABLES)] = b""
-    if any(_makes_without_intent(records, key) for key in records if key.startswith(rules.JOB)):
-        for record in _audit_log(dumped, blob):
-            if record.action.startswith("drop_") and record.outcome == "ok":
-                records |= dict.fromkeys(map(mark_key, record.tables), b"")
+    records = with_marks(dumped, blob)
 
     def place(key: str) -> tuple[int, float]:
         if not key.startswith(rules.PROGRESS):
@@ -84,32 +69,6 @@ def loading_order(dumped: Dumped, blob: Callable[[str], memoryview]) -> dict[str
         return (3, 0.0) if ended is None else (2, ended)
 
     return {key: records[key] for key in sorted(records, key=place)}
-
-
-def _makes_without_intent(records: dict[str, bytes], key: str) -> bool:
-    job = decode(records[key], Job)
-    progress = job.makes and job.makes.since and records.get(rules.PROGRESS + job.id)
-    return bool(progress and decode(progress, Progress).state == "running")
-
-
-def _audit_log(dumped: Dumped, blob: Callable[[str], memoryview]) -> Iterator[AuditRecord]:
-    for key, value in dumped.records.items():
-        if key.startswith(OPEN):
-            yield decode(value, AuditRecord)
-        elif key.startswith(SEALED):
-            yield from unsealed(blob(decode(value, Segment).blob))
-
-
-def slimmed(key: str, value: bytes) -> bytes:
-    """Without the lists of columns that an earlier release let grow, and that it can do without.
-
-    A view's are found by compiling it. A job then counts as reading all that its user may.
-    """
-    if key.startswith(rules.JOB):
-        return encode(replace(decode(value, Job), reads={}))
-    if key.startswith(TABLES) and (entry := decode(value, Entry)).view:
-        return encode(replace(entry, view=replace(entry.view, columns={})))
-    return value
 
 
 class Backups:
@@ -127,22 +86,6 @@ class Backups:
             LoadRecords: lambda _, order: self._load(order),
             EndRestore: lambda _, order: self._end(order.attempt),
         }
-
-    async def clear_abandoned(self) -> None:
-        """Remove the parts of jobs that an earlier release's restore never finished loading."""
-
-        def rule(view: View) -> Change | None:
-            if ABANDONED not in view:
-                return None
-            ids = (key.removeprefix(rules.JOB) for key in view if key.startswith(rules.JOB))
-            if id := next((id for id in ids if rules.PROGRESS + id not in view), None):
-                return Change(
-                    {rules.PROGRESS + id: 0}, {}, (rules.JOB + id, f"{rules.SNAPSHOT}{id}/")
-                )
-            return rules.forget(view, ABANDONED, view[ABANDONED].revision)
-
-        while ABANDONED in self._view:
-            await self._store.settle(rule)
 
     async def _catch_up(self) -> None:
         await self._store.mirror.sync()
@@ -254,7 +197,7 @@ class Backups:
             return Change({CLOSED: view[CLOSED].revision}, put, (CLOSED,))
 
         await self._store.mirror.sync()
-        await record_old_intents(self._store)
+        await upgrade_records(self._store)
         await self._store.settle(rule)
 
 

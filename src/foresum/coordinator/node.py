@@ -30,7 +30,6 @@ from foresum.coordinator.gateways import Gateways, listening
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.admission import Admission
 from foresum.coordinator.jobs.copy_to import Unloads
-from foresum.coordinator.jobs.ddl import record_old_intents
 from foresum.coordinator.jobs.failure_detector import FailureDetector
 from foresum.coordinator.jobs.manifests import Manifests
 from foresum.coordinator.jobs.ownership import Ownership
@@ -62,6 +61,7 @@ from foresum.coordinator.synopses.pack_repair import PackRepair
 from foresum.coordinator.synopses.shard_repair import ShardRepair
 from foresum.coordinator.tables.health import Censuses
 from foresum.coordinator.tables.service import Catalog
+from foresum.coordinator.upgrade.records import upgrade_records
 from foresum.coordinator.worker_names import Names
 from foresum.folders import with_room
 from foresum.ledger import EtcdMember, Ledger, Mirror, Record, SqliteLedger
@@ -264,8 +264,7 @@ class Coordinator:
                 await self.store.settle(
                     partial(christen, id=secrets.token_hex(8), has_blobs=has_blobs)
                 )
-                await self._backups.clear_abandoned()
-                await record_old_intents(self.store)
+                await upgrade_records(self.store)
                 break
             except Unavailable as error:
                 log.warning("cannot start yet: %s", error)

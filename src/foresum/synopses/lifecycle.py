@@ -109,15 +109,10 @@ def _thinned(share: float, size: int, enough: float) -> float:
 
 
 def trusted(synopsis: Synopsis, table: Table) -> Synopsis:
-    """Of an older edition's, only the row samples: they give no exact answer, and prune nothing.
-
-    A partitioned lake's may be those of an earlier table of its name, with other partition values.
-    """
+    """Of an older edition's, only the row samples: they give no exact answer, and prune nothing."""
     if synopsis.edition == READER_EDITION:
         return synopsis
     summaries = complete(None, pa.array(table.ids), table.summaries)
-    if any(chunk.logged and chunk.logged.values for chunk in table.chunks):
-        return Synopsis(summaries, edition=READER_EDITION)
     packs = [pack for pack in synopsis.packs if pack.part in SAMPLES]
     return Synopsis(summaries, synopsis.recipe, packs, edition=READER_EDITION)
 

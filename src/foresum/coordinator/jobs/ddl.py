@@ -213,7 +213,7 @@ class Changes:
     def _require_intent(self, job: Job) -> None:
         assert job.makes
         key = receipts.intent_key(name := job.makes.name, job.user, job.id)
-        if key not in self._records and _old_intent(self._records, job) is None:
+        if key not in self._records and old_intent(self._records, job) is None:
             raise TableError(f"{name} was written by someone else while the query ran")
 
     def _was_kept_apart(self, job: Job) -> bool:
@@ -225,13 +225,7 @@ class Changes:
         return receipt is not None
 
 
-async def record_old_intents(store: JobStore) -> None:
-    """Before clients are let in, as a mark does not tell a write from a stranger's idle DROP."""
-    for job, _ in list(store.running.values()):
-        await store.settle(partial(_old_intent, job=job))
-
-
-def _old_intent(records: Records, job: Job) -> Commit | None:
+def old_intent(records: Records, job: Job) -> Commit | None:
     """An earlier release recorded a revision in its place, which a restore makes void."""
     if not (job.makes and 0 < job.makes.since < revision_of(records, rules.JOB + job.id)):
         return None

@@ -10,9 +10,9 @@ from foresum.blobs import Blobs
 from foresum.coordinator.access import job_tables
 from foresum.coordinator.access.rules import is_given
 from foresum.coordinator.catalog.entries import OWNER
-from foresum.coordinator.catalog.uploads.errands import renewed
 from foresum.coordinator.jobs.pinning import staleness
 from foresum.coordinator.tables.service import Catalog
+from foresum.coordinator.upgrade.old_rows import renewed
 from foresum.model.catalog.access import Guard
 from foresum.model.catalog.entry import Entry, is_name
 from foresum.model.catalog.withholding import STALE

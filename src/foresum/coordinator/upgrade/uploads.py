@@ -11,8 +11,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.access.rules import is_given
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.catalog.uploads.errands import renewed
-from foresum.coordinator.upgrade.lost_types import lost_types
+from foresum.coordinator.upgrade.old_rows import lost_types, renewed
 from foresum.model.catalog.entry import Entry
 from foresum.model.errors import Fenced
 

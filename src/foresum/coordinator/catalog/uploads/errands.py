@@ -62,11 +62,6 @@ def made(
 
 
 @errand
-def renewed(data: memoryview) -> memoryview | None:
-    return retyping.renewed(bytes(data))
-
-
-@errand
 def narrowed(data: memoryview, columns: frozenset[str]) -> memoryview:
     rows = _rows(data)
     rows = rows.select([name for name in rows.column_names if name in columns])

@@ -1,6 +1,5 @@
 """Other Arrow types for an upload's columns, which hold the same values."""
 
-from contextlib import suppress
 from functools import partial
 
 import numpy as np
@@ -9,11 +8,10 @@ import pyarrow as pa
 from foresum.coordinator.catalog.uploads import categories
 from foresum.coordinator.catalog.uploads.ordering import in_one_order, is_ordered_text
 from foresum.coordinator.catalog.uploads.sizing import spelt_bytes
-from foresum.model.arrow.intervals import with_intervals
 from foresum.model.arrow.nesting import children, with_children, with_leaves
 from foresum.model.arrow.spelling import types_in
 from foresum.model.arrow.taking import runs_at, taken
-from foresum.model.codec import table_from_bytes, table_to_bytes
+from foresum.model.codec import table_to_bytes
 from foresum.model.errors import TableError
 
 DECIMAL_DIGITS = 38
@@ -44,10 +42,10 @@ def readable(rows: pa.Table) -> pa.Table:
     A dictionary or runs of nested values can break it. It ignores the order of a dictionary, so
     that is noted.
     """
-    return categories.noted(_converted(rows), sent=rows)
+    return categories.noted(converted(rows), sent=rows)
 
 
-def _converted(rows: pa.Table) -> pa.Table:
+def converted(rows: pa.Table) -> pa.Table:
     for place, field in enumerate(rows.schema):
         if any(map(_is_foreign, types_in(field.type))):
             column = _native(field.name, rows[place])
@@ -60,21 +58,6 @@ def _converted(rows: pa.Table) -> pa.Table:
             column = in_one_order(field.name, rows[place])
             rows = rows.set_column(place, field.with_type(column.type), column)
     return rows
-
-
-def renewed(data: bytes | memoryview) -> memoryview | None:
-    """An earlier release's upload, as it would now be stored. None if that is the same.
-
-    A column that would now be refused stays as it is, so that the others can still be read.
-    """
-    rows = old = table_from_bytes(data)
-    for place in range(old.num_columns):
-        with suppress(pa.ArrowException, TableError):
-            alone = _converted(with_intervals(old.select([place])))
-            rows = rows.set_column(place, alone.field(0), alone[0])
-    with suppress(pa.ArrowException):
-        rows = categories.noted(rows, may_refuse=False, sent=old)
-    return None if bytes(new := table_to_bytes(rows)) == bytes(data) else new
 
 
 def _may_be_finer(kind: pa.DataType) -> bool:

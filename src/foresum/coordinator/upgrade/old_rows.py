@@ -1,25 +1,46 @@
-"""Finds the columns of a table that 0.2.0 made whose types Arrow may have lost.
-
-That release kept no note of a query's types, so a `UUID` is stored just as text is. A column is in
-doubt only if every one of its values is one that such a type would have left.
-"""
+"""What an executor finds in the stored rows of an earlier release's upload or made table."""
 
 import re
 from collections.abc import Iterator
+from contextlib import suppress
 
 import msgspec
 import pyarrow as pa
 
+from foresum.coordinator.catalog.uploads import categories
+from foresum.coordinator.catalog.uploads.retyping import converted
 from foresum.executors.errands import errand
 from foresum.model.arrow.crossing import stored_types
-from foresum.model.codec import table_from_bytes
+from foresum.model.arrow.intervals import with_intervals
+from foresum.model.codec import table_from_bytes, table_to_bytes
+from foresum.model.errors import TableError
 
 UUID = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 
 
 @errand
+def renewed(data: memoryview) -> memoryview | None:
+    """The rows as they would now be stored. None if that is the same.
+
+    A column that would now be refused stays as it is, so that the others can still be read.
+    """
+    rows = old = table_from_bytes(bytes(data))
+    for place in range(old.num_columns):
+        with suppress(pa.ArrowException, TableError):
+            alone = converted(with_intervals(old.select([place])))
+            rows = rows.set_column(place, alone.field(0), alone[0])
+    with suppress(pa.ArrowException):
+        rows = categories.noted(rows, may_refuse=False, sent=old)
+    return None if bytes(new := table_to_bytes(rows)) == bytes(data) else new
+
+
+@errand
 def lost_types(data: memoryview) -> dict[str, str]:
-    """By column, a type that it, or a member of it, may have had."""
+    """By column, a type that it, or a member of it, may have had before 0.2.0 stored it.
+
+    That release kept no note of a query's types, so a `UUID` is stored just as text is. A column is
+    in doubt only if every one of its values is one that such a type would have left.
+    """
     rows = table_from_bytes(bytes(data))
     if b"pandas" in (rows.schema.metadata or {}) or stored_types(rows.schema):
         return {}

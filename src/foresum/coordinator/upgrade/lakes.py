@@ -89,7 +89,7 @@ def _as_stored(table: Table, group: Group, rows: dict[str, int]) -> Group:
     """The files have one shape in the table."""
     chunks = [table.by_path[file.path] for file in group.files]
     old, shape, found = table.layout.shapes[chunks[0].shape], group.shape, group.summaries
-    if old.written and old.written != shape.columns:
+    if old.written and shape.columns not in (old.written, old.columns):
         raise TableError(f"{chunks[0].path} has other types than it had, under an earlier schema")
     quirks = tuple(pair for pair in shape.quirks or () if pair[1] != "unfiled")
     shape = replace(shape, quirks=quirks, partitions=old.partitions, index="", key_types=())

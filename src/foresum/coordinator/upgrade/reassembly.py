@@ -84,7 +84,7 @@ def keeps_samples(old: Table, new: Table) -> bool:
 
     def is_plain(shape: Shape) -> bool:
         return (
-            not (shape.index or shape.dialect.is_copied)
+            not (shape.index or shape.written or shape.dialect.is_copied)
             and all(quirk == "statistics" for _, quirk in shape.quirks or ())
             and all(c == columns.get(c.name.lower()) for c in shape.columns)
             and by_folder.isdisjoint(column.name.lower() for column in shape.columns)

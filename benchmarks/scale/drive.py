@@ -3,12 +3,13 @@
     drive.py FOLDER STAGE...
 
 A stage is `add`, `first` (the time until the table gives a ready answer), `samples` (until they are
-stored), `wait` (for all its synopses), `scan` (chunks scanned a second, with no synopses), `idle`,
+stored), `wait` (for all its synopses), `scan,TIMES` (full scans, with no synopses), `idle`,
 `bare,NAME=GLOB` (adds a table with no synopses), `repair,SECONDS` (follows what is short of
-copies), or a file of traffic with options, as in `steady.jsonl,patience=90,jobs=50`. That has lines
-of JSON with `at_seconds`, `analyst`, `kind` and `sql`. The options are `patience` in seconds,
-`jobs`, `speed` (a multiple of the rate), `clients` (processes), `connected` (beforehand), `at_once`
-and `stop_when_ready`. Each job's record is kept in FOLDER. Exact answers are checked against
+copies), `collect,SECONDS` (fetches the machines' logs, and their new usage at that grain), or a
+file of traffic with options, as in `steady.jsonl,patience=90,jobs=50`. That has lines of JSON with
+`at_seconds`, `analyst`, `kind` and `sql`. The options are `patience` in seconds, `jobs`, `speed` (a
+multiple of the rate), `clients` (processes), `connected` (beforehand), `at_once` and
+`stop_when_ready`. Each job's record is kept in FOLDER. Exact answers are checked against
 truth.py's digests in FOLDER/truth.jsonl, if it is there, and bounds against exact answers.
 """
 
@@ -20,9 +21,11 @@ import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from datetime import datetime
 from math import inf
 from pathlib import Path
 
+import collect
 import timings
 import truth
 
@@ -46,7 +49,7 @@ PLAIN = "SELECT country, sum(price_micros) AS spend FROM {} GROUP BY 1"
 
 
 def say(stage, **facts):
-    print(json.dumps({"stage": stage, "clock": round(time.time(), 1)} | facts), flush=True)
+    print(json.dumps({"stage": stage, "clock": round(time.time(), 2)} | facts), flush=True)
 
 
 def arrivals_of(path, jobs=None, speed=1.0, at_once=False):
@@ -83,12 +86,12 @@ def note_log(db, job):
 
 
 def note_access(db, jobs):
-    """The dearest thing that each job read."""
-    served = {row["id"]: row["served_by"] or [] for row in db.system("jobs")}
-    for job in jobs:
-        found = [
-            path for path in ("layout", "files", "rollups") if path in served.get(job["id"], [])
-        ]
+    """The dearest thing that each job read, and when its coordinator took it in."""
+    rows = {row["id"]: row for row in db.system("jobs")}
+    for job in filter(lambda job: job["id"] in rows, jobs):
+        served = rows[job["id"]]["served_by"] or []
+        found = [path for path in ("layout", "files", "rollups") if path in served]
+        job["submitted"] = datetime.fromisoformat(rows[job["id"]]["submitted"]).timestamp()
         job["access"] = [*found, "pruned"][0].replace("layout", "shards")
 
 
@@ -148,14 +151,24 @@ def await_samples(db):
         time.sleep(1)
 
 
-def time_scans(db):
+def time_scans(db, times=8):
     table = db.add_table("bare", SOURCE, samples=False, replace=True)
-    for _ in range(8):  # the first reads the files from disk, and each planner loads the table
+    for _ in range(int(times)):  # the first reads from disk, and each planner loads the table
         began, job = time.monotonic(), db.submit(PLAIN.format("bare"), reuse=False)
         *_, last = job.snapshots()
-        rate = len(last.chunks.scanned) / (time.monotonic() - began)
-        say("scan", event="timed", chunks_a_second=round(rate))
+        seconds = time.monotonic() - began
+        rate = round(len(last.chunks.scanned) / seconds)
+        say("scan", event="timed", seconds=round(seconds, 2), chunks_a_second=rate)
+        note_log(db, record := {"id": job.id})
+        say("scan", event="logged", log=record.get("log"))
     table.drop()
+
+
+def describe_table(db, stage):
+    (row,) = (row for row in db.system("tables") if row["name"] == "events")
+    synopses = {row["kind"]: row["bytes"] for row in db.system("synopses")}
+    facts = {name: row[name] for name in ("rows", "bytes", *SHORTAGES)}
+    say(stage, event="table", **facts, synopses=synopses)
 
 
 def follow_repair(db, seconds):
@@ -206,7 +219,9 @@ def main(folder, *stages):
                 elif stage == "samples":
                     await_samples(db)
                 elif stage == "scan":
-                    time_scans(db)
+                    time_scans(db, *options)
+                elif stage == "collect":
+                    collect.main(Path(folder), *map(float, options))
                 elif stage == "wait":
                     db.table("events").wait()
                 elif stage == "bare":
@@ -219,6 +234,8 @@ def main(folder, *stages):
                 else:
                     pairs = (option.partition("=") for option in options)
                     play(db, Path(folder), stage, **{k: float(v or 1) for k, _, v in pairs})
+            if stage in ("add", "wait"):
+                describe_table(db, stage)
 
 
 if __name__ == "__main__":

@@ -22,7 +22,7 @@ def main(kit, planners, chunks, generate, stages, *hosts):
     members = (f'[[coordinators]]\nname = "{host}"\nhost = "{host}"\n' for host in hosts[:3])
     head = f'certificates = "tls"\nplanners = {int(planners)}\n'
     (kit / "foresum.toml").write_text("\n".join([head, *members]))
-    run = {"client": client, "workers": workers, "chunks": int(chunks)}
+    run = {"coordinators": hosts[:3], "client": client, "workers": workers, "chunks": int(chunks)}
     run |= {"generate": shlex.split(generate), "stages": stages.split()}
     if (kit / "checked.jsonl").exists():
         run["checked"] = "checked.jsonl"

@@ -1,16 +1,20 @@
 """One machine's whole part in a large run, unattended. Start it on them all at once.
 
-    machine.py KIT FOLDER NAME
+    machine.py KIT FOLDER NAME [STAGE...]
 
 KIT is the same everywhere, and kit.py makes it. It has `secrets/`, from `foresum certificates`,
 the cluster's `foresum.toml`, the traffic, and `run.json`:
 
-    {"client": "h3", "workers": ["h4", ...], "chunks": 2000, "generate": ["foresum", "generate"],
-     "checked": "checked.jsonl", "stages": ["add", "wait", "steady.jsonl"]}
+    {"coordinators": ["h0", "h1", "h2"], "client": "h3", "workers": ["h4", ...], "chunks": 2000,
+     "generate": ["foresum", "generate"], "checked": "checked.jsonl", "stages": ["add", "wait"]}
 
 A worker's machine writes its share of the chunks and of the right answers, fetches its other
 chunks, and then runs its worker. The client collects those answers, makes any that a lost machine
-owed, and drives the stages. A machine that is started again skips what it has done.
+owed, and drives the stages. A machine that is started again skips what it has done. Given
+STAGEs, the client runs just those, at once.
+
+Each machine's output goes to FOLDER/served/log, which drive.py's stage `collect` fetches with the
+machine's usage. The client's is FOLDER/records/drive.log, and table.py reads that folder.
 
 If the first stage is `journeys`, the others are that script's, and linked.py makes the tables.
 """
@@ -37,6 +41,7 @@ import truth
 from workers import link_chunks
 
 from foresum.cluster import settings
+from foresum.native import library
 
 PARTS_PORT, LOST_SECONDS = linked.PORT, linked.LOST_SECONDS
 CHUNK = "chunk-{:05}.parquet"
@@ -103,13 +108,29 @@ def prepare(run, folder, worker):
     return data
 
 
-def be_worker(run, folder, name):
-    worker, pool = run["workers"].index(name), (len(run["workers"]), run["chunks"])
-    (served := folder / "served").mkdir(exist_ok=True)
+def begin_node(folder, name):
+    served = folder / "served"
     serve = [sys.executable, "-m", "http.server", "-b", name, "-d", served, str(PARTS_PORT)]
     subprocess.Popen(serve, stderr=subprocess.DEVNULL)
+    say(f"processor {library.processor()[0]}")
     subprocess.run([sys.executable, "-c", COMPILE], check=True)
     say("compiled")
+
+
+def log_usage(path):
+    """Of this machine, and of each process that this one becomes or starts."""
+    subprocess.Popen(script("usage.py", path, os.getpid()))
+
+
+def send_output(path):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with path.open("a") as log:
+        for stream in sys.stdout, sys.stderr:
+            os.dup2(log.fileno(), stream.fileno())
+
+
+def be_worker(run, folder, name):
+    worker, pool = run["workers"].index(name), (len(run["workers"]), run["chunks"])
     if is_linked(run):
         linked.prepare(run, folder, worker)
     data = folder / "data" if is_linked(run) else prepare(run, folder, worker)
@@ -144,12 +165,16 @@ def collect_truth(run, folder, records):
     say("right answers known")
 
 
-def be_client(run, folder, records):
+def be_client(run, folder, records, stages):
     import drive
 
     import foresum
 
-    records.mkdir(parents=True, exist_ok=True)
+    shutil.copy("run.json", records)
+    log_usage(records / f"{run['client']}.{time.time():.0f}.usage")
+    if stages:
+        drive.main(records, *stages)
+        return
     if Path("truth.jsonl").exists():
         shutil.copy("truth.jsonl", records)
     if "checked" in run:  # it ends while the synopses are built
@@ -170,22 +195,25 @@ def be_client(run, folder, records):
         drive.main(records, *run["stages"])
 
 
-def main(kit, folder, name):
+def main(kit, folder, name, *stages):
     kit, folder = Path(kit).absolute(), Path(folder).absolute()
     shutil.copytree(kit / "secrets" / name, folder / "tls", dirs_exist_ok=True)
     config = shutil.copy(kit / "foresum.toml", folder)
     os.chdir(kit)
     run = json.loads(Path("run.json").read_text())
+    send_output(folder / ("records/drive.log" if name == run["client"] else "served/log"))
     if name in run["workers"]:
+        begin_node(folder, name)
         be_worker(run, folder, name)
     elif name == run["client"]:
         issue = [*FORESUM, "token", "root", "--operator", "--certificates", kit / "secrets"]
         os.environ["FORESUM_TOKEN"] = subprocess.check_output(issue, text=True).strip()
         os.environ["FORESUM_CA"] = str(kit / "secrets" / "ca.pem")
         os.environ["FORESUM_URL"] = settings.url_of(settings.load(Path(config)))
-        be_client(run, folder, folder / "records")
+        be_client(run, folder, folder / "records", stages)
     else:
-        subprocess.run([sys.executable, "-c", COMPILE], check=True)
+        begin_node(folder, name)
+        log_usage(folder / "served" / "usage")
         options = "--config", config, "--name", name, "--folder", folder / "coordinator"
         os.execv(sys.executable, [*FORESUM, "coordinator", *options])
 

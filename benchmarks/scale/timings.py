@@ -15,6 +15,22 @@ from pathlib import Path
 EFFORT = r"waited (\S+) ran (\S+) CPU (\S+) s, (\S+) MB"
 CALLS = re.compile(rf"time in ([\w ]+): (\d+) on .*?{EFFORT};.*? slowest (\S+) s .*?{EFFORT}")
 PLANNING = re.compile(r"([a-z][a-z ]*) ([\d.]+) s")
+WAIT = re.compile(r"wait until (\w+): (\S+) s = ([^;]*)(?:; longest on (\S+),)?")
+
+
+def waits_of(job, goal):
+    """The parts of its wait until `ready` or `exact`, and the worker that held it up longest.
+
+    The log has those from the coordinator's taking it in until the commit. The client's own times
+    give what came before and after.
+    """
+    for found in filter(None, map(WAIT.search, job.get("log") or [])):
+        if found[1] == goal and job[goal]:
+            parts = {name: float(x) for name, x in re.findall(r"([a-z][a-z ]*) ([\d.]+)", found[3])}
+            outside = max(0.0, job[goal] - float(found[2]))
+            before = min(max(0.0, job["submitted"] - job["clock"]), outside)
+            return {"arrival": before, **parts, "delivery": outside - before}, found[4]
+    return {}, None
 
 
 def spread(values):

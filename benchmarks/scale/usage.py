@@ -1,69 +1,86 @@
-"""What a large run's machines use.
+"""Log what a machine uses, twice a second, until a process ends.
 
-    usage.py log                     print this machine's counters every two seconds
-    usage.py report DRIVE KIND=LOG...    given drive.py's output, say what each stage used
+    usage.py FILE PID
 
-KIND is `coordinator` or `worker`. Each figure is of all machines of a kind, or of the worst one.
+Each line is JSON. It has the machine's counters, and the CPU seconds of PID and of the processes
+under it, by role. All are totals since the start. table.py reads them.
 """
 
 import json
 import re
 import sys
 import time
-from collections import defaultdict
-from itertools import pairwise
+from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
-import numpy as np
 import psutil
 
-
-def log():
-    while True:
-        cpu, links = psutil.cpu_times(), psutil.net_io_counters(pernic=True)
-        links.pop("lo", None)
-        counters = {
-            "clock": round(time.time(), 1),
-            "cpu": round(cpu.user + cpu.nice + cpu.system + cpu.softirq, 1),
-            "stolen": round(cpu.steal, 1),
-            "in_mb": round(max([0, *(link.bytes_recv for link in links.values())]) / 1e6, 1),
-            "kills": int(re.findall(r"oom_kill (\d+)", Path("/proc/vmstat").read_text())[0]),
-            "memory": psutil.virtual_memory().percent,
-        }
-        print(json.dumps(counters), flush=True)
-        time.sleep(2 - time.time() % 2)
+TICK = 0.5
+ROLES = {"planners": "planner", "gateway": "gateway", "etcd": "etcd"}
+"""By a word in the program's name."""
 
 
-def lines_of(path):
-    return [json.loads(line) for line in Path(path).read_text().splitlines() if line[:1] == "{"]
+def counters():
+    """Of the whole machine, in seconds and megabytes."""
+    cpu, links = psutil.cpu_times(), psutil.net_io_counters(pernic=True)
+    links.pop("lo", None)
+    disks = psutil.disk_io_counters(perdisk=True).values()
+    return {
+        "core_user": cpu.user + cpu.nice,
+        "core_kernel": cpu.system + cpu.softirq + cpu.irq,
+        "core_disk": cpu.iowait,
+        "core_stolen": cpu.steal,
+        "in_mb": max((link.bytes_recv for link in links.values()), default=0) / 1e6,
+        "out_mb": max((link.bytes_sent for link in links.values()), default=0) / 1e6,
+        "disk_read_mb": max((disk.read_bytes for disk in disks), default=0) / 1e6,
+        "disk_written_mb": max((disk.write_bytes for disk in disks), default=0) / 1e6,
+        "kills": int(re.findall(r"oom_kill (\d+)", Path("/proc/vmstat").read_text())[0]),
+    }
 
 
-def summary(machines, begin, end):
-    totals, peaks = defaultdict(float), defaultdict(float)
-    for lines in machines:
-        lines = [line for line in lines if begin - 2 <= line["clock"] <= end + 2]
-        if len(lines) < 2:
-            continue
-        seconds = np.diff([line["clock"] for line in lines])
-        for name in ("cpu", "stolen", "in_mb", "kills"):
-            steps = np.diff([line.get(name, 0) for line in lines])
-            totals[name] += steps.sum()
-            peaks[f"peak_{name}_s"] = max(peaks[f"peak_{name}_s"], *steps / seconds)
-        peaks["peak_memory"] = max(peaks["peak_memory"], *(line["memory"] for line in lines))
-    peaks.pop("peak_kills_s", None)
-    return {name: round(float(value), 1) for name, value in (totals | peaks).items()}
+class Family:
+    """A process and those under it. A child's own children count together, as its executors."""
+
+    def __init__(self, root):
+        self.root, self._names, self._cpu, self._counts = root, {root.pid: "front"}, {}, Counter()
+
+    def _name(self, process):
+        if process.pid not in self._names:
+            if (parent := process.parent()) == self.root:
+                words = " ".join(process.cmdline()[:4])
+                role = next((ROLES[word] for word in ROLES if word in words), "other")
+                self._counts[role] += 1
+                name = role if role in ("etcd", "other") else f"{role} {self._counts[role]}"
+            else:
+                name = f"{self._name(parent).removesuffix(' executors')} executors"
+            self._names[process.pid] = name
+        return self._names[process.pid]
+
+    def cpu(self):
+        for process in [self.root, *self.root.children(recursive=True)]:
+            with suppress(psutil.Error, AttributeError):
+                if process.pid in self._names or process.create_time() < time.time() - TICK:
+                    self._cpu[self._name(process), process.pid] = sum(process.cpu_times()[:2])
+        totals = Counter()
+        for (name, _), seconds in self._cpu.items():
+            totals[name] += seconds
+        return totals
 
 
-def report(drive, *sources):
-    machines = defaultdict(list)
-    for kind, _, path in (source.partition("=") for source in sources):
-        machines[kind].append(lines_of(path))
-    for first, last in pairwise(line for line in lines_of(drive) if line["event"] != "timed"):
-        if first["event"] == "begin":
-            for kind, some in machines.items():
-                used = summary(some, first["clock"], last["clock"])
-                print(first["stage"], f"{last['clock'] - first['clock']:.0f} s", kind, used)
+def rounded(figures):
+    return {name: round(value, 2) for name, value in figures.items()}
+
+
+def main(path, pid):
+    family = Family(psutil.Process(int(pid)))
+    with Path(path).open("a") as log, suppress(psutil.NoSuchProcess):
+        while family.root.status() != psutil.STATUS_ZOMBIE:
+            line = rounded({"clock": time.time(), "memory": psutil.virtual_memory().percent})
+            line |= rounded(counters()) | {"cores": psutil.cpu_count()}
+            print(json.dumps(line | {"cpu": rounded(family.cpu())}), file=log, flush=True)
+            time.sleep(TICK - time.time() % TICK)
 
 
 if __name__ == "__main__":
-    {"log": log, "report": report}[sys.argv[1]](*sys.argv[2:])
+    main(*sys.argv[1:])

@@ -3,7 +3,8 @@
     workers.py CONFIG HOST FOLDER DATA WORKERS CHUNKS FIRST COUNT
 
 DATA has the chunks that layout.py lists, with their numbers in their names. The workers are forked
-from one process, so they share its pages. The same FOLDER reopens the same workers.
+from one process, so they share its pages. The same FOLDER reopens the same workers. meter.py
+records what each one does, in FOLDER/served.
 """
 
 import gc
@@ -34,6 +35,8 @@ def link_chunks(folder, data, chunks):
 
 def main(config, host, folder, data, *numbers):
     os.environ.update(ONE_THREAD)
+    import meter
+
     import foresum.engine
     import foresum.worker.node  # noqa: F401
     from foresum.cluster import launch, settings
@@ -46,6 +49,7 @@ def main(config, host, folder, data, *numbers):
         name, machine = f"worker-{worker}", CLASSES[layout.class_of(worker)]
         link_chunks(Path(folder, name, "chunks"), Path(data), held)
         if not (pid := os.fork()):
+            meter.install(Path(folder, "served", meter.FILE.format(name)))
             return launch.run_worker(config, name, Path(folder, name), machine, f"{host}:0")
         names[pid] = name
     while names:

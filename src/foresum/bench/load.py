@@ -95,10 +95,11 @@ def _run_client(
         # To start a thread takes long once others are at work, and analysts do not take turns.
         running, began = [threads.submit(run, arrival) for arrival in arrivals], -inf
         start.wait()
-        began = time.monotonic() + WAKING_SECONDS
+        began, clock = time.monotonic() + WAKING_SECONDS, time.time() + WAKING_SECONDS
         started.set()
         results = [job.result() for job in running]
-    return [_record(arrival, *result) for arrival, result in zip(arrivals, results, strict=True)]
+    pairs = zip(arrivals, results, strict=True)
+    return [_record(arrival, *result) | {"clock": clock + arrival.at} for arrival, result in pairs]
 
 
 def _record(arrival: Arrival, lag: float, trial: Trial) -> Record:

@@ -46,6 +46,8 @@ class Inputs:
     """The seconds since it was submitted."""
     spent: float = 0.0
     """By earlier owners, if that is more than `last` says."""
+    compiled_in: float = 0.0
+    """The part of its `age` since this planner was given it."""
 
     @property
     def key(self) -> str:

@@ -30,6 +30,7 @@ from foresum.planner.lifecycle import Lifecycle
 from foresum.planner.publisher import Publisher
 from foresum.planner.stage import RunningStage
 from foresum.scheduler import Dispatcher, Execution, Host
+from foresum.scheduler.critical_path import Path
 from foresum.scheduler.machines import Machine
 from foresum.scheduler.pacing import Pace
 
@@ -50,6 +51,8 @@ class RunningJob(ABC):
         """When `step` next has something to do. Never, once the job is over."""
         self.stepped = self.woken = shared.clock()
         """When it last had a turn, and when it first had news since."""
+        self._uncommitted: dict[str, Path] = {}
+        """The paths to its first ready snapshot and its exact one, until those are committed."""
 
     @abstractmethod
     def step(self) -> None: ...
@@ -70,6 +73,22 @@ class RunningJob(ABC):
     def charge(self, cost: float) -> None:
         self.budget.spent += cost
         self.account.spent += cost
+
+    def offer(self, manifest: Manifest, *, urgent: bool = False, can_wait: bool = False) -> None:
+        was_ready = self.publisher.is_ready
+        self.publisher.offer(manifest, urgent=urgent, can_wait=can_wait)
+        if self.publisher.is_ready > was_ready:
+            self._uncommitted["ready"] = self.compute.trail.at(self._shared.clock())
+        if manifest.exact:
+            self._uncommitted["exact"] = self.compute.trail.at(self._shared.clock())
+
+    def acknowledge(self) -> None:
+        if (sent := self.publisher.acknowledge()) is None:
+            return
+        for goal, is_met in ("ready", sent.answer.ready), ("exact", sent.exact):
+            if is_met and (path := self._uncommitted.pop(goal, None)):
+                whole = path.then(self._shared.clock(), "commit")
+                self.life.note(f"wait until {goal}: {whole.describe()}")
 
     def on_message(self, note: Note) -> None:
         self._shared.outlet.to_coordinator(
@@ -122,6 +141,7 @@ class HostedJob(RunningJob):
         self.dispatcher = Dispatcher(
             inputs.key, spec, shared.pool, shared.outlet, shared.tuning, note=self.life.note
         )
+        self.dispatcher.timings.trail = self.compute.trail
         self._checking = Pace(shared, self._tuning.checking_part)
         self._said, self._next_message = Note(), shared.clock() + self._tuning.progress_gap
         self.execution = make(self)
@@ -132,13 +152,13 @@ class HostedJob(RunningJob):
         self.execution.lose(machine, self._shared.clock())
 
     def publish(self, manifest: Manifest) -> None:
-        self.publisher.offer(replace(manifest, cost=self.budget.spent, elapsed=self.life.age))
+        self.offer(replace(manifest, cost=self.budget.spent, elapsed=self.life.age))
         if self.publisher.is_ready:
             self.dispatcher.demote(self.dispatcher.need)
 
     def finish(self, manifest: Manifest) -> None:
         manifest = replace(manifest, cost=self.budget.spent, elapsed=self.life.age)
-        self.publisher.offer(manifest, urgent=True)
+        self.offer(manifest, urgent=True)
         self.release("the answer is exact")
 
     def step(self) -> None:
@@ -192,10 +212,10 @@ class AggregateJob(RunningJob):
         is_small = run and run.state.nbytes <= self._tuning.resume_bytes
         early = estimate.sampled, estimate.basis, run if is_small else None
         can_wait = estimate.deepen and self._shared.crowd() > self._tuning.crowd
-        self.publisher.offer(self._manifest(estimate.answer, scanned, early), can_wait=can_wait)
+        self.offer(self._manifest(estimate.answer, scanned, early), can_wait=can_wait)
 
     def on_answer(self, answer: Answer) -> None:
-        self.publisher.offer(self._manifest(answer, self.output.wanted, None), urgent=True)
+        self.offer(self._manifest(answer, self.output.wanted, None), urgent=True)
         self.release("the answer is exact")
 
     @property

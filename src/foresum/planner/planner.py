@@ -94,7 +94,7 @@ class Planner:
 
     def acknowledge(self, job: str, epoch: int) -> None:
         if running := self.jobs.get(f"{job}/{epoch}"):
-            running.publisher.acknowledge()
+            running.acknowledge()
             if payer_of(job) == job:
                 running.account.recorded_at = self._shared.clock()
             if running.life.is_in("queued"):
@@ -110,7 +110,7 @@ class Planner:
     def computed(self, computation: Computation, result: object, error: Exception | None) -> None:
         if (job := self.jobs.get(computation.job)) and computation in job.compute.open:
             job.rouse(now := self._shared.clock())
-            seconds = now - job.compute.open[computation].since
+            seconds = now - job.compute.open[computation].path.end
             job.dispatcher.timings.note_planning(computation.purpose, seconds)
             with self._turn(job):
                 if error is not None:

@@ -68,9 +68,11 @@ class Publisher:
         self._ending = ending
         self._flush()
 
-    def acknowledge(self) -> None:
-        self._sending, self._rejections = None, 0
+    def acknowledge(self) -> Manifest | None:
+        """Gives the snapshot that has been committed."""
+        sent, self._sending, self._rejections = self._sending, None, 0
         self._flush()
+        return sent.manifest if sent else None
 
     def reject(self) -> bool:
         """The snapshot on its way was not committed. False if it is not tried again."""

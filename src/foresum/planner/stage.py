@@ -92,6 +92,7 @@ class RunningStage:
         self.dispatcher = Dispatcher(
             name, spec, shared.pool, shared.outlet, shared.tuning, job.table, life.note
         )
+        self.dispatcher.timings.trail = owner.compute.trail
         self._context = Context(shared, inputs.source, plan, life, self.dispatcher, owner.compute)
         self._inputs, self._prepared = inputs, prepared
         self._has_no_estimate = plan.outer is not None or job.is_input

@@ -80,7 +80,7 @@ class Status:
         if not self._context.dispatcher.usable(now):
             return Note("waiting for a worker", "worker")
         for computation, awaited in self._context.compute.open.items():
-            if now > awaited.since + long:
+            if now > awaited.path.end + long:
                 return Note(f"{computation.purpose} on the coordinator")
         is_unseen = self._accumulator.held and self._context.life.is_in("sweeping")
         return Note(f"so far {self.scanned()}") if is_unseen else self._finishing.progress()

@@ -6,7 +6,10 @@ from dataclasses import dataclass, field
 from math import inf
 
 from foresum.model.messages.tasks import Outcome, Released
+from foresum.scheduler.critical_path import Path, Trail
 from foresum.scheduler.machines import Machine
+
+MERGES = "Merge", "Gather", "Reduce"
 
 
 @dataclass(slots=True)
@@ -44,21 +47,50 @@ class _Calls:
         )
 
 
+@dataclass(slots=True)
+class _Call:
+    """A task that is awaited."""
+
+    calls: _Calls
+    trail: Trail
+    path: Path
+    """It ends when the task was sent."""
+    is_merge: bool
+    waited: float = 0.0
+    ran: float = 0.0
+    """These two are totals over its replies."""
+
+    def extend(self, machine: Machine, outcome: Outcome, now: float) -> None:
+        if outcome.in_cell:
+            parts, slowest = outcome.in_cell.parts, outcome.in_cell.slowest
+        else:
+            self.waited, self.ran = self.waited + outcome.waited, self.ran + outcome.seconds
+            queue, work = ("merge queue", "merge") if self.is_merge else ("queue", "worker")
+            parts = {queue: self.waited, work: self.ran}
+            slowest = self.waited + self.ran, machine.name
+        away = "relay" if self.trail.own == "relay" else "network"
+        self.trail.path = self.path.then(now, away, parts, slowest)
+
+
 class Timings:
     def __init__(self) -> None:
+        self.trail = Trail(Path(0.0))
+        """The tasks that are sent from now on continue this one. A job sets it when it starts."""
         self._calls = defaultdict[str, _Calls](_Calls)
-        self._open: dict[int, tuple[_Calls, float]] = {}
+        self._open: dict[int, _Call] = {}
         self._planning = defaultdict[str, float](float)
 
     def note_sent(self, number: int, kind: str, machine: Machine, now: float) -> None:
         calls = self._calls[kind]
         calls.began, calls.count = min(calls.began, now), calls.count + 1
         calls.machines.add(machine)
-        self._open[number] = calls, now
+        self._open[number] = _Call(calls, self.trail, self.trail.at(now), kind.startswith(MERGES))
 
     def note_outcome(self, machine: Machine, outcome: Outcome, now: float) -> None:
         if outcome.number in self._open and not isinstance(outcome, Released):
-            calls, sent = self._open[outcome.number]
+            call = self._open[outcome.number]
+            call.extend(machine, outcome, now)
+            calls, sent = call.calls, call.path.end
             calls.ended = now
             calls.replies.append(now - sent)
             calls.waited += outcome.waited
@@ -68,10 +100,11 @@ class Timings:
             if calls.slowest is None or now - sent > calls.slowest[0]:
                 calls.slowest = now - sent, machine, _figures_of(outcome)
 
-    def note_late(self, number: int, machine: Machine) -> None:
+    def note_late(self, number: int, machine: Machine, now: float) -> None:
         """A task is being duplicated."""
-        if number in self._open:
-            self._open[number][0].late.append(machine.name)
+        if call := self._open.get(number):
+            call.calls.late.append(machine.name)
+            call.trail.path = call.trail.path.then(now, "late")
 
     def note_closed(self, number: int) -> None:
         self._open.pop(number, None)

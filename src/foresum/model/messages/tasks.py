@@ -361,6 +361,13 @@ class Recount(Struct, frozen=True):
     peers: dict[str, str]
 
 
+class CellWaits(Struct, frozen=True):
+    """Where a delegated task's time has gone so far, along its critical path in the cell."""
+
+    parts: dict[str, float]
+    slowest: tuple[float, str]
+
+
 class Outcome(Struct, frozen=True, kw_only=True, tag=True):
     job: str
     number: int
@@ -371,6 +378,8 @@ class Outcome(Struct, frozen=True, kw_only=True, tag=True):
     cpu: float = 0.0
     bytes_read: int = 0
     """These two are its share of what its slices used, before any throttling."""
+    in_cell: CellWaits | None = None
+    """Only a relay sets it."""
 
 
 class Scanned(Outcome, frozen=True):

@@ -27,6 +27,7 @@ from foresum.model.messages.cells import (
 )
 from foresum.model.messages.tasks import (
     Assign,
+    CellWaits,
     JobSpec,
     Outcome,
     Recall,
@@ -39,6 +40,7 @@ from foresum.model.messages.tasks import (
 from foresum.model.table import Chunk
 from foresum.model.tuning import Tuning
 from foresum.planner.cells.delegated import DelegatedRead, DelegatedScan, DelegatedShards, Site
+from foresum.scheduler.critical_path import Path, Trail
 from foresum.scheduler.dispatch import Dispatcher, WorkerOutlet
 from foresum.scheduler.machines import Machine
 from foresum.scheduler.pacing import Pace
@@ -72,9 +74,16 @@ class CellJob:
         self.dispatcher._numbers = scheduler.numbers
         self.site = Site(self.dispatcher, scheduler.clock, self._report)
         self.tasks: dict[int, Delegated] = {}
-        """By the planner's number."""
+        self._trails: dict[int, Trail] = {}
+        """These two are by the planner's number."""
         self._checking = Pace(scheduler, 1.0)
         self.wake = 0.0
+
+    def begin(self, order: Assign, delegation: Delegation) -> None:
+        self.dispatcher.is_urgent, self.dispatcher.need = bool(order.urgent), order.need
+        trail = Trail(Path(self._scheduler.clock()), "relay")
+        self.dispatcher.timings.trail = self._trails[order.number] = trail
+        self.tasks[order.number] = _begin(self._client, self.site, order, delegation)
 
     def hear(self, machine: Machine, outcome: Outcome, now: float) -> None:
         self.wake = 0.0
@@ -91,12 +100,17 @@ class CellJob:
                 self.dispatcher.check(now)
             gap = min(tuning.check_gap * (now - self._born), tuning.longest_check_gap)
             self._checking.keep_within(max(gap, 4 * tuning.least_check_gap), tuning.longest_pause)
-        wakes = [task.step(now) for task in self.tasks.values()]
+        wakes = []
+        for number, task in self.tasks.items():
+            self.dispatcher.timings.trail = self._trails[number]
+            wakes.append(task.step(now))
         self.tasks = {number: task for number, task in self.tasks.items() if not task.is_over}
         self.wake = min([self._checking.next, *wakes]) if self.tasks else inf
 
     def _report(self, outcome: Callable[..., CellOutcome]) -> None:
-        self._client.send(outcome(job=self._name))
+        made = outcome(job=self._name)
+        path = self._trails[made.number].at(self._scheduler.clock())
+        self._client.send(replace(made, in_cell=CellWaits(dict(path.parts), path.slowest)))
 
 
 class Scheduler:
@@ -123,8 +137,7 @@ class Scheduler:
         job = client.jobs[order.job]
         job.wake = 0.0
         if isinstance(order, Assign):
-            job.dispatcher.is_urgent, job.dispatcher.need = bool(order.urgent), order.need
-            job.tasks[order.number] = _begin(client, job.site, order, delegation)
+            job.begin(order, delegation)
         elif isinstance(order, Recall):
             if task := job.tasks.get(order.number):
                 task.give_back(order.count)

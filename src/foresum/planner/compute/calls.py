@@ -10,13 +10,15 @@ from typing import Any, NamedTuple, TypeVar
 from foresum.planner.compute.computations import in_time_zone
 from foresum.planner.inputs import Inputs
 from foresum.planner.outlet import Computation, Outlet
+from foresum.scheduler.critical_path import Path, Trail
 
 T = TypeVar("T")
 
 
 class Awaited(NamedTuple):
     then: Callable[[Any], None]
-    since: float
+    path: Path
+    """The job's, which ends when the call was made."""
 
 
 class Compute:
@@ -27,6 +29,9 @@ class Compute:
         self.open: dict[Computation, Awaited] = {}
         """The oldest first."""
         self.is_urgent = True
+        born, compiling = clock() - inputs.age, {"compile": inputs.compiled_in}
+        self.trail = Trail(Path(born).then(born + inputs.age, "submit", compiling))
+        """The job's tasks continue it too."""
 
     def call(
         self,
@@ -41,11 +46,13 @@ class Compute:
         computation = Computation(
             inputs.key, inputs.job.user, purpose, in_time_zone, args, reused, self.is_urgent
         )
-        self.open[computation] = Awaited(then, self._clock())
+        self.open[computation] = Awaited(then, self.trail.at(self._clock()))
         self._outlet.to_executor(computation)
 
     def hear(self, computation: Computation, result: object) -> None:
-        self.open.pop(computation).then(result)
+        awaited = self.open.pop(computation)
+        self.trail.path = awaited.path.then(self._clock(), "executor")
+        awaited.then(result)
 
     def dismiss(self) -> None:
         if self.open:

@@ -270,6 +270,7 @@ class PlannerProcess:
     async def _start_alone(self, order: Start) -> ColumnsByTable | QueryError | None:
         """Gives what it reads, if it has started as one stage."""
         job, last, key = order.job, order.last, f"{order.job.id}/{order.epoch}"
+        began = time.monotonic()
         with self._compiling(key) as require_wanted:
             source = await self._source(job)
             require_wanted()
@@ -295,7 +296,7 @@ class PlannerProcess:
             raise Overloaded.of("the workers have more scans than they can do", order.retry_after)
         age = max(time.time() - job.submitted, last.elapsed if last else 0.0)
         tables = source.table, source.synopsis, source.lookups
-        inputs = Inputs(job, order.epoch, last, *tables, age, order.spent)
+        inputs = Inputs(job, order.epoch, last, *tables, age, order.spent, time.monotonic() - began)
         self._planner.start(inputs, prepared)
         if order.kept and prepared.recorder:
             self._recorders[self._planner.jobs[key]] = order.kept.hint, prepared.recorder

@@ -422,7 +422,7 @@ class ShardReads(RacingSet):
 
     def distrust(self, attempt: Attempt, now: float) -> None:
         super().distrust(attempt, now)
-        self.dispatcher.timings.note_late(attempt.number, attempt.machine)
+        self.dispatcher.timings.note_late(attempt.number, attempt.machine, now)
 
     def _learn(self, attempt: Attempt, splits: BitMap, outcome: Outcome, now: float) -> None:
         super()._learn(attempt, splits, outcome, now)

@@ -1,0 +1,101 @@
+"""Records, twice a second and from inside a worker, what its machine's time goes to.
+
+The throttle cannot be seen from outside, as a throttled worker looks idle. So workers.py puts these
+two subclasses in place of the worker's own. They only count.
+
+The file is gzipped CSV. Each line has the `COLUMNS` for one tick, in thousandths of a second or of
+a megabyte.
+"""
+
+import gzip
+import time
+from collections import Counter
+from pathlib import Path
+
+import psutil
+import usage
+
+from foresum.model.messages.tasks import RollupRead
+from foresum.worker import core, node
+from foresum.worker.kinds import kind_of
+from foresum.worker.queueing.timeshare import Timeshare
+
+FILE = "{}.csv.gz"
+LANES = "urgent", "exact", "build"
+"""The work of jobs that are not ready, of those that are, and of tables."""
+STATES = "computing", "cpu_throttle", "read_throttle"
+"""A slice is in an executor, or its result is held back for its CPU or for its bytes."""
+SUMS = (
+    *(f"{lane}_{name}" for lane in LANES for name in (*STATES, "cpu", "mb")),
+    "fetching",  # it has tasks, but none has its inputs
+    "merging",  # these three are parts of the lanes' time
+    "rollups",
+    "dropped",  # in slices that were aborted, as a duplicate's loser is
+    "main_cpu",
+    "main_waited",  # for the core
+    *usage.counters(),
+)
+PEAKS = "members", "tasks", "lag", "memory"
+"""The workers enrolled with it as a relay, its queue, its loop's lateness, and the percent used."""
+COLUMNS = "clock", "seconds", *SUMS, *PEAKS
+totals = Counter()
+
+
+def lane_of(each):
+    leader = next((turn for turn in each.turns if turn.slice is each), each.turns[0])
+    return "build" if each.chore else "urgent" if leader.is_urgent else "exact"
+
+
+class MeteredTimeshare(Timeshare):
+    def advance(self, now):
+        seconds, current = now - self._queue.now, self._current
+        if current is None:
+            totals["fetching"] += 0.0 if self._queue.is_empty else seconds
+        else:
+            state = "computing"
+            if result := current.result:
+                is_cpu = result.cpu / self._machine.cpu >= current.owed
+                state = "cpu_throttle" if is_cpu else "read_throttle"
+            totals[f"{lane_of(current)}_{state}"] += seconds
+            for work in current.works[:1]:
+                totals["merging"] += seconds * kind_of(work.task).fetches_runs
+                totals["rollups"] += seconds * isinstance(work.task, RollupRead)
+        super().advance(now)
+
+    def bill(self, ended, result):
+        totals[f"{lane_of(ended)}_cpu"] += result.cpu
+        totals[f"{lane_of(ended)}_mb"] += result.size / 1e6
+        super().bill(ended, result)
+
+    def end(self, ended):
+        totals["dropped"] += 0.0 if self.is_paid(ended) else ended.paid
+        return super().end(ended)
+
+
+class MeteredWorker(node.Worker):
+    path = None
+
+    def __init__(self, *args):
+        super().__init__(*args)
+        self._file, self._last = gzip.open(self.path, "wt"), None  # noqa: SIM115
+        self._record(time.time())
+
+    def _record(self, due):
+        clock = time.time()
+        self._core._time.advance(time.monotonic())
+        waited = int(Path("/proc/self/schedstat").read_text().split()[1]) / 1e9
+        own = {"seconds": clock, "main_cpu": time.process_time(), "main_waited": waited}
+        now = {k: round(1000 * v) for k, v in {**totals, **usage.counters(), **own}.items()}
+        if last := self._last:
+            steps = (now.get(name, 0) - last.get(name, 0) for name in ("seconds", *SUMS))
+            counts = len(self._relay._members), len(self._core._queue._account_of)
+            peaks = *counts, max(0.0, clock - due), round(psutil.virtual_memory().percent)
+            cells = now["seconds"], *steps, *(round(1000 * peak) for peak in peaks)
+            print(*cells, sep=",", file=self._file, flush=True)
+        self._last, pause = now, usage.TICK - (clock + 0.01) % usage.TICK + 0.01
+        self._loop.call_later(pause, self._record, clock + pause)
+
+
+def install(path):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    core.Timeshare, node.Worker, MeteredWorker.path = MeteredTimeshare, MeteredWorker, path

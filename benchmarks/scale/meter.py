@@ -47,20 +47,30 @@ def lane_of(each):
 
 
 class MeteredTimeshare(Timeshare):
-    def advance(self, now):
-        seconds, current = now - self._queue.now, self._current
-        if current is None:
-            totals["fetching"] += 0.0 if self._queue.is_empty else seconds
-        else:
-            state = "computing"
-            if result := current.result:
-                is_cpu = result.cpu / self._machine.cpu >= current.owed
-                state = "cpu_throttle" if is_cpu else "read_throttle"
-            totals[f"{lane_of(current)}_{state}"] += seconds
-            for work in current.works[:1]:
-                totals["merging"] += seconds * kind_of(work.task).fetches_runs
-                totals["rollups"] += seconds * isinstance(work.task, RollupRead)
-        super().advance(now)
+    """Every event of a worker ends in a call of `run`, so its state changes only there."""
+
+    _since, _states = 0.0, ()
+
+    def count(self):
+        now = time.monotonic()
+        for state in self._states:
+            totals[state] += now - self._since
+        self._since = now
+
+    def run(self, chosen):
+        self.count()
+        super().run(chosen)
+        if chosen is None:
+            self._states = [] if self._queue.is_empty else ["fetching"]
+            return
+        state = "computing"
+        if result := chosen.result:
+            is_cpu = result.cpu / self._machine.cpu >= chosen.owed
+            state = "cpu_throttle" if is_cpu else "read_throttle"
+        self._states = [f"{lane_of(chosen)}_{state}"]
+        for work in chosen.works[:1]:
+            self._states += ["merging"] * kind_of(work.task).fetches_runs
+            self._states += ["rollups"] * isinstance(work.task, RollupRead)
 
     def bill(self, ended, result):
         totals[f"{lane_of(ended)}_cpu"] += result.cpu
@@ -82,7 +92,7 @@ class MeteredWorker(node.Worker):
 
     def _record(self, due):
         clock = time.time()
-        self._core._time.advance(time.monotonic())
+        self._core._time.count()
         waited = int(Path("/proc/self/schedstat").read_text().split()[1]) / 1e9
         own = {"seconds": clock, "main_cpu": time.process_time(), "main_waited": waited}
         now = {k: round(1000 * v) for k, v in {**totals, **usage.counters(), **own}.items()}

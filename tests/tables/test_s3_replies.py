@@ -18,10 +18,12 @@ from botocore.credentials import Credentials
 from deltalake.exceptions import TableNotFoundError
 
 import foresum
-from foresum.model.errors import ChunkError, TableError, Unavailable
+from foresum.model.errors import ChunkError, QueryError, TableError, Unavailable
+from foresum.model.unload import Destination
 from foresum.tables.lakes import delta
 from foresum.tables.stores import s3
 from foresum.tables.stores.s3_client import signed
+from foresum.unload.committing import using
 from tests.tables.rig import PLAIN, add, ask, write
 
 URL, ROWS = "s3://logs/a.parquet", 60_000
@@ -31,6 +33,8 @@ class Store(BaseHTTPRequestHandler):
     """One object. Each request for a range meets the next of `server.faults`."""
 
     def do_GET(self):
+        if not self.path.startswith("/logs"):
+            return self.reply(404, {}, b"<Error><Code>NoSuchBucket</Code></Error>")
         if "list-type" in self.path:
             token = parse_qs(urlparse(self.path).query).get("continuation-token", ["0"])[0]
             return self.reply(200, {}, self.server.pages[int(token)].encode())
@@ -40,6 +44,10 @@ class Store(BaseHTTPRequestHandler):
         fault = self.server.faults.pop(0) if asked and self.server.faults else None
         data = self.server.other if fault in ("other", "other, unasked") else self.server.data
         headers = {"ETag": f'"{hashlib.md5(data).hexdigest()}"'}
+        if self.server.proxy:
+            headers["ETag"] = f"W/{headers['ETag']}"
+        if self.server.proxy == "compares" and "If-Match" in self.headers:
+            return self.reply(412, {}, b"")
         if self.headers.get("If-Match", headers["ETag"]) != headers["ETag"] and fault == "other":
             return self.reply(412, {}, b"")
         headers["Last-Modified"] = "Mon, 01 Jan 2024 00:00:00 GMT"
@@ -58,6 +66,12 @@ class Store(BaseHTTPRequestHandler):
 
     do_HEAD = do_GET
 
+    def do_PUT(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        if "If-None-Match" in self.headers:
+            return self.reply(501, {}, b"<Error><Code>NotImplemented</Code></Error>")
+        return self.reply(200, {}, b"") if self.path.startswith("/logs") else self.do_GET()
+
     def setup(self):
         super().setup()
         self.server.connections += 1
@@ -68,7 +82,7 @@ class Store(BaseHTTPRequestHandler):
             if value is not None:
                 self.send_header(name, value)
         self.end_headers()
-        self.wfile.write(body if self.command == "GET" else b"")
+        self.wfile.write(body if self.command != "HEAD" else b"")
 
     def log_message(self, *_):
         pass
@@ -82,6 +96,7 @@ def store(tmp_path, monkeypatch):
             for n in (1, 2)
         )
         server.faults, server.pages, server.connections = [], ["<ListBucketResult/>"], 0
+        server.proxy = None
         for name in [name for name in os.environ if name.startswith("AWS_")]:
             monkeypatch.delenv(name)
         monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
@@ -108,6 +123,32 @@ def test_a_reply_with_other_bytes_than_were_asked_for_is_never_used(engine, stor
     store.faults = [fault] * 9
     with pytest.raises(Unavailable, match=r"short|incomplete"):
         ask(engine, table, "SELECT sum(x) FROM t")
+
+
+@pytest.mark.parametrize("proxy", ["passes", "compares"])
+def test_a_weak_etag_still_tells_versions_apart(engine, store, proxy):
+    store.proxy = proxy
+    table = add(engine, URL)
+    assert ask(engine, table, "SELECT sum(x) FROM t") == [(ROWS,)]
+    store.faults = ["other, unasked"] * 2
+    with pytest.raises(ChunkError, match="it has changed"):
+        ask(engine, table, "SELECT sum(x) FROM t")
+
+
+@pytest.mark.parametrize("path", ["", "/events", "/events/*.parquet", "/a.parquet"])
+def test_a_missing_bucket_is_named(engine, store, path):
+    with pytest.raises(TableError, match="there is no bucket lgos"):
+        add(engine, f"s3://lgos{path}")
+
+
+def test_a_copy_names_what_its_store_lacks(store):
+    with (
+        pytest.raises(QueryError, match="no bucket lgos"),
+        using(Destination("s3://lgos/a")) as out,
+    ):
+        out.open()
+    with pytest.raises(QueryError, match="lacks conditional writes"), using(Destination(URL)):
+        s3.put_once(URL, b"claim")
 
 
 def test_jobs_that_overlap_get_no_wrong_answer_from_a_store_that_keeps_slipping(store):

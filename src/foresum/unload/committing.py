@@ -30,6 +30,8 @@ from foresum.unload.stores import Store, store_of
 def using(destination: Destination) -> Iterator[Store]:
     try:
         yield store_of(destination)
+    except s3.NoBucket as error:
+        raise QueryError(f"cannot write to {destination.path}: {error}") from None
     except FileNotFoundError:
         raise QueryError(
             f"a worker cannot find what was staged in {destination.staging}. "

@@ -85,8 +85,13 @@ def is_url(path: str) -> bool:
 
 
 def walk(url: str, start: str = "", skips: Skips | None = None) -> Iterator[tuple[str, int, int]]:
-    """The URL, size and change time of each of the `objects`."""
-    return (entry[:3] for entry in objects(url, start, skips))
+    """The URL, size and change time of each of the `objects`. A missing bucket has none."""
+    try:
+        return (entry[:3] for entry in objects(url, start, skips))
+    except TableError as error:
+        if not isinstance(error.__cause__, NoBucket):
+            raise
+        return iter(())
 
 
 def objects(url: str, start: str = "", skips: Skips | None = None) -> list[Identity]:
@@ -173,8 +178,11 @@ def put(url: str, data: bytes) -> None:
 
 def put_once(url: str, data: bytes) -> bytes:
     """Write the object unless there is one. Gives what it then holds."""
-    with suppress(ValueError):
-        _send(Request("PUT", url.removeprefix(SCHEME), {}, {"if-none-match": "*"}, body=data))
+    try:
+        with suppress(ValueError):
+            _send(Request("PUT", url.removeprefix(SCHEME), {}, {"if-none-match": "*"}, body=data))
+    except _Unimplemented as error:
+        raise OSError(f"the store lacks conditional writes (If-None-Match): {error}") from None
     return contents(url)
 
 
@@ -197,8 +205,19 @@ def access() -> tuple[str | None, str, Keys]:
     return _client().access()
 
 
+class NoBucket(FileNotFoundError):
+    """Its argument is a URL in that bucket."""
+
+    def __str__(self) -> str:
+        return f"there is no bucket {self.args[0].removeprefix(SCHEME).partition('/')[0]}"
+
+
 class _Throttled(Outage):
     """The store asks for fewer requests."""
+
+
+class _Unimplemented(OSError):
+    """The store never serves such a request."""
 
 
 class _Misread(Outage):
@@ -237,8 +256,8 @@ def _list(
         try:
             request = Request("GET", bucket, query | place)
             page = ElementTree.fromstring(_send(request, is_midway=bool(place)).body)
-        except FileNotFoundError:
-            if place:
+        except FileNotFoundError as error:
+            if place or isinstance(error, NoBucket):
                 raise
             return
         except ElementTree.ParseError:  # XML cannot hold every key, and stores differ in escapes
@@ -267,7 +286,8 @@ def _list(
 
 
 def _etag(headers: Mapping[str, str]) -> str:
-    return headers.get("etag", "").strip('"')
+    """A proxy may mark it as weak."""
+    return headers.get("etag", "").removeprefix("W/").strip('"')
 
 
 def _nanoseconds(moment: datetime) -> int:
@@ -290,7 +310,10 @@ def _send(
                 reply = _client().send(request, seconds)
             reply = reply._replace(body=again.body) if again.status >= 400 else reply
         if request.method == "GET" and reply.status == 412:
-            _head(url)  # some stores say that of a missing object too
+            now = _head(url).get("etag")  # some stores say that of a missing object too
+            if now == f"W/{request.headers.get('if-match')}":  # no weak ETag ever matches
+                plain = {name: v for name, v in request.headers.items() if name != "if-match"}
+                reply = _client().send(request._replace(headers=plain), seconds)
         if reply.status >= 300:
             raise _refusal(url, reply)
         _served[0] = time.monotonic()
@@ -318,7 +341,7 @@ def _refusal(url: str, reply: Reply) -> Exception:
     said = re.findall(r"<(?:Code|Message)>([^<]{0,300})", reply.body.decode(errors="replace"))
     reason = ": ".join([f"the store answers with status {reply.status}", *said])
     if reply.status == 404:
-        return FileNotFoundError(url)
+        return NoBucket(url) if "NoSuchBucket" in said else FileNotFoundError(url)
     if reply.status in (412, 416):
         return ValueError(CHANGED)
     if EXPIRED.search(reason) or WRONG_KEY.search(reason):
@@ -326,6 +349,8 @@ def _refusal(url: str, reply: Reply) -> Exception:
         return (Outage if EXPIRED.search(reason) else NoCredentials)(f"{LAPSED} ({reason})")
     if reply.status in (301, 307, 400) and (region := reply.headers.get("x-amz-bucket-region")):
         reason += f". The bucket is in {region}, which AWS_REGION must name"
+    if reply.status == 501 or "NotImplemented" in said:
+        return _Unimplemented(reason)
     if not BUSY.search(reason):
         return OSError(reason)
     return (_Throttled if THROTTLED.search(reason) else Outage)(reason)

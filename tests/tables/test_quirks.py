@@ -229,3 +229,19 @@ def test_an_upgrade_inspects_the_files_of_an_older_release_again(engine, tmp_pat
     new = upgraded(engine, old)
     assert new.summaries.equals(table.summaries)
     assert new.layout == table.layout
+
+
+@pytest.mark.parametrize("has_dictionary", [True, False])
+def test_text_that_is_not_utf_8_is_read_if_stated_as_bytes(engine, tmp_path, has_dictionary):
+    raw = [b"plain", None, b"caf\xe9"]
+    texts = pa.array(raw).view(pa.string())
+    nested = pa.StructArray.from_arrays([texts, pa.array(["1", "2", "3"])], ["agent", "n"])
+    columns = {"a": texts, "b": pa.ListArray.from_arrays([0, 1, 2, 3], nested), "c": list("xyz")}
+    columns["m"] = pa.MapArray.from_arrays([0, 1, 2, 3], pa.array(list("kkk")), texts)
+    write(tmp_path / "a.parquet", columns, use_dictionary=has_dictionary, row_group_size=2)
+    with pytest.raises(ChunkError, match="state that column as BLOB"):
+        ask(engine, add(engine, tmp_path), "SELECT count(DISTINCT a) FROM t")
+    stated = {"a": "BLOB", "b": "STRUCT(agent BLOB, n INTEGER)[]", "m": "MAP(VARCHAR, BLOB)"}
+    table = add(engine, tmp_path, types=stated)
+    found = ask(engine, table, "SELECT a, b[1].agent, m['k'], b[1].n, c FROM t")
+    assert found == [(*[value] * 3, n + 1, "xyz"[n]) for n, value in enumerate(raw)]

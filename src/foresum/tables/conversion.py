@@ -217,6 +217,25 @@ def with_open_gaps(stored: str, kind: str) -> str:
     return kind
 
 
+@lru_cache(maxsize=4096)
+def as_bytes(stored: str, kind: str) -> str:
+    """`stored`, with a BLOB wherever it has text and `kind` has a BLOB, at any depth."""
+    if "BLOB" not in kind or stored == kind:
+        return stored
+    inner = inner_types(kind)
+    if stored.endswith("[]"):
+        return f"{as_bytes(stored[:-2], inner.get(None, ''))}[]"
+    if stored.startswith("MAP(") and kind.startswith("MAP(") and kind.endswith(")"):
+        return f"MAP({', '.join(map(as_bytes, members_of(stored), members_of(kind)))})"
+    if stored.startswith("STRUCT("):
+        fields = (
+            f"{name} {as_bytes(own, inner.get(unquoted(name).lower(), ''))}"
+            for name, own in fields_of(stored)
+        )
+        return f"STRUCT({', '.join(fields)})"
+    return "BLOB" if (stored, kind) == ("VARCHAR", "BLOB") else stored
+
+
 def _nested(value: str, stored: str, kind: str, depth: int) -> str:
     return _in_utc(fitted(value, stored, kind, depth), _cut_type(stored, kind), kind)
 

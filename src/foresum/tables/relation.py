@@ -18,7 +18,7 @@ from pyroaring import BitMap
 
 from foresum.engine import literal, quote
 from foresum.model.table import Chunk, Column, Dialect, FileFormat, Layout, Shape
-from foresum.tables.conversion import COARSE_TYPE, converted, given, with_open_gaps
+from foresum.tables.conversion import COARSE_TYPE, as_bytes, converted, given, with_open_gaps
 from foresum.tables.lakes.deletes import is_live
 from foresum.tables.partitions import folders
 from foresum.tables.schema import UNTYPED, is_temporal
@@ -171,6 +171,8 @@ def _select(
     for key, column in stored.items():
         if layout.format == "parquet":
             quirks, own = shape.quirks_of(column.name), originals.get(column, column)
+            if first.is_copy and own.type == column.type:
+                own = column = Column(column.name, as_bytes(column.type, types[key]))
             values[key] = converted(column, quirks, types[key], key in stated, own.type)
         else:
             values[key] = _parsed(column, layout.format, shape.dialect, types[key])

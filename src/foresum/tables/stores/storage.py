@@ -119,7 +119,10 @@ def file_system(path: str) -> str:
 def explain(path: str, error: Exception) -> str:
     """The file and the cause, without DuckDB's advice on options that are not the user's to set."""
     cause = "it is missing" if isinstance(error, FileNotFoundError) else str(error).strip()
-    return f"cannot read {path}: " + re.split(r"\n(?:\n|Try |Possible )", cause)[0]
+    cause = re.split(r"\n(?:\n|Try |Possible )", cause)[0]
+    if "Invalid string encoding found in Parquet" in cause:
+        cause += " To read its bytes, state that column as BLOB in `types`"
+    return f"cannot read {path}: {cause}"
 
 
 def fingerprint(path: Path, whole: bool = False) -> str:

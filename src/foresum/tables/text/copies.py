@@ -18,7 +18,7 @@ import msgspec
 from foresum.engine import Engine, literal
 from foresum.model.errors import QueryError
 from foresum.model.table import FileFormat, Shape
-from foresum.tables.conversion import inner_types
+from foresum.tables.conversion import as_bytes, inner_types
 from foresum.tables.relation import json_rows
 from foresum.tables.text import records
 from foresum.tables.text.inference import STREAMED_ROWS
@@ -29,6 +29,8 @@ REPRINTED = r"\d\.\d+0\b|\d[eE][-+\d]|\d{8}\.|\.\d{8}|0\.000|-0\b|\d{20}"
 
 def is_needed(form: FileFormat, shape: Shape, types: Mapping[str, str]) -> bool:
     """`types` has the columns that are read, by lower-case name."""
+    if form == "parquet" and not shape.dialect.is_copied:
+        return any(as_bytes(c.type, types.get(c.name.lower(), "")) != c.type for c in shape.columns)
     if form != "jsonl":
         return shape.dialect.is_copied
     return any(

@@ -114,8 +114,11 @@ class Survey:
         }
 
     def _measure(self, measure: Measure, distinct: int, filled: float) -> Measured | None:
+        """It is typed over only the columns that it may name, as a table may have thousands."""
+        columns, text = self._layout.columns, measure.argument.lower().replace('""', '"')
+        named = [column for column in columns if column.name.lower() in text] or columns[:1]
         try:
-            nulls = [f"NULL::{c.type} AS {quote(c.name)}" for c in self._layout.columns]
+            nulls = [f"NULL::{c.type} AS {quote(c.name)}" for c in named]
             outputs = f"any_value({measure.argument}), {measure.function}({measure.argument})"
             found = self._engine.describe(f"SELECT {outputs} FROM (SELECT {', '.join(nulls)}) AS t")
         except QueryError:

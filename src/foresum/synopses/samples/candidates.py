@@ -58,7 +58,10 @@ def covers(guess: Recipe, recipe: Recipe, layout: Layout, summary: pa.Table) -> 
         return False
     for i, column in enumerate(layout.columns):
         if scale := recipe.scales.get(column.name):
-            has_nan = f"nan{i}" in summary.column_names and pc.any(summary[f"nan{i}"]).as_py()
+            has_nan = (
+                summary.schema.get_field_index(f"nan{i}") >= 0
+                and pc.any(summary[f"nan{i}"]).as_py()
+            )
             is_light = not has_nan and largest(summary, i).max() <= spare * scale
             if not is_light and guess.scales.get(column.name, math.inf) > spare * scale:
                 return False

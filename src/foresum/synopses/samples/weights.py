@@ -58,14 +58,12 @@ def choose_weights(
 ) -> Recipe:
     """A recipe with no rates yet."""
     rows = pc.sum(summaries["rows"]).as_py()
-    scales, boosts = {}, {}
+    scales, boosts, names = {}, {}, set(summaries.column_names)
     for i, column in enumerate(layout.columns):
-        if f"mass{i}" in summaries.column_names and not names_a_thing(column.name):
+        if f"mass{i}" in names and not names_a_thing(column.name):
             if scale := _scale(summaries, i, rows, skew):
                 scales[column.name] = scale
-        elif f"counts{i}" in summaries.column_names and (
-            rare := _boosts(summaries, i, rows, boost)
-        ):
+        elif f"counts{i}" in names and (rare := _boosts(summaries, i, rows, boost)):
             boosts[column.name] = rare
     crowding = max(1.0, len(scales) / MOST_COLUMNS)
     scales = {name: scale * crowding for name, scale in scales.items()}
@@ -103,7 +101,7 @@ def largest(summaries: pa.Table, i: int) -> Floats:
 
 def _scale(summaries: pa.Table, i: int, rows: int, skew: float) -> float | None:
     if (
-        f"wild{i}" in summaries.column_names
+        summaries.schema.get_field_index(f"wild{i}") >= 0
         and _floats(summaries, f"wild{i}").sum() > MOST_WILD * rows
     ):
         return None

@@ -117,11 +117,10 @@ def corrected(table: Table, counted: pa.Table) -> Table | None:
     Their files become new chunks, as answers that skipped them may have been kept.
     """
     wrong: dict[int, list[int]] = {}
+    known = set(counted.schema.names).intersection(table.summaries.schema.names)
     for i in range(len(table.layout.columns) if table.layout.format == "parquet" else 0):
         for fact, differs in ("min", pc.less), ("max", pc.greater), ("nulls", pc.not_equal):
-            if (
-                name := f"{fact}{i}"
-            ) in counted.schema.names and name in table.summaries.schema.names:
+            if (name := f"{fact}{i}") in known:
                 real, stated = counted[name], table.summaries[name]
                 if real.type == stated.type:
                     for place in np.flatnonzero(differs(real, stated).fill_null(False)).tolist():

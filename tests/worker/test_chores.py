@@ -10,7 +10,7 @@ from foresum.model.machine import UNTHROTTLED
 from foresum.worker import node
 from foresum.worker.queueing.queue import Demand
 from foresum.worker.queueing.timeshare import BUILD_SHARE, CHORE_SECONDS
-from foresum.worker.work import TABLE_WORK, Chore, Resolve
+from foresum.worker.work import TABLE_WORK, Chore, Resolve, Slice
 from tests.worker.rig import Rig, read, scan
 
 
@@ -67,6 +67,17 @@ def test_a_chore_that_hangs_is_ended():
     add_chore(rig, 1e6)
     assert isinstance(resolved(rig).error, Unavailable)
     assert rig.now == approx(CHORE_SECONDS, abs=1)
+
+
+def test_a_chore_goes_on_for_as_long_as_it_reads():
+    rig = Rig()
+    add_chore(rig, 1e6)
+    [running] = (each for each in rig.given if isinstance(each, Slice))
+    for _ in range(5):
+        rig.run(until=rig.now + CHORE_SECONDS / 2)
+        rig.tell(rig.core.progressed, running)
+    assert isinstance(resolved(rig).error, Unavailable)
+    assert rig.now == approx(3.5 * CHORE_SECONDS, abs=1)
 
 
 def test_a_lone_job_is_not_slowed_by_the_builds_share():

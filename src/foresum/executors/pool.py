@@ -22,7 +22,7 @@ from foresum.executors.executor import Reply
 from foresum.executors.fork_server import ForkServer, Settings
 from foresum.executors.known import Known
 from foresum.executors.messages import Received, channel
-from foresum.executors.sizes import anonymous_bytes, cpu_seconds
+from foresum.executors.sizes import anonymous_bytes, bytes_moved, cpu_seconds
 from foresum.model.disks import Hindered
 from foresum.model.errors import Crashed, Error, OutOfMemory
 from foresum.system import files_under
@@ -66,6 +66,11 @@ class Call(Generic[T]):
         if (executor := self.executor) and executor.call is self and executor.pid:
             return max(0.0, cpu_seconds(executor.pid) - executor.clock)
         return self.cpu
+
+    def bytes_moved(self) -> int:
+        """A count that changes whenever the call reads or writes a file."""
+        executor = self.executor
+        return bytes_moved(executor.pid) if executor and executor.pid else 0
 
     def pause(self) -> None:
         if self.executor:

@@ -1,4 +1,4 @@
-"""How much CPU a process has had, and how much memory that the kernel cannot take back."""
+"""What a process has had of the CPU and of files, and the memory that cannot be taken back."""
 
 import ctypes
 from functools import lru_cache
@@ -23,6 +23,15 @@ def cpu_seconds(pid: int) -> float:
         return sum(_process(pid).cpu_times()[:2])
     except psutil.Error:
         return 0.0
+
+
+def bytes_moved(pid: int) -> int:
+    """All that it has read and written. 0 if it has ended, or the system does not say."""
+    try:
+        counts = _process(pid).io_counters()
+        return int(counts.read_chars + counts.write_chars)
+    except (psutil.Error, AttributeError, OSError):
+        return 0
 
 
 _process = lru_cache(maxsize=32)(psutil.Process)

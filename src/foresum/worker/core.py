@@ -71,6 +71,11 @@ class Core:
             self._time.end(chore.slice)
         return self.tick(now)
 
+    def progressed(self, running: Slice, now: float) -> list[Instruction]:
+        """A chore has read or written more, so it does not hang."""
+        running.progressed = running.paid
+        return self.tick(now)
+
     def prepared(self, work: Work, inputs: Inputs, now: float) -> list[Instruction]:
         if work.state == "preparing":
             work.state, work.inputs = "queued", inputs

@@ -32,7 +32,15 @@ from foresum.model.errors import ChunkError
 from foresum.model.machine import Hello, MachineClass, Tenancy
 from foresum.model.messages.control import Drain
 from foresum.model.messages.custody import CustodyOrder
-from foresum.model.messages.tasks import Assign, Forget, Order, Prefetch, Recount, Report
+from foresum.model.messages.tasks import (
+    Assign,
+    Forget,
+    Order,
+    Prefetch,
+    Recount,
+    Report,
+    SinceProgress,
+)
 from foresum.model.pieces import job_lease
 from foresum.model.table import BYTE_SECONDS
 from foresum.pieces import PieceStore
@@ -90,7 +98,7 @@ DRAIN_SECONDS = 60.0
 LAST_PROOF = 0.9
 """If jobs keep it for this share of its drain, it hands over the files that have come since."""
 TIMER_GRAIN = 0.001
-CROWDED_SECONDS = 1.0
+CROWDED_SECONDS = PROGRESS_SECONDS = 1.0
 CHORE_CPU = 0.1
 """A guess. It keeps building out of the executor that is for short tasks."""
 log = logging.getLogger(__name__)
@@ -161,6 +169,7 @@ class Worker:
         tls = node_context(config.certificates, server=False)
         self._relay = Relay(name, config.tuning, tls, self._stop_if_drained)
         self._chores: dict[Chore, asyncio.Future[Result]] = {}
+        self._progressed_at = time.monotonic()
         self.chore_cpu: dict[str, float] = defaultdict(float)
         self._building = asyncio.Lock()
         """Builds have one chore begun at a time, or paused ones would take jobs' executors."""
@@ -182,6 +191,7 @@ class Worker:
             **inventory.handlers(self._executors, self.pieces),
             **self.pieces.handlers,
             Drain: self._on_drain,
+            SinceProgress: lambda *_: time.monotonic() - self._progressed_at,
             Adding: self._departure.note,
             Recount: lambda _, order: recount(self, order),
         }
@@ -268,7 +278,7 @@ class Worker:
         waiting = self._chores[chore] = self._loop.create_future()
         try:
             self._tell(self._core.add_chore, chore)
-            result = await waiting
+            result = await self._watched(chore, waiting)
         except asyncio.CancelledError:
             self._tell(self._core.drop_chore, chore)
             raise
@@ -278,6 +288,17 @@ class Worker:
         if result.error is not None:
             raise result.error
         return cast(T, result.products[0])
+
+    async def _watched(self, chore: Chore, waiting: asyncio.Future[Result]) -> Result:
+        """Notes its progress. One that has computed its result is only paying for that."""
+        moved = 0
+        while not (await asyncio.wait([waiting], timeout=PROGRESS_SECONDS))[0]:
+            if running := chore.slice:
+                before, moved = moved, self._runner.bytes_moved(running)
+                if moved != before or running.result:
+                    self._progressed_at = time.monotonic()
+                    self._tell(self._core.progressed, running)
+        return waiting.result()
 
     def context(self, packs: PackLoan) -> Context:
         return Context(self.name, self.folder, self._memory.task_mb, self.source, packs)

@@ -93,6 +93,10 @@ class Runner:
         else:
             call.cancel()
 
+    def bytes_moved(self, begun: Slice) -> int:
+        call = self._calls.get(begun)
+        return call.bytes_moved() if call else 0
+
     def _call(self, begun: Slice) -> Call[Any]:
         start = partial(self._executors.start, _within, self._memory.engine_mb)
         if chore := begun.chore:

@@ -198,6 +198,8 @@ class Slice:
     look_at: float = 0.0
     """In machine seconds: what it has had; how much of that the queue has been told of; what its
     result costs; and when the queue is next looked at."""
+    progressed: float = 0.0
+    """What it had been `paid` when it was last seen to read or write."""
     abort_at: float = inf
     result: "Result | None" = None
     shares: dict[Turn, float] = field(default_factory=dict)

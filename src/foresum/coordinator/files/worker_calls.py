@@ -10,10 +10,28 @@ from typing import TypeVar
 from foresum.coordinator.pool.workers import Worker, Workers
 from foresum.coordinator.synopses.build_tasks import RemoteTask, assign
 from foresum.model.errors import Error, Unavailable
+from foresum.model.messages.tasks import SinceProgress
+from foresum.tables import Findings
+from foresum.wire import WHILE_ALIVE, Link
 
 T = TypeVar("T")
 
-CALL_SECONDS = 60.0
+CALL_SECONDS, PROGRESS_SECONDS = 60.0, 10.0
+
+
+async def _call_while_reading(link: Link, message: object, reply: type[T], timeout: float) -> T:
+    """The timeout runs from the worker's last progress, as a small archive may unpack to much."""
+    call = asyncio.ensure_future(link.call(message, reply, WHILE_ALIVE))
+    try:
+        idle = 0.0
+        while not (await asyncio.wait([call], timeout=timeout - idle))[0]:
+            idle = await link.call(SinceProgress(), float, PROGRESS_SECONDS)
+            if idle >= timeout and not call.done():
+                raise Unavailable(f"no progress with {type(message).__name__} in {timeout:.0f} s")
+        return call.result()
+    finally:
+        if not call.cancel():
+            call.exception()
 
 
 async def ask_each(
@@ -30,7 +48,8 @@ async def ask_each(
 
     async def run(number: int, worker: Worker) -> None:
         message, _, seconds = orders[number]
-        replies.setdefault(number, await worker.link.call(message, reply, seconds))
+        call = partial(_call_while_reading, worker.link) if reply is Findings else worker.link.call
+        replies.setdefault(number, await call(message, reply, seconds))
 
     async def work_through(name: str, numbers: list[int]) -> None:
         """What only one worker can do needs no scheduling, unless it fails."""

@@ -523,3 +523,7 @@ class Report(Struct, frozen=True):
     """By job, the price of the machine time that this link's tasks took since the last report."""
     read_backlog: float = 0.0
     """The part of the `early_backlog` that even a read of a rollup would wait for."""
+
+
+class SinceProgress(Struct, frozen=True):
+    """Asks a worker for the seconds since it last saw any of its table work make progress."""

@@ -44,7 +44,7 @@ BUILD_SHARE, BUILD_TURN = 0.3, 0.3
 Beside one user, a build is like any exact work, so a new table's first job is not slowed."""
 CHORE_SECONDS, SLOWEST_BYTES_S = 120.0, 1e6
 """A chore is taken to hang once it has had the machine for so long, and for its bytes at this
-speed. The time that it waits for its turn does not count."""
+speed, without reading or writing any. The time that it waits for its turn does not count."""
 
 
 class Timeshare:
@@ -113,7 +113,7 @@ class Timeshare:
         if (
             chore
             and not current.result
-            and current.paid > CHORE_SECONDS + chore.reads / SLOWEST_BYTES_S
+            and current.paid - current.progressed > CHORE_SECONDS + chore.reads / SLOWEST_BYTES_S
         ):
             self._out.append(Abort(current))
             error = Unavailable(f"it did not end within {current.paid:.0f} s of a worker's time")

@@ -58,7 +58,12 @@ class ScanFilter:
         def read() -> Iterator[pa.RecordBatch]:
             for chunk in chunks:
                 with decode.open_chunk(
-                    source, layout, chunk, names, texts := decode.Texts(MOST_TEXTS)
+                    source,
+                    layout,
+                    chunk,
+                    names,
+                    texts := decode.Texts(MOST_TEXTS),
+                    checks_first=True,
                 ) as file:
                     yield from (self._kept(file, each, schema, texts) for each in file.batches())
 

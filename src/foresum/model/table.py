@@ -129,7 +129,7 @@ class Chunk(Struct, frozen=True, array_like=True, omit_defaults=True):
     is_unproved: bool = False
     """Whether it is Parquet whose statistics are left to its samples, or a later read, to prove."""
     sums: str = ""
-    """Of a large Parquet file on a file system that has a `content`: a checksum of each column."""
+    """What every read is checked against, once it has been read whole: see `tables.stores.sums`."""
 
     @property
     def replicas(self) -> tuple[str, ...]:

@@ -8,7 +8,7 @@ import errno
 import mmap
 import os
 import shutil
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from itertools import groupby
 from operator import itemgetter
@@ -55,20 +55,12 @@ class LocalPiece:
         first, end = np.searchsorted(self.extents["part"], (parts.first, parts.end))
         return replace(self, extents=self.extents[first:end])
 
-    def within(self, spans: Sequence[tuple[int, int]]) -> "LocalPiece":
-        """With the extents that have any bytes from the start up to the end of one of these."""
-        starts, is_wanted = self.extents["offset"], np.zeros(len(self.extents), bool)
-        ends = starts + self.extents["size"]
-        for start, end in spans:
-            is_wanted |= (starts < end) & (ends > start)
-        return replace(self, extents=self.extents[is_wanted])
-
     def is_sound(self) -> bool:
         """Checks every byte, and deletes nothing. A bad sector would be fatal to a mapped file."""
         try:
             with self.path.open("rb", buffering=0) as file:
                 return all(
-                    crc32(os.pread(file.fileno(), size, offset)) == checksum
+                    checksum_of(file.fileno(), offset, offset + size) == checksum
                     for _, size, checksum, offset in self.extents.tolist()
                 )
         except OSError as error:
@@ -105,6 +97,14 @@ class LocalPiece:
                 raise PiecesMissing(f"piece {self.piece.id} fails its checksum", [self.piece.id])
         if end > start:
             yield current, file[start:end]
+
+
+def checksum_of(file: int, start: int, end: int) -> int:
+    """Of those bytes of an open file, or as many as it has. An extent stays in the core's cache."""
+    checksum, extent = 0, np.empty(min(end - start, MOST_EXTENT_BYTES), np.uint8).data
+    while start < end and (size := os.preadv(file, [extent[: end - start]], start)):
+        checksum, start = crc32(extent[:size], checksum), start + size
+    return checksum
 
 
 def mapped(path: Path, id: str) -> memoryview:

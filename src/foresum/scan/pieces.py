@@ -138,10 +138,7 @@ def _decoded(
 ) -> Iterator[Piece]:
     types = {name: decode.arrow_type(engine, kind) for name, kind in kinds.items()}
     texts, start = _PieceTexts(), 0
-    with (
-        source.local(layout, chunk, kinds, False),  # so an object's columns are fetched together
-        decode.open_chunk(source, layout, chunk, kinds, texts) as file,
-    ):
+    with decode.open_chunk(source, layout, chunk, kinds, texts, checks_first=True) as file:
         batches = [(groups, sum(file.rows[n] for n in groups)) for groups in file.batches()]
         most = max((count for _, count in batches), default=0)
         stored = source.stored_bytes(layout, chunk, kinds) * most / max(sum(file.rows), 1)
@@ -214,7 +211,7 @@ def _streamed(
 ) -> Iterator[Piece]:
     select, as_text = _select(kinds, computed)
     length, start = min(STREAMED_ROWS, STREAMED_CELLS // max(len(kinds) + len(computed), 1)), 0
-    with source.open(engine, layout, [chunk], list(kinds)) as rows:
+    with source.open(engine, layout, [chunk], list(kinds), checks_first=True) as rows:
         for table in engine.stream(f"SELECT {select} FROM {rows.sql} AS t", length, **rows.tables):
             yield _Streamed(start, table, as_text)
             start += len(table)

@@ -1,8 +1,9 @@
 """Chunks as a relation that a query can read, with proof that they are the pinned files.
 
-Each file is checked before the query and again after it, so a result that leaves the `with` block
-came from exactly the bytes that the table lists. If the query fails, the files are read again
-without it: one that fails alone is at fault, and otherwise the query is.
+Each file's stamp and footer are checked before the query. Its stamp and all the bytes that the
+query may have used are checked after it, so a result that leaves the `with` block came from exactly
+the bytes that the table lists. If the query fails, the files are checked too, and are then read
+again without it: one that fails alone is at fault, and otherwise the query is.
 """
 
 import os
@@ -11,29 +12,63 @@ from contextlib import ExitStack, contextmanager, suppress
 from functools import cache, partial
 from itertools import filterfalse, pairwise
 from pathlib import Path
+from typing import NamedTuple
 
 import duckdb
 from msgspec.structs import replace
 
 from foresum.engine import Engine, quote
-from foresum.model.errors import QueryError
+from foresum.model.errors import ChunkError, QueryError, Unavailable
 from foresum.model.pieces import PiecesMissing
 from foresum.model.rows import Rows
 from foresum.model.table import Chunk, Layout
 from foresum.pieces import LeasedPieces
 from foresum.tables.lakes.deletes import positions
-from foresum.tables.parquet import footers, indexes, splitting, sums
-from foresum.tables.parquet.checksums import verify_pages
+from foresum.tables.parquet import footers, indexes, splitting
 from foresum.tables.parquet.footers import Wanted
 from foresum.tables.relation import ROW_NUMBER, LocalChunk, hides, relation
-from foresum.tables.stores import s3, storage
-from foresum.tables.stores.downloads import Window
+from foresum.tables.stores import s3, storage, sums
+from foresum.tables.stores.checking import Check
+from foresum.tables.stores.downloads import GAP_BYTES, Window
 from foresum.tables.stores.holding import Loan, key_of
 from foresum.tables.text import copies
 
 ChooseBlocks = Callable[[Chunk, int], Sequence[int]]
 """Given a chunk and its number of blocks, the blocks to read."""
 NEVER_THE_FILE = (duckdb.InterruptException, duckdb.ParserException, duckdb.OutOfMemoryException)
+
+
+class _Reached(NamedTuple):
+    """A copy whose stamp and footer have been checked."""
+
+    chunk: Chunk
+    wanted: Wanted | None
+    check: Check
+    stamp: int | None
+    """None for a temporary copy."""
+
+    def require(self) -> None:
+        """Checks all that is wanted of it."""
+        with storage.blame(self.chunk.path, self.chunk.id):
+            self.check.require(self.wanted)
+
+    def verify_pages(self) -> None:
+        with storage.blame(self.chunk.path, self.chunk.id):
+            if self.wanted:
+                self.check.verify_pages(self.wanted)
+
+
+class Decoding:
+    """A Parquet chunk for a decoder, which shows it the bytes that it reads."""
+
+    def __init__(self, reached: _Reached) -> None:
+        self.path, self._reached = reached.check.path, reached
+        self.require, self.verify_pages = reached.require, reached.verify_pages
+
+    def note(self, start: int, data: memoryview) -> None:
+        """See `Check.note`."""
+        with storage.blame(self._reached.chunk.path, self._reached.chunk.id):
+            self._reached.check.note(start, data)
 
 
 class ChunkSource:
@@ -77,21 +112,27 @@ class ChunkSource:
         chunks: Sequence[Chunk],
         columns: Sequence[str],
         blocks: ChooseBlocks | None = None,
+        checks_first: bool = False,
     ) -> Iterator[Rows]:
         """The chunks' `columns` and `_chunk`; with `blocks`, just those and `_block` too.
 
         Raises `ChunkError`, on entry or on exit, if a file is missing, corrupt or rewritten, and
-        `Unavailable` if its storage cannot be reached now.
+        `Unavailable` if its storage cannot be reached now. A reader that stores anything before
+        the exit must say that it `checks_first`.
         """
         blocks = blocks and cache(blocks)
         if blocks:
             chunks = [c for c in chunks if _has_row_groups(layout, c) or len(blocks(c, 1))]
-        with self._reach(layout, chunks, columns, blocks) as (paths, recheck), ExitStack() as kept:
+        with self._reach(layout, chunks, columns, blocks) as reached, ExitStack() as kept:
             parts: list[LocalChunk] = []
             wanted = {name.lower() for name in columns}
             types = {c.name.lower(): c.type for c in layout.columns if c.name.lower() in wanted}
             is_copied = cache(lambda n: copies.is_needed(layout.format, layout.shapes[n], types))
-            for chunk, path in zip(chunks, paths, strict=True):
+            for each in reached:
+                chunk, path = each.chunk, each.check.path
+                if checks_first:
+                    each.require()
+                each.verify_pages()
                 with storage.blame(chunk.path, chunk.id):
                     is_divisible = blocks is not None and _has_row_groups(layout, chunk)
                     chosen = _blocks(path, partial(blocks, chunk), is_divisible) if blocks else None
@@ -112,24 +153,41 @@ class ChunkSource:
             engine.allow(part.path for part in parts)
             try:
                 yield Rows(relation(layout, parts, columns), {})
-            except QueryError as error:
-                if storage.is_passing(error.__cause__):
-                    raise storage.unavailable(error.__cause__, str(error)) from error
-                recheck()
-                if not isinstance(error.__cause__, NEVER_THE_FILE):
+            except (ChunkError, Unavailable):
+                raise
+            except Exception as error:
+                cause = error.__cause__ if isinstance(error, QueryError) else None
+                if storage.is_passing(cause):
+                    raise storage.unavailable(cause, str(error)) from error
+                _recheck(reached, is_whole=not isinstance(cause, duckdb.InterruptException))
+                if isinstance(error, QueryError) and not isinstance(cause, NEVER_THE_FILE):
                     _find_unreadable(engine, layout, parts, columns)
                 raise
+            _recheck(reached, is_whole=True)
 
     @contextmanager
-    def local(
-        self, layout: Layout, chunk: Chunk, columns: Collection[str], verifies: bool = True
-    ) -> Iterator[str]:
-        """A path at which to read these columns of a Parquet chunk. It raises as `open` does.
+    def local(self, layout: Layout, chunk: Chunk, columns: Collection[str]) -> Iterator[str]:
+        """A path at which to read these columns of a Parquet chunk. It raises as `open` does."""
+        with self._reach(layout, [chunk], columns, None) as reached:
+            reached[0].verify_pages()
+            try:
+                yield reached[0].check.path
+            finally:
+                _recheck(reached, is_whole=True)
 
-        A reader that sees the pages' headers need have them verified only if it meets a checksum.
-        """
-        with self._reach(layout, [chunk], columns, None, verifies) as (paths, _):
-            yield paths[0]
+    @contextmanager
+    def decoding(
+        self, layout: Layout, chunk: Chunk, columns: Collection[str]
+    ) -> Iterator[Decoding]:
+        """As `local`, but it checks only the footer and what the reader notes, and reads neither
+        twice. The reader need have pages verified only if it meets a checksum."""
+        with self._reach(layout, [chunk], columns, None) as reached:
+            try:
+                yield Decoding(reached[0])
+            except Exception:
+                _recheck(reached, is_whole=False)
+                raise
+            _recheck(reached, is_whole=False)
 
     @contextmanager
     def _reach(
@@ -138,9 +196,7 @@ class ChunkSource:
         chunks: Sequence[Chunk],
         columns: Collection[str],
         blocks: ChooseBlocks | None,
-        verifies: bool = True,
-    ) -> Iterator[tuple[list[str], Callable[[], None]]]:
-        """A checked path for each chunk, and the second check, which is also made at the end."""
+    ) -> Iterator[list[_Reached]]:
         numbers = cache(partial(_stored, layout))
 
         def wanted(chunk: Chunk, names: Collection[str] = columns) -> Wanted | None:
@@ -152,29 +208,28 @@ class ChunkSource:
             if (names := frozenset(columns).union(window.columns or ())) != window.columns:
                 window.start(partial(wanted, names=names), layout.share(names))
                 window.columns = names
-            return window.path(chunk, wanted(chunk), verifies)
+            return window.path(chunk, wanted(chunk))
 
-        paths, stamps = [], list[tuple[LocalChunk, int]]()
+        reached = []
         with Window(self._remote(chunks)) as own, ExitStack() as copied:
             for chunk in chunks:
                 with storage.blame(chunk.path, chunk.id):
+                    stamp, is_sparse, is_object = None, False, s3.is_url(chunk.path)
                     if self._held and self.has_outlived(chunk):
-                        path = str(kept := copied.enter_context(self._held.copied(key_of(chunk))))
-                        _check_held(kept, chunk, wanted(chunk) if verifies else None)
-                    elif s3.is_url(chunk.path):
+                        path = str(copied.enter_context(self._held.copied(key_of(chunk))))
+                    elif is_object:
                         path = download(own if blocks else self._window or own, chunk)
+                        is_sparse = chunk.size > GAP_BYTES
                     else:
                         path, copy = self._copy_of(chunk)
-                        if copy is not chunk:
-                            self._check_replica(chunk, wanted(chunk))
-                        stamp = storage.check(path, copy, wanted(chunk) if verifies else None)
-                        if chunk.sums and copy is chunk and not blocks:
-                            stored = numbers(chunk.shape, frozenset(columns))
-                            sums.verify(path, stamp, chunk.sums, stored)
-                        stamps.append((LocalChunk(chunk, path), stamp))
-                paths.append(path)
-            yield paths, partial(_recheck, stamps)
-            _recheck(stamps)
+                        stamp = storage.stamp_of(path, copy)
+                        if copy is not chunk and not (sums.has_sums(chunk) or chunk.content):
+                            self._check_replica(chunk)
+                    if not (sums.has_sums(chunk) or is_object):  # an earlier release inspected it
+                        storage.check_whole(path, chunk)
+                    check = Check(path, chunk, is_sparse)
+                reached.append(_Reached(chunk, wanted(chunk), check, stamp))
+            yield reached
 
     def has_outlived(self, chunk: Chunk) -> bool:
         """Whether it is read from what the worker holds, and not at its path."""
@@ -187,8 +242,9 @@ class ChunkSource:
             with storage.blame(chunk.path, chunk.id):
                 path, copy = self._copy_of(chunk)
                 status = os.stat(path)  # noqa: PTH116
-                if status.st_ctime_ns not in copy.stamps or status.st_size != chunk.size:
-                    storage.check(path, copy, None)
+                is_alike = status.st_ctime_ns in copy.stamps and status.st_size == chunk.size
+                if not (is_alike and storage.inode(path, status)):
+                    storage.check(path, copy)
 
     def _copy_of(self, chunk: Chunk) -> tuple[str, Chunk]:
         """Where this worker has it, and what that file must be. A replica is never rewritten."""
@@ -202,18 +258,11 @@ class ChunkSource:
                 return str(path), replace(chunk, stamps=(path.stat().st_ctime_ns,))
         return own, chunk
 
-    def _check_replica(self, chunk: Chunk, wanted: Wanted | None) -> None:
-        """All that may be read of it, each time, as rot changes no stamp."""
+    def _check_replica(self, chunk: Chunk) -> None:
+        """By its piece's own checksums."""
         assert self._replicas
         with suppress(PiecesMissing):
-            piece = self._replicas.open(chunk.piece)
-            if wanted:
-                with piece.path.open("rb") as file:
-                    length = int.from_bytes(os.pread(file.fileno(), 4, chunk.size - 8), "little")
-                places = footers.Places(footers.read_footer(piece.path))
-                footer = max(chunk.size - 8 - length, 0), chunk.size
-                piece = piece.within([*places.spans(wanted, 0, chunk.size), footer])
-            if piece.is_sound():
+            if self._replicas.open(chunk.piece).is_sound():
                 return
         raise ValueError("its replica fails its checksums")
 
@@ -223,14 +272,6 @@ class ChunkSource:
 
     def _remote(self, chunks: Sequence[Chunk]) -> list[Chunk]:
         return [chunk for chunk in chunks if s3.is_url(chunk.path) and not self.has_outlived(chunk)]
-
-
-def _check_held(kept: Path, chunk: Chunk, wanted: Wanted | None) -> None:
-    """An object's copy was read under its ETag."""
-    if not s3.is_url(chunk.path):
-        storage.check(str(kept), replace(chunk, stamps=(kept.stat().st_ctime_ns,)), wanted)
-    elif wanted:
-        verify_pages(kept, wanted)
 
 
 def _stored(layout: Layout, shape: int, columns: Collection[str]) -> list[int]:
@@ -251,11 +292,13 @@ def _blocks(
     return {int(number): groups[number] for number in sorted(choose(len(groups)))}
 
 
-def _recheck(stamps: list[tuple[LocalChunk, int]]) -> None:
-    for part, stamp in stamps:
-        with storage.blame(part.chunk.path, part.chunk.id):
-            if os.stat(part.path).st_ctime_ns != stamp:  # noqa: PTH116
+def _recheck(reached: list[_Reached], is_whole: bool) -> None:
+    """After a read: the stamps, and either all that was wanted or only what was noted."""
+    for chunk, wanted, check, stamp in reached:
+        with storage.blame(chunk.path, chunk.id):
+            if stamp is not None and os.stat(check.path).st_ctime_ns != stamp:  # noqa: PTH116
                 raise ValueError("it changed while it was being read")
+            check.require(wanted) if is_whole else check.settle()
 
 
 def _find_unreadable(

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 
 import pyarrow as pa
@@ -37,12 +38,14 @@ def read_chunk(
     fields = fields_of(engine, layout) if reading.summarise else {}
     writer = summary = views = witness = None
 
+    claims = cache(lambda: claims_of(source, layout, chunk))
+
     def begin() -> list[Reader]:
         nonlocal writer, summary, views, witness
         views = kinds.Views(engine, source, layout, chunk, reading.views)
         readers: list[Reader] = [views]
         if reading.summarise:
-            summary, witness = Summary(layout, fields), Witness(claims_of(source, layout, chunk))
+            summary, witness = Summary(layout, fields), Witness(claims())
             readers += [summary, witness]
         if reading.guess:
             drafts.close()

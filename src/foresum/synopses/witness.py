@@ -3,7 +3,7 @@
 Scans skip row groups by them, so one may be false though the file's whole range is true.
 """
 
-from pathlib import Path
+from contextlib import nullcontext
 from typing import NamedTuple
 
 import numpy as np
@@ -14,6 +14,7 @@ from foresum.model.table import Chunk, Layout
 from foresum.scan.pieces import Entries, Piece
 from foresum.scan.source import ChunkSource
 from foresum.tables.parquet import footers, proving
+from foresum.tables.stores import storage
 
 SMALL_ROWS = 1000
 """Smaller row groups are checked together, as a call for each would cost more than its rows."""
@@ -26,6 +27,8 @@ class Claims(NamedTuple):
     """Those that have rows."""
     leaves: dict[str, int]
     """Where each column is stored."""
+    are_others_false: bool = False
+    """Of the columns that a build does not see as they are stored, such as nested ones."""
 
     def of(self, name: str, group: int) -> pq.Statistics | None:
         return self.groups[group].column(self.leaves[name]).statistics
@@ -35,23 +38,48 @@ def claims_of(source: ChunkSource, layout: Layout, chunk: Chunk) -> Claims:
     """Those that are believed, and that its inspection did not prove."""
     if layout.format != "parquet" or proving.is_proved(chunk.path, chunk.size):
         return Claims([], {})
-    with source.local(layout, chunk, [column.name for column in layout.columns], False) as path:
-        footer = footers.read_footer(Path(path))
-    groups = [footer.row_group(number) for number in range(footer.num_row_groups)]
-    columns = layout.shapes[chunk.shape].columns
-    names = dict(zip(layout.shapes[chunk.shape].written or columns, columns, strict=True))
+    shape = layout.shapes[chunk.shape]
+    names = dict(zip(shape.written or shape.columns, shape.columns, strict=True))
+    with source.decoding(layout, chunk, [column.name for column in layout.columns]) as copy:
+        footer = footers.read_footer(copy.path)
     leaves = {
         column.name: leaf
         for leaf, written in proving.flat_columns(footer, list(names)).items()
         if (column := names[written]) in layout.columns
         and layout.is_plain(chunk.shape, [column.name], proving.AS_STORED)
     }
-    return Claims([group for group in groups if group.num_rows and leaves], leaves)
+    covered = leaves.keys() | proving.distrusted(shape)
+    others = [c.name for c in layout.columns if c.name not in covered and chunk.is_unproved]
+    groups = [footer.row_group(number) for number in range(footer.num_row_groups)]
+    groups = [group for group in groups if group.num_rows and leaves]
+    return Claims(groups, leaves, _are_false(source, layout, chunk, footer, others))
+
+
+def _are_false(
+    source: ChunkSource, layout: Layout, chunk: Chunk, footer: pq.FileMetaData, names: list[str]
+) -> bool:
+    """It decodes these columns once more, as an inspection would."""
+    shape, tried = layout.shapes[chunk.shape], set(map(str.lower, names))
+    written = shape.written or shape.columns
+    pairs = zip(written, shape.columns, strict=True)
+    but = {own.name for own, column in pairs if column.name.lower() not in tried}
+    if len(but) == len(written):
+        return False
+    with (
+        source.local(layout, chunk, names) as path,
+        storage.blame(chunk.path, chunk.id),
+        pq.ParquetFile(path, metadata=footer, pre_buffer=False) as file,
+    ):
+        stored = footers.stored_columns(footer)
+        return bool(
+            proving.disproved(lambda _: nullcontext(file), footer, stored, written, True, but)
+        )
 
 
 class Witness:
     def __init__(self, claims: Claims) -> None:
-        self.columns, self._claims, self._is_exceeded = list(claims.leaves), claims, False
+        self.columns, self._claims = list(claims.leaves), claims
+        self._is_exceeded = claims.are_others_false
         self._starts = np.cumsum([0, *(group.num_rows for group in claims.groups)])
         self._nulls = {name: np.zeros(len(claims.groups), np.int64) for name in claims.leaves}
 

@@ -1,7 +1,7 @@
 """What a worker finds out about a batch of files: fingerprints, shapes and summaries.
 
 A cluster has every byte hashed, so that a purge knows the file, but may put that off for large
-Parquet files. One that cannot be read is reported, and does not stop the batch, as another worker
+Parquet objects. One that cannot be read is reported, and does not stop the batch, as another worker
 may hold a sound copy.
 """
 
@@ -40,15 +40,16 @@ from foresum.tables.lakes.deletes import positions
 from foresum.tables.lakes.evolution import given_keys, renamed, require_nested_keys
 from foresum.tables.parquet import footers, indexes, lists, maps, proving, splitting
 from foresum.tables.parquet.quirks import OldFields, find_quirks, is_from_spark, with_instants
-from foresum.tables.parquet.sums import sums_of
 from foresum.tables.partitions import key_types, partition_keys, quirks_of
 from foresum.tables.relation import ROW_NUMBER, hides, reader
 from foresum.tables.schema import stated_types
 from foresum.tables.sources import unfinished
 from foresum.tables.sources.listing import SIDE_FOLDERS, Listed, kind_of, of_object, of_status
 from foresum.tables.stores import s3, storage
-from foresum.tables.stores.downloads import Copy, SmallThreads, pieces
+from foresum.tables.stores.checking import DAMAGED, Check
+from foresum.tables.stores.downloads import GAP_BYTES, Copy, SmallThreads, pieces
 from foresum.tables.stores.holding import Key, Loan
+from foresum.tables.stores.sums import Summer, has_sums
 from foresum.tables.text import delimited, jsonl
 from foresum.tables.text.dialect import ARCHIVES, compression_of, verify_archive
 from foresum.tables.text.rotation import was_copied
@@ -84,12 +85,12 @@ class Inspect(Struct, frozen=True):
     emptied: list[Chunk] = []
     """What some of the files were, before they were cut to no bytes."""
     is_hashed: bool = False
-    """Whether to find `Chunk.content`. If not, a Parquet file costs one footer."""
+    """Whether to find `Chunk.content`. If not, a Parquet object costs one footer."""
     hashed: dict[str, Chunk] = {}
     """What a lake's files were, as a new schema or deleted rows leave their bytes alone."""
     may_put_off: bool = False
-    """Whether a large Parquet file may have only its `Chunk.outline` found. A local one that must
-    be proved is still read whole."""
+    """Whether a large Parquet object may have only its `Chunk.outline` found. Its ETag pins its
+    bytes meanwhile. Nothing pins a file's, so that is read whole before it counts."""
     is_screened: bool = False
     """Whether to find outlines in any case, as a purge may know a file by no more."""
     gives_way: bool = False
@@ -98,8 +99,7 @@ class Inspect(Struct, frozen=True):
     """The bytes, if it is to have the time that so many may take."""
 
     def puts_off(self, path: str, size: int) -> bool:
-        is_wanted = self.is_only_proof and not s3.is_url(path)
-        return self.may_put_off and not is_wanted and is_large(path, size, self.reader)
+        return self.may_put_off and s3.is_url(path) and is_large(path, size, self.reader)
 
 
 class HashWhole(Struct, frozen=True):
@@ -185,9 +185,9 @@ def inspect(engine: Engine, order: Inspect, folder: Path, loan: Loan | None = No
                         else jsonl.examine(*facts)
                     )
                     _refuse_error_records(path, shape, stated)
+                sums[path] = own.sums()
                 if order.is_hashed and needs_content(path, file.size):
-                    contents[path], outlines[path] = own.content(), own.outline()
-                    sums[path] = own.sums() if form == "parquet" else ""
+                    contents[path], outlines[path] = own.content, own.outline()
         except ChunkError as error:
             problems[path] = str(error)
             if isinstance(error.__cause__, Flawed):
@@ -256,8 +256,7 @@ class _Bytes:
         is_object = s3.is_url(path)
         is_same = old and old.fingerprint == fingerprint and (is_object or file.stamp in old.stamps)
         self._known = old.content if old and is_same else ""
-        self._sums = old.sums if old and is_same else ""
-        self._is_put_off, self._is_object = order.puts_off(path, file.size), is_object
+        self._is_put_off = order.puts_off(path, file.size)
         is_wanted = self._is_put_off or order.is_screened
         self._is_outlined = (
             is_wanted and not self._known and is_large(path, file.size, order.reader)
@@ -271,15 +270,23 @@ class _Bytes:
         self._is_proved = is_asked or is_whole
         self.is_unproved = not (self._is_proved or (old and self._known and not old.is_unproved))
         self.is_read = self._is_proved and not self._rest
-
-    def content(self) -> str:
-        if self._known or self._is_put_off:
-            return self._known
-        return _object_content(self._rest) if self._rest else content_of(self.local)
+        is_parquet = kind_of(path, order.reader.format)[0] == "parquet"
+        self.content, self._sums = self._known, old.sums if old and is_same else ""
+        is_summed = bool(old and self._known and has_sums(old))
+        if not (is_summed or self._is_put_off or (self._rest and not order.is_hashed)):
+            self.content, self._sums = _hashes(
+                self._rest or self.local, self.local, needs_content(path, file.size)
+            )
+            if self._known not in ("", self.content):
+                raise ValueError(DAMAGED)
+        self._was_read = not (is_summed or self._rest) and (self.is_read or not is_parquet)
+        self._chunk = Chunk(0, path, fingerprint, file.size, sums=self._sums)
 
     def sums(self) -> str:
-        is_spared = self._known or self._is_put_off or self._is_object
-        return self._sums if is_spared else sums_of(self.local)
+        """If all its rows have been read meanwhile, they must have come from the same bytes."""
+        if self._was_read and self._sums:
+            Check(str(self.local), self._chunk).require(None)
+        return self._sums
 
     def outline(self) -> str:
         return _outline_of(self._rest or self.local) if self._is_outlined else ""
@@ -313,14 +320,25 @@ def _outline_of(source: s3.Version | Path) -> str:
         return storage.outline(os.fstat(number).st_size, lambda a, b: os.pread(number, b - a, a))
 
 
-def _object_content(version: s3.Version) -> str:
-    """As `content_of`. A large one may not fit on the worker's disk."""
-    if version.size > storage.HASHED_WHOLE:
-        return storage.digest_of(pieces(version))
+def _hashes(source: s3.Version | Path, local: Path, with_content: bool) -> tuple[str, str]:
+    """Its `content_of` and its sums, from one read. `local` need have only its footer."""
+    summer = Summer(local, size := local.stat().st_size)
+    data = summer.passing(storage.pieces_of(source) if isinstance(source, Path) else pieces(source))
+    if size > storage.HASHED_WHOLE:
+        return storage.digest_of(data), summer.sums
+    whole = b"".join(map(bytes, data))
+    return storage.fingerprint_of(whole) if with_content else "", summer.sums
+
+
+def _object_hashes(version: s3.Version) -> tuple[str, str]:
+    """A large object may not fit on the worker's disk."""
     with Copy(version.url, version) as copy:
-        copy.start(None)
-        copy.wait()
-        return content_of(Path(copy.path))
+        if version.size > GAP_BYTES:
+            copy.start(footers.Wanted(()))
+            with suppress(pa.ArrowException):  # it is not Parquet
+                copy.wait()
+        os.truncate(copy.path, version.size)
+        return _hashes(version, Path(copy.path), with_content=True)
 
 
 def _most_fetched(order: Inspect, path: str) -> float:
@@ -338,12 +356,13 @@ def identify(path: str, folder: Path) -> Chunk:
         with storage.blame(path):
             version = s3.current(path)
             outline = _outline_of(version) if version.size > storage.HASHED_WHOLE else ""
-            chunk = Chunk(0, path, version.etag, version.size, content=_object_content(version))
+            content, sums = _object_hashes(version)
+            chunk = Chunk(0, path, version.etag, version.size, content=content, sums=sums)
             return replace(chunk, outline=outline, unpacked=_unpacked_if_sound(version))
     with storage.blame(path), _held_still(path, folder) as (local, file, fingerprint):
-        content = content_of(local) if needs_content(path, file.size) else ""
-        chunk = Chunk(0, path, fingerprint, file.size, stamps=(file.stamp,), content=content)
-        chunk = replace(chunk, sums=content and sums_of(local))
+        content, sums = _hashes(local, local, needs_content(path, file.size))
+        chunk = Chunk(0, path, fingerprint, file.size, stamps=(file.stamp,))
+        chunk = replace(chunk, content=content, sums=sums)
         outline = content and _outline_of(local)
         return replace(chunk, outline=outline, unpacked=_unpacked_if_sound(local))
 

@@ -1,7 +1,8 @@
 """One Parquet file's columns as vectors, a few row groups at a time.
 
 A read takes just the bytes of one column, decompresses its pages, and decodes them in one pass.
-If one of them has a checksum, the source is asked to verify the column, once for each opening.
+The source checks those same bytes. If a page has a checksum of its own, the source is asked to
+verify the column, once for each opening.
 """
 
 import os
@@ -21,10 +22,10 @@ from foresum.model.table import Chunk, Layout, Shape
 from foresum.native import Bytes, Codes, Int64s
 from foresum.scan.decode import headers, pages, values
 from foresum.scan.decode.columns import HANDLED, Stored, find_columns
-from foresum.scan.decode.inflate import MOST_BYTES, inflate
+from foresum.scan.decode.inflate import MOST_BYTES, Note, inflate
 from foresum.scan.decode.numbering import Texts
 from foresum.scan.decode.vector import Unsupported, Values, Vector, is_held, require
-from foresum.scan.source import ChunkSource
+from foresum.scan.source import ChunkSource, Decoding
 from foresum.tables.parquet.footers import read_footer
 
 BATCH_ROWS = 200_000
@@ -52,31 +53,40 @@ def can_read(layout: Layout, chunk: Chunk, columns: Collection[str]) -> bool:
 
 @contextmanager
 def open_chunk(
-    source: ChunkSource, layout: Layout, chunk: Chunk, columns: Collection[str], texts: Texts
+    source: ChunkSource,
+    layout: Layout,
+    chunk: Chunk,
+    columns: Collection[str],
+    texts: Texts,
+    checks_first: bool = False,
 ) -> Iterator["ParquetChunk"]:
-    """What is read counts only once the block has ended, when the file is checked again."""
+    """What is read counts only once the block has ended, when the file is checked again.
+
+    A reader that may never end it, or that stores anything before, must say that it `checks_first`.
+    """
     kinds = {column.name: column.type for column in layout.columns if column.name in columns}
     # A time is often only filtered on, and the footer often settles that. So it is fetched late.
-    late = {name for name, kind in kinds.items() if is_moment(kind)}
+    late = {name for name, kind in kinds.items() if is_moment(kind) and not checks_first}
     with source.reading([chunk]) as source, ExitStack() as files:
 
-        def reach(names: Collection[str], verifies: bool = False) -> str:
-            return files.enter_context(source.local(layout, chunk, names, verifies))
+        def reach(names: Collection[str]) -> Decoding:
+            return files.enter_context(source.decoding(layout, chunk, names))
 
         def fetch(name: str) -> None:
             if name in late:
                 reach([name])
                 late.remove(name)
 
-        verify, path = cache(lambda name: reach([name], True)), reach(kinds.keys() - late)
+        verify, copy = cache(lambda name: reach([name]).verify_pages()), reach(kinds.keys() - late)
+        if checks_first:
+            copy.require()
         with _left_to_duckdb():
-            file = files.enter_context(open(path, "rb", buffering=0))  # noqa: PTH123
+            file = files.enter_context(open(copy.path, "rb", buffering=0))  # noqa: PTH123
             status = os.fstat(file.fileno())
-            footer = _footer(path, status.st_ino, status.st_ctime_ns)
+            footer = _footer(copy.path, status.st_ino, status.st_ctime_ns, chunk.fingerprint)
         try:
-            yield ParquetChunk(
-                file.fileno(), footer, layout.shapes[chunk.shape], kinds, texts, fetch, verify
-            )
+            shape = layout.shapes[chunk.shape]
+            yield ParquetChunk(file.fileno(), footer, shape, kinds, texts, fetch, verify, copy.note)
             return
         except Unsupported as error:
             declined = error
@@ -84,7 +94,7 @@ def open_chunk(
 
 
 @lru_cache(maxsize=32)
-def _footer(path: str, *_: int) -> pq.FileMetaData:
+def _footer(path: str, *_: object) -> pq.FileMetaData:
     return read_footer(path)
 
 
@@ -106,9 +116,11 @@ class ParquetChunk:
         texts: Texts,
         fetch: Callable[[str], None] = lambda _: None,
         verify: Callable[[str], object] = lambda _: None,
+        note: Note = lambda *_: None,
     ) -> None:
         """`fetch` is called before a column is read, and `verify` if it then has checksums."""
         self._file, self._texts, self._fetch, self._verify = file, texts, fetch, verify
+        self._note = note
         self._groups = [footer.row_group(number) for number in range(footer.num_row_groups)]
         self.rows = [group.num_rows for group in self._groups]
         """In each row group."""
@@ -156,7 +168,7 @@ class ParquetChunk:
         with _left_to_duckdb():
             own = column.physical, column.name
             require(all((p.physical_type, p.path_in_schema) == own for p in parts))
-            data, table = inflate(self._file, parts, sizes, column.is_optional)
+            data, table = inflate(self._file, parts, sizes, column.is_optional, self._note)
         if table[headers.HAS_CHECKSUM :: headers.FIELDS].any():
             self._verify(name)
         codes, spare = np.empty(sum(sizes), np.uint32), np.empty(max(sizes) + 1, np.uint32)

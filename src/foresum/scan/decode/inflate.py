@@ -19,6 +19,8 @@ from foresum.scan.decode.vector import require
 
 MOST_BYTES = 2**28
 """Of a column in a batch, as it is decoded whole."""
+Note = Callable[[int, memoryview], None]
+"""Is shown where each part starts, and its stored bytes, before they are used."""
 _PLACES = np.array([SIZE, STORED, START, LEVELS, IS_COMPRESSED])
 
 
@@ -51,7 +53,11 @@ CODECS: dict[str, Callable[[memoryview, memoryview], int]] = {
 
 
 def inflate(
-    file: int, parts: Sequence[pq.ColumnChunkMetaData], sizes: Sequence[int], is_optional: bool
+    file: int,
+    parts: Sequence[pq.ColumnChunkMetaData],
+    sizes: Sequence[int],
+    is_optional: bool,
+    note: Note = lambda *_: None,
 ) -> tuple[Bytes, Int64s]:
     """The bytes of these parts, which have so many rows, and the table of their pages."""
     room = sum(part.total_uncompressed_size for part in parts)
@@ -60,7 +66,7 @@ def inflate(
     out, tables = data.data[:room], []
     for part, rows in zip(parts, sizes, strict=True):
         require(part.num_values == rows and (codec := part.compression) in CODECS)
-        stored, table = _read(file, part, rows, is_optional)
+        stored, table = _read(file, part, rows, is_optional, note)
         for length, size, start, levels, is_compressed in table.take(_PLACES, 1).tolist():
             require(length <= len(out))
             if levels:
@@ -74,13 +80,14 @@ def inflate(
 
 
 def _read(
-    file: int, part: pq.ColumnChunkMetaData, rows: int, is_optional: bool
+    file: int, part: pq.ColumnChunkMetaData, rows: int, is_optional: bool, note: Note
 ) -> tuple[memoryview, Int64s]:
     first, size = part.data_page_offset, part.total_compressed_size
     start = part.dictionary_page_offset or first
     require(4 <= start <= first < start + size and size <= MOST_BYTES and not part.file_path)
     stored = np.empty(size + SLACK, np.uint8)
     require(start < 2**62 and os.preadv(file, [stored.data[:size]], start) == size)
+    note(start, stored.data[:size])
     table = np.empty((32, headers.FIELDS), np.int64)
     while (count := headers.read_headers(stored, rows, is_optional, table)) == -2:
         require(len(table) < size)

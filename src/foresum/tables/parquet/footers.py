@@ -188,24 +188,25 @@ class Places:
     """Where each stored column of each row group lies in a file."""
 
     def __init__(self, footer: pq.FileMetaData) -> None:
-        self._groups = footer.num_row_groups
+        self.groups = footer.num_row_groups
         owners = [column for column, stored in enumerate(leaves(footer)) for _ in stored]
         found = []
-        for number in range(self._groups):
+        for number in range(self.groups):
             group = footer.row_group(number)
             for leaf, column in enumerate(owners):
                 part = group.column(leaf)
                 start = part.dictionary_page_offset or part.data_page_offset
                 found.append((start, start + part.total_compressed_size, number, column))
-        self._parts = np.array(sorted(found), np.int64).reshape(-1, 4)
-        self.nbytes = self._parts.nbytes
+        self.parts = np.array(sorted(found), np.int64).reshape(-1, 4)
+        """The start, end, row group and top-level column of each, in order."""
+        self.nbytes = self.parts.nbytes
 
     def spans(self, wanted: Wanted, start: int, end: int) -> list[Span]:
         """All from `start` to `end` but the unwanted columns. A reader may use what lies between
         columns, such as Bloom filters."""
-        starts, ends, groups, columns = self._parts.T
+        starts, ends, groups, columns = self.parts.T
         is_wanted = np.isin(columns, list(wanted.columns))
-        is_wanted &= np.isin(groups, wanted.groups(self._groups))
+        is_wanted &= np.isin(groups, wanted.groups(self.groups))
         firsts = np.maximum.accumulate(np.append(start, ends[~is_wanted]))
         lasts = np.minimum(np.append(starts[~is_wanted], end), end)
         return [(a, b) for a, b in zip(firsts.tolist(), lasts.tolist(), strict=True) if a < b]

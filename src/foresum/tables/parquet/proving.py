@@ -7,7 +7,7 @@ that fails gets the quirk `statistics`. Until then, see `unproved`.
 """
 
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from contextlib import AbstractContextManager, suppress
 from typing import Any
 
@@ -51,13 +51,21 @@ def disproved(
     stored: list[list[Stored]],
     columns: Sequence[Column],
     is_small: bool,
+    but: Container[str] = (),
 ) -> list[tuple[str, Quirk]]:
     """Raises `ValueError` if a column that is said to be all null has values, as DuckDB would not
     read them. Of a large file, only a column that also has a range is read for that.
 
-    Given a row group's number, `local` gives a file that has it.
+    Given a row group's number, `local` gives a file that has it. It tries all `but` some columns.
     """
     flat = flat_columns(footer, columns)
+    others = {
+        leaf: column.name
+        for column, numbers in zip(columns, leaves(footer), strict=True)
+        for leaf in numbers
+        if is_small and leaf not in flat and column.name not in but
+    }
+    flat = {leaf: column for leaf, column in flat.items() if column.name not in but}
     groups = [n for n in range(footer.num_row_groups) if footer.row_group(n).num_rows]
     found, unread = dict[str, None](), ""
     for place, group in enumerate(groups):
@@ -79,36 +87,41 @@ def disproved(
     if unread:
         why = f"its footer's statistics say that {unread} is all null, yet has values"
         raise Flawed(why, "falsely null")
-    fields = _struct_fields(footer, columns) if is_small else {}
-    for place, group in enumerate(groups if fields else ()):
-        with local(group) as file, suppress(OSError, pa.ArrowException):
-            for leaf, name in fields.items():
-                if _is_false_field(file, group, leaf, stored[leaf][place].statistics):
+    for place, group in enumerate(groups if others else ()):
+        with local(group) as file:
+            for leaf, name in others.items():
+                if name not in found and not _is_true(file, group, leaf, stored[leaf][place]):
                     found[name] = None
     return [(name, "statistics") for name in found]
 
 
-def _struct_fields(footer: pq.FileMetaData, columns: Sequence[Column]) -> dict[int, str]:
-    """The column of each stored one that lies only in structs. DuckDB prunes by those too."""
-    return {
-        leaf: column.name
-        for column, numbers in zip(columns, leaves(footer), strict=True)
-        for leaf in numbers
-        if column.type.startswith("STRUCT(") and not footer.schema.column(leaf).max_repetition_level
-    }
+def _is_true(file: pq.ParquetFile, group: int, leaf: int, one: Stored) -> bool:
+    """Whether a stored column bears its statistics out, however deep in structs, lists and maps it
+    lies. DuckDB prunes by those too. One that cannot be decoded does not.
+
+    Writers differ over the nulls of a list, so only a claim of none or of all is tried.
+    """
+    if (stated := one.statistics) is None:
+        return True
+    try:
+        for batch in file.reader.iter_batches(BATCH_ROWS, [group], [leaf], False):
+            values = _innermost(batch[0])
+            has_nulls, has_values = values.null_count > 0, values.null_count < len(values)
+            if exceeds(values, stated) or (has_nulls and stated.null_count == 0):
+                return False
+            if has_values and stated.null_count == one.part.num_values:
+                return False
+    except (OSError, pa.ArrowException):
+        return False
+    return True
 
 
-def _is_false_field(
-    file: pq.ParquetFile, group: int, leaf: int, stated: pq.Statistics | None
-) -> bool:
-    for batch in file.reader.iter_batches(BATCH_ROWS, [group], [leaf], False) if stated else ():
-        values = batch[0]
-        while pa.types.is_struct(values.type):
-            values = pc.struct_field(values, [0])
-        assert stated
-        if exceeds(values, stated) or (values.null_count and stated.null_count == 0):
-            return True
-    return False
+def _innermost(values: pa.Array) -> pa.Array:
+    """Of a column that was read for one leaf. Half a map is then a list of structs."""
+    values = getattr(values, "storage", values)
+    if pa.types.is_struct(values.type):
+        return _innermost(pc.struct_field(values, [0]))
+    return _innermost(values.flatten()) if pa.types.is_nested(values.type) else values
 
 
 def corrected(table: Table, counted: pa.Table) -> Table | None:

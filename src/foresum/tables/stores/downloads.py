@@ -5,7 +5,8 @@ So neighbouring ranges are merged, all of an object's requests go out together, 
 fetches the chunks that come next while one is being read. A copy is a sparse temporary file, which
 any reader can open. Only footers are kept after use.
 
-Every range is of one version of its object: see `s3.read`.
+Every range is of one version of its object: see `s3.read`. Its readers check a copy as they do a
+file, so it also has whatever its `sums` need for that.
 """
 
 import os
@@ -25,12 +26,13 @@ from typing import NamedTuple, ParamSpec, Self, TypeVar
 import pyarrow as pa
 import pyarrow.parquet as pq
 from cachetools import LRUCache
+from zlib_ng.zlib_ng import crc32
 
 from foresum.model.table import Chunk
 from foresum.tables.parquet import footers
-from foresum.tables.parquet.checksums import verify_pages
 from foresum.tables.parquet.footers import Span, Wanted
-from foresum.tables.stores import s3
+from foresum.tables.stores import s3, sums
+from foresum.tables.stores.checking import DAMAGED
 from foresum.tables.stores.s3 import CHANGED, Version
 
 P = ParamSpec("P")
@@ -58,13 +60,13 @@ STACK_BYTES = 1 << 20
 class Copy:
     """What has been asked for of one object. More columns may be, of the same row groups."""
 
-    def __init__(self, url: str, pinned: Version | None = None) -> None:
+    def __init__(self, url: str, pinned: Version | None = None, chunk: Chunk | None = None) -> None:
         """With no version pinned, it is of the one that its first fetch finds."""
         descriptor, self.path = tempfile.mkstemp(prefix="foresum-")
         os.close(descriptor)
         self._url, self._pinned = url, pinned
         self._columns: set[int] = set()
-        self._verified: set[int] = set()
+        self._summed = chunk if chunk and sums.has_sums(chunk) else None
         self._fetches: list[Future[str]] = []
         self._is_closed = False
 
@@ -76,6 +78,8 @@ class Copy:
 
     def start(self, wanted: Wanted | None, is_ahead: bool = False) -> None:
         """Begin to fetch whatever of this it lacks. None is the whole object."""
+        if self._summed and not sums.is_divided(self._summed):
+            wanted = None
         if wanted is not None:
             wanted = wanted._replace(columns=set(wanted.columns) - self._columns)
             self._columns.update(wanted.columns)
@@ -86,13 +90,6 @@ class Copy:
     def wait(self) -> str:
         """Gives the object's fingerprint."""
         return [fetch.result() for fetch in self._fetches].pop()
-
-    def verify(self, wanted: Wanted) -> None:
-        """The checksums of what has been fetched."""
-        if fresh := set(wanted.columns) - self._verified:
-            path = Path(self.path)
-            verify_pages(path, wanted._replace(columns=fresh), path.stat().st_size > GAP_BYTES)
-            self._verified |= fresh
 
     @property
     def has_failed(self) -> bool:
@@ -114,8 +111,12 @@ class Copy:
             file.truncate(size := version.size)
             spans = [(0, size)]
             if wanted and size > GAP_BYTES:
-                footer = _footers().get(version) or _read_footer(version)
+                footer = _footers().get(version, self._summed) or _read_footer(
+                    version, self._summed
+                )
                 _footers().put(version, footer)
+                if self._summed and wanted.choose:
+                    wanted = sums.Grid(footer.places, size - len(footer.tail)).covering(wanted)
                 _write(file.fileno(), MAGIC, 0)
                 _write(file.fileno(), footer.tail, size - len(footer.tail))
                 spans = footer.places.spans(wanted, len(MAGIC), size - len(footer.tail))
@@ -156,17 +157,15 @@ class Window:
                 break
             _fetched_ahead().start(chunk, wanted(chunk), size, 2 * room)
 
-    def path(self, chunk: Chunk, wanted: Wanted | None, verifies: bool) -> str:
+    def path(self, chunk: Chunk, wanted: Wanted | None) -> str:
         copy = self._copy(chunk)
         copy.start(wanted)
         copy.wait()
-        if wanted and verifies:
-            copy.verify(wanted)
         return copy.path
 
     def _copy(self, chunk: Chunk) -> Copy:
         if (key := _version(chunk)) not in self._copies:
-            self._copies[key] = _fetched_ahead().take(chunk) or Copy(key.url, key)
+            self._copies[key] = _fetched_ahead().take(chunk) or Copy(key.url, key, chunk)
         return self._copies[key]
 
 
@@ -228,7 +227,7 @@ class _Footer(NamedTuple):
         return len(self.tail) + self.places.nbytes + 1024
 
 
-def _read_footer(version: Version) -> _Footer:
+def _read_footer(version: Version, summed: Chunk | None) -> _Footer:
     size = version.size
     tail = s3.read(version, size - TAIL_BYTES, size)
     length, magic = struct.unpack("<I4s", tail[-8:])
@@ -236,7 +235,13 @@ def _read_footer(version: Version) -> _Footer:
     if length > len(tail):
         tail = s3.read(version, size - length, size - len(tail)) + tail
     tail = tail[-length:]
+    if not _is_sound(tail, summed):
+        raise ValueError(DAMAGED)
     return _Footer(tail, footers.Places(pq.read_metadata(pa.BufferReader(tail))))
+
+
+def _is_sound(tail: bytes, summed: Chunk | None) -> bool:
+    return summed is None or bool(crc32(tail) == sums.sums_in(summed)[sums.FOOTER])
 
 
 class _Footers:
@@ -246,9 +251,11 @@ class _Footers:
         self._lock = threading.Lock()
         self._footers = LRUCache[Version, _Footer](FOOTER_CACHE_BYTES, lambda each: each.size)
 
-    def get(self, version: Version) -> _Footer | None:
+    def get(self, version: Version, summed: Chunk | None) -> _Footer | None:
+        """Not one that was damaged on its way, before the object had sums."""
         with self._lock:
-            return self._footers.get(version)
+            footer = self._footers.get(version)
+        return footer if footer and _is_sound(footer.tail, summed) else None
 
     def put(self, version: Version, footer: _Footer) -> None:
         with self._lock, suppress(ValueError):  # it is larger than the cache
@@ -274,7 +281,7 @@ class _FetchedAhead:
             older = self._waiting.pop(key := _version(chunk), None)
             while self._waiting and self._size() + size > most:
                 self._waiting.pop(next(iter(self._waiting))).copy.close()
-            copy = older.copy if older else Copy(key.url, key)
+            copy = older.copy if older else Copy(key.url, key, chunk)
             self._waiting[key] = _Waiting(copy, max(size, older.size if older else 0), time.time())
             copy.start(wanted, is_ahead=True)
 

@@ -5,9 +5,8 @@ Small files are hashed whole. A rewrite in the middle of a large file would slip
 past size and modification time, which programs can set. So each copy also has a stamp, its change
 time, which they cannot. A large file must keep its stamp; a small one may be copied or restored.
 
-A verified hash is trusted for ten minutes, so most reads cost one `stat` before and one after. It
-is not trusted for good, as a disk may damage a file without changing its stamp, nor at all where no
-inode tells two files apart. Page checksums are verified at every read. For S3, see `downloads`.
+A disk may damage a file and leave its stamp, so each read also checks the bytes that it uses: see
+`checking`. For S3, see `downloads`.
 """
 
 import csv
@@ -16,24 +15,20 @@ import hashlib
 import os
 import re
 import struct
-import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, field
 from pathlib import Path
 
 import duckdb
 import psutil
 import pyarrow as pa
-from cachetools import TTLCache, cached
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from foresum.model.disks import Hindered
 from foresum.model.errors import ChunkError, QueryError, Unavailable
 from foresum.model.table import Chunk
-from foresum.tables.parquet.checksums import verify_pages
-from foresum.tables.parquet.footers import Wanted
-from foresum.tables.stores import s3
+from foresum.tables.stores import s3, sums
+from foresum.tables.stores.checking import DAMAGED, Check
 from foresum.tables.stores.s3_client import Outage
 
 HASHED_WHOLE = 8 * 2**20
@@ -53,7 +48,6 @@ MADE_UP_INODES = re.compile(r"cifs|smb3|afs|9p|virtiofs|vfat|exfat|fuse.*")
 _keeps_inodes: dict[int, bool] = {}
 """By device."""
 CHANGED = s3.CHANGED
-TRUSTED_SECONDS = 600.0
 
 
 @contextmanager
@@ -152,7 +146,7 @@ def outline(size: int, read: Callable[[int, int], bytes]) -> str:
 
 
 def digest_whole(path: Path) -> str:
-    return digest_of(_pieces(path))
+    return digest_of(pieces_of(path))
 
 
 def digest_of(pieces: Iterable[bytes | memoryview]) -> str:
@@ -167,7 +161,7 @@ def digest_of(pieces: Iterable[bytes | memoryview]) -> str:
     return mac.tag.hex()
 
 
-def _pieces(path: Path) -> Iterator[memoryview]:
+def pieces_of(path: Path) -> Iterator[memoryview]:
     """Each overwrites the last."""
     piece = memoryview(bytearray(2**18))
     with path.open("rb", buffering=0) as file:
@@ -182,30 +176,36 @@ def is_conclusive(path: str, size: int) -> bool:
     return size <= HASHED_WHOLE or s3.is_url(path)
 
 
-@dataclass(slots=True)
-class _Examined:
-    unchecked: set[int] = field(default_factory=set)
-    """The columns that have no checksums."""
-
-
-@cached(TTLCache(2**16, TRUSTED_SECONDS), lock=threading.Lock())
-def _examine(path: str, stamp: int, number: int, expected: str) -> _Examined:
-    """Only a match is kept. A write sets the stamp as it begins, so a file may yet match."""
-    if fingerprint(Path(path), expected.endswith(GROWN)) != expected.removesuffix(GROWN):
-        raise ValueError(CHANGED)
-    return _Examined()
-
-
-def check(path: str, chunk: Chunk, wanted: Wanted | None) -> int:
-    """Prove a local copy sound, in what is wanted of it (None for text). Gives its stamp."""
+def stamp_of(path: str, chunk: Chunk) -> int:
+    """The stamp of a local copy. Raises `ValueError` if it shows the copy to be another file."""
     status = os.stat(path)  # noqa: PTH116 (building a Path takes longer than the call)
-    stamp = status.st_ctime_ns
-    if stamp not in chunk.stamps and not is_conclusive(chunk.path, status.st_size):
+    if status.st_size != chunk.size:
         raise ValueError(CHANGED)
-    examine = _examine if inode(path, status) else _examine.__wrapped__
-    examined = examine(path, stamp, status.st_ino, chunk.fingerprint)
-    if wanted and (fresh := set(wanted.columns) - examined.unchecked):
-        checked = verify_pages(Path(path), Wanted(fresh, wanted.choose))
-        if wanted.choose is None:
-            examined.unchecked |= fresh - checked
+    if status.st_ctime_ns not in chunk.stamps:
+        if not is_conclusive(chunk.path, chunk.size):
+            raise ValueError(CHANGED)
+        require_fingerprint(path, chunk)
+    return status.st_ctime_ns
+
+
+def require_fingerprint(path: str, chunk: Chunk) -> None:
+    found = fingerprint(Path(path), chunk.fingerprint.endswith(GROWN))
+    if found != chunk.fingerprint.removesuffix(GROWN):
+        raise ValueError(DAMAGED)
+
+
+def check(path: str, chunk: Chunk) -> int:
+    """Holds a local copy to its stamp and its fingerprint. Gives the stamp."""
+    stamp = stamp_of(path, chunk)
+    require_fingerprint(path, chunk)
     return stamp
+
+
+def check_whole(path: str, chunk: Chunk) -> None:
+    """Holds every byte of a copy to the most that is known of them."""
+    if sums.has_sums(chunk):
+        Check(path, chunk).require(None)
+        return
+    require_fingerprint(path, chunk)
+    if chunk.content and digest_whole(Path(path)) != chunk.content:
+        raise ValueError(DAMAGED)

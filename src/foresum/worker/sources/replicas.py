@@ -164,7 +164,7 @@ def _compare(path: Path, chunk: Chunk) -> None:
 
 def _prove(path: Path, chunk: Chunk) -> int:
     with storage.blame(chunk.path, chunk.id):
-        return storage.check(str(path), chunk, None)
+        return storage.check(str(path), chunk)
 
 
 def _read(path: Path, stamp: int, start: int, end: int) -> bytes:
@@ -183,7 +183,7 @@ def _accept(order: MakeReplica, draft: Path) -> bool:
 
 def _is_sound(chunk: Chunk, path: Path) -> bool:
     with suppress(ValueError):
-        storage.check(str(path), replace(chunk, stamps=(path.stat().st_ctime_ns,)), None)
+        storage.check(str(path), replace(chunk, stamps=(path.stat().st_ctime_ns,)))
         _compare(path, chunk)
         return True
     return False

@@ -26,7 +26,7 @@ def trace(
         chunk = Chunk(0, label.path, label.fingerprint, label.size, stamps=(home.stamp,))
         try:
             if (data / label.path).stat().st_ctime_ns != home.stamp:
-                storage.check(str(data / label.path), chunk, None)
+                storage.check(str(data / label.path), chunk)
         except FileNotFoundError:
             if find_rewound(FindRewound({label.path: home.stamp}, home.folders)):
                 return "unknown"

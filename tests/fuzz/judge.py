@@ -100,7 +100,7 @@ def try_seed(engine, folder, seed):
             raise TableError
         table = survey_here(engine, "t", path) if is_new else sound_table(engine, folder, data)
         facts = {"path": str(path), "size": len(changed), "fingerprint": storage.fingerprint(path)}
-        table = replace(table, chunks=[replace(table.chunks[0], **facts)])
+        table = replace(table, chunks=[replace(table.chunks[0], **facts, sums="")])
         counts = Counter(judge(engine, path, table, column) for column in table.layout.columns)
     except TableError:
         counts = Counter(["declined"])

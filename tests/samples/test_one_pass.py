@@ -30,13 +30,13 @@ def opened(monkeypatch):
     """How often each chunk's file is opened, by the decoder or by DuckDB."""
     counts, decoded, streamed = Counter(), decode.open_chunk, ChunkSource.open
 
-    def by_decoder(source, layout, chunk, *rest):
+    def by_decoder(source, layout, chunk, *rest, **named):
         counts[chunk.id] += 1
-        return decoded(source, layout, chunk, *rest)
+        return decoded(source, layout, chunk, *rest, **named)
 
-    def by_duckdb(source, engine, layout, chunks, *rest):
+    def by_duckdb(source, engine, layout, chunks, *rest, **named):
         counts.update(chunk.id for chunk in chunks)
-        return streamed(source, engine, layout, chunks, *rest)
+        return streamed(source, engine, layout, chunks, *rest, **named)
 
     monkeypatch.setattr(decode, "open_chunk", by_decoder)
     monkeypatch.setattr(ChunkSource, "open", by_duckdb)

@@ -1,5 +1,6 @@
 """Write files, make a table of them, and read it back."""
 
+import mmap
 import os
 from pathlib import Path
 
@@ -38,6 +39,14 @@ def flip(path: Path, offset: int) -> None:
     data[offset] ^= 1
     path.write_bytes(data)
     os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def rot(path: Path, offset: int, bits: int = 1) -> None:
+    """Flip bits as a bad disk does, which leaves the change time. The file must be `in_memory`."""
+    before = path.stat().st_ctime_ns
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as data:
+        data[offset] ^= bits
+    assert path.stat().st_ctime_ns == before
 
 
 def add(engine: Engine, source, previous: Table | None = None, **reader) -> Table:

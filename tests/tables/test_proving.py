@@ -8,6 +8,7 @@ from pathlib import Path
 import duckdb
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
@@ -227,14 +228,64 @@ def test_true_ranges_of_fields_are_kept(engine, tmp_path):
     assert not any(map(proving.distrusted, add(engine, tmp_path).layout.shapes))
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a build proves only flat columns")
-def test_a_build_holds_a_structs_field_to_its_range(engine, tmp_path, monkeypatch):
+NESTINGS = {
+    "struct": lambda n: {"w": 0, "x": n},
+    "structs": lambda n: {"a": {"x": n}},
+    "list": lambda n: [n, None],
+    "lists": lambda n: [[n], []],
+    "list of structs": lambda n: [{"w": 0, "x": n}],
+    "struct of lists": lambda n: {"x": [n]},
+    "map's keys": lambda n: [(n, 0)],
+    "map's values": lambda n: [(0, n)],
+}
+
+
+def disproved_by_a_build(engine, table, folder):
+    reading, chunk = Reading(summarise=True), table.chunks[0]
+    found, _ = read_chunk(engine, SOURCE, table.layout, chunk, reading, folder / "kept")
+    first = replace(table, chunks=[chunk], summaries=table.summaries[:1])
+    return proving.corrected(first, found.summary) is not None
+
+
+@pytest.mark.parametrize("is_false", [False, True])
+@pytest.mark.parametrize("nesting", NESTINGS)
+def test_an_add_and_a_build_hold_nested_values_to_their_ranges(
+    engine, tmp_path, monkeypatch, nesting, is_false
+):
+    kind = pa.map_(pa.int64(), pa.int64()) if "map" in nesting else None
+    values = pa.array(map(NESTINGS[nesting], range(2000)), kind)
+    path = write(tmp_path / "a.parquet", {"s": values}, **PLAIN)
+    if is_false:
+        falsify(path, struct.pack("<q", 1999), struct.pack("<q", 1000))
+    assert bool(proving.distrusted(add(engine, path).layout.shapes[0])) == is_false
     monkeypatch.setattr(proving, "is_proved", lambda *_: False)
-    path = write(tmp_path / "a.parquet", {"s": [{"x": n} for n in range(2000)]}, **PLAIN)
-    falsify(path, struct.pack("<q", 1999), struct.pack("<q", 1000))
-    table, reading = add(engine, path), Reading(summarise=True)
-    found, _ = read_chunk(engine, SOURCE, table.layout, table.chunks[0], reading, tmp_path / "kept")
-    assert proving.corrected(table, found.summary)
+    assert disproved_by_a_build(engine, add(engine, path), tmp_path) == is_false
+
+
+@pytest.mark.parametrize("is_false", [False, True])
+def test_a_build_holds_a_column_to_its_range_though_the_table_has_widened_it(
+    engine, tmp_path, monkeypatch, is_false
+):
+    monkeypatch.setattr(proving, "is_proved", lambda *_: False)
+    path = write(tmp_path / "t/a.parquet", {"x": np.arange(2000, dtype="i4")}, row_group_size=1000)
+    write(tmp_path / "t/b.parquet", {"x": [2**40]})
+    if is_false:
+        falsify(path, b"\x04" + struct.pack("<i", 999), b"\x04" + struct.pack("<i", 5))
+    assert disproved_by_a_build(engine, add(engine, path.parent), tmp_path) == is_false
+
+
+@pytest.mark.parametrize(
+    "kind", [pa.float16(), pa.duration("s"), pa.string_view(), pa.json_()], ids=str
+)
+def test_ranges_of_rarer_types_are_tried_too(tmp_path, kind):
+    def values(*numbers):
+        if kind in (pa.string_view(), pa.json_()):
+            return pa.array(map(str, numbers), kind)
+        return pa.array(numbers).cast(kind)
+
+    path = write(tmp_path / "a.parquet", {"x": values(1, 2)})
+    stated = pq.read_metadata(path).row_group(0).column(0).statistics
+    assert not proving.exceeds(values(1, 2), stated) and proving.exceeds(values(1, 3), stated)
 
 
 def test_the_range_of_a_structs_field_is_held_to_its_rows(engine, tmp_path):

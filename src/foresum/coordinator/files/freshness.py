@@ -28,6 +28,7 @@ from foresum.coordinator.files.old_copies import UNKNOWN_LISTING
 from foresum.coordinator.files.open_files import Races
 from foresum.coordinator.files.reconcile import in_brief, told_lost
 from foresum.coordinator.files.refresher import Refresher
+from foresum.coordinator.files.scrubbing import Scrubs
 from foresum.coordinator.synopses.pack_holders import ask_all
 from foresum.model.catalog.entry import Entry, Places
 from foresum.model.errors import ChunkError, Fenced, TableError, Unavailable
@@ -76,6 +77,7 @@ class Following:
         self._proved: dict[str, int] = {}
         """The version whose samples its footers were last held to. These four are by lineage."""
         self._background = Background()
+        self._scrubs = Scrubs(refresher)
         self.races = Races(entries, looker.workers, self._background)
 
     def look_after(self, entries: list[Entry]) -> None:
@@ -86,6 +88,7 @@ class Following:
             self._tasks.pop(lineage).cancel()
             if reading := self._hashing.pop(lineage, None):
                 reading[1].cancel()
+        self._scrubs.look_after(followed)
         for entry in followed.values():
             if (follower := self._follower(entry)).newcomers():
                 follower.stir(())
@@ -105,6 +108,7 @@ class Following:
             self._follower(entry)
 
     def stop(self) -> None:
+        self._scrubs.look_after({})
         self._background.cancel()
 
     def hear(self, notice: Stirred) -> None:
@@ -123,6 +127,7 @@ class Following:
         entry, now = follower.entry, time.monotonic()
         drift = entry.drift[1] if entry.drift[0] == entry.surveys else ""
         doubts = {*(follower.firm_doubts or [drift])} - {"", entry.refresh_problem}
+        doubts |= self._scrubs.doubts(entry)
         if follower.unclaimed:
             paths = in_brief(follower.unclaimed)
             doubts.add(

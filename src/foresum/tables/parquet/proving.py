@@ -27,6 +27,10 @@ BATCH_ROWS = 65_536
 INCOMPARABLE = pa.ArrowException, TypeError, ValueError, OverflowError
 AS_STORED = frozenset(UNITS.values())
 """With these quirks a column's statistics are believed, and are of the values that are read."""
+AS_BYTES = {pa.string(): pa.binary()} | dict.fromkeys(
+    (pa.large_string(), pa.string_view(), pa.binary_view()), pa.large_binary()
+)
+"""Text is compared so, as a footer may not call it text, or may cut it within a character."""
 
 
 def is_proved(path: str, size: int) -> bool:
@@ -217,14 +221,21 @@ def any_exceeds(
     with suppress(*INCOMPARABLE):
         if pa.types.is_dictionary(values.type):
             values = values.dictionary_decode()
+        values = getattr(values, "storage", values)
         if is_raw := pa.types.is_temporal(values.type):
             if (values := _as_stored(values, next(iter(ranged.values())))) is None:
                 return False
             values = values.view(f"int{values.type.bit_width}")
+        elif is_raw := values.type in AS_BYTES:
+            values = values.cast(AS_BYTES[values.type])
+        elif values.type == pa.float16():
+            values = values.cast(pa.float32())
         ends = _ends(values, sizes)
         for place, one in ranged.items():
             with suppress(*INCOMPARABLE):
                 low, high = (one.min_raw, one.max_raw) if is_raw else (one.min, one.max)
+                if values.type == pa.float32() and isinstance(low, bytes):
+                    low, high = np.frombuffer(low + high, "<f2").tolist()
                 if ends[place]["min"] < low or ends[place]["max"] > high:
                     return True
     return False
@@ -242,6 +253,8 @@ def _as_stored(values: pa.Array, stated: pq.Statistics) -> pa.Array | None:
     """Readers give some times in another unit than they are stored in."""
     words = {"ms": "milliseconds", "us": "microseconds", "ns": "nanoseconds"}
     unit = next((unit for unit, word in words.items() if word in str(stated.logical_type)), None)
+    if pa.types.is_duration(values.type):
+        return values
     if unit and pa.types.is_timestamp(values.type):
         return values.cast(pa.timestamp(unit, values.type.tz))
     return (

@@ -39,6 +39,7 @@ from foresum.tables.lakes.deletes import ReadDeletes, read_deletes
 from foresum.tables.replicas import Trace
 from foresum.tables.sources.mounts import CheckFolders, FindFilled, check_folders, find_filled
 from foresum.tables.sources.rewinding import FindApart, FindRewound, find_apart, find_rewound
+from foresum.tables.sources.scrubbing import Scrub, scrub
 from foresum.tables.sources.watching import Look, Seen
 from foresum.tables.stores import s3, storage
 from foresum.tables.stores.holding import HOLDINGS, HoldFiles, Holdings, Loan
@@ -133,6 +134,7 @@ def handlers(host: WorkerHost) -> Handlers:
         FindApart: lambda _, order: asyncio.to_thread(mountings.may_have_gone_back, order),
         Trace: lambda _, order: asyncio.to_thread(trace, order, host.name, host.data, rewound),
         Identify: lambda _, order: read("", order, _call, identify_all),
+        Scrub: lambda _, order: host.background(_call, scrub, order, host.data, reads=order.reads),
         ReadDeletes: lambda _, order: run("deletes/", _call, read_deletes, order),
         OpenStaging: lambda link, order: _open_staging(link, order, host.data),
         PrepareFiles: lambda _, order: asyncio.to_thread(prepare_files, order, host.data),

@@ -25,8 +25,7 @@ from foresum import native
 from foresum.engine import Engine
 from foresum.scan import decode
 from foresum.scan.source import ChunkSource
-from foresum.tables import SHARED, Survey, inspect
-from foresum.tables.sources.listing import list_files
+from foresum.tables import SHARED, Survey, inspect, list_files
 
 SOURCE = ChunkSource(Path())
 COLUMNS = ["device", "price_micros", "bid_cpm", "won"]

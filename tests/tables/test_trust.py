@@ -14,6 +14,7 @@ from msgspec.structs import replace
 import foresum
 from foresum.coordinator.files.reconcile import LIGHT_BYTES
 from foresum.coordinator.files.scrubbing import _unnumbered
+from foresum.model.config import Limits
 from foresum.model.errors import ChunkError, JobStopped
 from foresum.model.table import NO_TABLE, Chunk
 from foresum.tables import ON_WORKERS
@@ -25,7 +26,15 @@ from tests.waiting import eventually
 pytestmark = pytest.mark.filterwarnings("ignore:.*may differ from its files")
 SUM = "SELECT sum(x) FROM t"
 ROWS = 4_400_000
-"""Too many for a lookup."""
+
+
+@pytest.fixture(scope="module")
+def db():
+    with (
+        foresum.LocalCluster(workers=2, planners=1, limits=Limits(lookup_mb=2)) as cluster,
+        foresum.connect(cluster.url) as db,
+    ):
+        yield db
 
 
 @pytest.fixture
@@ -77,10 +86,9 @@ def test_damage_to_one_column_of_a_large_file_spares_the_others(engine, in_memor
     ids=["kernel", "DuckDB", "listed", "fragments"],
 )
 def test_a_job_fails_by_the_name_of_a_file_that_it_has_read_before(db, name, in_memory, sql):
-    path = numbers(in_memory / "a.parquet", rows=ROWS * (1 + 3 * ("OVER" in sql)))
-    table = db.add_table(name, path, samples=False)
+    table = db.add_table(name, path := numbers(in_memory / "a.parquet"), samples=False)
     job = db.submit(sql.format(name), reuse=False)
-    assert bool(job.wait_exact().fragments) == ("OVER" in sql)
+    assert bool(job.wait_exact().manifest.fragments) == ("OVER" in sql)
     rot_value(path, 500_000)
     with pytest.raises(JobStopped, match=r"a\.parquet: it is damaged"):
         total(db, sql.format(name))

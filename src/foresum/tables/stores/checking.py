@@ -96,7 +96,7 @@ class Check:
         self.path, self._size, self._is_sparse = path, chunk.size, is_sparse
         self._sums = sums.sums_in(chunk).tolist() if sums.has_sums(chunk) else []
         self._used: Found = {}
-        self._is_used = False
+        self._is_settled = True
         if self._sums[1:]:
             with self._opened() as file:
                 span = sums.footer_span(chunk.size, os.pread(file, 8, chunk.size - 8))
@@ -119,19 +119,22 @@ class Check:
 
     def note(self, start: int, data: memoryview) -> None:
         """A decoder has read this part. If its sum is not yet known, `settle` checks it."""
-        self._is_used = True
-        if parts := self._known.parts:
-            part, found = int(parts.grid.starts.searchsorted(start)), crc32(data)
-            if (expected := parts.expected[part]) == UNKNOWN:
-                expected = self._used.setdefault(part, found)
-            _require(found == expected)
+        if not (parts := self._known.parts):
+            self._is_settled = False
+            return
+        part, found = int(parts.grid.starts.searchsorted(start)), crc32(data)
+        _require(self._used.setdefault(part, found) == found)
+        _require((expected := parts.expected[part]) in (found, UNKNOWN))
+        self._is_settled &= bool(expected == found)
 
     def settle(self) -> None:
         """Checks all that has been noted."""
-        if (parts := self._known.parts) and self._used:
+        if self._is_settled:
+            return
+        if parts := self._known.parts:
             with self._opened() as file:
                 parts.check(file, np.array([*self._used]), self._used, not self._is_sparse)
-        elif self._is_used and not parts:
+        else:
             self.require(None)
 
     def verify_pages(self, wanted: Wanted) -> None:

@@ -113,8 +113,9 @@ def main():
     report("DuckDB, CSV", by_duckdb, csv)
     if options.workers:
         print("pool:", on_a_pool(data / "parquet", options.workers, False))
-        print("cold files:", on_a_pool(data / "parquet", options.workers, False, True))
-        print("throttled pool:", on_a_pool(data / "parquet", options.workers, True))
+        few = max(1, len(parquet.chunks) // 20)
+        print("20 cold files a worker:", on_a_pool(data / "parquet", few, False, True))
+        print("20 files a throttled worker:", on_a_pool(data / "parquet", few, True))
 
 
 if __name__ == "__main__":

@@ -17,7 +17,7 @@ from foresum.coordinator.files.scrubbing import _unnumbered
 from foresum.model.config import Limits
 from foresum.model.errors import ChunkError, JobStopped
 from foresum.model.table import NO_TABLE, Chunk
-from foresum.tables import ON_WORKERS
+from foresum.tables import ON_WORKERS, Inspect, Listed
 from foresum.tables.stores import storage
 from tests.tables.rig import PLAIN, SOURCE, add, ask, rot, write
 from tests.tables.test_freshness import answer
@@ -174,3 +174,8 @@ def test_with_no_inodes_a_swap_makes_answers_stale_that_read_no_file(in_memory, 
             path.touch()
         table.refresh()
         eventually(lambda: answer(db, sql) == (1, ""))
+
+
+def test_an_add_is_given_time_for_the_bytes_that_it_reads():
+    order, files = Inspect([], may_put_off=True), ["/a.parquet", "s3://b/a.parquet"]
+    assert [order.timed([Listed(path, 10**10, 0)]).reads for path in files] == [10**10, 0]

@@ -57,6 +57,8 @@ from foresum.tables.text.unpacked import unpacked_of
 
 MOST_COPIED = 16 << 20
 """A larger Parquet object is read in parts, as the worker's disk may have no room for it."""
+QUICK_BYTES = 120_000_000
+"""The time that a worker allows any chore is enough to read so much."""
 CLOCK_TICK = 0.02
 """Change times advance in ticks. A file is read only once a rewrite would get a later one."""
 OVERTAKEN = f"{unfinished.UNFINISHED}, and counts once it has stopped changing"
@@ -100,6 +102,11 @@ class Inspect(Struct, frozen=True):
 
     def puts_off(self, path: str, size: int) -> bool:
         return self.may_put_off and s3.is_url(path) and is_large(path, size, self.reader)
+
+    def timed(self, files: Iterable[Listed]) -> "Inspect":
+        """With time to read these files of its `paths`, however slow the disk."""
+        size = sum(file.size for file in files if not self.puts_off(file.path, file.size))
+        return replace(self, reads=size) if size > QUICK_BYTES else self
 
 
 class HashWhole(Struct, frozen=True):

@@ -85,7 +85,7 @@ async def fill_in(
 
 
 def _as_read(chunk: Chunk, found: Chunk | None, is_proved: bool) -> Chunk:
-    if not (found and found.content):
+    if not (found and found.content) or chunk.content not in ("", found.content):
         return chunk
     is_unproved = chunk.is_unproved and not is_proved
     return replace(

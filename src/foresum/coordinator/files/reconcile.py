@@ -444,7 +444,7 @@ async def _inspect(
                 may_put_off=holder == SHARED and not (is_few or screen.is_purged),
                 is_screened=screen.is_purged,
             )
-            orders.append((order, _only(holder), CALL_SECONDS + reading))
+            orders.append((order.timed(batch), _only(holder), CALL_SECONDS + reading))
     senders = [only[0] if only else SHARED for _, only, _ in orders]
     findings = list(zip(senders, await ask_each(workers, orders, Findings), strict=True))
     findings, denied = await screened(workers, screen, findings)

@@ -124,6 +124,7 @@ class Inspections:
             for batch in reconcile.batches(files, math.ceil(len(files) / sharers)):
                 logged = {f.path: f.logged for f in batch if f.logged and blank.declared}
                 order = replace(blank, paths=[file.path for file in batch], logged=logged)
+                order = order.timed(batch)
                 pieces = [table.by_path[path].piece for path in order.paths]
                 seconds = CALL_SECONDS + sum(f.size for f in batch) / reconcile.SLOWEST_BYTES_S
                 if table.layout.format != "parquet":

@@ -179,18 +179,21 @@ def is_conclusive(path: str, size: int) -> bool:
 def stamp_of(path: str, chunk: Chunk) -> int:
     """The stamp of a local copy. Raises `ValueError` if it shows the copy to be another file."""
     status = os.stat(path)  # noqa: PTH116 (building a Path takes longer than the call)
-    if status.st_size != chunk.size:
+    is_same = status.st_ctime_ns in chunk.stamps or (
+        is_conclusive(chunk.path, chunk.size) and _has_fingerprint(path, chunk)
+    )
+    if status.st_size != chunk.size or not is_same:
         raise ValueError(CHANGED)
-    if status.st_ctime_ns not in chunk.stamps:
-        if not is_conclusive(chunk.path, chunk.size):
-            raise ValueError(CHANGED)
-        require_fingerprint(path, chunk)
     return status.st_ctime_ns
 
 
-def require_fingerprint(path: str, chunk: Chunk) -> None:
+def _has_fingerprint(path: str, chunk: Chunk) -> bool:
     found = fingerprint(Path(path), chunk.fingerprint.endswith(GROWN))
-    if found != chunk.fingerprint.removesuffix(GROWN):
+    return found == chunk.fingerprint.removesuffix(GROWN)
+
+
+def require_fingerprint(path: str, chunk: Chunk) -> None:
+    if not _has_fingerprint(path, chunk):
         raise ValueError(DAMAGED)
 
 

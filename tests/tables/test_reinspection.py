@@ -12,6 +12,8 @@ from foresum.coordinator.upgrade.reassembly import keeps_samples
 from foresum.model.errors import TableError, Unavailable
 from foresum.tables import Survey
 from foresum.tables.stores import storage
+from foresum.tables.stores.sums import has_sums
+from tests.tables import test_s3
 from tests.tables.deleting import Delta
 from tests.tables.rig import PLAIN, add, ask, flip, summary, table_of, write
 from tests.tables.test_lake_changes import looker
@@ -19,6 +21,7 @@ from tests.tables.test_lakes import catalog_in, hinted, iceberg, read, rows
 from tests.tables.test_versions import survey
 from tests.tables.upgrading import Pool, as_of, upgraded
 
+server, store, url = test_s3.server, test_s3.store, test_s3.url
 MAP = pa.map_("string", "int64")
 
 
@@ -118,9 +121,20 @@ def test_only_a_file_that_is_untouched_gains_a_hash(engine, tmp_path, large):
         Pool(engine, tmp_path, "x").upgraded(old)
 
 
-def test_a_heavy_table_counts_before_it_is_hashed_again(engine, tmp_path, large, monkeypatch):
+def test_a_heavy_tables_files_are_summed_before_they_count(engine, tmp_path, large, monkeypatch):
     monkeypatch.setattr(reconcile, "LIGHT_BYTES", 0)
-    old = with_chunks(add(engine, tmp_path / "x"), content=large.chunks[0].content)
+    old = with_chunks(add(engine, tmp_path / "x"), content=large.chunks[0].content, sums="0123abcd")
+    (chunk,) = upgraded(engine, old).chunks
+    assert has_sums(chunk) and chunk.is_unproved and chunk.content == old.chunks[0].content
+
+
+@test_s3.pytestmark
+def test_heavy_objects_count_before_they_are_hashed_again(
+    engine, tmp_path, large, store, url, monkeypatch
+):
+    monkeypatch.setattr(reconcile, "LIGHT_OBJECT_BYTES", 0)
+    test_s3.put(store, f"{url}/a.parquet", (tmp_path / "x/a.parquet").read_bytes())
+    old = with_chunks(add(engine, url), content=large.chunks[0].content)
     (chunk,) = upgraded(engine, old).chunks
     assert chunk.outline and chunk.is_unproved and chunk.content == old.chunks[0].content
 

@@ -31,13 +31,19 @@ def tables() -> None:
 @click.option("--wait", is_flag=True, help="Return only once samples and rollups are stored.")
 @click.option("--format", metavar="parquet|csv|jsonl", help="Of files whose names do not tell.")
 @click.option("--type", "types", multiple=True, metavar="COLUMN=TYPE", help="State a type.")
+@click.option("--null", "nulls", multiple=True, metavar="TEXT", help="Text that means null, as -.")
+@click.option("--accept-duplicates", is_flag=True, help="Count files that have the same bytes.")
+@click.option("--quoted-numbers/--no-quoted-numbers", default=None, help='JSON: is "12" a number?')
 @click.option("--date-format", metavar="FORMAT", help="Of dates with a --type, such as %d/%m/%Y.")
 @click.option("--header/--no-header", default=None, help="CSV: whether a line names the columns.")
 @click.option("--columns", metavar="NAME,...", help="CSV: the names of the fields, in order.")
 @click.option("--all-rows", is_flag=True, help="CSV: count rows that look like totals or padding.")
+@click.option("--accept-unterminated", is_flag=True, help="CSV: last line ends are optional.")
 @click.option("--skip", default=0, metavar="LINES", help="CSV: leave out each file's first lines.")
 @click.option("--separator", metavar="CHARACTER", help="CSV: what stands between fields.")
-@click.option("--quoting", metavar="double|backslash|none", help="CSV: how a quote is escaped.")
+@click.option(
+    "--quoting", metavar="double|backslash|none|escaped", help="CSV: how text is escaped."
+)
 @click.option("--decimal", metavar=".|,", help="CSV: the decimal mark.")
 @click.option("--encoding", metavar="utf-8|utf-16|latin-1", help="CSV: the text's encoding.")
 @with_address

@@ -163,8 +163,9 @@ class Connection:
         A `private` table is read only by its owner, operators and those granted it.
         It follows its source, unless it is `pinned` to its files as of each refresh.
         For a `workers:` source, the pool keeps so many live `copies` of each file.
-        `reader` states what the files leave in doubt: `format`, `types`, `date_format` and, for
-        CSV, `header`, `columns`, `skip`, `separator`, `quoting`, `decimal`, `encoding`, `all_rows`.
+        `reader` states what the files leave in doubt: `format`, `types`, `date_format`, `nulls`,
+        `accept_duplicates`; for JSON, `quoted_numbers`; and for CSV, `header`, `columns`, `skip`,
+        `separator`, `quoting`, `decimal`, `encoding`, `all_rows` and `accept_unterminated`.
         """
         if not (isinstance(name, str) and name):
             raise TableError(f"a table needs a name, not {name!r}")

@@ -15,11 +15,16 @@ from msgspec.structs import replace
 from foresum.model.codec import ChunkSet
 
 FileFormat = Literal["parquet", "csv", "jsonl"]
-Quoting = Literal["double", "backslash", "none"]
-"""How a quote is written inside a quoted field of CSV, or that quotes are only text."""
-Ending = Literal["line", "open", "block", "short"]
-"""A CSV file ends with a line end, or without one, or without one at the end of a disk's block, or
-after a value that is shorter than all those above it."""
+Quoting = Literal["double", "backslash", "none", "escaped"]
+"""How a quote is written inside a quoted field of CSV. With the last two, quotes are only text, and
+with the very last, a backslash escapes tabs, line breaks and itself."""
+Ending = Literal["line", "open", "block", "short", "rowless"]
+"""A CSV file's last row has a line end, or none, or none at the end of a disk's block. Only earlier
+releases found one that had none after a value shorter than all those above it."""
+NullMarker = Annotated[str, Meta(max_length=64, pattern=r'^([^\s,:\]}"][^}"\r\n]*)?$')]
+"""In quotes, none of these can be mistaken for what lies between two strings of JSON."""
+Route = tuple[str | None, ...]
+"""A column's name and the keys that lead to a field of it. None stands for a list's items."""
 Quirk = Literal[
     "statistics", "int96", "instant", "julian", "local_julian", "wide", "twin", "renamed",
     "in s", "in ms", "in us", "in ns", "repeats", "unfiled",
@@ -168,7 +173,7 @@ class ReaderOptions(Struct, frozen=True, omit_defaults=True):
     date_format: str | None = None
     """How the columns that `types` makes dates or timestamps are written, as for `strptime`."""
     header: bool | None = None
-    """This and the rest are for CSV."""
+    """This and the next eight are for CSV."""
     columns: tuple[str, ...] = ()
     """The names of the fields, in order."""
     skip: Annotated[int, Meta(ge=0)] = 0
@@ -180,6 +185,25 @@ class ReaderOptions(Struct, frozen=True, omit_defaults=True):
     encoding: Literal["utf-8", "utf-16", "latin-1"] | None = None
     all_rows: bool = False
     """Whether rows that look like a spreadsheet's totals, or like its empty rows, are true ones."""
+    accept_unterminated: bool = False
+    """Whether a CSV file that lacks its last line end is whole, whatever the other files have."""
+    nulls: tuple[NullMarker, ...] = ()
+    """The fields of CSV, and the strings of JSON, that mean null."""
+    quoted_numbers: bool | None = None
+    """For JSON: whether a key whose strings are all numbers holds numbers, or text."""
+    accept_duplicates: bool = False
+    """Whether files with the same bytes and partition all count. It is for every format."""
+
+
+class Figures(Struct, frozen=True, array_like=True):
+    """A place in a file that is text, but holds only numbers and words for a missing one."""
+
+    route: Route
+    width: int | None
+    """The digits before the point, if all have as many and none is negative, or else 0. None if it
+    has no numbers."""
+    words: tuple[str, ...]
+    """These come from a fixed list, so they tell nothing of the rows."""
 
 
 class Dialect(Struct, frozen=True, array_like=True):
@@ -207,8 +231,8 @@ class Dialect(Struct, frozen=True, array_like=True):
     long_numbers: tuple[tuple[str | None, ...], ...] = ()
     """For JSON: the keys that lead to nested integers past 2**53, with None for a list's items."""
     is_copied: bool = False
-    """Whether DuckDB finds other rows in it than it has, or cannot decode a column of Parquet,
-    and so must be given a plain copy."""
+    """Whether DuckDB finds other rows in it than it has, rejects strings of JSON that have a
+    meaning, or cannot decode a column of Parquet, and so must be given a plain copy."""
     fractions_as_text: tuple[str, ...] = ()
     """For JSON: the columns that may have a fraction where the shape has text."""
     has_sure_point: bool = False
@@ -227,6 +251,11 @@ class Dialect(Struct, frozen=True, array_like=True):
     """Whether none was stated, and neither types nor capitals tell its first line from a row."""
     worded: tuple[str, ...] = ()
     """For JSON: the columns that have no values but words such as `NA`."""
+    nulls: tuple[str, ...] = ()
+    """As `ReaderOptions.nulls`."""
+    figures: tuple[Figures, ...] = ()
+    slashed: tuple[str, ...] = ()
+    """For CSV: the columns that have `\\N`, and no type but text."""
 
 
 class Shape(Struct, frozen=True, array_like=True):

@@ -1,18 +1,20 @@
 """What only a table's files together show: that one was read in a doubtful way.
 
-Where the doubt could change an answer, the table is refused with the option that settles it. Where
-it only left a column as text, there is a note, for the table's warnings and for queries that fail.
+A doubt that is noticed is a refusal, which names the option that settles it. A note, for the
+table's warnings and for queries that fail, is only for values that are kept as they were written.
 """
 
 import re
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from typing import Literal
 
 import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.errors import FarTimes, TableError
 from foresum.model.sql.types import FLOATS, is_moment, is_numeric
-from foresum.model.table import Chunk, Column, Layout, ReaderOptions, Shape
+from foresum.model.table import Chunk, Column, Figures, Layout, ReaderOptions, Route, Shape
 from foresum.tables.conversion import (
     DOUBLE_WHOLE,
     IN_MICROSECONDS,
@@ -20,11 +22,14 @@ from foresum.tables.conversion import (
     is_far,
     would_round,
 )
-from foresum.tables.schema import UNTYPED, type_at
+from foresum.tables.schema import UNTYPED, is_temporal, type_at
 from foresum.tables.text.dialect import STATE_HEADER
+from foresum.tables.text.figures import is_identifier
 from foresum.tables.text.totals import counted_twice
 
 FIGURES = re.compile(r"\W{0,2}\d[\d\W]*|\d\d?\W[A-Za-z]{3,9}\W\d{2,4}\b.*")
+IF_WHOLE = "If it is whole, end that line, or add the table with `accept_unterminated`"
+STATE_NULLS = "If that means null, list it in `nulls`. If not, state the column's type in `types`"
 
 
 def refuse_misread_csv(
@@ -36,13 +41,13 @@ def refuse_misread_csv(
     """
     if reader.header is None:
         _refuse_lone_headers(examples, taken)
-    stated = {name.lower() for name in reader.types}
-    for shape, column, summed in _doubtful_totals(examples, taken):
-        if column.lower() not in stated:
-            raise TableError(
-                f"{examples[shape]} {counted_twice(summed)}. If its label is only a name, "
-                f"state {column} as VARCHAR in `types`"
-            )
+    if not reader.accept_unterminated:
+        _refuse_mixed_endings(examples, taken)
+    for shape, summed in _doubtful_totals(examples, taken):
+        raise TableError(
+            f"{examples[shape]} {counted_twice(summed)}. If its label is only a name, "
+            "state `all_rows`"
+        )
     commas = next((path for s, path in examples.items() if s.dialect.decimal_commas), None)
     has_sure_points = any(
         shape.dialect.has_sure_point
@@ -59,28 +64,104 @@ def refuse_misread_csv(
             )
 
 
-def refuse_cut_short(path: str, shape: Shape) -> None:
-    if shape.dialect.ending == "block":
+def refuse_cut_short(path: str, shape: Shape, reader: ReaderOptions) -> None:
+    if shape.dialect.ending == "block" and not reader.accept_unterminated:
         raise TableError(
             f"{path} seems to be cut short: its last line has no end, and it stops at the end of "
-            "a block, as when a writer is killed or fills its disk. If it is whole, end that line"
+            f"a block, as when a writer is killed or fills its disk. {IF_WHOLE}"
         )
 
 
-def _endings(shapes: Collection[Shape]) -> set[str]:
-    return {shape.dialect.ending for shape in shapes if shape.columns}
+def _refuse_mixed_endings(examples: Mapping[Shape, str], taken: Collection[Shape]) -> None:
+    """A writer that ends its lines, and left one unended, was stopped."""
+    if any(shape.dialect.ending == "line" for shape in (*examples, *taken)):
+        for path in (path for shape, path in examples.items() if shape.dialect.ending == "open"):
+            raise TableError(
+                f"{path} has no last line end, unlike other files, so its writer may have been "
+                f"stopped in the midst of a value. {IF_WHOLE}"
+            )
+
+
+def refuse_doubtful_nulls(examples: Mapping[Shape, str], columns: Sequence[Column]) -> None:
+    """Words that one file would have as null and another as text, or that mean either."""
+    types = {column.name.lower(): column.type for column in columns}
+    for shape, path in examples.items():
+        for name in shape.dialect.worded:
+            if (kind := types[name.lower()]) != "VARCHAR" and not is_temporal(kind):
+                raise TableError(
+                    f'{name} has only words such as "NA" in {path}, and is {kind[:40]} in other '
+                    f"files. {STATE_NULLS}"
+                )
+        for name in shape.dialect.slashed:
+            if types[name.lower()] == "VARCHAR":
+                raise TableError(
+                    f"{name} has \\N in {path}, which is how ClickHouse, Postgres and MySQL write "
+                    f"null. {STATE_NULLS}"
+                )
+
+
+def refuse_numbers_as_text(examples: Mapping[Shape, str], taken: Collection[Shape]) -> None:
+    """Text would sort 900 above 1200. A place stays text if the table has `taken` it as such."""
+    for route, found in _figures_by_place(examples).items():
+        is_doubted = not is_identifier(found[0][1].route) and _verdict(examples, route) == "numbers"
+        if is_doubted and _verdict(taken, route) not in ("numbers", "text"):
+            shape, one = next((each for each in found if each[1].words), found[-1])
+            name, path = _spelt(one.route), examples[shape]
+            if one.words:
+                words = " and ".join(map(repr, one.words))
+                raise TableError(f"{name} has numbers, but also {words} in {path}. {STATE_NULLS}")
+            raise TableError(
+                f"{name} has numbers in quotes in {path}, and as text 900 would be greater than "
+                "1200. State `quoted_numbers` as true to read them as numbers, or as false"
+            )
+
+
+def _figures_by_place(shapes: Iterable[Shape]) -> dict[Route, list[tuple[Shape, Figures]]]:
+    found = defaultdict[Route, list[tuple[Shape, Figures]]](list)
+    for shape in shapes:
+        for one in shape.dialect.figures:
+            found[_lowered(one.route)].append((shape, one))
+    return found
+
+
+def _verdict(shapes: Iterable[Shape], route: Route) -> Literal["text", "numbers", "even", ""]:
+    """What the files have at a place that some read as text, if they have text or numbers there.
+
+    Numbers that are all of one width sort alike as text.
+    """
+    widths, has_words, is_text = set[int | None](), False, False
+    for shape in shapes:
+        kind = _type_at(shape.columns, route)
+        if own := [one for one in shape.dialect.figures if _lowered(one.route) == route]:
+            widths.add(own[0].width)
+            has_words, is_text = has_words or bool(own[0].words), True
+        elif is_numeric(kind):
+            widths.add(0)
+        elif kind not in ("", UNTYPED):
+            return "text"
+    if not (is_text and (widths := widths - {None})):
+        return ""
+    return "numbers" if has_words or len(widths) > 1 or 0 in widths else "even"
+
+
+def _lowered(route: Route) -> Route:
+    return tuple(key and key.lower() for key in route)
+
+
+def _spelt(route: Route) -> str:
+    return ".".join(filter(None, route))
 
 
 def _doubtful_totals(
-    shapes: Collection[Shape], taken: Collection[Shape] = ()
-) -> Iterator[tuple[Shape, str, str]]:
+    shapes: Collection[Shape], taken: Collection[Shape]
+) -> Iterator[tuple[Shape, str]]:
     """Those whose labels no other file shows, or has shown, to be mere names."""
     names = {name for shape in shapes for name in shape.dialect.mere_names}
     names |= {label for shape in taken for _, label, _ in shape.dialect.doubtful_totals}
     for shape in shapes:
-        for column, label, summed in shape.dialect.doubtful_totals:
+        for _, label, summed in shape.dialect.doubtful_totals:
             if label not in names:
-                yield shape, column, summed
+                yield shape, summed
 
 
 def _refuse_lone_headers(examples: Mapping[Shape, str], taken: Collection[Shape]) -> None:
@@ -180,7 +261,7 @@ def refuse_nested_far_times(
         for route in shape.dialect.far_times:
             kind = _type_at(columns, route)
             if kind in IN_MICROSECONDS and kind != _type_at(before, route):
-                raise TableError(_too_far(".".join(filter(None, route)), kind, path))
+                raise TableError(_too_far(_spelt(route), kind, path))
 
 
 def _type_at(columns: Sequence[Column], route: Sequence[str | None]) -> str:
@@ -200,14 +281,7 @@ def _too_far(name: str, kind: str, path: str) -> str:
 
 def notes(layout: Layout, chunks: Sequence[Chunk], summaries: pa.Table) -> dict[str, str]:
     """By name, for each column that is read as text but may not be meant so, the reason."""
-    spelt = {column.name.lower(): column.name for column in layout.columns}
-    found = {
-        spelt[name.lower()]: f"{name} labels a row that may be a total. "
-        f"It is counted as a row, since the type of {name} is stated"
-        for _, name, _ in _doubtful_totals(layout.shapes)
-        if spelt[name.lower()] in layout.stated
-    }
-    found = table_note(layout, chunks) | found
+    found = table_note(layout, chunks) | _notes_on_fields(layout)
     for i, column in enumerate(layout.columns):
         if column.type != "VARCHAR" or column.name in layout.stated:
             continue
@@ -226,35 +300,37 @@ def notes(layout: Layout, chunks: Sequence[Chunk], summaries: pa.Table) -> dict[
             if low is not None and (is_typed_elsewhere or any(map(FIGURES.fullmatch, (low, high)))):
                 found[column.name] = (
                     f"{opening} its values are not all plain numbers or all ISO dates: "
-                    f"{chunk.path} has {(odd or high)[:40]!r}. See the options `types`, `decimal` "
-                    "and `date_format`"
+                    f"{chunk.path} has {(odd or high)[:40]!r}. See the options `types`, `nulls`, "
+                    "`decimal` and `date_format`"
                 )
                 break
     return found
 
 
+def _notes_on_fields(layout: Layout) -> dict[str, str]:
+    fields = defaultdict[str, list[str]](list)
+    spelt = {column.name.lower(): column.name for column in layout.columns}
+    for route, ((_, one), *_) in _figures_by_place(layout.shapes).items():
+        if route[1:] and _verdict(layout.shapes, route) in ("numbers", "even"):
+            fields[spelt[route[0] or ""]].append(_spelt(one.route))
+    return {
+        column: f"{', '.join(names)} is read as text, as its numbers are in quotes. "
+        "See the options `types` and `quoted_numbers`"
+        for column, names in fields.items()
+    }
+
+
 def table_note(layout: Layout, chunks: Sequence[Chunk]) -> dict[str, str]:
-    """Under the empty name, where bytes that have two meanings were given the likelier one."""
+    """Under the empty name: rows of nulls, and a header that only its place shows to be one."""
     if layout.format == "parquet":
         return {}
     newest = {layout.shapes[n]: path for n, path in {c.shape: c.path for c in chunks}.items()}
-    typed = {c.name.lower() for c in layout.columns if c.type != "VARCHAR"}
-    has_ends, found = "line" in _endings(newest), dict[str, str]()
+    found = {}
     for shape, path in newest.items():
         if shape.dialect.has_empty_rows:
             found["rows"] = (
                 f"{path} has rows of only separators, which count as rows of nulls. If they are a "
                 "spreadsheet's empty rows, delete them, or filter them out"
-            )
-        if has_ends and shape.dialect.ending != "line":
-            found["ending"] = (
-                f"{path} has no last line end, unlike other files, so its writer may have been "
-                "stopped in the midst of a value. If it is whole, end that line"
-            )
-        for name in (name for name in shape.dialect.worded if name.lower() in typed):
-            found["words"] = (
-                f'{name} has only words such as "NA" in {path}, which are read as null. To keep '
-                "them, state it as VARCHAR in `types`"
             )
     if len(chunks) == 1 and layout.shapes[chunks[0].shape].dialect.may_lack_header:
         found["header"] = (

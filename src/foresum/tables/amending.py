@@ -6,14 +6,15 @@ that changed, and a few witnesses that stand for all the others, one for each sh
 as they were, the result is spliced back. If not, the whole table must be surveyed.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
+from itertools import compress
 
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.model.table import Chunk, Table
-from foresum.tables import ambiguity, summaries
+from foresum.model.table import Chunk, Shape, Table
+from foresum.tables import ambiguity, duplicates, summaries
 
 DRIFT = 0.02
 """The columns' shares of the bytes are left as they are until one is off by so much. Jobs share a
@@ -46,7 +47,8 @@ def extract(table: Table, paths: Collection[str]) -> Table:
 
 
 def splice(table: Table, before: Table, after: Table) -> Table | None:
-    """The table, whose extract has become `after`. None if that changes how the rest is read."""
+    """The table, whose extract has become `after`. None if that changes how the rest is read, or
+    if the rest may have the rows of a new file."""
     if before is table:
         return after
     old, new = table.layout, after.layout
@@ -66,7 +68,11 @@ def splice(table: Table, before: Table, after: Table) -> Table | None:
         rows = summaries.rows_at(rows, np.flatnonzero(~np.isin(table.ids, gone.to_array())))
     fresh = [chunk for chunk in now.values() if chunk.id >= table.next_id]
     if fresh:
-        rows = pa.concat_tables([rows, after.summaries.slice(len(now) - len(fresh))])
+        added = after.summaries.slice(len(now) - len(fresh))
+        filled = list(compress(fresh, added["rows"].to_pylist()))
+        if not table.reader.accept_duplicates and _may_repeat(chunks, filled, tuple(numbers)):
+            return None
+        rows = pa.concat_tables([rows, added])
     shares = summaries.shares(rows, len(old.columns)) if old.shares else ()
     if np.abs(np.subtract(shares, old.shares)).max(initial=0) < DRIFT:
         shares = old.shares
@@ -76,3 +82,14 @@ def splice(table: Table, before: Table, after: Table) -> Table | None:
     layout = replace(layout, notes=tuple(notes.items()))
     table = replace(table, layout=layout, chunks=chunks + fresh, summaries=rows)
     return replace(table, next_id=after.next_id, field_ids=after.field_ids or table.field_ids)
+
+
+def _may_repeat(counted: list[Chunk], new: list[Chunk], shapes: Sequence[Shape]) -> bool:
+    new = [chunk for chunk in new if not chunk.logged]
+    sizes = {chunk.path: chunk.size for chunk in new if chunk.outline}
+    unhashed = {chunk.size for chunk in counted if chunk.outline} if new else set()
+    return (
+        any(duplicates.find(counted, (), new, shapes))
+        or bool(duplicates.of_known_sizes(counted, sizes))
+        or any(chunk.size in unhashed for chunk in new)
+    )

@@ -21,6 +21,7 @@ commit is a fact.
 
 from collections import defaultdict
 from collections.abc import Collection, Mapping
+from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
@@ -43,7 +44,7 @@ from foresum.model.table import (
     Shape,
     Table,
 )
-from foresum.tables import ambiguity, partitions, summaries
+from foresum.tables import ambiguity, duplicates, partitions, summaries
 from foresum.tables.flaws import Flaw
 from foresum.tables.inspection import Findings, Hashed, Inspect, inspect
 from foresum.tables.lakes.commit import Declared
@@ -148,6 +149,11 @@ class Survey:
                 if file.path not in strays:
                     self.wanted[holder].append(file)
         paths = {*self._copies, *(file.path for files in self.wanted.values() for file in files)}
+        self._may_repeat = self._reader.accept_duplicates or bool(declared)
+        sizes = {f.path: f.size for f in chain(*self.wanted.values()) if not self._may_repeat}
+        self._suspects = duplicates.of_known_sizes(self._old.values(), sizes)
+        self._outlines: dict[str, str] = {}
+        """Of the new files, even those that have been read whole."""
         self.format: FileFormat = (
             _one_format(paths, self._reader.format) if paths or not declared else "parquet"
         )
@@ -160,7 +166,8 @@ class Survey:
         emptied = [chunk for chunk in before if chunk and chunk.replicas and chunk.stamps]
         facts = self._source, self._reader, self._declared, logged, listed
         hashed = {path: old for path in logged if (old := self._old.get(path)) and old.content}
-        return Inspect(paths, *facts, emptied=emptied, hashed=hashed)
+        suspects = sorted(self._suspects.intersection(paths))
+        return Inspect(paths, *facts, emptied=emptied, hashed=hashed, suspects=suspects)
 
     @property
     def outlived(self) -> set[str]:
@@ -181,6 +188,7 @@ class Survey:
                 replace(group.shape, edition=READER_EDITION), len(self._shapes)
             )
             self._summaries[shape].append(group.summaries)
+            self._outlines |= group.outlines
             for file, fingerprint in zip(group.files, group.fingerprints, strict=True):
                 row = self._counts[shape]
                 copy = _Copy(
@@ -271,7 +279,7 @@ class Survey:
             try:
                 chunk, row = self._reconcile(path, next_id)
                 if row is not None and not self._declared:
-                    ambiguity.refuse_cut_short(path, shapes[chunk.shape])
+                    ambiguity.refuse_cut_short(path, shapes[chunk.shape], self._reader)
                     partitions.refuse_words(chunk, shapes[chunk.shape], self._settled)
                 why = refused.get(path, refused.get(chunk.shape))
                 if row is not None and why is not None:
@@ -294,9 +302,38 @@ class Survey:
                 next_id += 1
         moved = self._given_up(fresh)
         kept = sorted((chunk for chunk in kept if chunk.path not in moved), key=lambda c: c.id)
+        if repeats := self._leave_out_duplicates(kept, fresh, rows):
+            rows = [row for c, row in zip(fresh, rows, strict=True) if c.path not in repeats]
+            fresh = [chunk for chunk in fresh if chunk.path not in repeats]
         if self.left_out and not (kept or fresh):
             raise TableError(self.left_out[0])
         return self._lay_out(engine, kept, fresh, rows, next_id)
+
+    def _leave_out_duplicates(
+        self, kept: list[Chunk], fresh: list[Chunk], rows: list[int]
+    ) -> set[str]:
+        """Gives their paths. An old chunk at one has been overwritten, and so is gone."""
+        if self._may_repeat:
+            return set()
+        before = self._previous.by_path if self._previous else {}
+        counts = {
+            shape: [count for part in parts for count in part["rows"].to_pylist()]
+            for shape, parts in self._summaries.items()
+        }
+        new = [
+            replace(chunk, outline=self._outlines.get(chunk.path, ""))
+            for chunk, row in zip(fresh, rows, strict=True)
+            if counts[chunk.shape][row]
+        ]
+        new.sort(key=lambda chunk: chunk.path not in before)
+        gone = (before[path] for path in before.keys() - {chunk.path for chunk in kept})
+        found = list(duplicates.find(kept, gone, new, list(self._shapes)))
+        self.left_out += [duplicates.refusal(*pair) for pair in found]
+        if found and not self._previous:
+            raise TableError(self.left_out[-len(found)])
+        paths = {duplicate.path for duplicate, _ in found}
+        self.uncounted |= paths & before.keys()
+        return paths
 
     def _given_up(self, fresh: list[Chunk]) -> set[str]:
         """The paths left out that lose their old chunk, which can no longer be read anyway."""
@@ -396,6 +433,7 @@ class Survey:
         judged = self._previous.layout.shapes if self._previous else ()
         if self.format == "csv":
             ambiguity.refuse_misread_csv(used, self._reader, judged)
+        ambiguity.refuse_numbers_as_text(used, judged)
         as_text = [key for key, kind in stated.items() if kind == "VARCHAR"]
         by_folder = partitions.folder_values(engine, chunks, shapes, as_text, self._settled)
         if self._declared:
@@ -407,6 +445,7 @@ class Survey:
             partitions.refuse_misfits(engine, by_folder, stated)
             settled = self._settled if kept or is_text else {}  # Parquet declares its new types
             columns = unify(engine, used, is_text, list(by_folder), stated, settled)
+            ambiguity.refuse_doubtful_nulls(used, columns)
             new = {shapes[chunk.shape]: chunk.path for chunk in reversed(fresh)}
             ambiguity.refuse_nested_far_times(new, columns)
             if self._previous:

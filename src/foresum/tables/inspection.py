@@ -99,9 +99,12 @@ class Inspect(Struct, frozen=True):
     """Whether nobody waits for it, so that jobs go first."""
     reads: int = 0
     """The bytes, if it is to have the time that so many may take."""
+    suspects: list[str] = []
+    """The files that may be duplicates. Each is both outlined and read whole."""
 
     def puts_off(self, path: str, size: int) -> bool:
-        return self.may_put_off and s3.is_url(path) and is_large(path, size, self.reader)
+        may_wait = self.may_put_off and path not in self.suspects
+        return may_wait and s3.is_url(path) and is_large(path, size, self.reader)
 
     def timed(self, files: Iterable[Listed]) -> "Inspect":
         """With time to read these files of its `paths`, however slow the disk."""
@@ -264,7 +267,7 @@ class _Bytes:
         is_same = old and old.fingerprint == fingerprint and (is_object or file.stamp in old.stamps)
         self._known = old.content if old and is_same else ""
         self._is_put_off = order.puts_off(path, file.size)
-        is_wanted = self._is_put_off or order.is_screened
+        is_wanted = self._is_put_off or order.is_screened or path in order.suspects
         self._is_outlined = (
             is_wanted and not self._known and is_large(path, file.size, order.reader)
         )

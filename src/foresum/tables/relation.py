@@ -22,7 +22,7 @@ from foresum.tables.conversion import COARSE_TYPE, as_bytes, converted, given, w
 from foresum.tables.lakes.deletes import is_live
 from foresum.tables.partitions import folders
 from foresum.tables.schema import UNTYPED, is_temporal
-from foresum.tables.text import spelling
+from foresum.tables.text import escapes, spelling
 
 FILE_NUMBER, ROW_NUMBER = "file_index", "file_row_number"
 """DuckDB's virtual columns. A stored column of the same name hides them."""
@@ -30,6 +30,7 @@ QUOTES = {
     "double": """quote = '"', escape = '"'""",
     "backslash": """quote = '"', escape = '\\'""",
     "none": "quote = '', escape = ''",
+    "escaped": "quote = '', escape = ''",
 }
 
 
@@ -110,8 +111,13 @@ def text_field(name: str, form: FileFormat, dialect: Dialect) -> str:
     """
     if form != "csv":
         return quote(name)
-    is_padded = dialect.is_spaced and not dialect.is_copied  # a copy has only the quoted spaces
-    return f"nullif({f'ltrim({quote(name)})' if is_padded else quote(name)}, '')"
+    field = quote(name)
+    if not dialect.is_copied:  # a copy has only the quoted spaces, and no escapes
+        field = f"ltrim({field})" if dialect.is_spaced else field
+        field = escapes.unescaped_sql(field) if dialect.quoting == "escaped" else field
+    if dialect.nulls:
+        return f"if({field} IN ({', '.join(map(literal, ('', *dialect.nulls)))}), NULL, {field})"
+    return f"nullif({field}, '')"
 
 
 def _parsed(column: Column, form: FileFormat, dialect: Dialect, kind: str) -> str:

@@ -18,6 +18,7 @@ from foresum.model.table import Ending
 from foresum.tables.flaws import Flawed
 from foresum.tables.sources.listing import kind_of
 from foresum.tables.stores import storage
+from foresum.tables.text.records import open_bytes
 
 CLOSED_SECONDS, UNKNOWN_SECONDS = 1.5, 5.0
 """How long it must lie still if no program has it open, and if that cannot be known."""
@@ -28,13 +29,17 @@ UNFINISHED = "it is still being written"
 OPEN = f"{UNFINISHED}, and counts once its writer has closed it"
 
 
-def ending_of(path: Path) -> Ending:
-    with path.open("rb", buffering=0) as file:
-        size = os.fstat(file.fileno()).st_size
-        end = os.pread(file.fileno(), 2, max(size - 2, 0))
-    if not end or end.removesuffix(b"\0").endswith((b"\n", b"\r")):
+def ending_of(path: Path, compression: str) -> Ending:
+    """A killed writer's log may have been compressed since, into a sound archive."""
+    with open_bytes(path, compression) as stream:
+        if is_plain := compression == "none":
+            stream.seek(max(stream.size() - 2, 0))
+        end = b""
+        while piece := stream.read(2**20):
+            end = (end + piece[-2:])[-2:]
+    if end.removesuffix(b"\0").endswith((b"\n", b"\r")):
         return "line"
-    return "open" if size % BLOCK_BYTES else "block"
+    return "block" if is_plain and not path.stat().st_size % BLOCK_BYTES else "open"
 
 
 def require_closed(path: Path, was_heard_open: bool = False) -> float:

@@ -1,17 +1,20 @@
 """The shape and summaries of a CSV file, or the reason why it could be read in two ways."""
 
+import re
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from itertools import compress, filterfalse
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from foresum.engine import Engine, literal
 from foresum.model.errors import QueryError
-from foresum.model.table import Column, ReaderOptions, Shape
+from foresum.model.table import Column, Figures, ReaderOptions, Route, Shape
+from foresum.tables.schema import UNTYPED
 from foresum.tables.sources import unfinished
-from foresum.tables.text import copies, records, spelling, totals
+from foresum.tables.text import copies, escapes, figures, records, spelling, totals
 from foresum.tables.text.dialect import STATE_HEADER, read_head
 from foresum.tables.text.inference import Summary, TextFile
 from foresum.tables.text.spelling import BOOLEAN, NOTHING, TEXT, TIMES, WHOLES
@@ -38,7 +41,8 @@ def examine(
         for name in names
     ]
     columns = tuple(Column(name, "VARCHAR") for name in names)
-    with _read_rightly(engine, path, Shape(columns, dialect)) as file:
+    with _read_rightly(engine, path, Shape(columns, dialect)) as plain:
+        file = plain.with_nulls(reader.nulls)
         if dialect.separator == "," and not (reader.separator or dialect.is_spaced):
             records.refuse_stray_commas(path, dialect, len(names))
         shape, summary = file.settle(options)
@@ -53,13 +57,63 @@ def examine(
             is_found = column.name.lower() not in stated
             if i in quoted_numbers and column.type == "DOUBLE" and is_found:
                 _refuse_quoted_numbers(file, i, column.name, has_bare_numbers)
-        ending = unfinished.ending_of(path) if compression == "none" else "line"
-        if empty := 0 if reader.all_rows else _count_empty(file, summary):
+        if reader.quoting is None and summary.get("has_backslash") and dialect.separator == "\t":
+            _refuse_escapes(file, shape)
+        ending = unfinished.ending_of(path, compression) if summary["rows"] else "rowless"
+        if empty := 0 if reader.all_rows else _count_empty(plain, summary):
             _refuse_padding(path, shape, summary, empty)
         dialect = replace(shape.dialect, ending=ending, has_empty_rows=bool(empty))
+        found = _figures(file, shape, summary, stated)
+        dialect = replace(dialect, figures=found, slashed=_slashed(file, shape, summary, stated))
         if reader.header is None and not reader.columns and not stated:
             dialect = replace(dialect, may_lack_header=_is_like_a_row(file, shape))
     return replace(shape, dialect=dialect), summary
+
+
+def _refuse_escapes(file: TextFile, shape: Shape) -> None:
+    """`\\t` is a tab to ClickHouse, and two characters to a spreadsheet."""
+    columns = zip(file.fields, shape.columns, strict=True)
+    texts = [field for field, column in columns if column.type == "VARCHAR"]
+    signs = (f"regexp_matches({field}, {literal(escapes.SIGN)})" for field in texts)
+    only = literal(f"{escapes.ONLY_SIGNS}|{re.escape(escapes.NULL)}")
+    others = (f"NOT regexp_full_match({field}, {only})" for field in texts)
+    tests = [f"bool_or({' OR '.join(each)}) IS true" for each in (signs, others)]
+    if file.aggregates(tests) == [True, False]:
+        raise ValueError(
+            "it has backslashes that may be escapes, as ClickHouse, Postgres and MySQL write them. "
+            'If they are, state `quoting` as "escaped". If they are text, as "double" or "none"'
+        )
+
+
+def _slashed(
+    file: TextFile, shape: Shape, summary: Summary, stated: Mapping[str, str]
+) -> tuple[str, ...]:
+    is_text = summary.pop("has_backslash", False)
+    fields = {
+        column.name: f"bool_or({field} = {literal(escapes.NULL)})"
+        for field, column in zip(file.fields, shape.columns, strict=True)
+        if column.name.lower() not in stated
+        if (is_text and column.type == "VARCHAR")
+        or (column.type == UNTYPED and column.name in summary["worded"])
+    }
+    return tuple(compress(fields, file.aggregates(list(fields.values())))) if fields else ()
+
+
+def _figures(
+    file: TextFile, shape: Shape, summary: Summary, stated: Mapping[str, str]
+) -> tuple[Figures, ...]:
+    """Those that a word has kept from being numbers. The usual words for null do not do that."""
+    places: dict[Route, str] = {
+        (column.name,): f"[nullif(trim({file.fields[i]}), '')]"
+        for i, column in enumerate(shape.columns)
+        if column.type == "VARCHAR" and column.name.lower() not in stated
+        if figures.may_be_among(summary[f"min{i}"].as_py(), summary[f"max{i}"].as_py())
+    }
+    found = (
+        replace(one, words=tuple(filterfalse(re.compile(spelling.NO_VALUE).fullmatch, one.words)))
+        for one in file.figures(places)
+    )
+    return tuple(one for one in found if one.words)
 
 
 def _is_like_a_row(file: TextFile, shape: Shape) -> bool:

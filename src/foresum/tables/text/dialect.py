@@ -17,7 +17,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from foresum.model.table import Dialect, ReaderOptions
-from foresum.tables.text.records import Records, open_bytes, open_lines
+from foresum.tables.text.records import INSIDE_QUOTES, Records, open_bytes, open_lines
 
 SEPARATORS = ",;\t|"
 LINES_JUDGED = 50
@@ -86,6 +86,7 @@ def read_head(path: Path, compression: str, stated: ReaderOptions, is_tsv: bool 
     _refuse_open_quote(lines, dialect)
     first = _unquoted(lines, dialect)[0].split(dialect.separator)
     is_spaced = len(first) > 1 and all(name.startswith(" ") for name in first[1:])
+    is_spaced = is_spaced and dialect.quoting != "escaped"
     dialect = replace(dialect, is_spaced=is_spaced, has_header=stated.header is not False)
     rows = [[field.strip() for field in row] for row in _split(lines, dialect)]
     if stated.header is None:
@@ -137,7 +138,7 @@ def _split(lines: Iterable[str], dialect: Dialect) -> Iterator[list[str]]:
 def _unquoted(lines: list[str], dialect: Dialect) -> list[str]:
     """The lines without what is in quotes, whatever parts their fields."""
     text = "".join(lines)
-    return (text if dialect.quoting == "none" else QUOTED.sub("q", text)).splitlines()
+    return (QUOTED.sub("q", text) if dialect.quoting in INSIDE_QUOTES else text).splitlines()
 
 
 def _best(lines: list[str], candidates: list[Dialect], is_tsv: bool, has_header: bool) -> Dialect:

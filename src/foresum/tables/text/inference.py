@@ -6,7 +6,8 @@ checks it against every value, and a column that fails is typed again from the w
 """
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from copy import copy
 from pathlib import Path
 from typing import Any
 
@@ -14,17 +15,17 @@ from msgspec.structs import replace
 
 from foresum.engine import Engine, literal
 from foresum.model.sql.types import FLOATS, INTEGERS, is_numeric
-from foresum.model.table import Column, FileFormat, Shape
+from foresum.model.table import Column, Figures, FileFormat, Route, Shape
 from foresum.tables.conversion import inner_types
 from foresum.tables.relation import as_copied, reader, text_field
 from foresum.tables.schema import UNTYPED, is_ordered
-from foresum.tables.text import spelling
+from foresum.tables.text import figures, spelling
 from foresum.tables.text.spelling import DECIMAL_POINT, TEXT, Spelling, choose, fits, parsed
 
 PROPOSING_ROWS, STREAMED_ROWS = 2048, 8192
 SUMMARISED_AT_ONCE = 200
 """Columns in one reading. The time that DuckDB takes to plan it grows with their square."""
-_OF_ANY_TEXT = ("spans_lines", "has_total")
+_OF_ANY_TEXT = ("spans_lines", "has_total", "has_backslash")
 DECIMAL_DIGITS = 38
 PLAIN_TOTAL = r"(?i)\W*((grand |sub-?)?totals?|sum)\W*"
 """No product is named so, as one may be `X Total`."""
@@ -37,7 +38,7 @@ TOTAL_PARTS = ("otal", "OTAL", "Sum", "SUM", "sum", "All")
 Summary = dict[str, Any]
 """A file's row of summaries, with its own columns numbered. It names the `worded` ones, which
 have no type but have words such as `NA`. For CSV with text, it also tells whether any field
-`spans_lines`, and whether a row `has_total` as a label."""
+`spans_lines` or `has_backslash`, and whether a row `has_total` as a label."""
 
 
 class TextFile:
@@ -50,10 +51,20 @@ class TextFile:
         self._rows = reader(form, [str(path)], as_copied(shape) if is_copy else shape)
         self.fields = [text_field(column.name, form, shape.dialect) for column in shape.columns]
 
+    def with_nulls(self, nulls: tuple[str, ...]) -> "TextFile":
+        """The same CSV file, in which these fields are null."""
+        file, dialect = copy(self), replace(self._shape.dialect, nulls=nulls)
+        file._shape = replace(self._shape, dialect=dialect)
+        file.fields = [text_field(column.name, "csv", dialect) for column in self._shape.columns]
+        return file
+
+    def figures(self, places: Mapping[Route, str]) -> tuple[Figures, ...]:
+        return figures.find(self._engine, self._rows, places)
+
     def settle(self, options: list[list[Spelling]]) -> tuple[Shape, Summary]:
         """Each column gets the first of its options that fits. Raises `ValueError` if none does."""
         if not options:
-            return self._shape, {"rows": 0, "blocks": 1, "block_rows": 0}
+            return self._shape, {"rows": 0, "blocks": 1, "block_rows": 0, "worded": []}
         engine, fields = self._engine, self.fields
         first = choose(engine, f"(FROM {self._rows} LIMIT {PROPOSING_ROWS})", fields, options)
         chosen, summary = first, self._summarise(first, options)
@@ -102,7 +113,7 @@ class TextFile:
         if not summary[f"fits{i}"]:
             is_odd = f"NOT {spelling.is_spelt(field, chosen)}"
             value = self.find(i, is_odd) or self.find(i, f"contains({field}, ',')")
-            advice = "See the options `decimal` and `date_format`"
+            advice = "See the options `nulls`, `decimal` and `date_format`"
             advice = "If that is JSON, state it as JSON" if inner_types(chosen.type) else advice
             raise ValueError(
                 f"{name} is stated to be {chosen.type}, but has the value {value!r}. {advice}"
@@ -165,6 +176,8 @@ class TextFile:
             has_break = " OR ".join(f"contains({f}, chr({c}))" for f in texts for c in (10, 13))
             outputs.append(f"bool_or({has_break}) AS spans_lines")
             outputs.append(f"bool_or({is_total(texts)}) AS has_total")
+            has_backslash = " OR ".join(rf"contains({field}, '\')" for field in texts)
+            outputs.append(f"bool_or({has_backslash}) AS has_backslash")
         found = self._engine.query(f"SELECT {', '.join(outputs)} FROM {self._rows}")
         is_value = re.compile(r"min|max").match
         return {n: found[n][0] if is_value(n) else found[n][0].as_py() for n in found.column_names}

@@ -10,8 +10,8 @@ numbers. The same digits inside a string change nothing.
 """
 
 import re
-from collections.abc import Iterable, Iterator, Mapping
-from itertools import compress
+from collections.abc import Container, Iterable, Iterator, Mapping
+from itertools import chain, compress
 from json import loads
 from pathlib import Path
 from typing import Any
@@ -20,7 +20,8 @@ from msgspec import json
 from msgspec.structs import replace
 
 from foresum.engine import Engine, literal, quote
-from foresum.model.table import Column, Dialect, ReaderOptions, Shape
+from foresum.model.errors import QueryError
+from foresum.model.table import Column, Dialect, Figures, ReaderOptions, Route, Shape
 from foresum.tables.conversion import (
     DOUBLE_WHOLE,
     MOMENT_TYPE,
@@ -31,10 +32,9 @@ from foresum.tables.conversion import (
     is_far,
     may_lose_fractions,
 )
-from foresum.tables.parquet.footers import Route
 from foresum.tables.relation import json_rows, reader
 from foresum.tables.schema import MOST_FIELDS, UNTYPED, is_temporal, type_at, widest
-from foresum.tables.text import copies, spelling
+from foresum.tables.text import copies, figures, spelling
 from foresum.tables.text.dialect import ends_of
 from foresum.tables.text.inference import PROPOSING_ROWS, STREAMED_ROWS, Summary, TextFile, too_long
 from foresum.tables.text.spelling import DECIMAL_POINT, NOTHING, TEXT, TIMES, Spelling, choose
@@ -90,6 +90,22 @@ def examine(
     engine: Engine, path: Path, compression: str, options: ReaderOptions, stated: Mapping[str, str]
 ) -> tuple[Shape, Summary]:
     """`stated` has the types that the user gave, by lower-case name."""
+    dialect = Dialect(compression, nulls=options.nulls, is_copied=True)
+    if not copies.has_markers(path, dialect):
+        try:
+            return _examine(engine, path, compression, options, stated)
+        except QueryError as error:
+            if "surrogate" not in str(error):
+                raise
+    with copies.normalised(engine, path, dialect) as copy:
+        shape, summary = _examine(engine, copy, "none", options, stated)
+    written = replace(shape.dialect, compression=compression, nulls=options.nulls, is_copied=True)
+    return replace(shape, dialect=written), summary
+
+
+def _examine(
+    engine: Engine, path: Path, compression: str, options: ReaderOptions, stated: Mapping[str, str]
+) -> tuple[Shape, Summary]:
     dialect = Dialect(compression)
     first, last = ends_of(path, compression)
     if first == b"[" and last != b"]":
@@ -131,6 +147,8 @@ def examine(
     read = tuple(
         Column(c.name, "VARCHAR") if c.type == "JSON" and c.name in found else c for c in typed
     )
+    read, noted, long_strings = _with_quoted_numbers(engine, path, dialect, read, found, options)
+    long_numbers += long_strings
     spellings = [_spellings(c, None if c.name in found else options) for c in read]
     nested = tuple(route for route in long_numbers if len(route) > 1)
     as_text = [c.name for c in read if c.name in fractional and _mixes(c, c.name not in found)]
@@ -145,7 +163,35 @@ def examine(
     for i, column in enumerate(read):
         if column.type == UNTYPED:
             del summary[f"nulls{i}"]  # it may have empty objects, which are not null
-    return shape, summary
+    texts = {column.name for column in shape.columns if column.type != UNTYPED}
+    noted = tuple(one for one in noted if one.route[0] in texts)
+    return replace(shape, dialect=replace(shape.dialect, figures=noted)), summary
+
+
+def _with_quoted_numbers(
+    engine: Engine,
+    path: Path,
+    dialect: Dialect,
+    columns: tuple[Column, ...],
+    unstated: Container[str],
+    options: ReaderOptions,
+) -> tuple[tuple[Column, ...], tuple[Figures, ...], list[Route]]:
+    """The columns, the places whose numbers stay text, and the others that pass 2**53."""
+    if options.quoted_numbers is False:
+        return columns, (), []
+    rows = reader("jsonl", [str(path)], Shape(columns, dialect))
+    texts = (figures.text_places((c.name,), c.type) for c in columns if c.name in unstated)
+    noted = figures.find(engine, rows, places := dict(chain(*texts)))
+    plain = (one.route for one in noted if not (one.words or figures.is_identifier(one.route)))
+    places = {route: places[route] for route in plain if options.quoted_numbers}
+    types = figures.number_types(engine, rows, places)
+    if route := next((route for route, kind in types.items() if not kind), None):
+        raise ValueError(too_long(".".join(key for key in route if key is not None)))
+    return (
+        tuple(Column(c.name, figures.retyped((c.name,), c.type, types)) for c in columns),
+        tuple(one for one in noted if one.route not in types),
+        figures.past_double(engine, rows, places),
+    )
 
 
 def _mixes(column: Column, is_stated: bool) -> bool:

@@ -16,6 +16,7 @@ from pathlib import Path
 import pyarrow as pa
 
 from foresum.model.table import Dialect
+from foresum.tables.text import escapes
 
 TITLE_LINES = 10
 INSIDE_QUOTES = {"double": r'(?:[^"]|"")*+', "backslash": r'(?s:[^"\\]|\\.)*+'}
@@ -75,20 +76,24 @@ class Records:
         """Goes on from the last record that was taken."""
         quote = None if self._dialect.quoting == "none" else '"'
         self._start = self.line
-        for row in csv.reader(
-            self._plain(),
-            delimiter=self._dialect.separator,
-            quotechar=quote,
-            skipinitialspace=self._dialect.is_spaced,
-            strict=strict,
-        ):
+        if self._dialect.quoting == "escaped":
+            found = escapes.rows(self._plain(), self._dialect.separator)
+        else:
+            found = csv.reader(
+                self._plain(),
+                delimiter=self._dialect.separator,
+                quotechar=quote,
+                skipinitialspace=self._dialect.is_spaced,
+                strict=strict,
+            )
+        for row in found:
             yield row
             self._start = self.line
 
     def _plain(self) -> Iterator[str]:
         """The lines, as RFC 4180 has them."""
         has_quotes, has_escapes = (
-            self._dialect.quoting != "none",
+            self._dialect.quoting in INSIDE_QUOTES,
             self._dialect.quoting == "backslash",
         )
         for line in self._lines:
@@ -164,10 +169,12 @@ def _widths(found: int, width: int) -> str:
 def _advised(path: Path, dialect: Dialect, line: int, problem: str) -> str:
     with open_lines(path, dialect) as lines:
         bad = next(islice(lines, line - 1, None), "")
-    if '\\"' in bad:
+    if dialect.quoting != "escaped" and re.search(r"\\(\t|\r?\n)", bad):
+        problem += '. If a backslash escapes its tabs and line breaks, state `quoting` as "escaped"'
+    elif '\\"' in bad:
         problem += '. If a backslash escapes its quotes, state `quoting` as "backslash"'
     elif '"' in bad:
-        problem += '. If its quotes are only text, state `quoting` as "none"'
+        problem += '. If its quotes are only text, state `quoting` as "none" or "escaped"'
     elif line <= TITLE_LINES:
         problem += ". To leave out a title, state `skip`"
     return f"line {line}: {problem}"

@@ -207,7 +207,8 @@ def test_an_empty_object_beside_a_number_makes_text(engine, tmp_path):
 def test_a_copy_is_made_only_where_needed_and_is_removed(engine, tmp_path, monkeypatch):
     (scratch := tmp_path / "_scratch").mkdir()
     monkeypatch.setattr(tempfile, "tempdir", str(scratch))
-    table = table_of(engine, tmp_path, "k,n\r\nx,1\r\n", "\ufeffk,n\ny,2".encode("utf-16-be"))
+    unended = "\ufeffk,n\ny,2".encode("utf-16-be")
+    table = table_of(engine, tmp_path, "k,n\r\nx,1\r\n", unended, accept_unterminated=True)
     assert [shape.dialect.is_copied for shape in table.layout.shapes] == [False, True]
     assert contents(engine, table) == ROWS
     assert not list(scratch.iterdir())

@@ -17,7 +17,7 @@ def test_a_name_that_sums_the_others_on_some_days_is_a_name(engine, tmp_path, na
     dice, shops = random.Random(0), ["Aldi", name, "Costco", "Target"]
     days = [[dice.randrange(10) for _ in shops] for _ in range(20)] + [[1, 6, 2, 3]]
     texts = ["shop,n\n" + "".join(map("{},{}\n".format, shops, day)) for day in days]
-    table = table_of(engine, tmp_path, *texts)
+    table = table_of(engine, tmp_path, *texts, accept_duplicates=True)
     assert len(contents(engine, table)) == 84
     assert not table.layout.notes
     (new := tmp_path / "new.csv").write_text(texts[-1])
@@ -25,7 +25,7 @@ def test_a_name_that_sums_the_others_on_some_days_is_a_name(engine, tmp_path, na
     witnesses = {chunk.path for chunk in amending.extract(table, [str(new)]).chunks}
     for path in set(tmp_path.glob("*.csv")) - {new, *map(Path, witnesses)}:
         path.unlink()
-    assert len(add(engine, tmp_path).chunks) == len(witnesses) + 1 < 10
+    assert len(add(engine, tmp_path, accept_duplicates=True).chunks) == len(witnesses) + 1 < 10
 
 
 @pytest.mark.parametrize(
@@ -43,12 +43,11 @@ def test_a_total_that_does_not_add_up_excuses_no_other(engine, tmp_path, other):
         table_of(engine, tmp_path, CHANCE, other)
 
 
-def test_a_stated_type_keeps_a_name_like_a_total(engine, tmp_path):
-    with pytest.raises(TableError, match="only a name, state shop as VARCHAR in `types`"):
-        table_of(engine, tmp_path, CHANCE)
-    table = table_of(engine, tmp_path, types={"Shop": "text"})
-    assert len(contents(engine, table)) == 3
-    assert "may be a total" in dict(table.layout.notes)["shop"]
+@pytest.mark.parametrize("types", [{}, {"Shop": "text", "n": "BIGINT"}])
+def test_only_all_rows_keeps_a_name_like_a_total(engine, tmp_path, types):
+    with pytest.raises(TableError, match=r"0\.csv.*only a name, state `all_rows`"):
+        table_of(engine, tmp_path, CHANCE, types=types)
+    assert len(contents(engine, table_of(engine, tmp_path, types=types, all_rows=True))) == 3
 
 
 @pytest.mark.parametrize(

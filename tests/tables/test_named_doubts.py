@@ -16,7 +16,6 @@ from foresum.tables import amending, partitions
 from tests.tables.rig import add, ask, contents, table_of, write
 from tests.tables.upgrading import upgraded
 
-PRICES = "id,price\n" + "".join(f"{n},123456\n" for n in range(60))
 LATE = "2026-12-31 23:59:59.999999900"
 
 
@@ -24,16 +23,9 @@ def note(table):
     return dict(table.layout.notes).get("", "")
 
 
-@pytest.mark.parametrize("last", ["7,12", "7,"])
-def test_a_whole_file_may_end_in_a_short_value_and_no_line_end(engine, tmp_path, last):
-    table = table_of(engine, tmp_path, PRICES, PRICES + last)
-    assert len(contents(engine, table)) == 121 and "1.csv has no last line end" in note(table)
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="rows of nulls have the same bytes")
-def test_a_spreadsheets_empty_rows_are_not_counted(engine, tmp_path):
+def test_bare_separators_among_other_rows_are_rows_of_nulls(engine, tmp_path):
     (tmp_path / "a.csv").write_bytes(b"k,x,y\r\na,1,\r\n,,\r\nb,2,3\r\n,,\r\n")
-    assert len(contents(engine, add(engine, tmp_path / "a.csv"))) == 2
+    assert contents(engine, add(engine, tmp_path / "a.csv"))[2:] == [(None, None, None)] * 2
 
 
 @pytest.mark.parametrize("end", ["\n", "\r\n"])
@@ -45,13 +37,6 @@ def test_empty_rows_below_a_spreadsheets_last_are_refused_unless_stated(engine, 
     assert (len(contents(engine, table)), note(table)) == (4, "")
 
 
-def test_a_file_with_no_last_line_end_is_read_and_named_only_if_others_have_one(engine, tmp_path):
-    table = table_of(engine, tmp_path, PRICES + "7,123456", PRICES + "7,12")
-    assert (len(contents(engine, table)), note(table)) == (122, "")
-    table = table_of(engine, tmp_path, PRICES, PRICES + "7,123456")
-    assert len(contents(engine, table)) == 121 and "1.csv has no last line end" in note(table)
-
-
 @pytest.mark.parametrize(
     ("texts", "suffix", "told"),
     [
@@ -59,7 +44,6 @@ def test_a_file_with_no_last_line_end_is_read_and_named_only_if_others_have_one(
         (["k,x\na,\n,1\n"], "csv", ""),
         (["Ann,Paris\nBob,Rome\n"], "csv", "its first line may be a row"),
         (["name,city\nBob,Rome\n"], "csv", ""),
-        (['{"x":1}\n', '{"x":"NA"}\n'], "jsonl", "1.jsonl, which are read as null"),
         (['{"x":1}\n', '{"x":null}\n'], "jsonl", ""),
     ],
 )
@@ -68,19 +52,13 @@ def test_bytes_with_two_meanings_are_named(engine, tmp_path, texts, suffix, told
     assert told in found and bool(told) == bool(found)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an ordinary file has the same bytes")
-@pytest.mark.parametrize("end", ["c,12", ",\n"], ids=["cut from 123", "a spreadsheet's empty row"])
-def test_what_was_never_a_row_is_not_counted(engine, tmp_path, end):
-    assert len(contents(engine, table_of(engine, tmp_path, "k,x\na,1\n", "k,x\nb,2\n" + end))) < 3
-
-
 def test_a_note_follows_the_files_that_a_table_gains(engine, tmp_path):
     table = table_of(engine, tmp_path, "k,x\na,1\n", "k,x\na,1\n,\n", "k,x\na,2\n")
     before = amending.extract(table, [])
     (tmp_path / "2.csv").unlink()
-    (tmp_path / "3.csv").write_text("k,x\na,3")
+    (tmp_path / "3.csv").write_text("k,x\na,3\n,\n")
     found = note(amending.splice(table, before, add(engine, tmp_path, before)))
-    assert "1.csv has rows of only" in found and "3.csv has no last line end" in found
+    assert "1.csv has rows of only" in note(table) and "3.csv has rows of only" in found
 
 
 @pytest.mark.parametrize(

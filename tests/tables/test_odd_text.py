@@ -106,7 +106,6 @@ def test_json_that_would_be_changed_is_refused(engine, tmp_path, text, types, ca
     [
         (['{"x":{"/a/{}":41,"b":{},"c":"{}"}}'], {}, [{"/a/{}": 41, "b": "{}", "c": "{}"}]),
         (['{"x":""}', '{"x":5}'], {}, [None, 5]),
-        (['{"x":"N/A"}', '{"x":{"y":5}}'], {}, [None, {"y": 5}]),
         (['{"x":3.0}'], {"x": "BIGINT"}, [3]),
         (['{"x":12345678901234567.88}'], {"x": "DECIMAL(38,2)"}, [Decimal("12345678901234567.88")]),
     ],
@@ -151,9 +150,9 @@ def test_a_decimal_of_many_places_is_not_rounded_to_a_double(engine, tmp_path):
 
 
 def test_durations_of_two_units_are_not_mixed(engine, tmp_path):
-    for name, unit in ("a", "ns"), ("b", "ns"), ("c", "us"):
-        write(tmp_path / f"{name}.parquet", {"x": pa.array([5], pa.duration(unit))})
-    assert contents(engine, add(engine, tmp_path / "[ab].parquet")) == [(5,), (5,)]
+    for name, count, unit in ("a", 5, "ns"), ("b", 6, "ns"), ("c", 5, "us"):
+        write(tmp_path / f"{name}.parquet", {"x": pa.array([count], pa.duration(unit))})
+    assert contents(engine, add(engine, tmp_path / "[ab].parquet")) == [(5,), (6,)]
     with pytest.raises(TableError, match=r"in ns in .* and in us in"):
         add(engine, tmp_path)
 

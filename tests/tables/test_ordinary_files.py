@@ -12,7 +12,7 @@ from foresum.model.errors import TableError
 from foresum.tables import Survey, list_files
 from foresum.tables.inspection import inspect
 from foresum.tables.stores import s3
-from tests.tables.rig import add, contents, table_of, types, write
+from tests.tables.rig import contents, table_of, types, write
 
 
 @pytest.fixture(params=["disk", "s3"])
@@ -193,17 +193,6 @@ def test_a_language_or_another_codes_place_may_be_in_a_header(engine, tmp_path, 
     assert len(contents(engine, table)) == 2
 
 
-@pytest.mark.parametrize("value", ["1", "1.10", "true"])
-def test_a_new_json_file_of_null_words_leaves_a_columns_type(engine, tmp_path, value):
-    before = table_of(engine, tmp_path, f'{{"x":{value}}}', '{"x":""}', suffix="jsonl")
-    (tmp_path / "2.jsonl").write_text('{"x":"N/A"}\n')
-    for table in add(engine, tmp_path, before), add(engine, tmp_path):
-        assert types(table) == types(before)
-        assert contents(engine, table) == [(json.loads(value),), (None,), (None,)]
-    as_text = add(engine, tmp_path, types={"x": "VARCHAR"})
-    assert contents(engine, as_text) == [(value,), ("",), ("N/A",)]
-
-
 @pytest.mark.parametrize(
     "text",
     [
@@ -229,10 +218,3 @@ def test_days_in_one_file_and_serial_numbers_in_another_are_text_with_a_warning(
     assert contents(engine, table) == [("a", "2024-01-15"), ("b", "45306")]
     note = dict(table.layout.notes)["day"]
     assert f"DATE in {tmp_path}/0.csv" in note and f"BIGINT in {tmp_path}/1.csv" in note
-
-
-@pytest.mark.xfail(reason="each way to agree spoils other, ordinary files", strict=True)
-def test_a_json_word_is_read_alike_however_the_rows_are_filed(engine, tmp_path):
-    lines = ['{"x":1}\n', '{"x":"NA"}\n']
-    together = contents(engine, table_of(engine, tmp_path, "".join(lines), suffix="jsonl"))
-    assert contents(engine, table_of(engine, tmp_path, *lines, suffix="jsonl")) == together

@@ -52,7 +52,8 @@ def test_csv_as_people_save_it(engine, tmp_path, way):
 
 
 def test_every_way_at_once_makes_one_table(engine, tmp_path):
-    assert contents(engine, table_of(engine, tmp_path, *SAVED.values())) == ROWS * len(SAVED)
+    table = table_of(engine, tmp_path, *SAVED.values(), accept_unterminated=True)
+    assert contents(engine, table) == ROWS * len(SAVED)
 
 
 @pytest.mark.parametrize(

@@ -153,7 +153,7 @@ def test_a_file_that_is_half_rewritten_keeps_its_old_chunk(engine, tmp_path):
         write(tmp_path / f"{name}.parquet", {"x": [1]})
     before = add(engine, tmp_path)
     (tmp_path / "a.parquet").write_bytes(b"PAR1")
-    write(tmp_path / "c.parquet", {"x": [1]})
+    write(tmp_path / "c.parquet", {"x": [2]})
     assert ids(add(engine, tmp_path, before)) == {"a": 0, "b": 1, "c": 2}
 
 

@@ -206,7 +206,7 @@ def test_padded_numbers_stay_numbers_when_the_others_go(engine, tmp_path):
 )
 def test_a_refresh_never_turns_a_column_into_text(engine, tmp_path, suffix, good, bad):
     before = table_of(engine, tmp_path, good, suffix=suffix)
-    for name, text in ("bad", bad), ("good", good):
+    for name, text in ("bad", bad), ("good", good + "\n"):
         (tmp_path / f"{name}.{suffix}").write_text(text)
     table = add(engine, tmp_path, before)
     assert types(table) == types(before)
@@ -218,7 +218,7 @@ def test_a_refresh_names_the_only_file_if_it_is_rewritten_with_a_dash(shared_clu
     with foresum.connect(shared_cluster.url) as db:
         table = db.add_table("dashed", path, samples=False, pinned=True)
         path.write_text("k,x\n1,9\n2,-\n")
-        with pytest.raises(TableError, match=r"a\.csv.*never turns BIGINT into text"):
+        with pytest.raises(TableError, match=r"x has numbers, but also '-' in .*a\.csv.*`nulls`"):
             table.refresh()
         table.drop()
 

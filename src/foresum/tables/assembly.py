@@ -304,7 +304,9 @@ class Survey:
         kept = sorted((chunk for chunk in kept if chunk.path not in moved), key=lambda c: c.id)
         if repeats := self._leave_out_duplicates(kept, fresh, rows):
             rows = [row for c, row in zip(fresh, rows, strict=True) if c.path not in repeats]
-            fresh = [chunk for chunk in fresh if chunk.path not in repeats]
+            taken, first_id = (c for c in fresh if c.path not in repeats), fresh[0].id
+            fresh = [replace(chunk, id=id) for id, chunk in enumerate(taken, first_id)]
+            next_id = first_id + len(fresh)
         if self.left_out and not (kept or fresh):
             raise TableError(self.left_out[0])
         return self._lay_out(engine, kept, fresh, rows, next_id)

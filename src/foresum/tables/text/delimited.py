@@ -92,7 +92,7 @@ def _slashed(
     fields = {
         column.name: f"bool_or({field} = {literal(escapes.NULL)})"
         for field, column in zip(file.fields, shape.columns, strict=True)
-        if column.name.lower() not in stated
+        if column.name.lower() not in stated and shape.dialect.quoting != "escaped"
         if (is_text and column.type == "VARCHAR")
         or (column.type == UNTYPED and column.name in summary["worded"])
     }

@@ -13,10 +13,11 @@ SIGN = r"\\[tnrbfv0'\\\t]|\\$"
 ONLY_SIGNS = rf"(?s)([^\\]|{SIGN})*"
 """A field with any other backslash, as in `C:\\Users`, was not written by them."""
 USUAL = {"\\'": "'", "\\t": "\t", "\\n": "\n", "\\r": "\r"}
+_UNKNOWN = re.compile(r"(?s)(?:[^\\]|\\[\W_tnrbfv0N])*+(\\.?)")
 _ESCAPE = re.compile(r"(?s)\\(.?)")
 
 
-def rows(lines: Iterable[str], separator: str) -> Iterator[list[str]]:
+def rows(lines: Iterable[str], separator: str, strict: bool) -> Iterator[list[str]]:
     """A null is the empty string. MySQL puts its backslash before a real tab or line break."""
     field = re.compile(rf"(?s)((?:[^\\{re.escape(separator)}]|\\.?)*+){re.escape(separator)}?")
     held = ""
@@ -27,10 +28,12 @@ def rows(lines: Iterable[str], separator: str) -> Iterator[list[str]]:
             continue
         held = ""
         if "\\" in text:
+            if strict and (odd := _UNKNOWN.match(text)):
+                raise csv.Error(f"{odd[1]} is no escape that is known")
             yield [_unescaped(each) for each in field.findall(text + separator)[:-1]]
         else:
             yield text.split(separator) if text else []
-    if held:
+    if held and strict:
         raise csv.Error("it ends in a backslash")
 
 
@@ -39,8 +42,6 @@ def _unescaped(field: str) -> str:
 
 
 def _meaning(escape: re.Match[str]) -> str:
-    if escape[1].isalnum() and escape[1] not in LETTERS:
-        raise csv.Error(f"{escape[0]} is no escape that is known")
     return LETTERS.get(escape[1], escape[1])
 
 

@@ -92,7 +92,9 @@ class TextFile:
                 ) or self.find(i, f"contains({fields[i]}, '.')")
         columns = tuple(Column(name, one.type) for name, one in zip(names, kept, strict=True))
         summary["worded"] = [n for i, n in enumerate(names) if summary.pop(f"words{i}", 0)]
-        dialect = dialect if self._is_csv else replace(dialect, worded=tuple(summary["worded"]))
+        if not self._is_csv:  # an empty object has no type either, but is no word
+            words = (n for n, one in zip(names, kept, strict=True) if one is spelling.NOTHING)
+            dialect = replace(dialect, worded=tuple(n for n in words if n in summary["worded"]))
         facts = {n: v for n, v in summary.items() if not re.match("fits|rounded|point|sure", n)}
         return Shape(columns, dialect), facts | {"blocks": 1, "block_rows": summary["rows"]}
 

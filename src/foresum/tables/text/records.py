@@ -77,7 +77,7 @@ class Records:
         quote = None if self._dialect.quoting == "none" else '"'
         self._start = self.line
         if self._dialect.quoting == "escaped":
-            found = escapes.rows(self._plain(), self._dialect.separator)
+            found = escapes.rows(self._plain(), self._dialect.separator, strict)
         else:
             found = csv.reader(
                 self._plain(),

@@ -281,7 +281,7 @@ def _too_far(name: str, kind: str, path: str) -> str:
 
 def notes(layout: Layout, chunks: Sequence[Chunk], summaries: pa.Table) -> dict[str, str]:
     """By name, for each column that is read as text but may not be meant so, the reason."""
-    found = table_note(layout, chunks) | _notes_on_fields(layout)
+    found = table_note(layout, chunks)
     for i, column in enumerate(layout.columns):
         if column.type != "VARCHAR" or column.name in layout.stated:
             continue
@@ -304,15 +304,16 @@ def notes(layout: Layout, chunks: Sequence[Chunk], summaries: pa.Table) -> dict[
                     "`decimal` and `date_format`"
                 )
                 break
-    return found
+    return found | _notes_on_quoted_numbers(layout)
 
 
-def _notes_on_fields(layout: Layout) -> dict[str, str]:
+def _notes_on_quoted_numbers(layout: Layout) -> dict[str, str]:
     fields = defaultdict[str, list[str]](list)
     spelt = {column.name.lower(): column.name for column in layout.columns}
-    for route, ((_, one), *_) in _figures_by_place(layout.shapes).items():
-        if route[1:] and _verdict(layout.shapes, route) in ("numbers", "even"):
-            fields[spelt[route[0] or ""]].append(_spelt(one.route))
+    for route, found in _figures_by_place(layout.shapes).items():
+        has_note = len(route) == 1 and any(one.words for _, one in found)
+        if not has_note and _verdict(layout.shapes, route) in ("numbers", "even"):
+            fields[spelt[route[0] or ""]].append(_spelt(found[0][1].route))
     return {
         column: f"{', '.join(names)} is read as text, as its numbers are in quotes. "
         "See the options `types` and `quoted_numbers`"

@@ -41,6 +41,8 @@ KAFKA_PARTS = re.compile(r".+(?:\+\d+\+\d+|([\W_])\d+\1\d{10,})(?P<part>\.keys|\
 CODEC_NAMED = re.compile(r".*\.parquet\.(snappy|gz|gzip|zst|zstd|lz4|brotli)")
 """The ending names the compression of the pages, as in pandas' manual."""
 COMPRESSIONS = {".gz": "gzip", ".zst": "zstd"}
+OTHER_CODECS = ".bz2", ".snappy", ".lz4", ".deflate", ".lzo", ".xz", ".br", ".zip"
+ONLY_CODECS = "Text is read plain, or from gzip or zstd, so unpack it or write it in one of those"
 FORMATS: dict[str, FileFormat] = {
     ".parquet": "parquet",
     ".parq": "parquet",
@@ -119,6 +121,9 @@ def kind_of(path: str, stated: FileFormat | None = None) -> tuple[FileFormat, st
     name = PurePosixPath(path.lower())
     if CODEC_NAMED.fullmatch(name.name):
         return "parquet", "none"
+    inner = FORMATS.get(PurePosixPath(name.stem).suffix, stated)
+    if name.suffix in OTHER_CODECS and inner in ("csv", "jsonl"):
+        raise TableError(f"{path} is compressed as {name.suffix}. {ONLY_CODECS}")
     compression = COMPRESSIONS.get(name.suffix)
     suffix = (name.with_suffix("") if compression else name).suffix
     form = FORMATS.get(suffix, stated)

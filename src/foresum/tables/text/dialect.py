@@ -17,9 +17,12 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from foresum.model.table import Dialect, ReaderOptions
+from foresum.tables.sources.listing import ONLY_CODECS
 from foresum.tables.text.records import INSIDE_QUOTES, Records, open_bytes, open_lines
 
 SEPARATORS = ",;\t|"
+RARE_SEPARATORS = "^~\x01\x1e\x1f\N{BROKEN BAR}\N{LATIN SMALL LETTER THORN}"
+"""These are never guessed, but a file that they split evenly is not taken for one column."""
 LINES_JUDGED = 50
 MARKS = {codecs.BOM_UTF8: "utf-8", codecs.BOM_UTF16_LE: "utf-16", codecs.BOM_UTF16_BE: "utf-16"}
 CODE = re.compile(r"[A-Z]{2,3}([-_][A-Z]{2,3})?|[a-z]{2}[-_][A-Z]{2}")
@@ -82,7 +85,9 @@ def read_head(path: Path, compression: str, stated: ReaderOptions, is_tsv: bool 
         return Head(Dialect(compression), [], set(), False, [])
     dialect = replace(dialect, skip=skip, quoting=stated.quoting or "double")
     candidates = [replace(dialect, separator=one) for one in stated.separator or separators]
-    dialect = _best(lines, candidates, is_tsv, stated.header is not False)
+    dialect = _best(lines, candidates, is_tsv, stated)
+    if not stated.separator and dialect.separator not in lines[0]:
+        _refuse_rare_separator(lines)
     _refuse_open_quote(lines, dialect)
     first = _unquoted(lines, dialect)[0].split(dialect.separator)
     is_spaced = len(first) > 1 and all(name.startswith(" ") for name in first[1:])
@@ -99,12 +104,23 @@ def read_head(path: Path, compression: str, stated: ReaderOptions, is_tsv: bool 
 
 
 ARCHIVES = {b"\x1f\x8b\x08": "gzip", b"\x28\xb5\x2f": "zstd"}
+OTHER_ARCHIVES = {
+    "bzip2": rb"BZh[1-9](1AY&SY|\x17rE8P)",
+    "xz": rb"\xfd7zXZ",
+    "lz4": rb'\x04"M\x18',
+    "snappy": rb"\xff\x06\0\0sNaPpY",
+    "zip": rb"PK\x03\x04",
+    "deflate": rb"x\x9c",
+}
 
 
 def compression_of(path: Path) -> str:
     """By its first bytes. Firehose passes on compressed records under names that do not say so."""
     with path.open("rb") as file:
-        return ARCHIVES.get(file.read(3), "none")
+        start = file.read(10)
+    for codec in (codec for codec, mark in OTHER_ARCHIVES.items() if re.match(mark, start)):
+        raise ValueError(f"it is compressed with {codec}. {ONLY_CODECS}")
+    return ARCHIVES.get(start[:3], "none")
 
 
 def verify_archive(path: Path, compression: str) -> None:
@@ -141,20 +157,33 @@ def _unquoted(lines: list[str], dialect: Dialect) -> list[str]:
     return (QUOTED.sub("q", text) if dialect.quoting in INSIDE_QUOTES else text).splitlines()
 
 
-def _best(lines: list[str], candidates: list[Dialect], is_tsv: bool, has_header: bool) -> Dialect:
+def _best(
+    lines: list[str], candidates: list[Dialect], is_tsv: bool, stated: ReaderOptions
+) -> Dialect:
     first = _unquoted(lines, candidates[0])[0]
     candidates = [one for one in candidates if one.separator in first] or candidates
     fits = {candidate: _fit(lines, candidate) for candidate in candidates}
     best = max(fits, key=fits.__getitem__)
     rivals = {c.separator: c for c, fit in fits.items() if fit[0] and fit[1] == fits[best][1]}
+    rivals = {mark: c for mark, c in rivals.items() if fits[c][2] == len(stated.columns)} or rivals
     if is_tsv and "\t" in rivals:
         return rivals["\t"]
-    if len(rivals) > 1 and fits[best][1] > has_header:
+    if len(rivals) > 1 and fits[best][1] > (stated.header is not False):
+        ways = (f"{fits[c][2]} fields by {mark!r}" for mark, c in rivals.items())
         raise ValueError(
-            f"its lines have equally many fields if {' or if '.join(map(repr, rivals))} parts "
-            "them. State its `separator`"
+            f"its lines split evenly into {', and into '.join(ways)}. State its `separator`"
         )
-    return best
+    return max(rivals.values(), key=fits.__getitem__, default=best)
+
+
+def _refuse_rare_separator(lines: list[str]) -> None:
+    filled = [line for line in lines if line.strip()]
+    for mark in RARE_SEPARATORS if len(filled) > 1 else ():
+        if mark in filled[0] and len({line.count(mark) for line in filled}) == 1:
+            raise ValueError(
+                f"{mark!r} seems to part its fields. State that as its `separator` or, if it has "
+                'one column, state ","'
+            )
 
 
 def _refuse_open_quote(lines: list[str], dialect: Dialect) -> None:

@@ -87,9 +87,7 @@ class TextFile:
         )
         for i, one in enumerate(kept):
             if one is TEXT and re.match("[ -9]", summary[f"min{i}"].as_py() or ""):
-                summary[f"odd{i}"] = self.find(
-                    i, f"NOT {spelling.is_spelt(fields[i], DECIMAL_POINT)}"
-                ) or self.find(i, f"contains({fields[i]}, '.')")
+                summary[f"odd{i}"] = self._odd(i)
         columns = tuple(Column(name, one.type) for name, one in zip(names, kept, strict=True))
         summary["worded"] = [n for i, n in enumerate(names) if summary.pop(f"words{i}", 0)]
         if not self._is_csv:  # an empty object has no type either, but is no word
@@ -103,6 +101,14 @@ class TextFile:
         value = f"left({self.fields[column]}, 60)"
         found = self._engine.query(f"SELECT {value} FROM {self._rows} WHERE {condition} LIMIT 1")
         return found[0][0].as_py() if len(found) else None
+
+    def _odd(self, column: int) -> str | None:
+        """A value that keeps the column from being numbers. JSON has no words for those."""
+        field = self.fields[column]
+        if not self._is_csv:
+            return self.find(column, f"NOT regexp_full_match({field}, {literal(figures.NUMBER)})")
+        is_odd = f"NOT {spelling.is_spelt(field, DECIMAL_POINT)}"
+        return self.find(column, is_odd) or self.find(column, f"contains({field}, '.')")
 
     def distinct(self, field: str, condition: str, limit: int) -> list[str]:
         """The starts of a field's lowest values in the rows that meet a condition."""

@@ -37,6 +37,7 @@ from foresum.tables.schema import MOST_FIELDS, UNTYPED, is_temporal, type_at, wi
 from foresum.tables.text import copies, figures, spelling
 from foresum.tables.text.dialect import ends_of
 from foresum.tables.text.inference import PROPOSING_ROWS, STREAMED_ROWS, Summary, TextFile, too_long
+from foresum.tables.text.json_errors import MOST_LEVELS, TOO_DEEP, explained
 from foresum.tables.text.spelling import DECIMAL_POINT, NOTHING, TEXT, TIMES, Spelling, choose
 
 MOST_COLUMNS = 2000
@@ -92,12 +93,13 @@ def examine(
     """`stated` has the types that the user gave, by lower-case name."""
     dialect = Dialect(compression, nulls=options.nulls, is_copied=True)
     if not copies.has_markers(path, dialect):
-        try:
-            return _examine(engine, path, compression, options, stated)
-        except QueryError as error:
-            if "surrogate" not in str(error):
-                raise
-    with copies.normalised(engine, path, dialect) as copy:
+        with explained(path, compression):
+            try:
+                return _examine(engine, path, compression, options, stated)
+            except QueryError as error:
+                if "surrogate" not in str(error):
+                    raise
+    with copies.normalised(engine, path, dialect) as copy, explained(copy, "none"):
         shape, summary = _examine(engine, copy, "none", options, stated)
     written = replace(shape.dialect, compression=compression, nulls=options.nulls, is_copied=True)
     return replace(shape, dialect=written), summary
@@ -116,12 +118,8 @@ def _examine(
         if structure is not None:
             raise ValueError("its records must be objects that have keys")
         structure = {}
-    if len(structure) > MOST_COLUMNS:
-        raise ValueError(
-            f"its rows have {len(structure)} different keys, and the most is {MOST_COLUMNS}"
-        )
-    _refuse_twins(structure)
     found = {name: inner for name, inner in structure.items() if name.lower() not in stated}
+    _refuse_unfit_keys(structure, found)
     _refuse_rounded(engine, structure, too_long_for["JSON"], stated)
     _refuse_changed(engine, path, dialect, structure, stated)
     leaves, long_numbers = {}, []
@@ -166,6 +164,18 @@ def _examine(
     texts = {column.name for column in shape.columns if column.type != UNTYPED}
     noted = tuple(one for one in noted if one.route[0] in texts)
     return replace(shape, dialect=replace(shape.dialect, figures=noted)), summary
+
+
+def _refuse_unfit_keys(structure: dict[str, Any], unstated: dict[str, Any]) -> None:
+    if len(structure) > MOST_COLUMNS:
+        raise ValueError(
+            f"its rows have {len(structure)} different keys, and the most is {MOST_COLUMNS}"
+        )
+    if "" in structure:
+        raise ValueError('a row has the key "", which cannot name a column. Rename that key')
+    _refuse_twins(structure)
+    for route in (route for route, _ in _leaves(unstated, ()) if len(route) > MOST_LEVELS):
+        raise ValueError(f"{TOO_DEEP} under {route[0]}. State that column as JSON in `types`")
 
 
 def _with_quoted_numbers(

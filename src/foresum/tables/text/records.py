@@ -137,7 +137,7 @@ def rows(path: Path, dialect: Dialect, width: int) -> Iterator[list[str]]:
             line, problem = first_line, _widths(first_width, width)
         except csv.Error as error:
             line, problem = records.start, str(error)
-    raise ValueError(_advised(path, dialect, dialect.skip + line, problem))
+    raise ValueError(_advised(path, dialect, dialect.skip + line, problem, width))
 
 
 def refuse_stray_commas(path: Path, dialect: Dialect, width: int) -> None:
@@ -166,7 +166,7 @@ def _widths(found: int, width: int) -> str:
     return f"it has {found} fields, but the header has {width}"
 
 
-def _advised(path: Path, dialect: Dialect, line: int, problem: str) -> str:
+def _advised(path: Path, dialect: Dialect, line: int, problem: str, width: int) -> str:
     with open_lines(path, dialect) as lines:
         bad = next(islice(lines, line - 1, None), "")
     if dialect.quoting != "escaped" and re.search(r"\\(\t|\r?\n)", bad):
@@ -177,6 +177,8 @@ def _advised(path: Path, dialect: Dialect, line: int, problem: str) -> str:
         problem += '. If its quotes are only text, state `quoting` as "none" or "escaped"'
     elif line <= TITLE_LINES:
         problem += ". To leave out a title, state `skip`"
+    if width == 1:
+        problem += ". If another character parts its fields, state `separator`"
     return f"line {line}: {problem}"
 
 

@@ -1,17 +1,18 @@
 """The shape and summaries of a CSV file, or the reason why it could be read in two ways."""
 
+import io
 import re
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
-from itertools import compress, filterfalse
+from itertools import compress, filterfalse, islice
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from foresum.engine import Engine, literal
 from foresum.model.errors import QueryError
-from foresum.model.table import Column, Figures, ReaderOptions, Route, Shape
+from foresum.model.table import Column, Dialect, Figures, ReaderOptions, Route, Shape
 from foresum.tables.schema import UNTYPED
 from foresum.tables.sources import unfinished
 from foresum.tables.text import copies, escapes, figures, records, spelling, totals
@@ -156,6 +157,9 @@ def _read_rightly(engine: Engine, path: Path, shape: Shape) -> Iterator[TextFile
     if not width:
         yield TextFile(engine, path, "csv", shape)
         return
+    if _has_bare_lines(file := TextFile(engine, path, "csv", shape), path, dialect):
+        yield file
+        return
     true = _tally(map("\x1f".join, records.rows(path, dialect, width)))
 
     def agrees(file: TextFile) -> bool:
@@ -174,6 +178,26 @@ def _read_rightly(engine: Engine, path: Path, shape: Shape) -> Iterator[TextFile
         if not agrees(file := TextFile(engine, copy, "csv", shape, is_copy=True)):
             raise ValueError("two readings of it gave different rows")
         yield file
+
+
+def _has_bare_lines(file: TextFile, path: Path, dialect: Dialect) -> bool:
+    """Whether DuckDB's rows, joined again, are the file's very bytes, and those have no quotes.
+
+    Then `records` could find no other rows. This proof takes a quarter of the time of that one.
+    """
+    if dialect.encoding != "utf-8" or dialect.is_spaced or dialect.quoting == "escaped":
+        return False
+    lines = f"concat({f', {literal(dialect.separator)}, '.join(file.fields)}, chr(10))"
+    with io.BufferedReader(records.open_bytes(path, dialect.compression)) as stream:
+        head = b"".join(islice(stream, dialect.skip + dialect.has_header))
+        if b'"' in head or b"\r" in head:
+            return False
+        with suppress(QueryError):
+            for found in file.joined(lines):
+                if b'"' in found or b"\r" in found or stream.read(len(found)) != found:
+                    return False
+            return not stream.read(1)
+    return False
 
 
 def _tally(rows: Iterable[str]) -> tuple[int, int]:

@@ -9,8 +9,11 @@ import re
 from collections.abc import Iterator, Mapping
 from copy import copy
 from pathlib import Path
+from string import ascii_lowercase
 from typing import Any
 
+import pyarrow as pa
+import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from foresum.engine import Engine, literal
@@ -67,17 +70,17 @@ class TextFile:
             return self._shape, {"rows": 0, "blocks": 1, "block_rows": 0, "worded": []}
         engine, fields = self._engine, self.fields
         first = choose(engine, f"(FROM {self._rows} LIMIT {PROPOSING_ROWS})", fields, options)
-        chosen, summary = first, self._summarise(first, options)
+        chosen, summary = first, self._summarise(first, options, {}, [])
         if misfits := [i for i in range(len(fields)) if not summary[f"fits{i}"]]:
             narrowed = [options[i] if i in misfits else [one] for i, one in enumerate(first)]
             chosen = choose(engine, self._rows, fields, narrowed)
         if any(one.needs_proof for one in chosen):  # beside decimal commas, 1.200 may be 1200
             chosen = [TEXT if one is DECIMAL_POINT else one for one in chosen]
         if chosen != first:
-            summary = self._summarise(chosen, options)
+            summary = self._summarise(chosen, options, summary, first)
         kept = [self._kept(i, one, summary) for i, one in enumerate(chosen)]
         if kept != chosen:
-            summary = self._summarise(kept, options)
+            summary = self._summarise(kept, options, summary, chosen)
         names = [column.name for column in self._shape.columns]
         points = {n: summary[f"sure{i}"] for i, n in enumerate(names) if summary.get(f"point{i}")}
         dialect = replace(
@@ -150,16 +153,31 @@ class TextFile:
         for batch in self._engine.stream(f"SELECT {sql} FROM {self._rows}", STREAMED_ROWS):
             yield from batch[0].to_pylist()
 
-    def _summarise(self, chosen: list[Spelling], options: list[list[Spelling]]) -> Summary:
-        summary: Summary = {}
-        for start in range(0, len(chosen), SUMMARISED_AT_ONCE):
-            some = range(len(chosen))[start : start + SUMMARISED_AT_ONCE]
+    def joined(self, sql: str) -> Iterator[bytes]:
+        """As `texts`, end to end, in some pieces."""
+        for batch in self._engine.stream(f"SELECT {sql} FROM {self._rows}", STREAMED_ROWS):
+            texts = batch[0].combine_chunks().cast(pa.binary())
+            yield pc.binary_join(pa.ListArray.from_arrays([0, len(texts)], texts), b"")[0].as_py()
+
+    def _summarise(
+        self,
+        chosen: list[Spelling],
+        options: list[list[Spelling]],
+        known: Summary,
+        before: list[Spelling],
+    ) -> Summary:
+        """What is `known` of the columns that are spelt as `before` is not found again."""
+        changed = [i for i, one in enumerate(chosen) if not before or one != before[i]]
+        numbers = set(map(str, changed))
+        summary = {n: v for n, v in known.items() if n.lstrip(ascii_lowercase) not in numbers}
+        for start in range(0, len(changed), SUMMARISED_AT_ONCE):
+            some = changed[start : start + SUMMARISED_AT_ONCE]
             part = self._summarise_some(some, chosen, options)
             summary |= part | {flag: True for flag in _OF_ANY_TEXT if summary.get(flag)}
         return summary
 
     def _summarise_some(
-        self, some: range, chosen: list[Spelling], options: list[list[Spelling]]
+        self, some: list[int], chosen: list[Spelling], options: list[list[Spelling]]
     ) -> Summary:
         outputs = ['count(*) AS "rows"']
         for i in some:

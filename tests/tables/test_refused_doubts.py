@@ -45,6 +45,8 @@ def left_out(engine, folder, before):
         ("tsv", "k\tx\n1\ta\n", "k\tx\n1\tMother\\'s Day\n", '`quoting` as "escaped"'),
         ("tsv", "k\tx\n1\ta\n", "k\tx\n1\ta\\tb\n2\t\\N\n", '`quoting` as "escaped"'),
         ("tsv", "k\tx\n1\ta\n", "k\tx\n1\ta\\\tb\n", '`quoting` as "escaped"'),
+        ("tsv", "k\tx\na\t7\n", "k\tx\na\t900\nb\t1.200\n", "`decimal`"),
+        ("csv", PRICES, "id,price\n1,#DIV/0!\n2,5\n", "`nulls`"),
         ("jsonl", '{"x":1}', '{"x":"NA"}', "`nulls`"),
         ("jsonl", '{"x":true}', '{"x":"N/A"}', "`nulls`"),
         ("jsonl", '{"x":{"y":5}}', '{"x":"N/A"}', "`nulls`"),

@@ -236,7 +236,8 @@ class Dialect(Struct, frozen=True, array_like=True):
     fractions_as_text: tuple[str, ...] = ()
     """For JSON: the columns that may have a fraction where the shape has text."""
     has_sure_point: bool = False
-    """Whether, with no commas between its fields, it has a point that cannot part thousands."""
+    """Whether, with no commas between its fields, it has a point that cannot part thousands. But
+    for semicolons, so has a column in which every number has a point."""
     ending: Ending = "line"
     doubtful_totals: tuple[tuple[str, str, str], ...] = ()
     """Rows that sum the others, perhaps by chance: a label's column, its digest, and the sum's."""

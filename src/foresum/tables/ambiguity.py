@@ -53,11 +53,13 @@ def refuse_misread_csv(
         shape.dialect.has_sure_point
         or (shape.dialect.separator == "," and any(c.type == "DOUBLE" for c in shape.columns))
         for shape in examples
-    ) or any(shape.dialect.separator == ";" and shape.dialect.doubtful_points for shape in taken)
+    ) or any(shape.dialect.separator != "," and shape.dialect.doubtful_points for shape in taken)
     for shape, path in examples.items():
-        is_foreign = commas or (shape.dialect.separator == ";" and not has_sure_points)
+        is_foreign = commas or (shape.dialect.separator != "," and not has_sure_points)
         if is_foreign and shape.dialect.doubtful_points:
-            why = f"{commas} has decimal commas" if commas else "semicolons part its fields"
+            is_semicolons = shape.dialect.separator == ";"
+            why = "semicolons part its fields" if is_semicolons else "other numbers have none"
+            why = f"{commas} has decimal commas" if commas else why
             raise TableError(
                 f"every point in {shape.dialect.doubtful_points[0]} of {path} has three digits "
                 f'after it, and {why}, so it may part thousands. State `decimal` as "," or "."'

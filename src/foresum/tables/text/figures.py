@@ -16,7 +16,8 @@ from foresum.tables.text import spelling
 NUMBER = r"-?(0|[1-9]\d*)([eE][-+]\d+|\.\d+([eE][-+]?\d+)?)?"
 PLACEHOLDER = (
     f"{spelling.NO_VALUE}|--?|[?.\N{EN DASH}\N{EM DASH}]|"
-    r"(?i:none|nil|null|undefined|\(null\)|<NA>|nan|[-+]?inf(inity)?)"
+    r"(?i:none|nil|null|undefined|\(null\)|<NA>|nan|[-+]?inf(inity)?)|"
+    r"#(DIV/0!|VALUE!|REF!|NUM!|NULL!|NAME\?)"
 )
 IDENTIFIER = re.compile(
     r"(?:^|[\W_])(?i:u?u?ids?|guid|key|code|zip|postal|phone|sku|version|ver|build|name|string)"

@@ -83,10 +83,12 @@ class TextFile:
             summary = self._summarise(kept, options, summary, chosen)
         names = [column.name for column in self._shape.columns]
         points = {n: summary[f"sure{i}"] for i, n in enumerate(names) if summary.get(f"point{i}")}
+        is_fixed = any(summary.get(f"point{i}") and summary[f"fixed{i}"] for i in range(len(names)))
         dialect = replace(
             spelling.record(self._shape.dialect, dict(zip(names, kept, strict=True))),
             doubtful_points=tuple(n for n, is_sure in points.items() if not is_sure),
-            has_sure_point=any(points.values()),
+            has_sure_point=any(points.values())
+            or (is_fixed and self._shape.dialect.separator != ";"),
         )
         for i, one in enumerate(kept):
             if one is TEXT and re.match("[ -9]", summary[f"min{i}"].as_py() or ""):
@@ -96,7 +98,9 @@ class TextFile:
         if not self._is_csv:  # an empty object has no type either, but is no word
             words = (n for n, one in zip(names, kept, strict=True) if one is spelling.NOTHING)
             dialect = replace(dialect, worded=tuple(n for n in words if n in summary["worded"]))
-        facts = {n: v for n, v in summary.items() if not re.match("fits|rounded|point|sure", n)}
+        facts = {
+            n: v for n, v in summary.items() if not re.match("fits|rounded|point|sure|fixed", n)
+        }
         return Shape(columns, dialect), facts | {"blocks": 1, "block_rows": summary["rows"]}
 
     def find(self, column: int, condition: str) -> str | None:
@@ -192,6 +196,7 @@ class TextFile:
             if is_point and any(other.needs_proof for other in options[i]):
                 outputs.append(f"bool_or(contains({field}, '.')) AS point{i}")
                 outputs.append(f"{spelling.proves(field, '.')} AS sure{i}")
+                outputs.append(f"bool_and({value} IS NULL OR contains({field}, '.')) AS fixed{i}")
             if one.type in FLOATS:
                 outputs.append(f"bool_or(isnan({value})) IS true AS nan{i}")
                 value = f"nullif({value}, 'nan')"

@@ -49,6 +49,12 @@ def test_what_an_add_would_refuse_is_refused(engine, tmp_path):
         upgraded(engine, replace(old, reader=replace(old.reader, all_rows=False)))
 
 
+def test_files_that_are_alike_go_on_counting(engine, tmp_path):
+    old = table_of(engine, tmp_path, "x\n1\n", "x\n1\n", "x\n2\n", accept_duplicates=True)
+    new = upgraded(engine, replace(old, reader=replace(old.reader, accept_duplicates=False)))
+    assert lives(new) == lives(old) and not new.reader.accept_duplicates
+
+
 def test_chunks_keep_their_ids_and_order_and_gain_what_an_add_stores(engine, tmp_path):
     old = None
     for number in 3, 1, 2:

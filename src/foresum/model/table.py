@@ -24,7 +24,8 @@ releases found one that had none after a value shorter than all those above it."
 NullMarker = Annotated[str, Meta(max_length=64, pattern=r'^([^\s,:\]}"][^}"\r\n]*)?$')]
 """In quotes, none of these can be mistaken for what lies between two strings of JSON."""
 Route = tuple[str | None, ...]
-"""A column's name and the keys that lead to a field of it. None stands for a list's items."""
+"""A column's name and the keys that lead to a field of it. None stands for a list's items, or
+a map's values."""
 Quirk = Literal[
     "statistics", "int96", "instant", "julian", "local_julian", "wide", "twin", "renamed",
     "in s", "in ms", "in us", "in ns", "repeats", "unfiled",

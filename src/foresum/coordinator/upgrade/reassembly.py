@@ -58,7 +58,8 @@ def reassembled(old: Table, source: str, found: list[Found], declared: Declared 
     files = [file for group in groups for file in group.files]
     is_typed = all(shape.edition >= TYPES_LAST[old.layout.format] for shape in old.layout.shapes)
     typed_as, listings = old if is_typed else NO_TABLE, {SHARED: files}
-    survey = Survey(old.name, listings, None, source, old.reader, declared, typed_as=typed_as)
+    reader = replace(old.reader, accept_duplicates=True)  # only a new file can be a duplicate
+    survey = Survey(old.name, listings, None, source, reader, declared, typed_as=typed_as)
     survey.receive(SHARED, Findings(groups, {}))
     new = assemble(survey)
     if survey.left_out:
@@ -69,6 +70,7 @@ def reassembled(old: Table, source: str, found: list[Found], declared: Declared 
     chunks = [_with_life(new.chunks[n], chunk) for n, chunk in zip(order, old.chunks, strict=True)]
     return replace(
         new,
+        reader=old.reader,
         chunks=chunks,
         summaries=new.summaries.take(order),
         next_id=max(old.next_id, chunks[-1].id + 1),

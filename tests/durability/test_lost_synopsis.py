@@ -38,7 +38,8 @@ def test_a_lone_coordinators_damaged_copy(tmp_path):
         for seed, name in enumerate(names):
             for number in range(2):
                 write(tmp_path / f"{name}/{number}.parquet", {"x": range(ROWS)})
-            db.add_table(name, tmp_path / name, pinned=True, seed=seed).wait()
+            options = {"pinned": True, "seed": seed, "accept_duplicates": True}
+            db.add_table(name, tmp_path / name, **options).wait()
     asyncio.run(damage(tmp_path / "cluster/coordinator-0", names))
     write(tmp_path / "refreshed/2.parquet", {"x": range(ROWS)})
     with foresum.LocalCluster(tmp_path / "cluster", workers=1, planners=1) as cluster:

@@ -66,7 +66,7 @@ def test_the_new_version_has_nothing_of_the_last_files_summary(cluster, db, tmp_
     for number in range(2):
         put(tmp_path / f"{number}.parquet", OTHERS)
     last = put(tmp_path / "2.parquet", [ERASED])
-    db.add_table("people", tmp_path).wait()
+    db.add_table("people", tmp_path, accept_duplicates=True).wait()
     last.unlink()
     purge(db, "people")
     assert files_with(ERASED, cluster.folder) == []

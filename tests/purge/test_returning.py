@@ -200,7 +200,7 @@ def test_its_disk_goes_while_it_is_up(cluster, db, how):
     (own / "b.parquet").unlink()
     if how != "dropped":
         table.refresh(forget_absent=True)
-        put(disk / "c.parquet", ["kept"])
+        put(disk / "c.parquet", ["new"])
         table.refresh()
     if how != "written":
         table.drop()
@@ -280,7 +280,9 @@ def spread(cluster, db, name):
     """Each worker has a file of its own in each of two folders. Gives the table's last folder."""
     for node in cluster.nodes[1:]:
         for part in "both", node.name:
-            file = put(node.folder / f"chunks/{name}/{part}/{node.name}.parquet", [part])
+            file = put(
+                node.folder / f"chunks/{name}/{part}/{node.name}.parquet", [f"{part} {node.name}"]
+            )
     db.add_table(name, f"workers:{name}").wait()
     return file.parent
 

@@ -273,7 +273,7 @@ def test_a_folder_beside_the_source_is_written_anew_with_their_parent(cluster, s
             swapped.correct(parent / year, [year])
 
     put(parent / "2027/a.parquet", [ERASED])
-    put(cluster.nodes[1].folder / f"chunks/{name}/2027/c.parquet", ["own"])
+    put(cluster.nodes[1].folder / f"chunks/{name}/2027/c.parquet", ["other"])
     table = db.add_table(name, f"workers:{name}/2027", samples=False, pinned=True)
     if then == "down":
         table.drop()
@@ -289,7 +289,7 @@ def test_a_folder_beside_the_source_is_written_anew_with_their_parent(cluster, s
         purge(db, name)
         if then == "widened":
             table.drop()
-    assert swapped.emails() == ["2026", "2027", "own", "own"]
+    assert swapped.emails() == ["2026", "2027", "other", "own"]
 
 
 def test_a_staged_folder_takes_the_place_of_one_of_many_partitions(swapped):

@@ -212,8 +212,8 @@ def test_an_absent_workers_disk_is_not_said_to_have_been_checked(pool):
     pool.lose(0, with_disk=False)
     left = time.time()
     for worker in 1, 2, 3:  # so that each of the others is seen to have been checked since
-        pool.put([worker], f"{worker}.parquet", x=[2])
-    eventually(lambda: pool.total() == 7)
+        pool.put([worker], f"{worker}.parquet", x=[worker + 1])
+    eventually(lambda: pool.total() == 10)
     last = pool.db.submit(f"SELECT sum(x) FROM {table.name}", reuse=False).wait_exact(90)
     assert not last.stale
     assert last.checked < left

@@ -138,7 +138,7 @@ def test_a_pinned_table_stays_and_says_that_it_differs(db, name, tmp_path):
 
 def test_a_file_that_is_being_written_makes_no_answer_stale(db, name, tmp_path):
     put(tmp_path, 0)
-    db.add_table(name, tmp_path, samples=False)
+    db.add_table(name, tmp_path, samples=False, accept_duplicates=True)
     sql, whole = f"SELECT count(*) // {ROWS} FROM {name}", tmp_path / "day=0/a.parquet"
     (half := whole.with_name("b.parquet")).write_bytes(b"PAR1")
     put(tmp_path, 1)

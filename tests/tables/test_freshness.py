@@ -80,8 +80,8 @@ def test_an_empty_mount_point_keeps_its_files_until_they_are_forgotten(
 ):
     for disk in "ab":
         write(tmp_path / f"logs/{disk}/day=1/0.parquet", {"x": [1]})
-    table, mount = db.add_table(name, tmp_path / "logs", samples=False), tmp_path / "logs/b"
-    unmount(shared_cluster, mount, tmp_path / "away")
+    table = db.add_table(name, tmp_path / "logs", samples=False, accept_duplicates=True)
+    unmount(shared_cluster, mount := tmp_path / "logs/b", tmp_path / "away")
     for files in (3, 4):
         write(tmp_path / f"logs/a/day=1/{files}.parquet", {"x": [1]})
         with pytest.raises(TableError, match="logs/b, which is empty"):

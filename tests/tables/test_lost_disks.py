@@ -51,7 +51,7 @@ def test_a_file_stays_lost_until_it_is_put_back(cluster, db, name, tmp_path):
     put(tmp_path / "t/own.parquet", x=[1])
     for stem in "ab":
         put((disk := tmp_path / "t/disk") / f"{stem}.parquet", x=[10])
-    table = db.add_table(name, tmp_path / "t", samples=False)
+    table = db.add_table(name, tmp_path / "t", samples=False, accept_duplicates=True)
     away = unmount(cluster, disk, tmp_path / "away")
     for arrival in "c", "a", "b":
         with pytest.raises(foresum.TableError, match=r"b\.parquet is lost"):

@@ -232,7 +232,7 @@ def test_a_long_read_of_rollups_misses_no_deletion_whether_pinned_or_not(db, nam
     table, sql = db.add_table(name, tmp_path / "t").wait(), f"SELECT count(*) FROM {name}"
     (tmp_path / "t/0.parquet").unlink()
     eventually(lambda: db.submit(sql, reuse=False).result()[0][0].as_py() == 5000 * MOST_CHECKED)
-    write(tmp_path / "t/0.parquet", {"x": x})
+    write(tmp_path / "t/0.parquet", {"x": x + 1})
     table.refresh().alter(pinned=True).wait()
     (job := db.submit(sql, reuse=False)).result()
     assert set(job.story()["access"].to_pylist()) == {"rollup"}

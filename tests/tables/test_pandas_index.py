@@ -85,5 +85,5 @@ def test_an_old_table_learns_of_it_in_any_file(engine, tmp_path, monkeypatch):
         save(tmp_path / f"{n}.parquet", pd.RangeIndex(3), name)
     with monkeypatch.context() as patch:
         patch.setattr(indexes, "named_range", lambda _: ("", range(0)))
-        old = add(engine, tmp_path)
+        old = add(engine, tmp_path, accept_duplicates=True)
     assert ask(engine, upgraded(engine, old), "SELECT count(store) FROM t") == [(3,)]

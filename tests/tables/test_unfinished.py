@@ -279,7 +279,7 @@ def test_a_last_line_that_is_cut_at_the_end_of_a_block_is_not_counted(engine, tm
     with pytest.raises(TableError, match=r"b\.csv seems to be cut short"):
         add(engine, tmp_path)
     assert add(engine, tmp_path, table).chunks == table.chunks
-    (tmp_path / "b.csv").write_text(text)
+    (tmp_path / "b.csv").write_text(text if other.endswith("\n") else text.rstrip())
     assert ask(engine, add(engine, tmp_path, table), SUM) == [(1001, 123_456_001)]
 
 

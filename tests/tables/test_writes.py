@@ -80,7 +80,7 @@ def test_a_refresh_takes_effect_once(db, name, prepare, tmp_path):
     db.table(name).alter(pinned=True)  # or it would take the new file by itself
     send = prepare("refresh")
     send()
-    write(tmp_path / "one/1.parquet", {"x": [1]})
+    write(tmp_path / "one/1.parquet", {"x": [2]})
     assert (send().status, rows_in(db, name)) == (200, 1)
     assert db.table(name).refresh().info.rows == 2
 

@@ -12,6 +12,7 @@ from foresum.gateway.postgres.messages import state_of
 SORTERS = {
     "engine.py:_sorted",  # DuckDB
     "engine.py:is_unbound",
+    "tables/text/json_errors.py:explained",
     "executors/executor.py:_errnos",  # a system call's error, within DuckDB's
     "tables/stores/storage.py:_number_of",
     "tables/stores/storage.py:is_passing",

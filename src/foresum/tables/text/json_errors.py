@@ -13,9 +13,15 @@ from foresum.tables.text.records import open_bytes
 MOST_LEVELS = 60
 """Arrow takes no type of over 64, and summaries and samples add a few."""
 TOO_DEEP = f"it nests objects or arrays over {MOST_LEVELS} deep"
+OPENING = "Invalid Input Error: "
+"""These must follow it at once, as the rest of a message may quote the file."""
 MALFORMED = re.compile(r"Malformed JSON in .*, at byte (\d+) in (line|record/value) (\d+): (.*)")
 MISFIT = re.compile(r"JSON transform error in .*?, in (line|record/value) (\d+): (.*)")
 TOO_LONG = re.compile(r'"maximum_object_size" of (\d+) bytes')
+
+
+class LoneSurrogate(ValueError):
+    """JSON's grammar allows half of a pair, but DuckDB's reader does not."""
 
 
 @contextmanager
@@ -32,13 +38,14 @@ def explained(path: Path, compression: str) -> Iterator[None]:
     except RecursionError:
         raise ValueError(TOO_DEEP) from None
     except QueryError as error:
-        if found := MALFORMED.search(str(error)):
+        if found := MALFORMED.match(str(error), len(OPENING)):
             where = place(found[2], int(found[3]) - 1)
-            raise ValueError(f"Malformed JSON in {where}, at byte {found[1]}: {found[4]}") from None
-        if found := MISFIT.search(str(error)):
+            kind = LoneSurrogate if "surrogate" in found[4] else ValueError
+            raise kind(f"Malformed JSON in {where}, at byte {found[1]}: {found[4]}") from None
+        if found := MISFIT.match(str(error), len(OPENING)):
             advice = "" if "duplicate key" in found[3] else ". See the options `nulls` and `types`"
             raise ValueError(f"{place(found[1], int(found[2]))}: {found[3]}{advice}") from None
-        if found := TOO_LONG.search(str(error)):
+        if found := TOO_LONG.match(str(error), len(OPENING)):
             raise ValueError(
                 f"it has a record of over {int(found[1]) >> 20} MiB, which is the most. If that "
                 "holds many rows, write each on a line of its own, or as an item of one array"

@@ -11,6 +11,7 @@ numbers. The same digits inside a string change nothing.
 
 import re
 from collections.abc import Container, Iterable, Iterator, Mapping
+from contextlib import suppress
 from itertools import chain, compress
 from json import loads
 from pathlib import Path
@@ -20,7 +21,6 @@ from msgspec import json
 from msgspec.structs import replace
 
 from foresum.engine import Engine, literal, quote
-from foresum.model.errors import QueryError
 from foresum.model.table import Column, Dialect, Figures, ReaderOptions, Route, Shape
 from foresum.tables.conversion import (
     DOUBLE_WHOLE,
@@ -37,7 +37,7 @@ from foresum.tables.schema import MOST_FIELDS, UNTYPED, is_temporal, type_at, wi
 from foresum.tables.text import copies, figures, spelling
 from foresum.tables.text.dialect import ends_of
 from foresum.tables.text.inference import PROPOSING_ROWS, STREAMED_ROWS, Summary, TextFile, too_long
-from foresum.tables.text.json_errors import MOST_LEVELS, TOO_DEEP, explained
+from foresum.tables.text.json_errors import MOST_LEVELS, TOO_DEEP, LoneSurrogate, explained
 from foresum.tables.text.spelling import DECIMAL_POINT, NOTHING, TEXT, TIMES, Spelling, choose
 
 MOST_COLUMNS = 2000
@@ -93,12 +93,8 @@ def examine(
     """`stated` has the types that the user gave, by lower-case name."""
     dialect = Dialect(compression, nulls=options.nulls, is_copied=True)
     if not copies.has_markers(path, dialect):
-        with explained(path, compression):
-            try:
-                return _examine(engine, path, compression, options, stated)
-            except QueryError as error:
-                if "surrogate" not in str(error):
-                    raise
+        with suppress(LoneSurrogate), explained(path, compression):
+            return _examine(engine, path, compression, options, stated)
     with copies.normalised(engine, path, dialect) as copy, explained(copy, "none"):
         shape, summary = _examine(engine, copy, "none", options, stated)
     written = replace(shape.dialect, compression=compression, nulls=options.nulls, is_copied=True)

@@ -16,6 +16,7 @@ from foresum.model.codec import encode
 from foresum.model.errors import Fenced, TableError
 from foresum.model.job import Request
 from foresum.model.messages.api import Outline
+from foresum.model.messages.control import Spelled
 from foresum.model.messages.service import Sent
 from tests.durability.rig import ANN, until
 
@@ -111,7 +112,7 @@ async def test_a_view_in_flight_cannot_close_a_circle(node, start, ledger):
         return Outline(["x"], [], pa.table({"v0": [1]})[:0])
 
     async def spell_out(order):
-        return order.sql
+        return Spelled(order.sql)
 
     other = await start()
     for each in node, other:

@@ -24,6 +24,7 @@ def translated(shop, sql):
         "floor(count(*)::int8 / 7.0)",
         "round(100 * count(*) FILTER (shop <> 'd')::numeric / count(*), 2)",
         "coalesce(sum(price::numeric(12, 2)), 0.5)",
+        "100.0 * sum(price::bigint) / count(*)",
         "regr_slope(price, price * 2 + hour(ts))",
     ],
 )
@@ -40,6 +41,7 @@ def test_its_bounds_are_as_narrow(shop, measure):
         "sum(price)",
         "round(sum(price) / 1e3, 2)",
         "count(*)::float8",
+        "sum(price::bigint) / 2.0",
         "coalesce(sum(nullif(price, 3)), 0)",
     ],
 )

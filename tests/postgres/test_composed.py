@@ -4,6 +4,7 @@ import pytest
 
 from foresum.sql.postgres.functions import NAMESAKES, SHARED
 from foresum.sql.syntax.functions import AGGREGATES, SCALARS, WINDOWS
+from tests.postgres import dividing
 from tests.postgres.composed import Trial
 from tests.postgres.server import INITDB, real_postgres
 
@@ -26,3 +27,12 @@ def test_each_expression_gives_postgress_value_or_is_refused(server, seed):
     (trial := Trial(server)).run(seed, 500)
     assert not trial.differences, "\n".join(trial.differences)
     assert trial.counts["refused"] < 75
+
+
+def test_no_answer_turns_on_a_division_by_zero(server, pg, db, tmp_path):
+    table = dividing.add_table(db, tmp_path, "pg_zeros")
+    (trial := dividing.Trial(server, pg, "pg_zeros")).run(0, 150)
+    pg.execute("DROP VIEW pg_divided")
+    table.drop()
+    assert not trial.wrong, "\n".join(trial.wrong)
+    assert trial.counts["refused"] < min(8, trial.counts["same"] / 10)

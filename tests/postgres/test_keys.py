@@ -19,10 +19,16 @@ def digits(number):
 @pytest.mark.parametrize("keys", [[1234567890123456789, 1234567890123456790], [1000.1, 1000.1001]])
 def test_keys_that_are_also_divided_stay_apart(db, pg, cast, keys):
     table = db.upload("divided", {"k": keys}, private=False)
-    sql = f"SELECT {cast}, {cast} / 2 FROM divided GROUP BY 1 HAVING {cast} / 2 > 0 ORDER BY 1"
-    rows = pg.execute(sql).fetchall()
+    sql = f"SELECT {cast}, {{}} FROM divided GROUP BY 1 HAVING {cast} / 2 > 0 ORDER BY 1"
+    rows = pg.execute(sql.format(f"({cast} / 2)::float8")).fetchall()
+    assert rows == [(Decimal(repr(key)), key / 2) for key in keys]
+    if keys[0] > 2**53:
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="over 15 digits"):
+            pg.execute(sql.format(f"{cast} / 2"))
+    else:
+        rows = pg.execute(sql.format(f"{cast} / 2")).fetchall()
+        assert rows == [(Decimal(repr(key)), Decimal(repr(key / 2))) for key in keys]
     table.drop()
-    assert rows == [(Decimal(repr(key)), Decimal(repr(key / 2))) for key in keys]
 
 
 def test_those_that_differ_past_18_places_stay_apart(pg):

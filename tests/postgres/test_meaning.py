@@ -160,10 +160,10 @@ def test_rates_of_json_members_fit_a_query(pg):
 
 
 def test_a_quotients_readers_are_each_followed_once(monkeypatch):
-    sql, followed, find = "SELECT k, f / k AS f FROM t", [], zeros.sole_reader
+    sql, followed, find = "SELECT k, f / k AS f FROM t", [], zeros.sole_leaf
     for _ in range(5):
         sql = f"SELECT k, f + f + f AS f FROM ({sql})"
-    monkeypatch.setattr(zeros, "sole_reader", lambda *args: followed.append(1) or find(*args))
+    monkeypatch.setattr(zeros, "sole_leaf", lambda *args: followed.append(1) or find(*args))
     columns = {"t": {"k": "INTEGER", "f": "DOUBLE"}}
     translate(Engine(), f"SELECT sum(f) FROM ({sql}) JOIN t u USING (k)", [], columns)
     assert 0 < len(followed) <= 6
@@ -231,9 +231,37 @@ def test_a_query_of_the_catalog_divides_integers_as_postgres_does(pg):
 
 
 @pytest.mark.parametrize(
+    "item",
+    [
+        "format('%s.%s', typname, typname)",
+        "typname::char(3)",
+        "(array[1, 2])[-1]",
+        "obj_description(typelem / 3)",
+    ],
+)
+def test_a_query_of_the_catalog_is_refused_what_any_other_is(pg, item):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="ver Postgres"):
+        pg.execute(f"SELECT {item} FROM pg_type")
+
+
+def test_and_fails_on_a_zero_divisor(pg):
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        pg.execute("SELECT max(reltuples / relpages) FROM pg_class")
+
+
+@pytest.mark.parametrize(
     "line",
     [
         "f / j",
+        "f / '0'",
+        "f / nullif(f, 0)::int",
+        "f / (select min(abs(j)) from t)",
+        "select count(*) from t where f / j > 1 or n / j > 1",
+        "select count(*) from t where f / j in (select f from t)",
+        "select max(q) filter (where j <> 0), max(q) from (select j, f / j as q from t) z",
+        "select id from (select id, j, f / j q from t order by q desc limit 3) z where j <> 0",
+        "select q from (select j, max(f / j) q from t group by rollup (j)) z where j is null",
+        "select count(*) from (select f / j as q from t union all select f from t) z where q > 2",
         "n / 0",
         "(n / 0.1) % j",
         "select min(f / j) filter (where id > 1) from t",
@@ -288,10 +316,27 @@ def test_so_does_one_of_exact_numbers_in_a_view_that_was_made_over_postgres(pg, 
         db.table(name).drop()
 
 
-@pytest.mark.xfail(strict=True, reason="DuckDB also divides on rows that Postgres passes over")
 def test_so_does_one_of_floats_beneath_a_join(pg):
     with pytest.raises(psycopg.errors.DivisionByZero):
         run(pg, "select q from (select id, f / j as q from t) z join t using (id)")
+
+
+def test_a_views_divisor_is_checked_under_any_clients_conditions(pg, db):
+    pg.execute("CREATE VIEW pg_cost AS SELECT id, j, f / j AS q, n / j AS r FROM pg_meant")
+    pg.execute("CREATE VIEW pg_over AS SELECT * FROM pg_cost")
+    guarded = "max(q) FILTER (WHERE j <> 0), max(CASE WHEN j = 0 THEN 0 ELSE r END)"
+    for view in "pg_over", "pg_cost":
+        assert pg.execute(f"SELECT {guarded} FROM {view}").fetchall() == [(1.25, 5.025)]
+        assert db.submit(f"SELECT {guarded} FROM {view}").result()[0].to_pylist() == [1.25]
+        with pytest.raises(foresum.Error, match="Division by zero"):
+            db.submit(f"SELECT count(*) FROM {view} WHERE q > 2").result()
+        db.table(view).drop()
+
+
+@pytest.mark.parametrize("join", ["JOIN {} USING (id) WHERE", "LEFT JOIN {} ON z.id = t.id AND"])
+def test_a_rate_of_totals_is_guarded_across_a_join(pg, join):
+    rates = "(select id, sum(j) AS k, sum(f) / sum(j) AS q from t group by 1) z"
+    assert run(pg, f"select max(q) from t {join.format(rates)} k > 0").fetchall() == [(1.25,)]
 
 
 def test_a_long_divisor_keeps_its_bounds_and_a_long_chain_stays_short():
@@ -314,9 +359,42 @@ def test_an_error_target_may_begin_with_its_point(pg):
     assert len(run(pg, "select count(*) from t").description) == 3
 
 
-@pytest.mark.xfail(strict=True, reason="a quotient is a DOUBLE")
-def test_a_quotient_has_all_its_digits(pg):
-    assert run(pg, "(b * 100000000 + 1) / 1.0 - b * 100000000").fetchone() == (1,)
+@pytest.mark.parametrize(
+    "line",
+    [
+        "(b * 100000000 + 1) / 1.0 - b * 100000000",
+        "floor((b * 100000000 - 1) / 1e8)",
+        "(i + 9007199254740986) / 1.0",
+        "(b * 100000000 + 1)::numeric / id",
+        "b * 1000 / 0.0001",
+        "b * 100000 / (n / 1000)::numeric(9, 4)",
+        "select sum(b * 100000000) / count(*) from t",
+        "select sum(b * 100000000) / 1.0 from t",
+        "select floor(sum(b * 100000000) / 1e9) from t",
+        "select id from t where (b * 100000000 - 1) / 1e8 >= 10000000001",
+        "select count(distinct (b * 100000000 + id) / 1e9) from t",
+    ],
+)
+def test_a_quotient_that_would_have_other_digits_is_refused(pg, line):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match=r"15 digits.* a::float8 / b"):
+        run(pg, line)
+
+
+def test_one_that_is_a_float_or_a_total_is_not(pg):
+    ns = "(b * 100000000)"
+    items = f"max({ns}::float8 / 1e9), max(({ns} / 1e9)::float8), sum({ns} / 1e9), sum({ns}) / 1e9"
+    found = run(pg, f"select {items} from t where id = 1 and {ns} / 1e9 > 5").fetchone()
+    assert found == pytest.approx([1000000000.1] * 4, rel=1e-15)
+
+
+def test_nor_is_a_views_unless_its_reader_would_see_the_digits(pg, db):
+    pg.execute("CREATE VIEW pg_long AS SELECT id, b * 100000000 / 1e9 AS s FROM pg_meant")
+    total = db.submit("SELECT sum(s) FROM pg_long WHERE s > 5").result()[0][0].as_py()
+    assert total == pytest.approx(1000000000.1, rel=1e-15)
+    for items in "floor(s)", "*", "sum(s), max(s)":
+        with pytest.raises(foresum.Error, match="over 15 digits"):
+            db.submit(f"SELECT {items} FROM pg_long").result()
+    db.table("pg_long").drop()
 
 
 def test_a_series_that_would_step_to_another_hour_is_refused(pg):

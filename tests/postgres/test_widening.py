@@ -1,9 +1,12 @@
 """A rewriting rests on its columns' types, which a refresh may widen."""
 
+from decimal import Decimal
+
 import duckdb
 import pytest
 
 import foresum
+from tests.waiting import eventually
 
 WHOLE, FRACTIONS = "k,spend\na,1\nb,2\n", "k,spend\na,1.25\nb,2.25\nc,0.25\n"
 
@@ -59,12 +62,52 @@ def test_such_a_view_is_still_bounded_by_its_tables_summaries(pg, db, tmp_path, 
         table.drop()
 
 
-def test_one_that_would_have_to_says_so(widened):
+def test_nor_one_that_it_chooses(widened):
     choice = "CASE WHEN count(*) > 0 THEN sum(price) ELSE sum(n)::numeric END"
-    with pytest.raises(foresum.Error, match="gained places"):
-        widened(f"SELECT {choice} FROM pg_bids")
+    assert widened(f"SELECT {choice} FROM pg_bids") == [0.5125]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it needed no rewriting on that day")
+def test_one_that_can_no_longer_have_postgress_meaning_says_so(widened):
+    with pytest.raises(foresum.QueryError, match=r"view pg_widened does not have.* of a DOUBLE"):
+        widened("SELECT to_json(min(spend)) FROM pg_bids")
+
+
+def test_a_view_is_rewritten_for_the_files_that_its_job_finds(pg, db, tmp_path):
+    (path := tmp_path / "days.csv").write_text(WHOLE)
+    table = db.add_table("pg_days", path, samples=False)
+    query = "SELECT count(*) AS n, sum(spend::numeric) AS s FROM pg_days"
+    pg.execute(f"CREATE VIEW pg_spent AS {query}")
+    try:
+        assert db.table("pg_spent").info.view == query
+        path.write_text(FRACTIONS)
+
+        def has_new_rows():
+            try:
+                (row,) = db.submit("FROM pg_spent", reuse=False).result().to_pylist()
+            except foresum.Error as error:
+                assert "changed beneath a view" in str(error)
+                return False
+            assert tuple(row.values()) in ((2, 3), (3, 3.75))
+            return row["n"] == 3
+
+        eventually(has_new_rows)
+    finally:
+        pg.execute("DROP VIEW pg_spent")
+        table.drop()
+
+
+@pytest.mark.parametrize("below", ["FROM pg_lots", "PIVOT pg_lots ON k USING max(f)"])
+def test_a_view_follows_the_view_beneath_it(pg, db, below):
+    table = db.upload("pg_lots", {"k": ["f"], "f": [Decimal("2.5")]}, private=False)
+    db.submit(f"CREATE VIEW pg_below AS {below}").result()
+    pg.execute("CREATE VIEW pg_upper AS SELECT round(f) AS f FROM pg_below")
+    found = db.submit("FROM pg_upper").result()["f"].to_pylist()
+    db.upload("pg_lots", {"k": ["f"], "f": [2.5]}, private=False, replace=True)
+    found += db.submit("FROM pg_upper").result()["f"].to_pylist()
+    for each in db.table("pg_upper"), db.table("pg_below"), table:
+        each.drop()
+    assert found == [3, 2]
+
+
 def test_a_view_rounds_a_new_float_as_postgres_does(widened):
     assert widened("SELECT round(max(price) * min(spend) * 4) FROM pg_bids") == [0]

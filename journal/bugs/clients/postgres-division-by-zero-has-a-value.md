@@ -26,3 +26,5 @@ nothing. A check in a view's text cannot know its readers: it fails `CASE WHEN j
 be written into its reader, who may have no right to its tables.
 
 **Test.** `tests/postgres/test_meaning.py`, with an expected failure for floats beneath a join.
+
+**Since.** [What cannot have Postgres's meaning now fails](../../design/clients/postgres-meaning-or-failure.md), which ends what was open here.

@@ -11,3 +11,5 @@
 would need 54 digits. Narrowing the sum first makes large sums fail, and the quotient would have no bounds and no room
 to be multiplied. It has nothing for roots or powers. A refusal of each dividend past 2^53 would refuse
 `nanoseconds / 1e9`. So only a remainder, which keeps nothing but the lost digits, is refused.
+
+**Since.** [What cannot have Postgres's meaning now fails](../../design/clients/postgres-meaning-or-failure.md), which ends what was open here.

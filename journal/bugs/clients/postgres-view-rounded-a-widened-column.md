@@ -15,3 +15,5 @@ A choice or a union that had to be given places fails once an operand has more, 
 **Still open.** What needed no rewriting on that day has DuckDB's meaning for the new types, as a view of any other client has.
 
 **Test.** `tests/postgres/test_widening.py`, with an expected failure for that.
+
+**Since.** [What cannot have Postgres's meaning now fails](../../design/clients/postgres-meaning-or-failure.md), which ends what was open here.

@@ -9,6 +9,7 @@ import pyarrow as pa
 
 from foresum.compiler.binding.binder import Binder
 from foresum.compiler.checking import through
+from foresum.compiler.deferring import with_checks_deferred
 from foresum.compiler.determinism.intervals import with_extremes_spelled
 from foresum.compiler.determinism.serial import settle_calls, with_ties_fixed
 from foresum.compiler.fragments.cutter import SMALL_BYTES, cut
@@ -78,7 +79,7 @@ def written_tree(
         if pivots or tree.lists_values:  # The values must be those of the very rows that are used.
             tree = through(tree, with_ties_fixed)
         once = partial(inlined, most_uses=1)
-        tree = through(tree, with_totals_as_windows, once, trim)
+        tree = through(tree, with_totals_as_windows, once, trim, with_checks_deferred)
         return through(tree, with_extremes_spelled, settle_calls)
 
 

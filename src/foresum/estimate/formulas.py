@@ -139,7 +139,9 @@ class Evaluator:
                 return bool(self.limits.skipping[i].any() or self.tally.plan.grouping_sets)
             return function not in ("count", "count_distinct")
         if node.kind not in ("operator", "call", "cast"):
-            return node.number is None
+            return node.number is None and node.string is None
+        if node.text == "CASE":
+            return any(map(self._is_nullable, (*node.args[1::2], node.args[-1])))
         if node.text in ("coalesce", *_EXTREMES):
             return all(map(self._is_nullable, node.args))
         is_scaled = node.text == "/" and bool(node.args[1].number)

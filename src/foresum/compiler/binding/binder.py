@@ -19,6 +19,7 @@ from foresum.compiler.binding.text import Text, bare_picks, for_optimizer, prepa
 from foresum.compiler.binding.written import WrittenReader
 from foresum.compiler.binding.written_scope import MARGIN, Places, macros, takes_utc
 from foresum.compiler.binding.zones import has_such_casts
+from foresum.compiler.deferring import with_checks_deferred
 from foresum.compiler.expressions import listed
 from foresum.compiler.printer import tree_sql
 from foresum.compiler.tree import Filter, Project, TableFacts, Tree
@@ -79,6 +80,7 @@ class Binder:
                 replace(tree, has_bare_picks=False in picks, has_distinct_picks=True in picks)
             )
             self._check_constants(tree)
+            tree = with_checks_deferred(tree)
             return replace(tree, has_subqueries=any("subquery_type" in n for n in text.nodes))
 
     def _with_zones(

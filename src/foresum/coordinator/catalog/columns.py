@@ -17,11 +17,13 @@ from typing import NamedTuple
 
 import pyarrow as pa
 from cachetools import LRUCache, TTLCache
+from msgspec.structs import replace
 
 from foresum.blobs import Blobs
-from foresum.coordinator.access.rules import Access
+from foresum.coordinator.access.rules import Access, is_given
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.coordinator.catalog.uploads import categories, errands
+from foresum.engine import quote
 from foresum.executors.errands import Errands
 from foresum.model.caching import Loader, SizedCache
 from foresum.model.catalog.access import WITHHELD, Caller
@@ -92,14 +94,14 @@ class Columns:
         """The type of each."""
         if view := entry.view:
             may_know = self._access.may_know(caller, entry)
-            now = await self._of_view(caller, view) if may_know else {}
+            now = await self._of_view(caller, entry.name, view) if may_know else {}
             knew = view.was_shared or caller.user == entry.uploader or caller.manages_all_jobs
             return view.columns if now is None and knew else now or {}
         columns = await self._of(entry.table, entry.lookup)
         allowed = self._access.columns(caller, entry)
         return {name: kind for name, kind in columns.items() if allowed is None or name in allowed}
 
-    async def _of_view(self, caller: Caller, view: View) -> dict[str, str] | None:
+    async def _of_view(self, caller: Caller, name: str, view: View) -> dict[str, str] | None:
         """As they now are, or None if it does not compile. None is ever worked out from rows.
 
         A type may list values, so what is remembered is of these very tables, under these guards.
@@ -112,11 +114,12 @@ class Columns:
             (e.name, e.guard, e.lineage or e.lookup, e.view or await self.visible(caller, e))
             for e in self._access.beneath(view.reads)
         ]
-        key = hashlib.sha256(encode((view.sql, beneath))).digest()
+        key = hashlib.sha256(encode((view.sql, view.dialect, beneath))).digest()
         if (columns := self._views.get(key)) is None and key not in self._costly:
             outer, began = _is_describing.set(True), time.monotonic()
+            sql = f"FROM {quote(name)}" if view.dialect == "postgres" else view.sql
             try:
-                outline = await self.describe(caller, Request(view.sql), True)
+                outline = await self.describe(replace(caller, uncommitted=None), Request(sql), True)
             except (Error, TimeoutError) as error:
                 is_its_own = isinstance(error, QueryError | Crashed | OutOfMemory)
                 if is_its_own and time.monotonic() - began > COSTLY_SECONDS:
@@ -124,8 +127,17 @@ class Columns:
                 return None
             finally:
                 _is_describing.reset(outer)
-            columns = self._views[key] = await self.of_outline(caller.user, outline)
+            columns = await self.of_outline(caller.user, outline)
+            if (now := self._access.entry(name)) and now.view == view:  # or it described another
+                self._views[key] = columns
         return columns
+
+    async def described(self, caller: Caller, name: str) -> dict[str, str]:
+        """The types in a table or a view, as a query of it finds them."""
+        assert self.describe
+        table = ".".join(map(quote, name.split(".", 1))) if is_given(name) else quote(name)
+        outline = await self.describe(caller, Request(f"FROM {table} LIMIT 0"), False)
+        return await self.of_outline(caller.user, outline)
 
     async def of_outline(self, user: str, outline: Outline) -> dict[str, str]:
         schema = outline.cells.rename_columns(outline.names).schema
@@ -134,10 +146,14 @@ class Columns:
     async def sql_types(self, caller: Caller, entry: Entry) -> dict[str, str]:
         """As `visible`, but an upload's types have DuckDB's names too."""
         columns = await self.visible(caller, entry)
-        if not (entry.is_lookup and entry.lookup):
-            return dict(columns)
-        types = await self._sql_types(entry.lookup, entry.uploader or "")
+        types = columns if entry.view else await self.all_types(entry)
         return {name: types[name] for name in columns}
+
+    async def all_types(self, table: Entry) -> dict[str, str]:
+        """By DuckDB's names, with those of hidden columns."""
+        if table.is_lookup and table.lookup:
+            return await self._sql_types(table.lookup, table.uploader or "")
+        return await self._of(table.table, table.lookup)
 
     async def listing(self, caller: Caller) -> list[TableColumns]:
         """Of every table and view that the caller may read."""

@@ -201,7 +201,7 @@ class Changes:
     ) -> View:
         _require_distinct("view", outline.names)
         columns = await self._catalog.columns.of_outline(user, outline)
-        return View(sql, tuple(reads), columns, tuple(mentions))
+        return View(sql, tuple(reads), columns, tuple(mentions), dialect="duckdb")
 
     async def rows_of(self, job: Job, manifest: Manifest) -> StoredRows:
         assert job.makes

@@ -67,6 +67,9 @@ class Repinning:
 
     async def _on(self, job: Job, pin: Pin, entry: Entry) -> Job:
         new = Pin(entry.table or "", entry.synopsis, entry.lineage, not entry.pinned)
+        if self._reads_postgres_view(job):
+            before, after = await self._table(pin.table), await self._table(new.table)
+            _require_same_types(entry, before.layout.columns, after.layout.columns)
         if pin.table == job.table:
             whole = None if job.others else entry.lookup
             job = replace(job, table=new.table, synopsis=new.synopsis, whole=whole)
@@ -184,7 +187,15 @@ class Repinning:
             raise _outdated(f"{name} has since become too large to be joined to in the same way")
         if (columns := job.visible.get(name.lower())) is not None:
             rows = await self._catalog.columns.narrowed(rows, frozenset(columns), self._named)
+        if self._reads_postgres_view(job):
+            schemas = await self._catalog.columns.schemas([job.lookups[name], rows])
+            _require_same_types(entry, *schemas)
         return replace(_told_of(job, entry), lookups=job.lookups | {name: rows})
+
+    def _reads_postgres_view(self, job: Job) -> bool:
+        """Then its query was written for the types that it pinned."""
+        entries = map(self._catalog.access.entry, filter(is_name, job.guards))
+        return any(e and e.view and e.view.dialect == "postgres" for e in entries)
 
     async def _entry(self, job: Job, pin: Pin) -> Entry | None:
         """The first releases' jobs have no lineage. A file in common stands for one."""
@@ -228,6 +239,11 @@ def _told_of(job: Job, entry: Entry) -> Job:
         stale=staleness(entry, job.visible) + others,
         absent=tuple(sorted({*job.absent, *entry.absent})),
     )
+
+
+def _require_same_types(entry: Entry, before: object, after: object) -> None:
+    if before != after:
+        raise TableError(f"the columns of {entry.name} changed beneath a view. Submit it again")
 
 
 def _outdated(why: str) -> TableError:

@@ -10,6 +10,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import partial
+from typing import NamedTuple
 
 import pyarrow as pa
 from msgspec.structs import replace
@@ -23,7 +24,7 @@ from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.tables.service import Catalog
 from foresum.model.catalog import information
 from foresum.model.catalog.access import Caller, Seen
-from foresum.model.catalog.entry import Entry, is_name
+from foresum.model.catalog.entry import Entry, View, is_name
 from foresum.model.catalog.withholding import without_views
 from foresum.model.codec import table_to_bytes
 from foresum.model.errors import NotFound, QueryError
@@ -34,6 +35,22 @@ from foresum.sql.syntax.parse import table_key
 Provider = Callable[[Caller], Awaitable[pa.Table]]
 """Gives the rows that the caller may see."""
 JOBS, VIEWS = "system.jobs", "information_schema.views"
+OF_EITHER_DIALECT = (
+    "an earlier release made this view, and if that was over Postgres it may not give Postgres's "
+    "values. Make it again with CREATE OR REPLACE VIEW, from the client whose meaning it is to have"
+)
+Types = dict[str, dict[str, str]]
+
+
+class Resolved(NamedTuple):
+    request: Request
+    """With its views spelled out."""
+    entries: dict[str, Entry]
+    """By name. They include the views."""
+    caller: Caller
+    written: Request
+    columns: Types
+    """What the translation of its views rests on."""
 
 
 class Resolver:
@@ -48,31 +65,68 @@ class Resolver:
         }
         """By a name such as `system.jobs`."""
 
-    async def resolve(
-        self, caller: Caller, request: Request, names: list[str]
-    ) -> tuple[Request, dict[str, Entry]]:
-        """The entries are by name, and include the views. With neither kind, it does not wait."""
+    async def resolve(self, caller: Caller, request: Request, names: list[str]) -> Resolved:
+        """With neither a view nor a given table, it does not wait."""
         entries, due = dict[str, Entry](), list(names)
         for name in due:
             if table_key(name) not in map(table_key, entries):
                 entry = entries[name] = await self.entry(caller, name)
                 due += entry.view.reads if entry.view else ()
-        views = {name: entry.view.sql for name, entry in entries.items() if entry.view}
-        if views or not self.providers.keys().isdisjoint(entries):
-            hidden = {
-                name: sorted(await self._catalog.columns.hidden(caller, entry))
-                for name, entry in entries.items()
-                if views and not entry.view and self._access.columns(caller, entry) is not None
-            }
-            own = [name for name in views if self._access.is_as_made(caller, entries[name])]
-            unseen = {
-                name: await self._catalog.columns.unseen(entry.view, entries.values())
-                for name, entry in entries.items()
-                if entry.view and entry.view.granted and name not in own
-            }
-            order = SpellOut(caller.user, request.sql, views, hidden, own, unseen)
-            request = replace(request, sql=await self._planners.spell_out(order))
-        return request, entries
+        return await self._spelled(caller, request, entries)
+
+    async def respelled(self, old: Resolved, entries: dict[str, Entry]) -> Resolved:
+        """For these versions of its tables, to which a refresh may have given other types."""
+        if old.columns and await self._types(entries) != old.columns:
+            views = {name: e for name, e in entries.items() if e.view}
+            entries = entries | {n: replace(e, refresh_problem=None) for n, e in views.items()}
+            return await self._spelled(old.caller, old.written, entries)
+        return old._replace(entries=entries)
+
+    async def _spelled(
+        self, caller: Caller, request: Request, entries: dict[str, Entry]
+    ) -> Resolved:
+        views = {name: entry.view for name, entry in entries.items() if entry.view}
+        if not views and self.providers.keys().isdisjoint(entries):
+            return Resolved(request, entries, caller, request, {})
+        hidden = {
+            name: sorted(await self._catalog.columns.hidden(caller, entry))
+            for name, entry in entries.items()
+            if views and not entry.view and self._access.columns(caller, entry) is not None
+        }
+        own = [name for name in views if self._access.is_as_made(caller, entries[name])]
+        unseen = {
+            name: await self._catalog.columns.unseen(view, entries.values())
+            for name, view in views.items()
+            if view.granted and name not in own
+        }
+        order, columns = SpellOut(caller.user, request.sql, views, hidden, own, unseen), {}
+        if any(view.dialect != "duckdb" for view in views.values()):
+            columns = await self._types(entries)
+            made = {table_key(n): dict(e.kinds) for n, e in entries.items() if e.kinds is not None}
+            known = [name for name in views if self._access.may_know(caller, entries[name])]
+            pivots = await self._pivots(caller, views)
+            order = replace(order, columns=columns | pivots, made=made, known=known)
+        spelled = await self._planners.spell_out(order)
+        entries = entries | {
+            name: replace(entries[name], refresh_problem=OF_EITHER_DIALECT)
+            for name in views
+            if table_key(name) in spelled.doubted
+        }
+        return Resolved(replace(request, sql=spelled.sql), entries, caller, request, columns)
+
+    async def _types(self, entries: Mapping[str, Entry]) -> Types:
+        tables = {table_key(name): entry for name, entry in entries.items() if not entry.view}
+        return {name: await self._catalog.columns.all_types(e) for name, e in tables.items()}
+
+    async def _pivots(self, caller: Caller, views: Mapping[str, View]) -> Types:
+        """The types in those whose columns only rows can tell, if a translation needs them."""
+        readers = (view for view in views.values() if view.dialect != "duckdb")
+        needed = {table_key(name) for view in readers for name in view.reads}
+        return {
+            table_key(name): await self._catalog.columns.described(caller, name)
+            for name, view in views.items()
+            if table_key(name) in needed and self._access.is_named_by_rows(view.sql, view.reads)
+        }
 
     async def unread(self, caller: Caller, sql: str, read: Iterable[str]) -> list[str]:
         """The tables that a query names besides these, as it may in a CTE that it does not use."""

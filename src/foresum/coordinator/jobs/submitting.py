@@ -37,11 +37,10 @@ from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.pinning import large_of, pin
 from foresum.coordinator.jobs.purged_jobs import origins_of
 from foresum.coordinator.jobs.reading import statement_of
-from foresum.coordinator.jobs.resolving import Resolver
+from foresum.coordinator.jobs.resolving import Resolved, Resolver
 from foresum.coordinator.jobs.reuse import Reuse
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.tables.service import Catalog
-from foresum.engine import quote
 from foresum.ledger import revision_of
 from foresum.model.catalog.access import Caller, Guard
 from foresum.model.catalog.entry import FENCE, Entry, is_name
@@ -242,10 +241,11 @@ class Submits:
         await self._store.mirror.sync()
         if change:
             self._changes.require_possible(caller, change)
-        request, entries = await self._resolver.resolve(caller, request, names)
+        resolved = await self._resolver.resolve(caller, request, names)
+        request, entries = resolved.request, resolved.entries
         try:
             if not is_listed or (len(entries) > 1 and any(e.is_deferred for e in entries.values())):
-                entries = await asyncio.wait_for(self._checked(entries), seconds)
+                request, entries = await asyncio.wait_for(self._refreshed(resolved), seconds)
         except Fenced as error:
             raise Unavailable(str(error)) from error
         with self._resolver.discreetly(caller, entries, query):
@@ -272,10 +272,10 @@ class Submits:
                 columns[name] = await self._types_in(ask.caller, name)
                 entry = None if is_given(name) else await self._resolver.entry(ask.caller, name)
                 made[name] = dict(entry.kinds or ()) if entry else {}
-                if entry and entry.kinds is None and (entry.view or entry.origins is not None):
+                if entry and entry.kinds is None and entry.origins is not None:
                     earlier.append(name)
                 if entry and entry.view:
-                    views[name] = entry.view.sql
+                    views[name] = entry.view
                     due += set(map(table_key, entry.view.reads)).difference(due)
         ask = replace(ask, columns=columns, views=views, made=made, earlier=earlier)
         return await planners.least_busy().link.call(ask, Translation, WHILE_ALIVE)
@@ -285,9 +285,7 @@ class Submits:
         entry = None if is_given(name) or may_differ else self._catalog.access.table(caller, name)
         if entry and (types := await self._catalog.columns.sql_types(caller, entry)):
             return types
-        table = ".".join(map(quote, name.split(".", 1))) if is_given(name) else quote(name)
-        outline = await self.describe(caller, Request(f"FROM {table} LIMIT 0"))
-        return await self._catalog.columns.of_outline(caller.user, outline)
+        return await self._catalog.columns.described(caller, name)
 
     async def _settle(self, submission: Submission, statement: Statement) -> Status:
         """An error is final for all its attempts, unless it asks for another."""
@@ -322,6 +320,8 @@ class Submits:
         (change, caller, *_), request, changes = statement, submission.request, self._changes
         done, reads = submission._replace(request=report(change, request)), list[str]()
         is_needed, unread = changes.is_needed(statement), list[str]()
+        rewritten = caller.uncommitted.rewritten if caller.uncommitted else ""
+        request = replace(request, sql=rewritten or request.sql)
         if change.verb == "create":
             with suppress(*[] if is_needed else [QueryError]):
                 reads = await self._ownership.planners.table_names(caller.user, request.sql)
@@ -342,6 +342,8 @@ class Submits:
             async with while_wanted(submission.require_caller):
                 outline = await self.describe(caller, Request(request.sql))
             view = await changes.view_of(caller.user, request.sql, reads, unread, outline)
+            if rewritten:
+                view = replace(view, sql=submission.request.sql, dialect="postgres")
             below = [e.view for e in self._catalog.access.beneath(named) if e.view]
             if any(PIVOT.search(each.sql) for each in (view, *below)):
                 view = replace(view, columns={})  # their names may be values, which a purge erases
@@ -410,20 +412,21 @@ class Submits:
         id, caller, request, require_caller, admit, *_ = submission
         fence, began = revision_of(self._view, FENCE), time.monotonic()
         rules.require_undeleted(self._view, id)
-        request, stored = await self._resolver.resolve(caller, request, names)
-        self._resolver.require_committed(caller, stored)
-        user, submission = caller.user, submission._replace(request=request)
-        if self._admission.is_full and not self._may_be_spared(submission, stored):
+        resolved = await self._resolver.resolve(caller, request, names)
+        self._resolver.require_committed(caller, resolved.entries)
+        user, submission = caller.user, submission._replace(request=resolved.request)
+        if self._admission.is_full and not self._may_be_spared(submission, resolved.entries):
             admit()  # to refuse it before its files are checked
-        entries = await self._checked(stored, with_rows)
-        job = await self._job_of(submission, entries, with_rows)
+        request, entries = await self._refreshed(resolved, with_rows)
+        job = await self._job_of(submission._replace(request=request), entries, with_rows)
         leader, may_reuse = self._reuse.leader(job), True
         kept = None if leader else await self._ownership.keeping.for_job(job)
         if leader or (kept and kept.data):
             may_reuse = all([await self._catalog.following.may_reuse(e) for e in large_of(entries)])
         if not may_reuse:
-            newer = await self._checked(stored, with_rows)
-            job, kept = await self._job_of(submission, newer, with_rows), None
+            request, newer = await self._refreshed(resolved, with_rows)
+            job = await self._job_of(submission._replace(request=request), newer, with_rows)
+            kept = None
         if earlier := self._ownership.owned_jobs.get(id):  # another try at the same submit
             async with earlier.turn:
                 return
@@ -533,6 +536,13 @@ class Submits:
     def _visible(self, caller: Caller, entries: Iterable[Entry]) -> ColumnsByTable:
         given = ((e.name.lower(), self._catalog.access.columns(caller, e)) for e in entries)
         return {name: tuple(sorted(columns)) for name, columns in given if columns is not None}
+
+    async def _refreshed(
+        self, resolved: Resolved, with_rows: bool = False
+    ) -> tuple[Request, dict[str, Entry]]:
+        entries = await self._checked(resolved.entries, with_rows)
+        now = await self._resolver.respelled(resolved, entries)
+        return now.request, now.entries
 
     async def _checked(self, stored: dict[str, Entry], with_rows: bool = False) -> dict[str, Entry]:
         main, entries = [entry.name for entry in large_of(stored)[:1]], {}

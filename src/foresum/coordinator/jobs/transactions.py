@@ -4,6 +4,8 @@ Its CREATE TABLE AS is a job that ends without storing anything. The transaction
 exact answer, and its commit stores the same answer. Nothing has to be undone if it never commits.
 """
 
+from msgspec.structs import replace
+
 from foresum.blobs import Blobs
 from foresum.coordinator.access.rules import seen_in
 from foresum.coordinator.catalog import receipts
@@ -78,11 +80,13 @@ class Holding:
             await self._changes.store(job, manifest, rule, since, require_caller)
 
     async def _view(self, caller: Caller, held: Uncommitted) -> Entry:
-        reads = await self._planners.table_names(caller.user, held.view)
+        reads = await self._planners.table_names(caller.user, held.rewritten)
         below = (name for e in self._access.beneath(reads) if e.view for name in e.view.reads)
         if any(map(held.is_of, (*reads, *below))):
             raise QueryError(f"The view {held.name} would read itself.")
-        view, guard = View(held.view, tuple(reads), {}), Guard("uncommitted", caller.user, True)
+        view = View(held.view, tuple(reads), {}, dialect="postgres")
+        view = replace(view, granted=self._access.granted_beneath(caller, view))
+        guard = Guard("uncommitted", caller.user, True)
         return Entry(name=held.name, uploader=caller.user, view=view, guard=guard, kinds=())
 
     def _job(self, held: Uncommitted) -> Job:

@@ -39,6 +39,7 @@ from foresum.model.messages.control import (
     NameTables,
     Preload,
     Sketch,
+    Spelled,
     SpellOut,
 )
 from foresum.system import TICK, child, die_with, state_of, wait_for
@@ -138,8 +139,8 @@ class Planners:
     async def tables_mentioned(self, user: str, sql: str) -> list[str]:
         return await self.least_busy().link.call(MentionTables(user, sql), list[str], WHILE_ALIVE)
 
-    async def spell_out(self, order: SpellOut) -> str:
-        return await self.least_busy().link.call(order, str, WHILE_ALIVE)
+    async def spell_out(self, order: SpellOut) -> Spelled:
+        return await self.least_busy().link.call(order, Spelled, WHILE_ALIVE)
 
     async def compiled(self, job: Job) -> Compiled:
         """Compile a job in an executor, and run nothing. Raises `QueryError` if it is refused."""

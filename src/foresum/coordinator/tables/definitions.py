@@ -59,8 +59,7 @@ class Definitions:
                 return await attempt.commit(None, revision)
             counted = await self._admit(old, caller.user)
             old = None if caller.has_dropped(change.name) else old
-            kinds = caller.uncommitted.kinds if caller.uncommitted else ()
-            blank = Entry(name=change.name, uploader=caller.user, kinds=kinds)
+            blank = Entry(name=change.name, uploader=caller.user, kinds=())
             guard = guard_after(old, blank, caller.user, bool(old and old.guard.private))
             version = old.version + 1 if old else 1
             made = replace(view, granted=self._access.granted_beneath(caller, view))

@@ -12,7 +12,6 @@ from functools import partial
 from typing import NamedTuple, cast
 
 import pyarrow as pa
-import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from foresum.gateway.postgres import (
@@ -183,8 +182,8 @@ class StatementRunner:
             elif change.verb == "drop":
                 effect = replace(effect, drops=True)
             elif change.kind == "view":
-                effect = replace(effect, view=(await _read(write.request)).query)
-                await self._check(Request(effect.view), self._plain.seeing(effect))
+                effect = replace(effect, view=(await _read(written)).query)
+                await self._check(Request(effect.rewritten), self._plain.seeing(effect))
             else:
                 made = await self._outcomes.answer(session, write.request, write.since)
                 effect = replace(effect, job=made.job)
@@ -241,6 +240,8 @@ class StatementRunner:
             raise SqlError(UNSUPPORTED, "a view cannot ask who its user is")
         asked = await self._request(tokens, params)
         request, meant = await self._meant(asked, makes=change.kind)
+        is_view = change.tag == "CREATE VIEW"
+        request = asked if is_view else request  # it is translated whenever it is read
         sql = request.sql if joined == change else joined.spelled("")
         if held:
             since = held.since
@@ -250,6 +251,7 @@ class StatementRunner:
             since = self.dates.of(change.name)
         kinds = tuple(meant.kinds.items())
         effect = Uncommitted(change.name, bool(held and held.effect.drops), kinds=kinds)
+        effect = replace(effect, rewritten=meant.sql) if is_view else effect
         request = replace(request, sql=sql, stop_when_ready=False)
         return Write(joined, request, effect, since), asked, meant
 
@@ -415,11 +417,8 @@ class StatementRunner:
             raise Stale.of(manifest.stale, "SET foresum.allow_stale = on")
         bounded = manifest.measures if request.stop_when_ready else []
         kinds = manifest.values(manifest.answer.cells).schema.types
-        keys = (name.encode().lower().decode() for name in manifest.names)
-        finite = [place for place, key in enumerate(keys) if key in meant.finite]
         pieces = (
-            _with_bounds(manifest, _divided(cells, finite * manifest.exact), bounded)
-            async for cells in self._session.rows(manifest)
+            _with_bounds(manifest, cells, bounded) async for cells in self._session.rows(manifest)
         )
         require = self._session.keeping_access(manifest.job)
 
@@ -452,14 +451,6 @@ def _with_numerics(result: ResultSet, names: Container[str]) -> ResultSet:
         for h in result.headings
     ]
     return result._replace(headings=headings)
-
-
-def _divided(cells: pa.Table, finite: list[int]) -> pa.Table:
-    """They pass unless one of these columns shows a division by zero."""
-    for values in (cells[f"v{place}"] for place in finite):
-        if pa.types.is_floating(values.type) and pc.all(pc.is_finite(values)).as_py() is False:
-            raise QueryError("Division by zero")
-    return cells
 
 
 def _with_bounds(manifest: Manifest, cells: pa.Table, bounded: list[int]) -> pa.Table:

@@ -38,6 +38,8 @@ class Uncommitted(Struct, frozen=True):
     """The job whose exact answer is the table that it has created."""
     kinds: tuple[tuple[str, str], ...] = ()
     """Of that table, as in its `Entry`."""
+    rewritten: str = ""
+    """That view's query in DuckDB's dialect, which tells the tables that it reads."""
 
     @property
     def has_effect(self) -> bool:

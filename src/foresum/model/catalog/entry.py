@@ -1,5 +1,6 @@
 """What the ledger holds of a table. All that is large lies in the blobs that it names."""
 
+from typing import Literal
 from urllib.parse import quote
 
 from msgspec import Struct
@@ -107,6 +108,7 @@ class Places(Struct, frozen=True):
 
 class View(Struct, frozen=True):
     sql: str
+    """As its maker wrote it."""
     reads: tuple[str, ...]
     """The tables and views that it names."""
     columns: dict[str, str]
@@ -117,6 +119,8 @@ class View(Struct, frozen=True):
     """The columns that its maker could read, of the tables that they had only in part."""
     was_shared: bool = False
     """Whether all its tables were when it was made, so that `columns` tell of nothing private."""
+    dialect: Literal["duckdb", "postgres"] | None = None
+    """Whose meaning `sql` has. Up to 0.5.0 that was not kept, and Postgres's SQL was rewritten."""
 
 
 class Entry(Struct, frozen=True, kw_only=True):

@@ -8,6 +8,7 @@ import pyarrow as pa
 from msgspec import Struct
 from pyroaring import AbstractBitMap, FrozenBitMap
 
+from foresum.model.catalog.entry import View
 from foresum.model.causes import Cause
 from foresum.model.job import Awaited, Job
 from foresum.model.snapshot import Manifest
@@ -105,19 +106,31 @@ class MentionTables(Struct, frozen=True):
 
 
 class SpellOut(Struct, frozen=True):
-    """The reply is the query with these views, which are by name, written into it."""
+    """Write these views, which are by name, into the query. The reply is `Spelled`."""
 
     is_cancellable = True
 
     user: str
     sql: str
-    views: dict[str, str]
+    views: dict[str, View]
     hidden: dict[str, list[str]] = {}
     """By table, the columns that the user may not read. No view may depend on one."""
     own: list[str] = []
     """The views that the user made."""
     unseen: dict[str, dict[str, list[str]]] = {}
     """By any other view, and by table, the columns that were hidden from its maker."""
+    columns: dict[str, dict[str, str]] = {}
+    """The types in each table, unless all the views are known to be in DuckDB's dialect."""
+    made: dict[str, dict[str, str]] = {}
+    """And the `Entry.kinds` of each table and view that has them."""
+    known: list[str] = []
+    """The views whose text the user may know."""
+
+
+class Spelled(Struct, frozen=True):
+    sql: str
+    doubted: list[str] = []
+    """The views that an earlier release may have made over Postgres, with another meaning."""
 
 
 class Stop(Struct, frozen=True):

@@ -14,6 +14,7 @@ import pyarrow as pa
 from msgspec import Struct
 
 from foresum.model.catalog.access import Caller, Grant
+from foresum.model.catalog.entry import View
 from foresum.model.catalog.withholding import Withholding
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Unavailable
@@ -127,8 +128,6 @@ class Translation(Struct, frozen=True):
     """By parameter, the type of each thing that it is compared with, if that was asked."""
     kinds: dict[str, str] = {}
     """If the query makes a table or a view, its `Entry.kinds`."""
-    finite: list[str] = []
-    """The `table_key` of each column in which an infinity or a NaN shows a division by zero."""
     warnings: list[str] = []
     assumed: bytes = b""
     """A digest of the types and views that it rests on."""
@@ -143,14 +142,14 @@ class Translate(UsersAsk[Translation], frozen=True):
     """The types in each table that it names. The coordinator fills these in for its planner."""
     is_for_types: bool = False
     """Whether only `Translation.compared` is wanted."""
-    views: dict[str, str] = {}
-    """The queries of the views that it reads. The coordinator fills these in too."""
+    views: dict[str, View] = {}
+    """The views that it reads. The coordinator fills these in too."""
     made: dict[str, dict[str, str]] = {}
     """And the `Entry.kinds` of its tables."""
     makes: str = ""
     """Whether it is to become a "table" or a "view"."""
     earlier: list[str] = []
-    """Those of its views and made tables that an earlier release made."""
+    """Those of its tables that a query made under an earlier release."""
     assumed: bytes = b""
     """Of an earlier translation. If it still holds, the reply has nothing else."""
 

@@ -67,7 +67,7 @@ def evaluate(
             [compared_types(engine, sql, open_params, {}, tables, also).compared]
         )
     meant = translate(engine, sql, given=tables, also=also, is_tools=reads_catalog)
-    if meant.refusal and not reads_catalog:  # a tool cannot rewrite what it asks of the catalog
+    if meant.refusal:
         engine.describe(meant.sql, **tables)
         raise QueryError(meant.refusal)
     engine.use_time_zone(zone)

@@ -45,6 +45,7 @@ from foresum.model.messages.control import (
     Preload,
     Publish,
     Sketch,
+    Spelled,
     SpellOut,
     Start,
     Stop,
@@ -82,8 +83,7 @@ from foresum.planner.process.sending import publish, put_page
 from foresum.planner.process.staged_jobs import Bulky, StagedJobs
 from foresum.planner.process.worker_links import Hub
 from foresum.sql.postgres.compared import compared_types
-from foresum.sql.postgres.earlier import translate_and_warn
-from foresum.sql.syntax.hiding import spell_out_granted
+from foresum.sql.postgres.views import spell_out_views, translate_over_views
 from foresum.sql.syntax.reads import tables_mentioned
 from foresum.system import Background
 from foresum.tables.parquet.unproved import AsProved
@@ -370,9 +370,8 @@ class PlannerProcess:
         args = function, source, *args
         return await self.compile(key, source.job.user, attempt, args, source.reused)
 
-    async def _spell_out(self, _: Link, order: SpellOut) -> str:
-        args = order.sql, order.views, order.hidden, order.own, order.unseen
-        return await self.compile("", order.user, spell_out_granted, args)
+    async def _spell_out(self, _: Link, order: SpellOut) -> Spelled:
+        return await self.compile("", order.user, spell_out_views, (order,))
 
     async def _run_errand(self, _: Link, order: RunErrand) -> memoryview:
         args = order.module, order.name, order.args
@@ -389,7 +388,7 @@ class PlannerProcess:
         if ask.is_for_types:
             args = ask.sql, ask.params, ask.columns
             return await self.compile("", ask.caller.user, compared_types, args)
-        return await self.compile("", ask.caller.user, translate_and_warn, (ask,))
+        return await self.compile("", ask.caller.user, translate_over_views, (ask,))
 
     async def _name_tables(self, _: Link, order: NameTables) -> list[str]:
         return await self.compile("", order.user, tables_named, (order.sql,))

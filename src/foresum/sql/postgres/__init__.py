@@ -3,10 +3,11 @@
 Most SQL means the same to both. A form that both accept with different values is rewritten to give
 Postgres's, or is refused with what to write in its place. A form that only DuckDB accepts keeps
 DuckDB's meaning. Rules run from the leaves up, and each sees the types that those below it left.
-The result is plain SQL, so jobs, views and reuse know nothing of this package.
+The result is plain SQL, so jobs and reuse know nothing of this package.
 journal/bugs/clients/postgres-sql-had-duckdbs-meaning.md says how the forms were found.
 """
 
+import re
 from collections.abc import Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager
 from itertools import chain, filterfalse
@@ -34,10 +35,9 @@ from foresum.sql.postgres import (
     times,
     zeros,
 )
-from foresum.sql.postgres.finite import finite_quotients
 from foresum.sql.postgres.kinds import LISTING, TRACED, kinds_of_columns
 from foresum.sql.postgres.origins import output_name
-from foresum.sql.postgres.reading import Reading, Rule, form_of, with_operands
+from foresum.sql.postgres.reading import COMPARISONS, Reading, Rule, form_of, with_operands
 from foresum.sql.syntax.check import check
 from foresum.sql.syntax.drafting import become
 from foresum.sql.syntax.mistake import pointing_into
@@ -58,6 +58,12 @@ _RULES: list[Mapping[str, Rule]] = [
     names.RULES,
 ]
 _TYPED = TRACED.union(*_RULES, places.FORMS, LISTING)
+_OF_THE_CATALOG = """CAST CONSTANT PARAMETER COLUMN_REF SUBQUERY CASE OPERATOR_COALESCE nullif + - &
+    || ARRAY_CONSTRUCTOR ARRAY_EXTRACT list_value unnest array_agg array_to_string string_agg
+    min max generate_series regexp_full_match ~~ !~~"""
+"""With the catalog's texts, integers and lists of them, no rule for these turns on a type."""
+_NEEDING_TYPES = _TYPED.difference(_OF_THE_CATALOG.split(), COMPARISONS)
+_INEXACT = re.compile(r"(?i)dec|num|float|double|real|date$|time|interval|reltuples|current_[dt]")
 
 
 def translate(
@@ -80,7 +86,7 @@ def translate(
     """
     with pointing_into(sql):
         reading = Reading(engine, sql, params, columns, given, _TYPED, views, made)
-        reading.is_tools, reading.is_view = is_tools, makes == "view"
+        reading.is_tools = is_tools
         check(query := reading.query, also)
         is_renamed = names.uncover_tables(reading) | names.name_sought_items(reading)
         names.name_series(reading)
@@ -95,15 +101,14 @@ def translate(
         for layer in (*(filterfalse(reading.is_quoted, each) for each in layers), quoted):
             found = ((node, _rewritten(reading, node, refusals)) for node in layer)
             reading.change({id(node): new for node, new in found if new})
-        numerics, doubt = numbers.numeric_items(reading), reading.doubt
+        numerics = numbers.numeric_items(reading)
+        doubt = "" if is_tools and _needs_no_types(reading) else reading.doubt
         numbered = list(kinds_of_columns(reading)) if makes else []
-        finite = [] if makes or is_tools else list(finite_quotients(reading))
     with _noting(sql, refusals):
         for node, new in chain(ordering.nulls_first(reading), names.other_cases(reading)):
             changes[id(node)] = new
-    if makes != "view" and not is_tools:
-        changes |= {id(node): new for node, new in zeros.checked(reading)}
-    items = (each[1] for each in chain(numbered, finite))
+    changes |= {id(node): new for node, new in zeros.checked(reading, zeros.due(reading))}
+    items = (item for _, item, _ in numbered if makes == "table")
     name_items(engine, [*numerics, *(x for x in items if isinstance(x, dict))])
     keep_names(engine, query, lambda item: any(id(node) in changes for node in walk(item)))
     for node in (node for layer in layers for node in layer if id(node) in changes):
@@ -115,8 +120,20 @@ def translate(
         numerics=[item["alias"] for item in numerics],
         refusal=next(iter(refusals), doubt),
         kinds={name or output_name(item): kind.name for name, item, kind in numbered},
-        finite=[name or output_name(item) for name, item in finite],
     )
+
+
+def _needs_no_types(reading: Reading) -> bool:
+    """Whether a query of the catalog has no fraction or time, nor any form that could make one.
+
+    The types cannot all be told in some that tools send, as where a macro drops its argument.
+    """
+    for node in walk(reading.query):
+        if form_of(node) in _NEEDING_TYPES or node.get("literal", {}).get("kind") == "NUMERIC":
+            return False
+        if _INEXACT.match(node.get("type_name") or node.get("column_names", [""])[-1]):
+            return False
+    return True
 
 
 def _rewritten(reading: Reading, node: Node, refusals: list[str]) -> Node | None:

@@ -32,7 +32,7 @@ from foresum.sql.syntax.parse import Node, is_table, parse, stored_name, unparse
 
 _MARK = "operand of unknown type"
 _PARTS = "SELECT CASE WHEN '' THEN 0 END FROM t PIVOT (count(*) FOR k IN (NULL))"
-_VARYING = {"SUBQUERY", "WINDOW", "STAR", "GROUPING_FUNCTION", "unnest"}
+_VARYING = {"SUBQUERY", "WINDOW", "STAR", "GROUPING_FUNCTION", "POSITIONAL_REFERENCE", "unnest"}
 _NUMBERED = re.compile(rf"'{_MARK} (\d+):".encode())
 _ALIASES = {"FLOAT8": "DOUBLE", "FLOAT4": "FLOAT", "TEXT": "VARCHAR", "BOOL": "BOOLEAN"}
 _ALIASES |= {"INT2": "SMALLINT", "INT4": "INTEGER", "INT8": "BIGINT"}
@@ -67,11 +67,7 @@ def operand_types(
         tree = parse(engine, sql)
         used = {node.get("identifier") for node in walk(tree)}
         sql = fill(sql, tree, {str(n): x for n, x in enumerate(params, 1) if str(n) in used})
-    tables = [
-        f"{quote(name)} AS ({no_rows([Column(*each) for each in types.items()])})"
-        for name, types in columns.items()
-    ]
-    text = (f"WITH {', '.join(tables)} {sql}" if tables else sql).encode()
+    text = with_stand_ins(sql, columns).encode()
     places = {found.end() - 1: int(found[1]) for found in _NUMBERED.finditer(text)}
     text = _NUMBERED.sub(lambda found: b"'".rjust(len(found[0])), text)
     with _standing_in(engine, given):
@@ -84,6 +80,15 @@ def operand_types(
     types = {x: kind for x, is_cast, kind in found if is_cast == (x in quoted)}
     _share_among_twins(operands, around, types)
     return types
+
+
+def with_stand_ins(sql: str, columns: Mapping[str, Mapping[str, str]]) -> str:
+    """A query with no WITH of its own, in which each table is a CTE with no rows."""
+    tables = [
+        f"{quote(name)} AS ({no_rows([Column(*each) for each in types.items()])})"
+        for name, types in columns.items()
+    ]
+    return f"WITH {', '.join(tables)} {sql}" if tables else sql
 
 
 @contextmanager

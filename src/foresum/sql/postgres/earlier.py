@@ -1,48 +1,42 @@
-"""Views and tables that an earlier release made are named to their readers, if they may be wrong.
+"""Views and tables that an earlier release made, perhaps over Postgres.
 
-No release recorded which port a statement came by, and one from another port is meant as DuckDB
-means it. Nor can a table's digits be had again. So they cannot be mended.
+No release up to 0.5.0 kept a view's own text or said which port it came by, and one from another
+port is meant as DuckDB means it. Nor can a table's digits be had again. So they cannot be mended.
 """
 
-from contextlib import suppress
-from hashlib import sha256
-
-import msgspec
-from msgspec.structs import replace
+from collections.abc import Mapping
 
 from foresum.engine import Engine
-from foresum.model.errors import QueryError
 from foresum.model.messages.service import Translate, Translation
-from foresum.sql.postgres import translate
+from foresum.sql.syntax.parse import parse, unparse
 
 _WARNING = (
-    "An earlier release made the {} {}. If that was over Postgres, "
+    "An earlier release made the table {}. If that was over Postgres, "
     "it may not give Postgres's values. Make it again."
 )
 _OF_SUMS_AND_MEANS = "DOUBLE", "DECIMAL", "HUGEINT"
-_WAS_NUMERIC = " AS DOUBLE)"
-"""0.4.0 wrote this for a cast of a float to `numeric`, which then passes for a float."""
+_REWRITINGS = "CAST(", " // "
+"""What was written for the types of its day, or wrongly, and yet passes for Postgres's own SQL."""
 
 
-def translate_and_warn(engine: Engine, ask: Translate) -> Translation:
-    known = msgspec.json.encode((ask.columns, ask.views, ask.made), order="sorted")
-    if (assumed := sha256(known).digest()) == ask.assumed:
-        return Translation("", assumed=assumed)
-    meant = translate(
-        engine, ask.sql, ask.params, ask.columns, views=ask.views, made=ask.made, makes=ask.makes
-    )
-    warnings = [
-        _WARNING.format("view" if name in ask.views else "table", name)
+def warnings(ask: Translate) -> list[str]:
+    return [
+        _WARNING.format(name)
         for name in sorted(ask.earlier)
-        if _may_differ(engine, ask, name)
+        if any(type.startswith(_OF_SUMS_AND_MEANS) for type in ask.columns[name].values())
     ]
-    return replace(meant, warnings=warnings, assumed=assumed)
 
 
-def _may_differ(engine: Engine, ask: Translate, name: str) -> bool:
-    if (text := ask.views.get(name)) is None:
-        return any(type.startswith(_OF_SUMS_AND_MEANS) for type in ask.columns[name].values())
-    with suppress(QueryError):
-        now = translate(engine, text, (), ask.columns, views=ask.views, made=ask.made, makes="view")
-        return now.sql != text or bool(now.refusal) or _WAS_NUMERIC in text
-    return True
+def may_differ(
+    engine: Engine, text: str, meant: Translation, kinds: Mapping[str, str] | None
+) -> bool:
+    """Whether a view may have been made over Postgres, and may not give Postgres's rows.
+
+    `meant` is its text's translation today. `kinds` are its `Entry.kinds`, which 0.5.0 left empty
+    unless the view came over Postgres and had a column of numbers.
+    """
+    if kinds is not None and not kinds and meant.kinds:
+        return False
+    if meant.refusal or meant.sql != text:
+        return True
+    return any(x in text for x in _REWRITINGS) and unparse(engine, parse(engine, text)) == text

@@ -4,6 +4,7 @@ Its last bits are noise: `2 / 10.0 + 0.1` is just over 0.3. They must not decide
 """
 
 from foresum.sql.postgres.binding import is_constant
+from foresum.sql.postgres.digits import LARGE
 from foresum.sql.postgres.kinds import AS_NUMERIC, Kind, is_marked, kind_of, may_be_inexact
 from foresum.sql.postgres.numbers import LAST_BITS, is_bare
 from foresum.sql.postgres.origins import Source, Stored, named
@@ -18,8 +19,6 @@ from foresum.sql.postgres.reading import (
 )
 from foresum.sql.syntax.parse import Node
 
-LARGE = 1e7
-"""From here on the last bits may mean something, as they do in an epoch's microseconds."""
 _NOISE = f"least(abs(CAST(_0 AS DOUBLE)), {LARGE:e}) * {2 * LAST_BITS!r}"
 _SETTLED = f"""CASE WHEN abs(CAST(_0 AS DOUBLE)) < {LARGE:e}
     THEN CAST(printf('%.14e', CAST(_0 AS DOUBLE)) AS DOUBLE) ELSE CAST(_0 AS DOUBLE) END"""

@@ -15,6 +15,7 @@ from fractions import Fraction
 
 from foresum.model.sql.parameters import Typed
 from foresum.model.sql.types import INTEGERS
+from foresum.sql.postgres.digits import checked_dividend
 from foresum.sql.postgres.kinds import AS_NUMERIC, WHOLE, Kind, kind_of
 from foresum.sql.postgres.reading import (
     COMPARISONS,
@@ -25,7 +26,6 @@ from foresum.sql.postgres.reading import (
     refusing,
     with_operands,
 )
-from foresum.sql.syntax.mending import BY_TYPE
 from foresum.sql.syntax.mistake import unsupported
 from foresum.sql.syntax.parse import Node, place, walk
 
@@ -46,7 +46,6 @@ _UNLESS_LONG = f"""CASE WHEN length(_0) > {DIGITS} AND length({_FIGURES("_0")}) 
 """So does one that would lose any digit, unless a float may have been printed so."""
 _MOST_TESTED = 20
 """Those tests repeat the text nine times, so one of more expressions is named once."""
-_LONG = f"DECIMAL({DIGITS + 1}, 0)"
 _DECIMAL = re.compile(r"DECIMAL\((\d+),(\d+)\)")
 
 
@@ -67,7 +66,8 @@ def _divide(reading: Reading, node: Node) -> Node | None:
     constants = [part for part in operands(node) if form_of(part) == "CONSTANT"]
     # Constants come first, as their kinds are known without binding the query.
     if not all(kind_of(reading, part) in WHOLE for part in (*constants, *operands(node))):
-        return _of_decimals(reading, *operands(node))
+        new, dividend = _of_decimals(reading, *operands(node)), checked_dividend(reading, node)
+        return with_operands(new or node, {id(operands(node)[0]): dividend}) if dividend else new
     match list(map(reading.whole, constants)):
         case [int(x), int(y)] if y and x % y == 0:
             return reading.write("_0 // _1", *constants)
@@ -96,11 +96,6 @@ def _of_decimals(reading: Reading, *parts: Node) -> Node | None:
         f"{'round' * bool(scale)}(CAST(_{n} AS DOUBLE) * {10 ** max(scales)})"
         for n, scale in enumerate(scales)
     ]
-    if reading.is_view:  # this rounds nothing off if a column gains places
-        if max(scales) > LEAST_PLACES // 2:
-            return None
-        factor = f"CAST({10 ** max(scales)} AS {_LONG})"
-        whole = [f"CAST(_{n} * {factor} AS DOUBLE)" if scales[n] else whole[n] for n in range(2)]
     return reading.write(AS_NUMERIC.format(" / ".join(whole)), *parts)
 
 
@@ -201,7 +196,7 @@ def _cast(reading: Reading, node: Node) -> Node | None:
         case "DECIMAL", []:
             return _bare_cast(reading, node)
         case "DECIMAL", _ if reading.type_of(child) == "FLOAT":
-            return node | {"child": reading.write(_of_real(reading), child)}
+            return node | {"child": reading.write(_SIX_DIGITS, child)}
         case "DECIMAL", [_, *scale] if is_in_double(reading, child):
             places = next(map(reading.whole, scale), 0) or 0
             return node | {"child": reading.write(_nudged("round", places), child)}
@@ -228,21 +223,15 @@ def _bare_cast(reading: Reading, node: Node) -> Node | None:
         type = _deciding(reading, node, constant[0]) or _holding(constant)
         return None if type == "DECIMAL" else _recast(reading, node, type)
     if (type := reading.type_of(child)) == "FLOAT":
-        return reading.write(AS_NUMERIC.format(_of_real(reading)), child)
+        return reading.write(AS_NUMERIC.format(_SIX_DIGITS), child)
     if type == "DOUBLE":
         return reading.write(AS_NUMERIC.format("_0"), child)
     if type.startswith("DECIMAL"):  # a bare name could be taken for an alias
         return reading.write("+_0", child) if "column_names" in child else child
-    if type in INTEGERS and reading.is_view:  # a cast would round what may yet become a fraction
-        return reading.write(f"_0 + CAST(0 AS {_LONG})", child)
     if type in (*INTEGERS, "BOOLEAN"):
         return _recast(reading, node, f"DECIMAL({MOST_DIGITS if 'HUGE' in type else 20}, 0)")
     operand = "_0" if type != "VARCHAR" else _UNLESS_TINY if node["try_cast"] else _UNLESS_LONG
     return _recast(reading, node, f"DECIMAL({MOST_DIGITS}, {DIGITS})", operand) if type else None
-
-
-def _of_real(reading: Reading) -> str:
-    return f"printf({BY_TYPE}, _0)" if reading.is_view else _SIX_DIGITS
 
 
 def _recast(reading: Reading, cast: Node, type: str, operand: str = "_0") -> Node:

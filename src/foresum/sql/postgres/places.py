@@ -4,7 +4,6 @@ If they need over 38 digits between them, DuckDB gives up places, and every sum 
 ones are cast to the most places of any. A value that is too large for that fails its cast.
 """
 
-import math
 import re
 from collections.abc import Iterator, Sequence
 
@@ -19,7 +18,6 @@ from foresum.sql.postgres.reading import (
     Reading,
     form_of,
     operands,
-    refusing,
     with_operands,
 )
 from foresum.sql.syntax.mistake import unsupported
@@ -27,8 +25,6 @@ from foresum.sql.syntax.parse import Node, place, table_key, unnested, walk
 
 _OF_LISTS = "array_append", "array_prepend", "array_position", "array_cat", "||", "@>", "<@", "&&"
 FORMS = frozenset((*CHOICES, *_OF_LISTS, "ARRAY_CONSTRUCTOR", "%", "mod"))
-_PLACES_NOW = r"TRY_CAST(regexp_extract(typeof(_0), ',(\d+)', 1) AS INTEGER)"
-_AGAIN = "Make it again."
 _NUMBER = re.compile(r"\s*[+-]?(\d*)\.?(\d*)\s*")
 
 
@@ -126,18 +122,11 @@ def _cast(reading: Reading, parts: Sequence[Node], types: Sequence[str]) -> dict
         return {}
     places = max((each[1] for each in digits if each), default=0)
     wide = f"DECIMAL({MOST_DIGITS}, {places})"
-    cast = f"_0 + CAST(0 AS {wide})" if reading.is_view else f"CAST(_0 AS {wide})"
-    new = {
-        id(part): reading.write(f"CAST(_0 AS {wide}[])" if type.endswith("[]") else cast, part)
+    return {
+        id(part): reading.write(f"CAST(_0 AS {wide}{'[]' * type.endswith('[]')})", part)
         for part, type, own in zip(parts, types, digits, strict=True)
         if own and own[1] < places < MOST_DIGITS and own[0] + places > MOST_DIGITS
     }
-    for part, type in zip(parts, types, strict=True) if new and reading.is_view else ():
-        if type.endswith(f",{places})"):  # with more places it would be rounded to the others'
-            failure = refusing("_0", "A view whose numbers have gained places", _AGAIN, type)
-            chosen = f"CASE WHEN {_PLACES_NOW} > {places} THEN {failure} ELSE _0 END"
-            new[id(part)] = reading.write(chosen, part, most=math.inf)
-    return new
 
 
 def _of_queries(

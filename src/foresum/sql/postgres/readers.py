@@ -6,56 +6,95 @@ from foresum.engine import quote
 from foresum.sql.postgres.origins import leaf_name, named
 from foresum.sql.postgres.reading import MOST_REPEATED, Reading, form_of
 from foresum.sql.syntax.drafting import become, is_aggregate
-from foresum.sql.syntax.parse import Node, is_table, table_key, walk
+from foresum.sql.syntax.parse import Node, aggregates, is_table, table_key, walk
 
 _UNMOVED = "/", "SUBQUERY", "STAR", "unnest", "generate_series", "GROUPING_FUNCTION"
 
 
 def sole_reader(reading: Reading, query: Node) -> Node | None:
     """If it is read once, by a SELECT that reads nothing else."""
+    leaf = sole_leaf(reading, query)
+    return reader if leaf and (reader := reading.select_of(leaf))["from_table"] is leaf else None
+
+
+def sole_leaf(reading: Reading, query: Node) -> Node | None:
+    """Its one place in a FROM, if each of its rows stands alone.
+
+    Under a LIMIT or a window, a row that the reader leaves out can still change the others.
+    """
 
     def reads(leaf: Node) -> bool:
         if is_table(leaf):
             return reading.origins.cte(leaf)[0] is query
         return "class" not in leaf and leaf.get("subquery", {}).get("node") is query
 
-    match list(filter(reads, walk(reading.query))) if "select_list" in query else []:
-        case [leaf] if (reader := reading.select_of(leaf)).get("from_table") is leaf:
-            return reader
-    return None
-
-
-def uses(reading: Reading, reader: Node, value: Node | None) -> Iterator[tuple[Node, Node | None]]:
-    """Each column or star that reads the value. A star hands it on. With no value, any item."""
-    if value is None:
-        yield reader["select_list"][0], None
-        return
-    for node in (x for x in walk(reader["where_clause"] or {}) if "column_names" in x):
-        if any(x is value for x in reading.origins.sources(node)):
-            yield node, None
-    is_given = any(x is value for _, each in reading.origins.columns(reader) for x in each)
-    for item in reader["select_list"]:
-        if form_of(item) == "STAR" and is_given and not (item["columns"] or item["expr"]):
-            yield item, value
-        for node in (x for x in walk(item) if "column_names" in x):
-            if reading.select_of(node) is reader:
-                yield from ((node, None) for x in reading.origins.sources(node) if x is value)
-
-
-def carried_down(
-    reading: Reading, reader: Node, query: Node, conditions: list[Node]
-) -> list[Node] | None:
-    """Copies in which each column is what the query gives for it. None if one cannot be so."""
-    copies, leaf = list(map(reading.copy, conditions)), reader["from_table"]
-    nodes = [node for copy in copies for node in walk(copy) if "class" in node]
-    if len(nodes) > MOST_REPEATED or any(is_aggregate(x) or x["class"] == "WINDOW" for x in nodes):
+    kinds = {each["type"] for each in query["modifiers"] if each.get("distinct_on_targets") != []}
+    if kinds - {"ORDER_MODIFIER"} or any(x.get("class") == "WINDOW" for x in _own(query)):
         return None
-    for column in (node for node in nodes if "column_names" in node):
-        *table, name = map(table_key, column["column_names"])
-        if table not in ([], [leaf_name(leaf)]) or not (new := _given(reading, leaf, query, name)):
+    found = list(filter(reads, walk(reading.query)))
+    return found[0] if len(found) == 1 else None
+
+
+def is_only_given(reading: Reading, query: Node, value: Node) -> bool:
+    """Whether the query has no use of its own for this item, as it has for a key."""
+    if query["modifiers"] or (aggregates(query) and not any(map(is_aggregate, walk(value)))):
+        return False
+    is_item = any(value is item for item in query["select_list"])
+    return not (is_item and any(_reads(reading, x, value) for x in _own(query)))
+
+
+def uses(reading: Reading, reader: Node, value: Node) -> list[tuple[Node, Node | None]] | None:
+    """Each column or star that reads the value, or None if there may be other ways to.
+
+    A star comes with the value, which it hands on.
+    """
+    found: list[tuple[Node, Node | None]] = []
+    for node in _own(reader):
+        if form_of(node) in ("STAR", "POSITIONAL_REFERENCE"):
+            is_item = any(node is item for item in reader["select_list"])
+            if not is_item or node.get("columns", True) or node["expr"] or node["rename_list"]:
+                return None
+            found.append((node, value))
+        elif "column_names" in node and not reading.origins.sources(node):
             return None
-        become(column, new)
-    return copies
+        elif _reads(reading, node, value):
+            if reading.select_of(node) is not reader:
+                return None
+            found.append((node, None))
+        elif node.get("schema"):  # `x.abs()`
+            return None
+    return found
+
+
+def carried_down(reading: Reading, leaf: Node, query: Node, conditions: list[Node]) -> list[Node]:
+    """Copies in which each column is what the query gives for it, of those that can be so."""
+
+    def is_carried(copy: Node) -> bool:
+        nodes = [node for node in walk(copy) if "class" in node]
+        if len(nodes) > MOST_REPEATED or any(map(_is_of_many, nodes)):
+            return False
+        for column in (node for node in nodes if "column_names" in node):
+            *table, name = map(table_key, column["column_names"])
+            new = _given(reading, leaf, query, name) if table in ([], [leaf_name(leaf)]) else None
+            if not new:
+                return False
+            become(column, new)
+        return True
+
+    return list(filter(is_carried, map(reading.copy, conditions)))
+
+
+def _is_of_many(node: Node) -> bool:
+    return is_aggregate(node) or node["class"] == "WINDOW" or form_of(node) == "GROUPING_FUNCTION"
+
+
+def _own(select: Node) -> Iterator[Node]:
+    """All that is in it, but for its FROM and its WITH."""
+    return walk({key: x for key, x in select.items() if key not in ("from_table", "cte_map")})
+
+
+def _reads(reading: Reading, node: Node, value: Node) -> bool:
+    return "column_names" in node and any(x is value for x in reading.origins.sources(node))
 
 
 def _given(reading: Reading, leaf: Node, query: Node, name: str) -> Node | None:

@@ -114,10 +114,8 @@ class Reading:
         """The types of the quoted texts that have been put in a lambda, which no plan shows."""
         self.is_tools = False
         """Whether a tool wrote it for the catalog, and so means it just as Postgres does."""
-        self.is_view = False
-        """Whether it is to become one. Later files may then widen its columns' types."""
-        self.unfollowed: set[tuple[int, int]] = set()
-        """Each query and value whose readers' conditions cannot be told. Many paths lead to one."""
+        self.asked_for: dict[tuple[int, int], list[Node]] = {}
+        """By a query and a value, the conditions of its reader. Many paths lead to one."""
         self.doubt = ""
         """Why the query must be refused, if a type was asked for and could not be had."""
         nodes = list(walk(self.query))
@@ -166,6 +164,10 @@ class Reading:
         while id(node) in self._parents:
             if "class" in (node := self._parents[id(node)]) or "cte_map" in node:
                 yield node
+
+    def has(self, node: Node) -> bool:
+        """False for a copy, and for what a rule has written."""
+        return id(node) in self._parents
 
     def is_table_function(self, node: Node) -> bool:
         return self._parents[id(node)].get("function") is node

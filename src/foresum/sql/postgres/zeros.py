@@ -1,58 +1,81 @@
 """A division by zero fails, as it does in Postgres. DuckDB's gives an infinity or a NaN.
 
-DuckDB also divides on rows that Postgres passes over, such as those that a FILTER leaves out. So a
-divisor is checked only under the conditions that lead Postgres to it. In a subquery these include
-its reader's. Where they cannot be told, as in a view, `finite` looks at the answer instead.
+Every divisor is checked. DuckDB also divides on rows that Postgres passes over, so the check has
+*guards*: conditions without which the quotient cannot reach the answer. In a subquery or a view
+these include its reader's. A guard that cannot be told is left out, which may fail a statement that
+Postgres answers, but never lets an infinity through.
 """
 
 import math
 import re
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import partial
 from itertools import pairwise, takewhile
 from operator import is_not
 
-from foresum.sql.postgres.binding import loose_shape
+from foresum.sql.postgres.binding import is_constant, loose_shape
 from foresum.sql.postgres.origins import Stored
-from foresum.sql.postgres.readers import carried_down, sole_reader, uses
-from foresum.sql.postgres.reading import LITERALS, Reading, form_of, operands, with_operands
+from foresum.sql.postgres.readers import carried_down, is_only_given, sole_leaf, uses
+from foresum.sql.postgres.reading import (
+    COMPARISONS,
+    LITERALS,
+    Reading,
+    form_of,
+    operands,
+    with_operands,
+)
 from foresum.sql.syntax.drafting import is_aggregate, leaves
-from foresum.sql.syntax.parse import Node, aggregates, is_table, modifier, table_key, walk
+from foresum.sql.syntax.parse import Node, aggregates, table_key, walk
 
 _UNREPEATED = "SUBQUERY", "STAR", "LAMBDA", "unnest", "generate_series"
 MOST_BESIDE = 8
-"""Of the quotients among one's conditions, as each of those repeats the others."""
+"""Of the quotients among one's guards, as each of those repeats the others."""
 
 
-def checked(reading: Reading) -> Iterator[tuple[Node, Node]]:
-    """Each quotient, with its replacement. Those that may be a group's key must stay alike."""
-    keys = defaultdict[bytes, list[tuple[Node, list[Node] | None]]](list)
-    for node in walk(reading.query):
-        if form_of(node) == "/" and _may_be_zero(reading, operands(node)[1]):
-            if _is_of_rows(reading, node):
-                if (guards := _guards(reading, node)) is not None:
-                    yield node, _checked(reading, node, guards)
-            else:
-                keys[loose_shape(node)].append((node, _guards(reading, node)))
-    for twins in keys.values():
-        shapes = {None if own is None else tuple(map(loose_shape, own)) for _, own in twins}
-        if len(shapes) == 1 and None not in shapes:
-            yield from ((node, _checked(reading, node, guards or [])) for node, guards in twins)
+def due(reading: Reading) -> list[Node]:
+    """The quotients whose divisors may be zero."""
+    return _quotients(reading, reading.query)
+
+
+def is_check(divisor: Node) -> bool:
+    failures = [check["then_expr"] for check in divisor.get("case_checks", ())]
+    if list(map(form_of, failures)) != ["//"]:
+        return False
+    return bool(operands(failures[0])[0].get("literal", {}).get("text") == "1")
+
+
+def checked(reading: Reading, quotients: Iterable[Node]) -> Iterator[tuple[Node, Node]]:
+    """Each with its replacement. Copies of a group's key must stay alike."""
+    twins = defaultdict[object, list[Node]](list)
+    for node in quotients:
+        select = id(reading.select_of(node))
+        twins[(select, loose_shape(node)) if _may_be_key(reading, node) else id(node)].append(node)
+    for alike in twins.values():
+        first, *others = (_guards(reading, node) for node in alike)
+        shapes = [set(map(loose_shape, each)) for each in others]
+        shared = [x for x in first if all(loose_shape(x) in each for each in shapes)]
+        yield from ((node, _checked(reading, node, shared)) for node in alike)
+
+
+def _needs_check(reading: Reading, node: Node) -> bool:
+    return form_of(node) == "/" and _may_be_zero(reading, operands(node)[-1])
 
 
 def _may_be_zero(reading: Reading, divisor: Node) -> bool:
     if form_of(divisor) == "CAST" and reading.value(divisor) is None:
-        return _may_be_zero(reading, divisor["child"])
+        scale = divisor["type_expr"]["children"]
+        may_round = "INT" in divisor["type_expr"]["type_name"].upper() or bool(scale)
+        return may_round or _may_be_zero(reading, divisor["child"])
     if form_of(divisor) == "nullif":
         return not any(_is_zero(reading.value(x)) for x in operands(divisor)[1:])
     if (value := reading.value(divisor)) is None:
         return form_of(divisor) not in LITERALS
-    return _is_zero(value) and not reading.is_quoted(divisor)
+    return _is_zero(value)
 
 
 def _is_zero(value: object) -> bool:
-    return bool(re.fullmatch(r"[+-]?[0.]+(e.*)?", str(value), re.I))
+    return bool(re.fullmatch(r"\s*[+-]?[0.]+(e.*)?\s*", str(value), re.I))
 
 
 def _around(reading: Reading, node: Node) -> list[Node]:
@@ -61,59 +84,78 @@ def _around(reading: Reading, node: Node) -> list[Node]:
 
 
 def _is_of_rows(reading: Reading, node: Node) -> bool:
-    around = _around(reading, node)
-    is_filter = reading.select_of(node).get("where_clause") is around[-1]
-    return is_filter or any(map(is_aggregate, around))
+    around, select = _around(reading, node), reading.select_of(node)
+    return _is_filter(select, around[-1]) or any(map(is_aggregate, around))
 
 
-def _guards(reading: Reading, node: Node) -> list[Node] | None:
-    """What holds on each row that Postgres divides on. None if that is not known."""
-    guards = _conditions(reading, node, _around(reading, node)[-1])
-    if guards is None or not all(map(_is_repeatable, (node, *guards))):
-        return None
-    if sum(len(_quotients(x)) for x in guards) > MOST_BESIDE:
-        return None
-    copies = [_unchecked(reading, node, x) for x in guards]  # or the checks would be circular
-    is_circular = any(x is copy and _quotients(x) for x, copy in zip(guards, copies, strict=True))
-    return None if is_circular else copies
+def _is_filter(select: Node, clause: Node) -> bool:
+    joins = _joins(select.get("from_table", {}))
+    return any(x is clause for x in (select.get("where_clause"), *(y["condition"] for y in joins)))
 
 
-def _conditions(reading: Reading, node: Node, value: Node | None) -> list[Node] | None:
-    """Under which Postgres comes to it. `value` is what its query's reader must use, if any."""
+def _may_be_key(reading: Reading, node: Node) -> bool:
+    select = reading.select_of(node)
+    is_grouped = "from_table" in select and aggregates(select)
+    return is_grouped and not (_folds(node) or _is_of_rows(reading, node))
+
+
+def _guards(reading: Reading, node: Node) -> list[Node]:
+    """Copies of conditions that hold wherever the quotient matters."""
+    guards, room = list[Node](), MOST_BESIDE
+    is_of_groups = not _is_of_rows(reading, node)
+    for guard in filter(_is_repeatable, _conditions(reading, node, _around(reading, node)[-1])):
+        quotients = _quotients(reading, guard)
+        keys = (x for x in quotients if reading.has(x) and _may_be_key(reading, x))
+        if len(quotients) <= room and not (is_of_groups and any(keys)):
+            guards.append(_unless_zero(reading, guard, quotients))
+            room -= len(quotients)
+    return guards
+
+
+def _unless_zero(reading: Reading, guard: Node, quotients: list[Node]) -> Node:
+    """It holds if it divides by zero itself, or two quotients could each excuse the other."""
+    if not quotients:
+        return guard
+    kept = {id(y) for x in walk(guard) for check in x.get("case_checks", ()) for y in walk(check)}
+    kept |= {id(y) for x in walk(guard) if form_of(x) == "CASE" for y in walk(x["else_expr"])}
+    divisors = [operands(x)[1] for x in quotients if id(x) not in kept]
+    tests = "".join(f" OR _{n + 1} = 0" for n in range(len(divisors)))
+    return reading.write(f"_0{tests}", *map(reading.copy, (guard, *divisors)))
+
+
+def _conditions(reading: Reading, node: Node, value: Node | None) -> list[Node]:
+    """Under which it matters. `value` is what its query's reader must use for that, if anything."""
     select, clause = reading.select_of(node), _around(reading, node)[-1]
-    is_item = any(clause is item for item in select.get("select_list", ()))
     guards = _within_clause(reading, node)
-    if guards is None or (asked := _asked_for(reading, select, value if is_item else None)) is None:
-        return None
-    if "from_table" not in select:
+    if "from_table" not in select or "pivots" in select["from_table"]:
         return guards
-    is_of_rows = _is_of_rows(reading, node)
-    if any(map(_folds, asked)) and (is_of_rows or not _folds(node)):
-        return None
-    if is_of_rows or not (clause is select["having"] or _folds(node)):
-        guards += (tests := _tests_of_keys(select))
-        if _may_read_items(select, tests):
-            return None
-    source = select["from_table"]
-    if "pivots" in source:
-        return None
-    is_filter = clause is select["where_clause"] or any(x is clause for x in walk(source))
-    if is_filter and form_of(node) == "/":
-        return _beside_joins(reading, select, clause, guards + asked)
-    return guards + asked
+    is_item = any(clause is item for item in select["select_list"])
+    is_filter = _is_filter(select, clause)
+    if not (is_item or is_filter) and any(x is clause for x in walk(select["from_table"])):
+        return guards  # as in the arguments of a table function
+    joins = _joins(select["from_table"])
+    if is_filter and clause is not select["where_clause"] and not _is_one_inner(joins):
+        return guards
+    asked = _asked_for(reading, select, value if is_item else None)
+    is_early = _is_of_rows(reading, node) or not _folds(node)
+    if is_early and len(select["group_sets"]) > 1:
+        asked = []  # a row is in groups that lack its keys too
+    guards += (x for x in asked if not (is_early and _folds(x)))
+    if _is_of_rows(reading, node) or not (clause is select["having"] or _folds(node)):
+        guards += _tests_of_keys(select)
+    if is_filter and joins and form_of(node) == "/":
+        guards = [x for x in guards + _beside(reading, select, clause) if not _is_key(reading, x)]
+    return guards
 
 
-def _within_clause(reading: Reading, node: Node) -> list[Node] | None:
+def _within_clause(reading: Reading, node: Node) -> list[Node]:
     guards = list[Node]()
-    is_folded = False  # what surrounds an aggregate or a window keeps no row from it
     for inner, outer in pairwise(_around(reading, node)):
-        is_folded |= is_aggregate(inner) or inner.get("class") == "WINDOW"
-        if form_of(outer) in _UNREPEATED:
-            return None
-        if is_folded:
-            continue
+        if is_aggregate(inner) or inner.get("class") == "WINDOW" or form_of(outer) == "LAMBDA":
+            break  # what surrounds an aggregate or a window keeps no row from it
         if condition := outer.get("filter") or outer.get("filter_expr"):
-            guards += [condition] * (inner is not condition)
+            is_argument = any(inner is x for x in operands(outer))
+            guards += [condition] * is_argument
         elif form_of(outer) == "CONJUNCTION":
             others = [x for x in outer["children"] if x is not inner]
             if outer["type"] == "CONJUNCTION_OR":
@@ -121,61 +163,97 @@ def _within_clause(reading: Reading, node: Node) -> list[Node] | None:
             guards += others
         elif form_of(outer) == "OPERATOR_COALESCE":  # DuckDB works out a repeated part beforehand
             earlier = takewhile(partial(is_not, inner), outer["children"])
-            plain = (x for x in earlier if _is_repeatable(x) and not _quotients(x))
-            guards += [reading.write("_0 IS NULL", x) for x in plain]
+            guards += [reading.write("_0 IS NULL", x) for x in earlier]
+        elif form_of(outer) == "CASE" and form_of(node) != "/":  # DuckDB heeds its own CASE
+            for check in takewhile(lambda x: x["when_expr"] is not inner, outer["case_checks"]):  # noqa: B023
+                if check["then_expr"] is inner:
+                    guards.append(check["when_expr"])
+                    break
+                guards.append(reading.write("_0 IS NOT TRUE", check["when_expr"]))
     return guards
 
 
-def _asked_for(reading: Reading, query: Node, value: Node | None) -> list[Node] | None:
-    """The conditions on its own rows under which its reader has Postgres work out this value."""
-    if (key := (id(query), id(value))) in reading.unfollowed:
-        return None
-    if (conditions := _followed(reading, query, value)) is None:
-        reading.unfollowed.add(key)
-    return conditions
+def _asked_for(reading: Reading, query: Node, value: Node | None) -> list[Node]:
+    """The conditions on its own rows under which its reader has a use for this value."""
+    if (key := (id(query), id(value))) not in reading.asked_for:
+        reading.asked_for[key] = _followed(reading, query, value)
+    return reading.asked_for[key]
 
 
-def _followed(reading: Reading, query: Node, value: Node | None) -> list[Node] | None:
-    around = [query, *reading.above(query)]
-    if any(_stops_early(x) for x in around if "cte_map" in x):
-        return None
-    if all(id(x) in map(id, outer.get("children", ())) for x, outer in pairwise(around)):
+def _followed(reading: Reading, query: Node, value: Node | None) -> list[Node]:
+    if not (leaf := sole_leaf(reading, query)):
         return []
-    if not (reader := sole_reader(reading, query)):
-        return None
-    for use, handed_on in uses(reading, reader, value):
-        *_, clause = chain = _around(reading, use)
-        if any(form_of(x) == "CASE" for x in chain[1:]):
-            continue
-        if (own := _conditions(reading, use, handed_on or (value and clause))) is not None:
-            own += _terms(reader["where_clause"]) * (clause is not reader["where_clause"])
-            if all(map(_is_repeatable, own)):
-                return carried_down(reading, reader, query, own)
-    return None
+
+    def carried(conditions: list[Node]) -> list[Node]:
+        return carried_down(reading, leaf, query, list(filter(_is_repeatable, conditions)))
+
+    if (reader := reading.select_of(leaf))["from_table"] is not leaf:
+        return carried(_of_joined(reader, leaf))
+    kept = carried(_terms(reader["where_clause"]))
+    found = uses(reading, reader, value) if value and is_only_given(reading, query, value) else None
+    if found is None:
+        return kept + carried(_asked_for(reading, reader, None) + _tests_of_keys(reader))
+    if value and not aggregates(query):
+        # DuckDB filters first anyway, and a rollup of the value then serves any other filter.
+        kept = [term for term in kept if _columns(term) & _columns(value)]
+    ways = list[Node]()
+    for use, handed_on in found:
+        own = carried(_conditions(reading, use, handed_on or _around(reading, use)[-1]))
+        if not own:
+            return kept
+        ways.append(_joined(reading, "AND", own))
+    ways = list({loose_shape(x): x for x in ways}.values())
+    return [*kept, _joined(reading, "OR", ways)]
 
 
-def _beside_joins(
-    reading: Reading, select: Node, clause: Node, guards: list[Node]
-) -> list[Node] | None:
-    """With the other conditions on its tables. Each engine has its own order for a subquery's."""
-    tables = list(leaves(source := select["from_table"]))
-    if not all(is_table(x) and not reading.origins.cte(x)[0] for x in tables):
-        return None
-    if any(reading.view(table_key(x["table_name"])) for x in tables):
-        return None
-    if len(tables) == 1:
-        return guards
-    joins = [x for x in walk(source) if x.get("type") == "JOIN"]
-    clauses = (x for x in (select["where_clause"], *(x["condition"] for x in joins)))
-    terms = [term for x in clauses if x is not clause for term in _terms(x)]
-    terms = [term for term in terms if not _is_key(reading, term)]
-    is_inner = all(x["join_type"] == "INNER" and x["ref_type"] != "ASOF" for x in joins)
-    if (terms or clause is not select["where_clause"]) and not (is_inner and len(tables) == 2):
-        return None
-    columns = (x for term in terms for x in walk(term) if "column_names" in x)
-    if any(isinstance(x, dict) for column in columns for x in reading.origins.sources(column)):
-        return None  # it names an item
-    return [term for term in guards if not _is_key(reading, term)] + terms
+def _of_joined(reader: Node, leaf: Node) -> list[Node]:
+    """The comparisons that keep this table's rows from the answer, whichever side it is on."""
+    joins = _joins(reader["from_table"])
+    is_plain = all(x["ref_type"] not in ("ASOF", "POSITIONAL") for x in joins)
+    own = next((x for x in joins if x["left"] is leaf or x["right"] is leaf), None)
+    if not (is_plain and own) or any(x["join_type"] in ("SEMI", "ANTI") for x in joins):
+        return []
+    may_drop = own["join_type"] in ("INNER", "LEFT" if own["right"] is leaf else "RIGHT")
+    terms = _terms(reader["where_clause"]) + _terms(own["condition"]) * may_drop
+
+    def fails_on_null(term: Node) -> bool:
+        is_strict = form_of(term) in COMPARISONS and "DISTINCT" not in term["type"]
+        first, *rest = operands(term) if is_strict else [term]
+        return is_strict and "column_names" in first and all(map(is_constant, rest))
+
+    return list(filter(fails_on_null, terms))
+
+
+def _columns(part: Node) -> set[str]:
+    return {table_key(x["column_names"][-1]) for x in walk(part) if "column_names" in x}
+
+
+def _joined(reading: Reading, word: str, parts: list[Node]) -> Node:
+    template = f" {word} ".join(f"_{n}" for n in range(len(parts)))
+    return reading.write(template or "false", *parts)
+
+
+def _joins(source: Node) -> list[Node]:
+    is_join = source.get("type") == "JOIN"
+    return [source, *_joins(source["left"]), *_joins(source["right"])] if is_join else []
+
+
+def _is_one_inner(joins: list[Node]) -> bool:
+    return [(x["join_type"], x["ref_type"] == "ASOF") for x in joins] == [("INNER", False)]
+
+
+def _beside(reading: Reading, select: Node, clause: Node) -> list[Node]:
+    """The other conditions of an inner join, which each engine tries in an order of its own."""
+    joins = _joins(select["from_table"])
+    if not _is_one_inner(joins) or len(list(leaves(select["from_table"]))) != 2:
+        return []
+    items = set(map(id, select["select_list"]))
+
+    def names_item(term: Node) -> bool:
+        return any(id(x) in items for node in walk(term) for x in reading.origins.sources(node))
+
+    clauses = (x for x in (select["where_clause"], joins[0]["condition"]) if x is not clause)
+    return [term for x in clauses for term in _terms(x) if not names_item(term)]
 
 
 def _is_key(reading: Reading, term: Node) -> bool:
@@ -197,8 +275,8 @@ def _is_repeatable(part: Node) -> bool:
     return not any(form_of(x) in _UNREPEATED for x in walk(part))
 
 
-def _quotients(part: Node) -> list[Node]:
-    return [x for x in walk(part) if form_of(x) == "/"]
+def _quotients(reading: Reading, part: Node) -> list[Node]:
+    return [x for x in walk(part) if _needs_check(reading, x)]
 
 
 def _folds(node: Node) -> bool:
@@ -206,27 +284,21 @@ def _folds(node: Node) -> bool:
 
 
 def _tests_of_keys(select: Node) -> list[Node]:
-    """The terms of its HAVING that Postgres moves to its WHERE."""
+    """The terms of its HAVING that Postgres moves to its WHERE. DuckDB's may name an item."""
     having = select["having"] if len(select["group_sets"]) < 2 else None
-    return [term for term in _terms(having) if not _folds(term)]
+    items = {table_key(item["alias"]) for item in select["select_list"]}
 
+    def is_of_keys(term: Node) -> bool:
+        columns = (x for x in walk(term) if form_of(x) == "COLUMN_REF")
+        return not (_folds(term) or any(table_key(x["column_names"][0]) in items for x in columns))
 
-def _may_read_items(select: Node, tests: list[Node]) -> bool:
-    """DuckDB lets a HAVING name an item, which no row has."""
-    columns = (x for test in tests for x in walk(test) if form_of(x) == "COLUMN_REF")
-    names = {table_key(column["column_names"][0]) for column in columns}
-    return any(table_key(item["alias"]) in names for item in select["select_list"])
-
-
-def _stops_early(query: Node) -> bool:
-    return bool(modifier(query, "LIMIT") and not modifier(query, "ORDER"))
+    return list(filter(is_of_keys, _terms(having)))
 
 
 def _unchecked(reading: Reading, node: Node, part: Node) -> Node:
     """A copy for the node's check, whose quotients have none. Not if one may be a group's key."""
-    select, quotients = reading.select_of(node), _quotients(part)
-    is_grouped = "from_table" in select and aggregates(select) and not _is_of_rows(reading, node)
-    may_be_key = is_grouped and not all(map(_folds, quotients))
+    quotients = _quotients(reading, part)
+    may_be_key = not _is_of_rows(reading, node) and any(_may_be_key(reading, x) for x in quotients)
     return reading.copy(part) if quotients and not may_be_key else part
 
 

@@ -33,7 +33,7 @@ def spell_out(engine: Engine, sql: str, views: Mapping[str, str]) -> str:
             if (key := table_key(name)) in within:
                 raise Mistake(f"The view {name} reads itself.")
             if key in texts:
-                name = f"{key} (view)"
+                name = cte_name(key)
                 if name not in ctes:
                     body = rename(view_query(engine, texts[key]), (*within, key))
                     (entry,) = parse(engine, f"WITH {quote(name)} AS (FROM t) FROM t")["cte_map"][
@@ -50,6 +50,10 @@ def spell_out(engine: Engine, sql: str, views: Mapping[str, str]) -> str:
         described = query.get("from_table", {}).get("query")  # DESCRIBE is printed with no WITH
         (described or query)["cte_map"]["map"][:0] = ctes.values()
         return unparse(engine, query)
+
+
+def cte_name(view: str) -> str:
+    return f"{table_key(view)} (view)"
 
 
 def stored_tables(node: Node, ctes: frozenset[str]) -> Iterator[Node]:

@@ -1,0 +1,130 @@
+"""A quotient of exact numbers fails if a DOUBLE, in which it is computed, cannot hold them.
+
+Past 2^53 a DOUBLE skips whole numbers. So `ns / 1e9` would show other digits than Postgres's, and
+`floor` could put it in the next second. The check is left out where it could only cost: where the
+types rule that out, and where the result is a float or a total, which has 15 digits anyway.
+"""
+
+import math
+import re
+from collections.abc import Callable
+from contextlib import suppress
+from itertools import pairwise
+
+from foresum.engine import literal
+from foresum.model.sql.types import INTEGERS, decimal_scale
+from foresum.sql.postgres.binding import loose_shape
+from foresum.sql.postgres.kinds import Kind, kind_of
+from foresum.sql.postgres.reading import COMPARISONS, Reading, form_of, operands
+from foresum.sql.syntax.parse import Node, walk
+
+LIMIT = 2.0**53
+LARGE = 1e7
+"""From here on the last bits may mean something, as they do in an epoch's microseconds."""
+MOST_ROWS, LEAST_UNIT = 1e13, 100
+REFUSAL = (
+    "A quotient of over 15 digits is not supported over Postgres. "
+    "Write a::float8 / b to round it, or a // b to drop the fraction."
+)
+_COUNTS = "count", "count_star", "row_number", "rank", "dense_rank"
+_SIZES: dict[str, Callable[[list[float]], float]] = {"*": math.prod, "least": min}
+_SIZES |= dict.fromkeys(("+", "-", "abs", "CAST"), sum)
+
+
+def checked_dividend(reading: Reading, quotient: Node) -> Node | None:
+    """What is to stand for its dividend, if that needs the check."""
+    dividend, divisor = operands(quotient)
+    if _is_spared(reading, quotient) or not _is_exact(reading.type_of(dividend), dividend):
+        return None
+    if max(kind_of(reading, dividend), kind_of(reading, divisor)) > Kind.NUMERIC:
+        return None
+    constant = _number(reading, divisor)
+    least = constant or 10.0 ** -decimal_scale(reading.type_of(divisor))
+    if _most(reading, dividend) < (limit := LIMIT * min(least, 1)):
+        return None
+    test = f"abs(CAST(_0 AS DOUBLE)) >= {limit:.16e}"
+    if not constant and least < 1:
+        size = "least(abs(CAST(_1 AS DOUBLE)), 1)"
+        test = f"abs(CAST(_0 AS DOUBLE)) >= {LIMIT:.16e} * {size} AND _1 <> 0"
+    # Unlike `refusing`, it has only what a rollup may have, and is harmless if worked out early.
+    failure = f"CAST(CASE WHEN {test} THEN {literal(REFUSAL)} ELSE '0' END AS TINYINT)"
+    return reading.write(f"CASE WHEN {test} THEN {failure} ELSE _0 END", dividend, divisor)
+
+
+def is_check(node: Node) -> bool:
+    failures = (check["then_expr"].get("child", {}) for check in node.get("case_checks", ()))
+    texts = (check["then_expr"] for x in failures for check in x.get("case_checks", ()))
+    return any(x.get("literal", {}).get("text") == REFUSAL for x in texts)
+
+
+def is_rounded_anyway(reading: Reading, value: Node) -> bool:
+    """Whether it only goes, perhaps scaled, into a sum, a mean or what takes a float.
+
+    Or else it is compared with small constants, which `inexact` does by 15 digits.
+    """
+    for inner, outer in pairwise((value, *reading.above(value))):
+        if (form := form_of(outer)) in COMPARISONS and inner is value:
+            return all(_constant(reading, x) < LARGE for x in operands(outer) if x is not inner)
+        if form not in ("*", "/"):
+            target = outer.get("type_expr", {}).get("type_name", "").upper()
+            is_total = form in ("sum", "avg") and not outer["distinct"]
+            return is_total or form == "to_timestamp" or target.startswith(("FLOAT", "DOUBLE"))
+    return False
+
+
+def _is_spared(reading: Reading, quotient: Node) -> bool:
+    """Copies of a group's key must stay alike."""
+    dividend, divisor = operands(quotient)
+    if form_of(dividend) == "sum" and (_number(reading, divisor) or 0) >= LEAST_UNIT:
+        return _is_only_shown(reading, quotient)  # a top N by it is still known to go by the sum
+    if not is_rounded_anyway(reading, quotient):
+        return False
+    select, shape = reading.select_of(quotient), loose_shape(quotient)
+    others = (x for x in walk(select) if form_of(x) == "/") if select.get("group_sets") else ()
+    return all(is_rounded_anyway(reading, x) for x in others if loose_shape(x) == shape)
+
+
+def _is_only_shown(reading: Reading, value: Node) -> bool:
+    """Whether nothing makes a whole number of it, or takes its leading digits away."""
+    outer = next(reading.above(value))
+    is_cut = form_of(outer) in ("floor", "ceil", "ceiling", "trunc", "-", "+", "%", "mod")
+    return not (is_cut or "INT" in outer.get("type_expr", {}).get("type_name", "").upper())
+
+
+def _is_exact(type: str, node: Node) -> bool:
+    return type in INTEGERS or type.startswith("DECIMAL") or (not type and "literal" in node)
+
+
+def _number(reading: Reading, node: Node) -> float | None:
+    """The size of a constant."""
+    if form_of(node) == "CAST" and not node["type_expr"]["children"]:
+        return _number(reading, node["child"])
+    with suppress(ValueError):
+        return abs(float(str(reading.value(node))))
+    return None
+
+
+def _constant(reading: Reading, node: Node) -> float:
+    """At most the size of arithmetic on constants. Infinite for anything else."""
+    if (number := _number(reading, node)) is not None:
+        return number
+    combine = _SIZES.get(form_of(node))
+    return combine([_constant(reading, x) for x in operands(node)]) if combine else math.inf
+
+
+def _most(reading: Reading, value: Node) -> float:
+    """No size of it is greater."""
+    node = reading.origin(value)
+    if (constant := _number(reading, node)) is not None:
+        return constant
+    form, type = form_of(node), reading.type_of(value)
+    if form in _COUNTS:
+        return MOST_ROWS
+    if form == "date_part" or kind_of(reading, value) == Kind.INTEGER:
+        return 2.0**32
+    if form == "*":
+        return math.prod(_most(reading, x) for x in operands(node))
+    if form == "CAST":
+        return _most(reading, node["child"])
+    found = re.fullmatch(r"DECIMAL\((\d+),(\d+)\)", type)
+    return 10.0 ** (int(found[1]) - int(found[2])) if found else math.inf

@@ -1,6 +1,8 @@
 """Queries, parameters, settings, errors and cancels, through psycopg."""
 
 import datetime as dt
+import os
+import socket
 import threading
 from decimal import Decimal
 from uuid import UUID
@@ -13,6 +15,8 @@ from psycopg import errors
 import foresum
 from foresum.cluster import certificates
 from foresum.gateway import tokens
+from foresum.gateway.postgres.messages import message
+from foresum.gateway.postgres.settings import SessionSettings
 from tests.waiting import eventually
 
 COUNT = "SELECT count(*) AS n FROM events"
@@ -117,6 +121,26 @@ def test_an_error_has_its_state_and_the_connection_goes_on(pg, sql, error):
     with pytest.raises(error):
         pg.execute(sql)
     assert pg.execute("SELECT extract(year FROM DATE '2020-01-01')").fetchone() == (2020,)
+
+
+def test_a_zone_is_known_in_any_case(pg):
+    pg.execute("SET TIME ZONE 'asia/TOKYO'")
+    assert pg.execute("SHOW timezone").fetchone() == ("Asia/Tokyo",)
+    assert pg.execute("SELECT hour(TIMESTAMPTZ 'epoch')").fetchone() == (9,)
+
+
+@pytest.mark.parametrize(
+    ("value", "seconds"),
+    [("1.5s", 1.5), ("1d", 86_400), (".5 min", 30), ("2000us", 0.002), ("250", 0.25), ("0d", None)],
+)
+def test_a_timeout_takes_postgress_units(value, seconds):
+    assert SessionSettings({"statement_timeout": value}).timeout == seconds
+
+
+def test_what_is_left_of_a_refused_copy_is_dropped(pg):
+    with socket.socket(fileno=os.dup(pg.pgconn.socket)) as same:
+        same.sendall(message(b"d", b"1,2\n") + message(b"c") + message(b"f", "given up"))
+    assert pg.execute("SELECT 1").fetchone() == (1,)
 
 
 @pytest.mark.parametrize("how", ["cancel", "timeout", "hang up"])

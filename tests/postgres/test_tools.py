@@ -5,6 +5,7 @@ import subprocess
 from decimal import Decimal
 from pathlib import Path
 
+import asyncpg
 import pandas
 import pytest
 import sqlalchemy
@@ -129,3 +130,13 @@ def test_jdbc_never_reads_rows_by_an_old_description(shared_cluster, binary):
         *["1"] * 16,
         *["9.99"] * 8,
     ]
+
+
+async def test_asyncpgs_pool(shared_cluster, true_answer):
+    sql = "SELECT count(*) FROM events WHERE price_micros > {}"
+    async with asyncpg.create_pool(shared_cluster.postgres_url, min_size=1, max_size=1) as pool:
+        for least in 10, 2000:
+            await pool.execute("SET TimeZone = 'Asia/Tokyo'")
+            assert await pool.fetchval("SHOW TimeZone") == "UTC"
+            found = await pool.fetchval(sql.format("$1"), least)
+            assert found == true_answer(sql.format(least))[0][0].as_py()

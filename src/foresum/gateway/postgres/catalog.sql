@@ -93,6 +93,8 @@ CREATE MACRO pg_get_userbyid(id) AS 'foresum';
 CREATE MACRO pg_encoding_to_char(id) AS 'UTF8';
 CREATE MACRO pg_is_in_recovery() AS false;
 CREATE MACRO pg_backend_pid() AS 0;
+-- No lock can be taken. Pools call this as they take a connection back.
+CREATE MACRO pg_advisory_unlock_all() AS '';
 CREATE MACRO quote_ident(word) AS CASE WHEN regexp_full_match(word, '[a-z_][a-z0-9_]*') THEN word
     ELSE '"' || replace(word, '"', '""') || '"' END;
 CREATE MACRO array_upper(items, dimension) AS nullif(len(items), 0);

@@ -141,6 +141,8 @@ class Conversation:
                 self._outcomes.is_cancelled = False
             if letter == b"X":
                 return
+            if letter in b"dcf":  # the protocol drops what is left of a COPY FROM that was refused
+                continue
             if letter not in (*self._steps, b"S", b"H"):
                 raise SqlError(VIOLATION, f"there is no message {letter!r}")
             has_failed = has_failed or not await self._step(letter, fields)

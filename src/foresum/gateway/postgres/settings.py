@@ -5,8 +5,9 @@ that would change an answer or its spelling is refused, unless it asks for what 
 """
 
 import re
+from functools import cache
 from typing import Any
-from zoneinfo import ZoneInfo
+from zoneinfo import ZoneInfo, available_timezones
 
 import msgspec
 
@@ -80,10 +81,10 @@ OPTIONS = (
     "allow_stale",
 )
 OURS = "foresum."
-DURATION = re.compile(r"([0-9]{1,9}) ?(ms|s|min|h|)")
+DURATION = re.compile(r" *\+?([0-9]{1,10}\.?[0-9]*|\.[0-9]+) *(us|ms|s|min|h|d|) *")
 NO_OFFSET = re.compile(r"utc|(interval)?[+-]?00?(:00){0,2}(hour(tominute)?)?", re.I)
 """As the words of a `SET` are joined."""
-SECONDS = {"": 1e-3, "ms": 1e-3, "s": 1.0, "min": 60.0, "h": 3600.0}
+SECONDS = {"": 1e-3, "us": 1e-6, "ms": 1e-3, "s": 1.0, "min": 60.0, "h": 3600.0, "d": 86400.0}
 MOST, LONGEST = 256, 1000
 
 
@@ -107,8 +108,8 @@ class SessionSettings:
         if value is None and name in FIXED:
             return
         value = self._first.get(name, "") if value is None else value
-        if name == "timezone" and NO_OFFSET.fullmatch(value):
-            value = "UTC"
+        if name == "timezone":
+            value = "UTC" if NO_OFFSET.fullmatch(value) else _zones().get(value.lower(), value)
         if name.startswith(OURS) and name not in self.values:
             raise SqlError("42704", f"there is no {name}, only {', '.join(OPTIONS)}")
         if len(self.values.keys() | {name}) > MOST or len(name) + len(value) > LONGEST:
@@ -134,7 +135,7 @@ class SessionSettings:
     @property
     def timeout(self) -> float | None:
         found = DURATION.fullmatch(self.get("statement_timeout"))
-        return (int(found[1]) * SECONDS[found[2]] or None) if found else None
+        return (round(float(found[1]) * SECONDS[found[2]], 3) or None) if found else None
 
     def request(self, sql: str) -> Request:
         """With an error target, the job stops when it is ready."""
@@ -146,6 +147,11 @@ def setting_named(tokens: list[Token]) -> str:
     if (name := ALIASES.get(" ".join(words))) is None and set(words[1::2]) - {"."}:
         raise SqlError("42704", f"there is no setting {' '.join(words)[:60]}")
     return name or "".join(words)
+
+
+@cache
+def _zones() -> dict[str, str]:
+    return {name.lower(): name for name in available_timezones()}
 
 
 def _request(values: dict[str, str], sql: str) -> Request:
@@ -167,7 +173,7 @@ def _check(values: dict[str, str], name: str) -> None:
         if name == "timezone":
             ZoneInfo(values[name])
         elif name == "statement_timeout" and not DURATION.fullmatch(values[name]):
-            raise ValueError("it is a number of ms, s, min or h")
+            raise ValueError("it is a number of us, ms, s, min, h or d")
         elif name.endswith("_read_only") and values[name].lower() not in TRUTHS:
             raise ValueError("it is on or off")
         elif name == "search_path" and "public" not in re.split(r'[\s,"]+', values[name].lower()):

@@ -114,6 +114,8 @@ class Transaction:
                 return "SET"
             case ["set", "constraints", *_]:
                 return "SET CONSTRAINTS"
+            case ["unlisten", _]:  # no connection listens
+                return "UNLISTEN"
             case ["set", _, _, *_]:
                 self._assign(tokens[1:])
                 return "SET"

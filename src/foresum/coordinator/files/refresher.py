@@ -30,7 +30,6 @@ from foresum.coordinator.files.shared_replicas import borrow
 from foresum.model.catalog.entry import Entry, Places, key_of
 from foresum.model.errors import NotFound, TableError, Unavailable
 from foresum.model.messages.api import NO_WAIVER, Waiver
-from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import READER_EDITION, Table
 from foresum.tables import ON_WORKERS, amending, replicas
 from foresum.tables.erased import Digests, Screen
@@ -158,14 +157,12 @@ class Refresher:
     async def correct(self, entry: Entry) -> Entry:
         """Without the footers that its synopsis has disproved. It may be a newer entry."""
         while entry.synopsis:
-            try:
-                counted = (await self._entries.load(entry.synopsis, Synopsis)).summaries
-            except NotFound:  # one that is lost disproves nothing
-                break
-            table = await asyncio.to_thread(proving.corrected, await self.table(entry), counted)
-            if table is None:
-                break
-            await self.amend(entry, table)
+            if stored := await self._entries.synopsis_of(entry):  # which drops one that is lost
+                before = await self.table(entry)
+                table = await asyncio.to_thread(proving.corrected, before, stored.summaries)
+                if table is None:
+                    break
+                await self.amend(entry, table)
             entry, _ = await self._entries.require(entry.name)
         return entry
 

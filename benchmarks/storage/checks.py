@@ -62,19 +62,38 @@ def by_decoder(_, table, chunk):
                 file.read(name, groups)
 
 
+def timed_checks():
+    """A list that gains the CPU of each call of a `Check`, if this version has those."""
+    spent, module = [], sys.modules.get("foresum.tables.stores.checking")
+
+    def timed(method):
+        def call(*args):
+            began = time.process_time()
+            method(*args)
+            spent.append(time.process_time() - began)
+
+        return call
+
+    for name in ("__init__", "require", "note", "settle", "verify_pages") if module else ():
+        setattr(module.Check, name, timed(getattr(module.Check, name)))
+    return spent
+
+
 def report(name, read, table):
     """A child has its own memory of files, and one chunk warms it up."""
     if os.fork():
         os.wait()
         return
     read(engine := Engine(), table, table.chunks[0])
-    times = []
+    times, checking = [], timed_checks()
     for _ in range(6):
         began = time.process_time()
         for chunk in table.chunks[1:]:
             read(engine, table, chunk)
         times.append(1000 * (time.process_time() - began) / len(table.chunks[1:]))
-    print(f"{name}: first {times[0]:.2f} ms, later {statistics.median(times[1:]):.2f} ms")
+    share = 1000 * sum(checking) / len(table.chunks[1:]) / sum(times)
+    print(f"{name}: first {times[0]:.2f} ms, later {statistics.median(times[1:]):.2f} ms", end="")
+    print(f", {share:.1%} of all in checks" if checking else "")
     sys.stdout.flush()
     os._exit(0)
 

@@ -14,19 +14,22 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from foresum.model.errors import ChunkError
+from foresum.model.errors import ChunkError, TableError
 from foresum.pieces import PieceStore
 from foresum.scan import decode
 from foresum.scan.source import ChunkSource
 from foresum.synopses.reading import read_chunk
 from foresum.synopses.samples.calls import Reading
 from foresum.tables import SHARED, Survey, inspect, list_files
+from foresum.tables.lakes import deletes
 from foresum.tables.replicas import LEASE, with_holders, with_piece
 from foresum.tables.stores import checking, s3, sums
 from foresum.tables.stores.sums import MOST_BANDS
 from tests.tables import test_s3
+from tests.tables.deleting import Iceberg
 from tests.tables.rig import PLAIN, SOURCE, add, ask, rot, write
 from tests.tables.test_holding import hold
+from tests.tables.test_lakes import rows
 
 server, store, proxy, url = test_s3.server, test_s3.store, test_s3.proxy, test_s3.url
 ROWS, FLIPS = 60_000, 40
@@ -165,6 +168,34 @@ def test_no_flipped_bit_changes_what_is_read(engine, in_memory, request, name, w
                     failures.add(kind)
             flip(at, bits)
         assert {kind: read(engine, source, table) for kind, read in READERS.items()} == truths
+
+
+def test_damage_to_a_lakes_list_of_deleted_rows_is_found(engine, tmp_path):
+    lake = Iceberg(tmp_path / "lake", (first := rows(*range(9))).schema, "parquet")
+    lake.append(first)
+    lake.delete({0: [4]})
+    table = add(engine, lake.source)
+    (listed,) = (each.path for each in table.chunks[0].logged.deletes)
+    sound = pq.read_table(listed)
+    pq.write_table(sound.set_column(1, "pos", pa.array([5])), listed)
+    deletes.listed_in.cache_clear()
+    with pytest.raises(ChunkError, match=f"{listed}, which is damaged"):
+        ask(engine, table, "SELECT sum(x) FROM t")
+    lake.delete({0: [7]})
+    with pytest.raises(TableError, match=f"{listed}, which is damaged"):
+        add(engine, lake.source, table)
+    pq.write_table(sound, listed)
+    assert ask(engine, add(engine, lake.source, table), "SELECT sum(x) FROM t") == [(25,)]
+
+
+def test_a_lakes_commit_does_not_take_a_damaged_file_for_a_new_one(engine, in_memory):
+    lake = Iceberg(in_memory / "lake", (first := rows(*range(99))).schema, "puffin")
+    lake.append(first, **PLAIN, write_statistics=False)
+    table = add(engine, lake.source)
+    rot(Path(table.chunks[0].path), 400)
+    lake.delete({0: [7]})
+    with pytest.raises(TableError, match="damaged"):
+        add(engine, lake.source, table)
 
 
 def test_damage_that_comes_during_a_read_is_found(engine, in_memory):

@@ -101,6 +101,12 @@ Files have 68 MB, and the query reads four columns. All three runs are shown.
 The machine's speed moved by a third between runs, which hides the smaller costs. The old version's first reads verified their columns,
 and its later ones checked nothing.
 
+## A lake's deleted rows
+
+A deletion vector has a CRC of its own, but Iceberg's position delete files have none, so a flipped bit deleted another row. A chunk's
+sums now end with one for the rows that each of its delete files names. A later commit's inspection holds the old files to those, or it
+would take the damage for true. A lake's log and manifests are read as they are.
+
 ## Files with no inodes
 
 On FUSE, SMB and 9p, two files of one size and time can swap places unseen. A scan now notices, but rollups, pruning and reuse read

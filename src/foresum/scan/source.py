@@ -140,7 +140,7 @@ class ChunkSource:
                         continue
                     part, shape = LocalChunk(chunk, path, chosen), layout.shapes[chunk.shape]
                     if shape.has_deletes and chunk.logged:
-                        part = part._replace(deleted=positions(chunk.logged.deletes))
+                        part = part._replace(deleted=positions(chunk.logged.deletes, chunk))
                     if shape.index and shape.index.lower() in wanted:
                         _, labels = indexes.named_range(footers.read_footer(path))
                         part = part._replace(labels=labels)

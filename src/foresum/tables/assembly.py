@@ -165,7 +165,7 @@ class Survey:
         before = (self._old.get(file.path) for file in files if not file.size)
         emptied = [chunk for chunk in before if chunk and chunk.replicas and chunk.stamps]
         facts = self._source, self._reader, self._declared, logged, listed
-        hashed = {path: old for path in logged if (old := self._old.get(path)) and old.content}
+        hashed = {path: old for path in logged if (old := self._old.get(path))}
         suspects = sorted(self._suspects.intersection(paths))
         return Inspect(paths, *facts, emptied=emptied, hashed=hashed, suspects=suspects)
 

@@ -36,7 +36,7 @@ from foresum.model.table import (
 )
 from foresum.tables.flaws import Flaw, Flawed
 from foresum.tables.lakes.commit import AMBIGUOUS, Declared
-from foresum.tables.lakes.deletes import positions
+from foresum.tables.lakes.deletes import checksums, positions
 from foresum.tables.lakes.evolution import given_keys, renamed, require_nested_keys
 from foresum.tables.parquet import footers, indexes, lists, maps, proving, splitting
 from foresum.tables.parquet.quirks import OldFields, find_quirks, is_from_spark, with_instants
@@ -49,7 +49,7 @@ from foresum.tables.stores import s3, storage
 from foresum.tables.stores.checking import DAMAGED, Check
 from foresum.tables.stores.downloads import GAP_BYTES, Copy, SmallThreads, pieces
 from foresum.tables.stores.holding import Key, Loan
-from foresum.tables.stores.sums import Summer, has_sums
+from foresum.tables.stores.sums import Summer, has_sums, with_deletes
 from foresum.tables.text import delimited, jsonl
 from foresum.tables.text.dialect import ARCHIVES, compression_of, verify_archive
 from foresum.tables.text.rotation import was_copied
@@ -195,7 +195,8 @@ def inspect(engine: Engine, order: Inspect, folder: Path, loan: Loan | None = No
                         else jsonl.examine(*facts)
                     )
                     _refuse_error_records(path, shape, stated)
-                sums[path] = own.sums()
+                deletes = order.logged[path].deletes if order.declared else ()
+                sums[path] = with_deletes(own.sums(), checksums(deletes, order.hashed.get(path)))
                 if order.is_hashed and needs_content(path, file.size):
                     contents[path], outlines[path] = own.content, own.outline()
         except ChunkError as error:
@@ -265,6 +266,12 @@ class _Bytes:
         (self.local, file, fingerprint), old = held, order.hashed.get(path)
         is_object = s3.is_url(path)
         is_same = old and old.fingerprint == fingerprint and (is_object or file.stamp in old.stamps)
+        if (
+            old
+            and not (is_same or is_object)
+            and (file.size, file.stamp) == (old.size, *old.stamps)
+        ):
+            raise ValueError(DAMAGED)
         self._known = old.content if old and is_same else ""
         self._is_put_off = order.puts_off(path, file.size)
         is_wanted = self._is_put_off or order.is_screened or path in order.suspects

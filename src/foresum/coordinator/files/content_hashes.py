@@ -23,7 +23,7 @@ from foresum.tables import Listed, replicas
 from foresum.tables.erased import Identify
 from foresum.tables.inspection import Findings, Inspect
 from foresum.tables.parquet import proving
-from foresum.tables.stores import s3
+from foresum.tables.stores import s3, sums
 
 FILES_A_VERSION, RETRY_SECONDS = 1024, 5.0
 LEADERS_SECONDS = 120.0
@@ -88,9 +88,8 @@ def _as_read(chunk: Chunk, found: Chunk | None, is_proved: bool) -> Chunk:
     if not (found and found.content) or chunk.content not in ("", found.content):
         return chunk
     is_unproved = chunk.is_unproved and not is_proved
-    return replace(
-        chunk, content=found.content, sums=found.sums, outline="", is_unproved=is_unproved
-    )
+    own = sums.with_deletes(found.sums, sums.of_deletes(chunk))
+    return replace(chunk, content=found.content, sums=own, outline="", is_unproved=is_unproved)
 
 
 def _lacking(table: Table, proves: bool) -> list[Chunk]:

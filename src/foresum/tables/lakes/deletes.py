@@ -7,6 +7,7 @@ yet derived. Those files never change, and each process keeps what it has lately
 import struct
 import threading
 import zlib
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
@@ -16,9 +17,9 @@ from cachetools import LRUCache, cached
 from msgspec import Struct
 from pyroaring import BitMap, BitMap64
 
-from foresum.model.table import Deletes
+from foresum.model.table import Chunk, Deletes
 from foresum.tables.lakes.commit import contents
-from foresum.tables.stores import s3, storage
+from foresum.tables.stores import s3, storage, sums
 
 MAGIC = struct.pack("<i", 1681511377)
 """Delta Lake and Iceberg both begin a vector so, before a 64-bit Roaring bitmap."""
@@ -28,18 +29,35 @@ KEPT_BYTES = 32 << 20
 MOST_ROWS, STRETCH_ROWS = 2**31 - 2, 2**20
 
 
-def positions(deletes: tuple[Deletes, ...]) -> BitMap:
-    """Raises `ValueError` or `OSError` unless all of them can be read."""
-    found = BitMap()
+def positions(deletes: tuple[Deletes, ...], pinned: Chunk | None = None) -> BitMap:
+    """Raises `ValueError` or `OSError` unless all can be read, and are as that chunk had them."""
+    return BitMap().union(*_each_checked(deletes, pinned))
+
+
+def checksums(deletes: tuple[Deletes, ...], before: Chunk | None) -> list[int]:
+    """As `sums.of_deletes`, for a position delete file has none of its own. Raises as above."""
+    return list(map(_checksum, _each_checked(deletes, before)))
+
+
+def _each_checked(deletes: tuple[Deletes, ...], chunk: Chunk | None) -> Iterator[BitMap]:
+    had = chunk.logged.deletes if chunk and chunk.logged else ()
+    expected = dict(zip(had, sums.of_deletes(chunk) if chunk else (), strict=False))
     for each in deletes:
         try:
             if each.target:
-                found |= listed_in(each.path, each.size).get(each.target, BitMap())
+                rows = listed_in(each.path, each.size).get(each.target, BitMap())
             else:
-                found |= _vector(each)
+                rows = _vector(each)
         except FileNotFoundError:
             raise ValueError(f"its deleted rows are in {each.path}, which is missing") from None
-    return found
+        if each in expected and expected[each] != _checksum(rows):
+            listed_in.cache_clear()  # as the file may be put right
+            raise ValueError(f"its deleted rows are in {each.path}, which is damaged")
+        yield rows
+
+
+def _checksum(rows: BitMap) -> int:
+    return zlib.crc32(rows.to_array())
 
 
 class ReadDeletes(Struct, frozen=True):

@@ -39,7 +39,17 @@ def has_sums(chunk: Chunk) -> bool:
 
 
 def sums_in(chunk: Chunk) -> Sums:
-    return np.frombuffer(b64decode(chunk.sums.removeprefix(MARK)), "<u4")
+    return np.frombuffer(b64decode(chunk.sums.partition(" ")[0].removeprefix(MARK)), "<u4")
+
+
+def of_deletes(chunk: Chunk) -> list[int]:
+    """If a lake has deleted some of its rows: the sum of those that each of its `deletes` names."""
+    return [int(each, 16) for each in chunk.sums.split(" ")[1:]]
+
+
+def with_deletes(own: str, deletes: Iterable[int]) -> str:
+    """As `Chunk.sums`, from that of the file alone or with other deletes."""
+    return " ".join([own.partition(" ")[0], *(f"{each:x}" for each in deletes)])
 
 
 def is_divided(chunk: Chunk) -> bool:

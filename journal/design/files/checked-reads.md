@@ -99,7 +99,17 @@ Files have 68 MB, and the query reads four columns. All three runs are shown.
 | The same, until ready | 2.60, 2.55, 2.46 | 3.01, 2.97, 3.49 | +18% |
 
 The machine's speed moved by a third between runs, which hides the smaller costs. The old version's first reads verified their columns,
-and its later ones checked nothing.
+and its later ones checked nothing. So the scans were run again, five times each with `--files 8 --workers 0`, and the checks were timed directly:
+
+| ms a chunk: median (range) | a7701d6a, first read | Checked | a7701d6a, later reads | Checked | Share in checks |
+| --- | --- | --- | --- | --- | --- |
+| Kernel's decoder | 20.6 (19.4–23.1) | 20.4 (18.8–25.5) | 14.1 (13.4–14.4) | 16.5 (15.5–22.5) | 11.9% |
+| DuckDB on Parquet | 44.8 (43.4–48.6) | 44.1 (42.9–50.0) | 32.6 (31.9–33.7) | 36.7 (36.2–38.7) | 11.7% |
+| DuckDB on one row group | 7.8 (7.4–9.3) | 10.9 (10.1–12.5) | 6.9 (6.8–7.6) | 7.8 (7.4–8.8) | 21.4% |
+| DuckDB on CSV | 201 (195–229) | 210 (206–237) | 210 (194–227) | 210 (206–222) | 4.5% |
+
+CSV's 9.5 ms for 67 MB is the roofline of a read and a CRC. The decoder's share is more than I had guessed from the first table: it was
+6.6% on the Xeon, and includes each process's first reading of the footer. The decoder's figure leaves out the kernel's aggregation.
 
 ## A lake's deleted rows
 

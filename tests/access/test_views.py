@@ -86,3 +86,21 @@ def test_a_table_that_is_made_is_private(parties, name):
     assert ann.table(f"{name}_made").info.owner == "ann"
     with pytest.raises(Denied):
         run(bob, f"FROM {name}_made")
+
+
+def test_a_postgres_view_is_translated_without_telling_of_hidden_columns(secured, parties, name):
+    root, ann, _ = parties
+    table, rows = f"{name}_paid", {"k": [2.5], "salary": [1]}
+    root.upload(table, rows, private=True)
+    root.grant(table, "ann", columns=["k"])
+    with secured.pg(secured.token("root", operator=True)) as pg:
+        pg.execute(f"CREATE VIEW {name}_all AS SELECT *, round(k) AS r, 1 / k AS q FROM {table}")
+        pg.execute(f"CREATE VIEW {name}_json AS SELECT k, to_json(salary) AS j FROM {table}")
+        pg.execute(f"CREATE VIEW {name}_text AS SELECT to_json(k::int + k::int) j FROM {table}")
+    assert run(ann, f"FROM {name}_all").to_pylist() == [{"k": 2.5, "r": 2, "q": 0.4}]
+    root.upload(table, {"c": [2.5], "salary": [1.5]}, private=True, replace=True)
+    root.grant(table, "ann", columns=["c"])
+    for view in "json", "text":
+        with pytest.raises(foresum.QueryError, match="A view in this query") as refusal:
+            run(ann, f"FROM {name}_{view}")
+        assert "salary" not in str(refusal.value) and "to_json" not in str(refusal.value)

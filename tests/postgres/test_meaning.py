@@ -370,6 +370,7 @@ def test_an_error_target_may_begin_with_its_point(pg):
         "b * 100000 / (n / 1000)::numeric(9, 4)",
         "select sum(b * 100000000) / count(*) from t",
         "select sum(b * 100000000) / 1.0 from t",
+        "select round(sum(b * 100000000) / 1e9) from t",
         "select floor(sum(b * 100000000) / 1e9) from t",
         "select id from t where (b * 100000000 - 1) / 1e8 >= 10000000001",
         "select count(distinct (b * 100000000 + id) / 1e9) from t",

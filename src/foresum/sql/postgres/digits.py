@@ -88,6 +88,7 @@ def _is_only_shown(reading: Reading, value: Node) -> bool:
     """Whether nothing makes a whole number of it, or takes its leading digits away."""
     outer = next(reading.above(value))
     is_cut = form_of(outer) in ("floor", "ceil", "ceiling", "trunc", "-", "+", "%", "mod")
+    is_cut |= form_of(outer) == "round" and len(operands(outer)) == 1
     return not (is_cut or "INT" in outer.get("type_expr", {}).get("type_name", "").upper())
 
 

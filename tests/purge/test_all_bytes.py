@@ -61,7 +61,9 @@ def test_a_file_moves_between_two_absent_workers(cluster, db, tmp_path):
     eventually(lambda: db.last_purge("moved").began > began)
     last.start()
     eventually(lambda: is_over(db, "moved"))
-    assert table.refresh().info.rows == 3
+    with pytest.raises(foresum.TableError, match=r"^moved/good\.parquet"):  # it had ended
+        table.refresh()
+    assert table.refresh(accept_erased=True).info.rows == 3
     (tmp_path / "bad").rename(paths[2])
     with pytest.raises(foresum.TableError, match=r"^moved/bad\.parquet .* purged"):
         table.refresh()

@@ -45,6 +45,7 @@ def test_a_file_outlives_all_its_originals_until_it_is_written_anew_or_removed(p
     table.alter(samples=True).wait()
     assert pool.total() == 1_500_007 and pool.keepers() == [2, 2, 3, 3]
     pool.put([2, 3], "day=2/small.parquet", x=[9])
+    table.refresh(accept=small)
     eventually(lambda: is_purged_but(large))
     assert pool.total() == 1_500_009
     table.refresh(remove="*.parquet")

@@ -90,13 +90,13 @@ def test_a_deletion_on_a_forgotten_worker_counts_in_a_new_table(pool):
     assert pool.total() == 110
 
 
-def test_a_deletion_counts_when_a_forgotten_worker_returns_between_a_drop_and_an_add(pool):
+def test_a_deletion_is_in_doubt_if_a_forgotten_worker_returns_between_a_drop_and_an_add(pool):
     drop_forgotten(pool)
     pool.path(0).unlink()
     pool.start_all()
     table = pool.add()
-    assert pool.total() == 110
-    table.refresh()
+    assert "a.parquet may have been deleted on worker-0" in str(pool.total())
+    table.refresh(remove_doubted=True)
     assert pool.total() == 110
 
 
@@ -106,9 +106,8 @@ def test_one_that_returns_with_no_files_between_a_drop_and_an_add_deletes_none(p
     shutil.rmtree(pool.workers[0].folder if is_new else pool.path(0, ""))
     pool.start_all()
     table = pool.add()
-    if not is_new:
-        assert "a.parquet" in (why := str(pool.total())) and "may have been deleted" in why
-        table.refresh(forget_absent=True)
+    assert "a.parquet" in (why := str(pool.total())) and "may have been deleted" in why
+    table.refresh(keep_doubted=True)
     assert pool.total() == 111
 
 
@@ -174,47 +173,38 @@ def test_a_forgotten_worker_may_return_with_a_new_disk(pool):
     assert pool.total() == 111
 
 
-def test_an_operator_says_what_a_forgotten_worker_meant_by_clearing_its_folder(pool):
+@pytest.mark.parametrize("keeps_folder", [False, True])
+def test_an_operator_says_what_a_forgotten_worker_meant_by_clearing_its_folder(pool, keeps_folder):
     table = forget_first(pool)
-    shutil.rmtree(pool.path(0, ""))
+    pool.path(0).unlink(), pool.path(0, "b.parquet").unlink()
+    if not keeps_folder:
+        pool.path(0, "").rmdir()
     pool.start_all()
     assert table.refresh().refresh().info.chunks == 3
     assert "b.parquet may have been deleted on worker-0" in str(pool.total())
     table.refresh(remove="*/a.parquet")
     assert "b.parquet" in (why := str(pool.total())) and "a.parquet" not in why
-    table.refresh(forget_absent=True)
+    assert "b.parquet" in table.refresh(forget_absent=True).info.stale
+    table.refresh(keep_doubted=True)
     assert pool.total() == 110
 
 
-@pytest.mark.parametrize("is_renamed", [False, True])
-def test_a_rewrite_that_goes_again_between_two_looks_puts_the_old_file_in_doubt(pool, is_renamed):
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_a_file_that_comes_and_goes_at_its_path_does_not_end_one_that_has_only_replicas(
+    pool, is_stopped
+):
     pool.put([0], x=[1])
     pool.put([1, 2], "b.parquet", x=[10])
     table = pool.add()
     retire(pool, 0)
-    with paused(pool.workers[1].pids):
+    if is_stopped:
+        pool.lose(1, with_disk=False)
+    with paused([] if is_stopped else pool.workers[1].pids):
         pool.put([1], x=[2])
-        pool.path(1).rename(pool.path(1, "c.parquet" if is_renamed else ".c"))
-    eventually(lambda: "a.parquet may have been deleted on worker-1" in str(pool.total()))
-    if is_renamed:
-        table.refresh(remove="*/a.parquet")
-    else:
-        table.refresh(forget_absent=True).refresh()
-    assert pool.total() == (12 if is_renamed else 11)
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no disk shows that it was there")
-def test_a_rewrite_that_is_deleted_on_a_stopped_worker_takes_the_old_file_with_it(pool):
-    pool.put([0], x=[1])
-    pool.put([1, 2], "b.parquet", x=[10])
-    table = pool.add()
-    retire(pool, 0)
-    pool.lose(1, with_disk=False)
-    pool.put([1], x=[2])
-    pool.path(1).unlink()
+        pool.path(1).unlink()
     pool.start_all()
     table.refresh()
-    assert pool.total() == 10
+    assert pool.total() == 11
 
 
 @pytest.mark.xfail(raises=foresum.TableError, strict=True, reason="damage leaves the same")

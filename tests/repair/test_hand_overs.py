@@ -109,11 +109,11 @@ def test_a_purge_that_repeats_after_a_restore_keeps_the_replicas_of_newer_files(
         operate.restore(cluster.config, tmp_path / "backup.tar")
         began = pool.db.last_purge(pool.name).began
         pool.put([0], x=[2])
-        table = pool.db.table(pool.name).refresh()
+        table = pool.db.table(pool.name).refresh(accept="*/a.parquet")
         eventually(lambda: pool.db.last_purge(pool.name).began > began)
         pool.start_all()
         eventually(lambda: is_over(pool.db, pool.name))
-        table.refresh()
+        table.refresh(accept="*/b.parquet")
         assert pool.total() == 12
 
 
@@ -163,5 +163,7 @@ def test_a_last_replica_with_no_label_is_taken_back_after_a_drop(pool):
     next(pool.cluster.folder.glob("*/file-copies/all/*/.label")).unlink()
     table.drop()
     pool.start_all()
-    pool.add()
+    table = pool.add()
+    assert pool.stale_total()[0] == 1
+    table.refresh(accept="*")
     assert pool.total() == 1

@@ -185,7 +185,9 @@ def test_a_file_that_was_given_up_counts_when_its_replica_turns_up(pool):
     pool.lose(*pool.keepers(), with_disk=False)
     assert table.refresh(forget_absent=True).info.chunks == 1
     pool.start_all()
-    assert table.refresh().info.chunks == 2 and pool.total() == 11
+    assert table.refresh().info.chunks == 2 and "may have been deleted" in str(pool.total())
+    table.refresh(accept="*")
+    assert pool.total() == 11
 
 
 def test_a_deletion_can_be_undone_until_a_purge(pool):
@@ -238,7 +240,7 @@ def test_a_replica_is_checked_as_it_is_read(pool, form):
     assert job.result(90)[0].to_pylist() == [1_200_000]
 
 
-def test_a_file_that_is_deleted_while_its_other_holder_is_away_goes_until_that_returns(pool):
+def test_a_file_that_is_deleted_while_its_other_holder_is_away_stays_out_when_that_returns(pool):
     pool.put(range(4), x=[1])
     pool.put(range(4), "b.parquet", x=[10])
     table = pool.add()
@@ -247,7 +249,10 @@ def test_a_file_that_is_deleted_while_its_other_holder_is_away_goes_until_that_r
         pool.path(worker).unlink()
     assert table.refresh().info.chunks == 1 and pool.total() == 10
     pool.start_all()
-    assert table.refresh().info.chunks == 2 and pool.total() == 11
+    with pytest.raises(foresum.TableError, match=r"a\.parquet on worker-0 had left the table"):
+        table.refresh()
+    assert pool.stale_total()[0] == 10
+    assert table.refresh(accept="*/a.parquet").info.chunks == 2 and pool.total() == 11
 
 
 def test_a_pinned_table_stays_fresh_and_heeds_a_removal_after_a_disk_is_replaced(pool):
@@ -285,5 +290,6 @@ def test_files_that_came_after_a_backup_outlive_the_loss_of_the_ledger(tmp_path,
         cluster.wait()
         pool.db = foresum.connect(cluster.url)
         operate.restore(cluster.config, tmp_path / "backup.tar") if has_backup else pool.add()
-        eventually(lambda: not isinstance(pool.total(), tuple))
+        eventually(lambda: "kept.parquet may have been deleted" in str(pool.total()))
+        pool.db.table(pool.name).refresh(accept="*/kept.parquet")
         assert pool.total() == 11

@@ -1,4 +1,4 @@
-"""A replica's label is damaged, after it alone had kept the word that its file was deleted."""
+"""A replica's label is damaged, so only the ledger can say that its file was deleted."""
 
 import shutil
 
@@ -10,7 +10,6 @@ pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 cluster, pool = rig.cluster, rig.pool
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the ledger has no record of it")
 def test_a_file_that_was_renamed_between_a_drop_and_an_add_counts_once(pool, tmp_path):
     """The old replica is put back, as if its original's disk was lost before any sweep."""
     pool.put([0], x=[1])

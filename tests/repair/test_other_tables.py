@@ -35,7 +35,7 @@ def test_another_name_has_the_files_that_only_replicas_keep(pool, is_dropped):
     retire(pool, 0)
     pool.start_all()
     pool.put([1], "rewritten.parquet", x=[200])
-    table.refresh(remove="*/removed.parquet")
+    table.refresh(remove="*/removed.parquet", accept="*/rewritten.parquet")
     if is_dropped:
         table.drop()
     second, source = rig.Pool(pool.cluster, pool.db), f"workers:{pool.name}/*.parquet"

@@ -26,41 +26,26 @@ def test_a_worker_may_hold_only_a_file_of_no_bytes(pool):
 
 
 @pytest.mark.parametrize("folder", ["", "current"])
-def test_a_folder_that_is_cleared_between_a_drop_and_an_add_stays_clear(pool, folder):
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_folder_that_is_cleared_between_a_drop_and_an_add_is_in_doubt(pool, folder, is_deleted):
     pool.put([0], "current/a.parquet", x=[1])
     pool.put([1], "b.parquet", x=[10])
     table = pool.add(copies=2)
     pool.heal()
     pool.lose(0, with_disk=False)
     table.drop()
-    pool.path(0, folder).rename(old := pool.workers[0].folder / "old")
+    pool.path(0, folder).rename(old := pool.workers[0].folder / pool.name)
     pool.path(0, folder).mkdir()
-    shutil.rmtree(old)
+    if is_deleted:
+        shutil.rmtree(old)
     pool.start_all()
-    pool.add()
-    assert pool.total() == 10
-
-
-def test_a_folder_that_is_moved_away_between_a_drop_and_an_add_keeps_its_replicas(pool):
-    pool.put([0], "current/a.parquet", x=[1])
-    pool.put([1], "b.parquet", x=[10])
-    table = pool.add(copies=2)
-    pool.heal()
-    pool.lose(0, with_disk=False)
+    table = pool.add()
+    assert "current/a.parquet may have been deleted on worker-0" in str(pool.total())
+    table.refresh(remove_doubted=is_deleted, keep_doubted=not is_deleted)
+    assert pool.total() == (10 if is_deleted else 11)
     table.drop()
-    pool.path(0, "current").rename(pool.workers[0].folder / "away")
-    pool.path(0, "current").mkdir()
-    pool.start_all()
     pool.add()
-    assert pool.total() == 10
-    pool.put([0], "current/c.parquet", x=[100])
-    eventually(lambda: pool.total() == 110)
-    eventually(lambda: "current/a.parquet" in str(pool.db.table(pool.name).info.warnings))
-    pool.db.table(pool.name).drop()
-    eventually(lambda: pool.originals().isdisjoint(pool.replicated()))
-    pool.add()
-    assert pool.total() == 110
-    eventually(lambda: "current/a.parquet" in str(pool.db.table(pool.name).info.warnings))
+    assert pool.total() == (10 if is_deleted else 11)
 
 
 @pytest.mark.parametrize("how", ["copied and cut", "moved and compressed"])
@@ -146,11 +131,9 @@ def test_an_old_copy_is_stale_beside_its_correction_that_was_set_aside(pool, is_
     retire(pool, 0)
     if is_forgotten:
         table.refresh(forget_absent=True)
-        shelves = [Shelf(PieceStore(worker.folder).of(LEASE)) for worker in pool.workers[2:]]
-        eventually(lambda: all(r.label and not r.label.homes for s in shelves for r in s.stock()))
     table.drop()
     pool.start_all()
     pool.add()
-    assert "a.parquet" in str(pool.total())
+    assert pool.stale_total()[0] == 2 and "a.parquet" in str(pool.total())
     pool.put([1], x=[2])
     eventually(lambda: pool.total() == 2)

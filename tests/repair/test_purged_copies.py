@@ -51,7 +51,7 @@ def test_a_worker_that_missed_a_purge_keeps_what_has_since_become_a_last_copy(po
     pool.put([1], "b.parquet", x=[10])
     pool.start_all()
     eventually(lambda: is_over(pool.db, pool.name))
-    pool.add(forget_absent=True)
+    pool.add(forget_absent=True, accept="*/a.parquet")
     assert pool.total() == 11
     assert pool.db.last_purge(pool.name).unseen_files == (f"{pool.name}/a.parquet",)
 
@@ -76,9 +76,10 @@ def test_a_file_that_was_given_up_after_a_purge_counts_when_its_replica_turns_up
     eventually(lambda: len(db.pool().workers) == 2)
     assert table.refresh(forget_absent=True).info.chunks == 1
     pool.put([third], x=[x := 2 if repeats else 1])
+    table.refresh(accept="*/a.parquet")
     eventually(lambda: not db.last_purge(name).unseen_files)
     pool.start_all()
-    table.refresh()
+    db.table(name).refresh(accept="*/b.parquet")
     assert pool.total() == 10 + x
 
 

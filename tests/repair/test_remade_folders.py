@@ -5,10 +5,7 @@ import shutil
 import pytest
 
 from faults.inject import paused
-from foresum.pieces import PieceStore
-from foresum.tables.replicas import LEASE
 from foresum.tables.sources import mounts
-from foresum.worker.sources.shelf import Shelf
 from tests.repair import rig
 from tests.tables.test_lost_disks import check
 from tests.waiting import eventually
@@ -50,10 +47,7 @@ def test_a_folder_that_is_moved_out_of_its_table_is_in_doubt_through_a_drop(pool
     table = replicated(pool, pinned=pinned)
     with paused(pool.workers[0].pids):
         rotate(pool, pool.workers[0].folder / pool.name)
-    shelves = [Shelf(PieceStore(worker.folder).of(LEASE)) for worker in pool.workers]
-    eventually(
-        lambda: sum(bool(r.label and r.label.doubted_on) for s in shelves for r in s.stock()) == 2
-    )
+    eventually(lambda: len(pool.keepers()) == 3)
     table.refresh()
     assert DOUBT in str(pool.total())
     table.drop()

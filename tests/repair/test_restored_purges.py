@@ -68,7 +68,7 @@ def test_a_file_that_came_back_is_kept_though_a_clock_was_behind(pool, tmp_path,
     pool.start_all()
     if is_purge:
         eventually(lambda: pool.db.last_purge(pool.name).is_clean)
-    pool.db.table(pool.name).refresh(accept_erased=is_purge)
+    pool.db.table(pool.name).refresh(accept_erased=is_purge, accept="*")
     eventually(lambda: not isinstance(pool.total(), tuple))
     assert pool.total() == 11
 

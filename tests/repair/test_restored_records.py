@@ -49,9 +49,10 @@ def test_files_that_came_back_after_a_backup_are_kept_and_no_others_count(tmp_pa
         operate.restore(cluster.config, tmp_path / "backup.tar")
         eventually(lambda: is_over(db, purged.name))
         assert files_with(f"{purged.name}@gone.org", cluster.folder) == []
-        eventually(lambda: not isinstance(deleted.total(), tuple))
+        eventually(lambda: "back/a.parquet may have been deleted" in str(deleted.total()))
+        db.table(deleted.name).refresh(accept="*")
         assert deleted.total() == 11
         eventually(lambda: "gone.parquet" in str(db.table(deleted.name).info.warnings))
         assert "back/a.parquet" in str(purged.total())
-        db.table(purged.name).refresh(accept_erased=True)
+        db.table(purged.name).refresh(accept_erased=True, accept="*")
         assert purged.total() == 11

@@ -21,6 +21,7 @@ async def test_it_begins_again_unless_the_newest_version_is_lost(step, is_overta
         return entry
 
     refresher = Refresher(entries, Mock(), Mock())
+    refresher.table = refresher.histories.screen = refresher._terms = AsyncMock()
     refresher._resurvey, refresher._commit = AsyncMock(), AsyncMock()
     getattr(refresher, step).side_effect = load
     if is_overtaken:

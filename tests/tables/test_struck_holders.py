@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from foresum.coordinator.files.freshness import Following
-from foresum.coordinator.files.old_copies import UNKNOWN_LISTING
+from foresum.coordinator.files.listings import UNKNOWN_LISTING
 from foresum.model.catalog.entry import Entry, Places
 
 

@@ -45,7 +45,7 @@ async def test_a_refresh_during_every_survey_starves_no_add(tmp_path, names_revi
     async with catalog_in(tmp_path) as (catalog, mirror):
         surveys = []
 
-        async def first_version(blank, _):
+        async def first_version(blank, *_):
             refresh = Call(f"refresh {len(surveys)}", "t", is_ordering=False)
             await mirror.commit(receipts.settle(mirror.records, refresh, Receipt(Entry(name="t"))))
             surveys.append(blank)

@@ -28,6 +28,8 @@ def tables() -> None:
 @click.option("--forget-absent", is_flag=True, help="Do without the files of absent workers.")
 @click.option("--accept-erased", is_flag=True, help="Count files though a purge erased them.")
 @click.option("--copies", type=int, metavar="N", help="Of each file on the workers' own disks.")
+@click.option("--retention", type=POSITIVE, metavar="SECONDS", help="The age at which files go.")
+@click.option("--accept", default="", metavar="GLOB", help="Count files that are in dispute.")
 @click.option("--wait", is_flag=True, help="Return only once samples and rollups are stored.")
 @click.option("--format", metavar="parquet|csv|jsonl", help="Of files whose names do not tell.")
 @click.option("--type", "types", multiple=True, metavar="COLUMN=TYPE", help="State a type.")
@@ -70,6 +72,7 @@ def add(address: Address, name: str, source: str, wait: bool, **options: Any) ->
 @click.option("--private/--no-private", default=None, help="Let only those granted it read it.")
 @click.option("--refresh-every", type=float, metavar="SECONDS", help="0 stops the timer.")
 @click.option("--copies", type=int, metavar="N", help="Of each file on the workers' own disks.")
+@click.option("--retention", type=float, metavar="SECONDS", help="The age at which files go, or 0.")
 @with_address
 def alter(address: Address, name: str, **options: Any) -> None:
     """Change a table's options, and keep what is built."""
@@ -101,7 +104,10 @@ def describe(address: Address, name: str) -> None:
 @click.argument("name")
 @click.option("--forget-absent", is_flag=True, help="Do without absent workers and lost disks.")
 @click.option("--accept-erased", is_flag=True, help="Count files though a purge erased them.")
-@click.option("--remove", default="", metavar="GLOB", help="Remove files that only the pool has.")
+@click.option("--remove", default="", metavar="GLOB", help="Remove files with no original.")
+@click.option("--remove-doubted", is_flag=True, help="Remove files that may have been deleted.")
+@click.option("--keep-doubted", is_flag=True, help="Keep files that may have been deleted.")
+@click.option("--accept", default="", metavar="GLOB", help="Count files that are in dispute.")
 @with_address
 def refresh(address: Address, name: str, **options: Any) -> None:
     """Pick up new, removed and rewritten files."""

@@ -70,15 +70,28 @@ class Table:
         return self._update(self._transport.call("GET", route("tables", self.name, "sampled")))
 
     def refresh(
-        self, *, forget_absent: bool = False, accept_erased: bool = False, remove: str = ""
+        self,
+        *,
+        forget_absent: bool = False,
+        accept_erased: bool = False,
+        remove: str = "",
+        accept: str = "",
+        remove_doubted: bool = False,
+        keep_doubted: bool = False,
     ) -> "Table":
         """Pick up new, removed and rewritten files. Running jobs keep their version.
 
         With `forget_absent`, the files of absent workers and lost disks count as removed. With
         `accept_erased`, files count though a purge erased them. `remove` is a glob for files to
-        remove, of those that are left only as the pool's own copies.
+        remove, of those that no worker is seen to have. `accept` is one for files to count, though
+        they are in doubt or left out. `remove_doubted` and `keep_doubted` settle all the doubts.
         """
         options = {"forget_absent": forget_absent, "accept_erased": accept_erased, "remove": remove}
+        options |= {
+            "remove_doubted": remove_doubted,
+            "keep_doubted": keep_doubted,
+            "accept": accept,
+        }
         path = f"{route('tables', self.name, 'refresh')}?{urlencode(options)}"
         return _warned(self._update(self._transport.write("POST", path)))
 
@@ -91,10 +104,11 @@ class Table:
         private: bool | None = None,
         refresh_every: float | None = None,
         copies: int | None = None,
+        retention: float | None = None,
     ) -> Self:
         """Change these options, and keep all that is built and still wanted.
 
-        `refresh_every=0` stops the timer.
+        `refresh_every=0` stops the timer, and `retention=0` withdraws the retention.
         """
         options = _checked(
             TableOptions,
@@ -104,6 +118,7 @@ class Table:
             private=private,
             refresh_every=refresh_every,
             copies=copies,
+            retention=retention,
         )
         return self._update(self._transport.write("PATCH", route("tables", self.name), options))
 
@@ -156,13 +171,16 @@ class Connection:
         copies: int | None = None,
         forget_absent: bool = False,
         accept_erased: bool = False,
+        retention: float | None = None,
+        accept: str = "",
         **reader: Any,
     ) -> Table:
         """Make a table of a file, folder, glob or URL. It can be queried when this returns.
 
         A `private` table is read only by its owner, operators and those granted it.
         It follows its source, unless it is `pinned` to its files as of each refresh.
-        For a `workers:` source, the pool keeps so many live `copies` of each file.
+        For a `workers:` source, the pool keeps so many live `copies` of each file, and you may
+        state the `retention`: the age in seconds from which you delete files.
         `reader` states what the files leave in doubt: `format`, `types`, `date_format`, `nulls`,
         `accept_duplicates`; for JSON, `quoted_numbers`; and for CSV, `header`, `columns`, `skip`,
         `separator`, `quoting`, `decimal`, `encoding`, `all_rows` and `accept_unterminated`.
@@ -187,6 +205,8 @@ class Connection:
             copies=copies,
             forget_absent=forget_absent,
             accept_erased=accept_erased,
+            retention=retention,
+            accept=accept,
             reader=reader,
         )
         return _warned(self._table(self._transport.write("PUT", route("tables", name), table)))

@@ -30,7 +30,7 @@ from functools import partial
 from foresum.blobs import FEW_BLOBS, Blobs, owner_of
 from foresum.coordinator.audit.archive import SEALED, Segment
 from foresum.coordinator.catalog import entries
-from foresum.coordinator.files.reconcile import in_brief
+from foresum.coordinator.files.remedies import in_brief
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.manifests import owner_for
 from foresum.coordinator.jobs.store import JobStore

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from foresum.model.catalog.entry import Places
 from foresum.model.codec import encode
 from foresum.model.pieces import Lease
-from foresum.model.table import POOL, Chunk, Layout, Table
+from foresum.model.table import POOL, Chunk, Table
 from foresum.tables.inspection import Inspect
 from foresum.tables.sources.listing import Listed
 from foresum.tables.sources.mounts import notes_on
@@ -30,9 +30,8 @@ ID = re.compile(r"[0-9a-f]{16}-[0-9a-f]{24}(\.\w+)?")
 CALL_SECONDS, SLOWEST_BYTES_S = 30.0, 1e6
 
 Reason = Literal["deleted", "replaced", "purged", "surplus"]
-Fate = Literal["there", "deleted", "taken away", "unknown"]
-"""Of an original, the surest first. One that is lost, changed or out of reach is unknown. If its
-folder was taken away, the file counts no more, but nobody is known to have deleted it."""
+Fate = Literal["there", "deleted", "overwritten", "unknown"]
+"""Of an original that no table names, the surest first. The middle two have a witness."""
 
 
 class Home(Struct, frozen=True, array_like=True):
@@ -44,7 +43,10 @@ class Home(Struct, frozen=True, array_like=True):
 
 
 class Label(Struct, frozen=True, array_like=True):
-    """It lies beside a replica, so that its file is known without the table."""
+    """It lies beside a replica, and names its file. It never says whether that file counts.
+
+    The ledger has one too for each file of a dropped table, with `doubted_on` and `forgotten`.
+    """
 
     path: str
     fingerprint: str
@@ -52,24 +54,18 @@ class Label(Struct, frozen=True, array_like=True):
     homes: dict[str, Home]
     wanted: int
     is_passed_over: bool = False
-    """Whether its table has had another file at its path, while it was set aside."""
+    """Only 0.5.0 set this, on a replica that no table was to take back."""
     written: int = 0
-    """The earliest stamp of an original, if that is known. It outlasts the `homes`."""
+    """Only 0.5.0 set this."""
     content: str = ""
     doubted_on: str = ""
-    """As in `Places.doubted`, so that a table which takes it back is stale too."""
+    """A worker on which it may have been deleted, so that a table which takes it back is stale."""
     chunk: int | None = None
     counted: float = 0.0
     """The id of its chunk, and a coordinator's time at which a table had that. A file that comes
     back has another id, so its labels are later than any record of its end."""
-
     forgotten: dict[str, Home] = {}
-    """The homes on forgotten workers. Only a table that has taken it back asks about them."""
-
-    def shelved(self) -> "Label":
-        """No table takes it back, and no later file in its folder shows that it was deleted."""
-        homes = {name: Home(home.stamp, {}) for name, home in self.homes.items()}
-        return replace(self, homes=homes, is_passed_over=True)
+    """The homes on forgotten workers."""
 
 
 class Replica(Struct, frozen=True, array_like=True):
@@ -87,11 +83,6 @@ class Replica(Struct, frozen=True, array_like=True):
     def is_removed(self) -> bool:
         """If so, it is only kept a while for an operator to copy back."""
         return "." in self.id
-
-    @property
-    def written(self) -> float:
-        """A stamp by which its file had been written."""
-        return (self.label.written if self.label else 0) or self.made * 1e9
 
     def outlives(self, knew_until: float | None) -> bool:
         """Whether its file counted after a restored record was written, which is then no proof."""
@@ -134,13 +125,6 @@ class Prove(Struct, frozen=True):
     chunk: Chunk
 
 
-class HashRows(Struct, frozen=True):
-    """Asks a worker for the sum of the hashes of a file's rows, modulo 2**64."""
-
-    layout: Layout
-    chunk: Chunk
-
-
 class ListReplicas(Struct, frozen=True):
     """The reply is a list of `Replica`."""
 
@@ -172,10 +156,20 @@ class Trace(Struct, frozen=True):
     tenancy: str
 
 
-class WhenWritten(Struct, frozen=True):
-    """Asks a worker when these files' bytes last changed. The reply is a list, with 0 for none."""
+class FindWitnessed(Struct, frozen=True):
+    """Asks a worker which of these files it saw deleted or replaced. The reply is a list."""
 
-    paths: list[str]
+    stamps: dict[str, int]
+    """By path."""
+    away: list[str] = []
+    """Those whose disks have been out of its sight."""
+
+
+class BeginsWith(Struct, frozen=True):
+    """Asks a worker whether this file of its own begins with all the bytes of that chunk."""
+
+    file: Listed
+    chunk: Chunk
 
 
 class HandOver(Struct, frozen=True):
@@ -230,18 +224,19 @@ def label_of(chunk: Chunk, places: Places) -> Label:
         if holder != POOL
     }
     facts = chunk.path, chunk.fingerprint, chunk.size, homes, wanted(chunk)
-    written, doubted_on = min(chunk.stamps, default=0), places.doubted.get(chunk.id, "")
-    label = Label(*facts, written=written, content=chunk.content, doubted_on=doubted_on)
-    forgotten = forgotten_homes(chunk, places)
-    return replace(label, chunk=chunk.id, counted=time.time(), forgotten=forgotten)
+    return Label(*facts, content=chunk.content, chunk=chunk.id, counted=time.time())
 
 
-def forgotten_homes(chunk: Chunk, places: Places) -> dict[str, Home]:
-    return {
+def record_of(chunk: Chunk, places: Places, live: Collection[str] = ()) -> Label:
+    """For the ledger, as its table ends. Nobody will then watch its originals on `live` workers."""
+    label = label_of(chunk, places)
+    forgotten = {
         name: Home(then.originals[chunk.id][0], notes_on(chunk.path, then.folders))
         for name, then in places.given_up.items()
         if chunk.id in then.originals and not then.is_disk
     }
+    doubted_on = places.doubted.get(chunk.id) or min(label.homes.keys() & live, default="")
+    return replace(label, doubted_on=doubted_on, forgotten=forgotten)
 
 
 def family_of(table: str) -> str:
@@ -279,6 +274,16 @@ def with_holders(chunk: Chunk, without: Collection[str], replicas: Iterable[str]
         stamps=tuple(stamp for _, stamp, _ in originals),
         inodes=inodes if any(inodes) else (),
         wanted=wanted(chunk) if wanted(chunk) > len(originals) else 0,
+    )
+
+
+def with_original(chunk: Chunk, holder: str, file: Listed) -> Chunk:
+    chunk = with_holders(chunk, [holder])
+    return replace(
+        chunk,
+        holders=(holder, *chunk.holders),
+        stamps=(file.stamp, *chunk.stamps),
+        inodes=(file.inode, *(chunk.inodes or [0] * len(chunk.stamps))),
     )
 
 

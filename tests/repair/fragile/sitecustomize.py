@@ -27,9 +27,8 @@ from foresum.coordinator.replicas import repair
 from foresum.model.errors import Unavailable
 from foresum.pieces.store import Draft
 from foresum.tables import replicas as labels
-from foresum.tables.sources import rewinding
 from foresum.worker.node import Worker
-from foresum.worker.sources import replicas, scrubbing
+from foresum.worker.sources import replicas, scrubbing, witness
 from foresum.worker.sources.shelf import Shelf
 from foresum.worker.storage import inventory
 from foresum.worker.storage.pieces import WorkerPieces
@@ -75,7 +74,7 @@ async def leave(self, real=Worker._leave):
     await real(self)
 
 
-def is_older(path, stamp, real=rewinding._is_older):
+def is_older(path, stamp, real=witness._is_older):
     return real(mark if (mark := Path(os.environ["PHASES"], "rewound")).exists() else path, stamp)
 
 
@@ -120,7 +119,7 @@ repair.FileRepair._record = record
 reconcile._is_settling = is_settling
 labels.time = SimpleNamespace(time=now)
 Shelf.remove, inventory.TemporaryFile = remove, temporary_file
-rewinding._is_older = is_older
+witness._is_older = is_older
 Worker.run, Worker._leave, WorkerPieces.replicate = run, leave, replicate
 die_after(replicas, "_prove", "offered")
 die_after(replicas, "_read", "read")

@@ -246,6 +246,7 @@ def _detail(ask: service.UsersAsk[Any]) -> str:
         case service.AddTable(table=table):
             said = {"source": table.source, "private": table.private}
             said = said | {"accept_erased": True} if table.accept_erased else said
+            said = said | {"accept": table.accept} if table.accept else said
         case service.RefreshTable():
             said = {
                 name: value for name in Waiver.__struct_fields__ if (value := getattr(ask, name))

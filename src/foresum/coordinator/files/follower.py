@@ -21,6 +21,7 @@ from math import inf
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.files.former_homes import returned
 from foresum.coordinator.files.listings import (
     LOOK_SECONDS,
     Looker,
@@ -28,14 +29,11 @@ from foresum.coordinator.files.listings import (
     differences,
     has_overtaken,
 )
-from foresum.coordinator.files.reconcile import (
-    await_workers,
-    expected,
-    in_brief,
-    process_of,
-)
+from foresum.coordinator.files.reconcile import await_workers
 from foresum.coordinator.files.refresher import Refresher, Unsettled
-from foresum.coordinator.files.unexplained import back_empty
+from foresum.coordinator.files.remedies import in_brief
+from foresum.coordinator.files.source_state import expected
+from foresum.coordinator.files.worker_calls import process_of
 from foresum.model.catalog.entry import Entry, Places
 from foresum.model.errors import Error, HasDeletes, NotFound, TableError, Unavailable
 from foresum.model.table import Table
@@ -105,7 +103,7 @@ class Follower:
         self.aside: list[str] = []
         """Names the replicas that are set aside under the table's name."""
         self.unclaimed: set[str] = set()
-        """The paths of those whose files it should have, and could not take back."""
+        """Says which of those may be of files that it should have, and has not taken back."""
         self.arriving: dict[str, list[Listed]] = {}
         """By holder, the files that are being taken."""
         self._keepers: set[str] = set()
@@ -387,7 +385,7 @@ class Follower:
                 await self._compare(entry, looks)
                 return looks
             self._refreshed = self.began
-            if not (self._is_news(entry, places, looks) or await self._back_empty(entry, looks)):
+            if not (self._is_news(entry, places, looks) or await self._has_disk_back(entry, looks)):
                 self.doubts = {h: why for h, why in self.doubts.items() if h not in looks.seen}
                 self._unsettled_since = inf
                 return looks
@@ -425,18 +423,18 @@ class Follower:
         listed, with_folder = set(places.listed), set(places.with_folder)
         return any(
             s.is_whole
-            or s.left
             or s.digest != places.digests.get(h)
             or h not in listed
             or s.has_folder != (h in with_folder)
             for h, s in looks.seen.items()
         )
 
-    async def _back_empty(self, entry: Entry, looks: Looks) -> list[str]:
+    async def _has_disk_back(self, entry: Entry, looks: Looks) -> bool:
+        """A lost disk may return with none of its files, which no listing shows."""
         if not (places := await self._refresher.places(entry)).given_up:
-            return []
+            return False
         table = await self._refresher.table(entry)
-        return await back_empty(self._looker.workers, table, places, looks.seen)
+        return bool(await returned(self._looker.workers, table, places, looks.seen))
 
     async def _take(self, entry: Entry, places: Places, looks: Looks) -> Looks | None:
         """None if the table has been surveyed since `entry`, which is then learnt.
@@ -461,9 +459,9 @@ class Follower:
                 self.doubts.setdefault(holder, kind(f"{why}, and is being refreshed"))
                 self.lost_at, again = time.monotonic(), set(holders)
                 self.loss_round = max(self.loss_round, self.began)
-        missing = (table.by_path[path] for own in found.values() for path in own.lost)
-        again |= {name for chunk in missing for name, _, _ in chunk.copies} & set(holders)
-        looks = looks.then(await self._look(places, again - looks.failed.keys()))
+        asked = set[str]()
+        while due := (again | _concerned(table, looks, holders)) - asked - looks.failed.keys():
+            looks, asked = looks.then(await self._look(places, due)), asked | due
         if not looks.seen:
             return looks
         listed = places.listed or table.holders
@@ -514,7 +512,7 @@ class Follower:
         seen = {
             holder: reply
             for holder, reply in looks.seen.items()
-            if (places.struck and reply.files)
+            if (holder in places.given_up and reply.files)
             or not set(differences(table, holder, reply).gone) <= set(self.drifted.get(holder, ()))
         }
         is_struck = seen and await self._refresher.strike_lost(entry, looks._replace(seen=seen))
@@ -546,3 +544,19 @@ class Follower:
         else:
             self.stir(looks.seen)
             looks.seen.clear()
+
+
+def _concerned(table: Table, looks: Looks, live: Collection[str]) -> set[str]:
+    """The other holders of the files that differ, as nothing is believed of one that is not asked.
+
+    If a file's last live original has gone, it may have been moved to any worker.
+    """
+    found = {holder: differences(table, holder, seen) for holder, seen in looks.seen.items()}
+    gone, others = {holder: set(own.gone) for holder, own in found.items()}, set[str]()
+    for holder, own in found.items():
+        for path in table.by_path.keys() & {*own.lost, *own.new}:
+            homes = {name for name, _, _ in table.by_path[path].copies if name in live}
+            if homes and holder and all(path in gone.get(name, ()) for name in homes):
+                return set(live)
+            others |= homes - {holder}
+    return others

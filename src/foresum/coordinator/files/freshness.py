@@ -22,12 +22,11 @@ from msgspec.structs import replace
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.files import content_hashes
 from foresum.coordinator.files.follower import Follower
-from foresum.coordinator.files.listings import Differences, Looker, differences
+from foresum.coordinator.files.listings import UNKNOWN_LISTING, Differences, Looker, differences
 from foresum.coordinator.files.lookups import Lookups
-from foresum.coordinator.files.old_copies import UNKNOWN_LISTING
 from foresum.coordinator.files.open_files import Races
-from foresum.coordinator.files.reconcile import in_brief, told_lost
 from foresum.coordinator.files.refresher import Refresher
+from foresum.coordinator.files.remedies import for_lost, in_brief
 from foresum.coordinator.files.scrubbing import Scrubs
 from foresum.coordinator.synopses.pack_holders import ask_all
 from foresum.model.catalog.entry import Entry, Places
@@ -128,12 +127,7 @@ class Following:
         drift = entry.drift[1] if entry.drift[0] == entry.surveys else ""
         doubts = {*(follower.firm_doubts or [drift])} - {"", entry.refresh_problem}
         doubts |= self._scrubs.doubts(entry)
-        if follower.unclaimed:
-            paths = in_brief(follower.unclaimed)
-            doubts.add(
-                f"only replicas that are set aside are left of {paths}, which it lacks (to give "
-                "them up, purge it)"
-            )
+        doubts |= follower.unclaimed
         problem = "; ".join(filter(None, [entry.refresh_problem, in_brief(doubts, "; ")]))
         if follower.unchecked or follower.doubts:
             since = max(since, min(now, asked) - FRESH_SECONDS)
@@ -291,9 +285,10 @@ class Following:
         return replace(places, pending=places.pending | self.drifted(entry.lineage))
 
     async def refuse_lost(self, entry: Entry, chunk: Chunk | None) -> None:
-        """Raises `TableError` if the chunk went with a disk."""
-        lost, path = (await self._refresher.places(entry)).lost, chunk.path if chunk else ""
-        for why in told_lost({h: {path: tops[path]} for h, tops in lost.items() if path in tops}):
+        """Raises `TableError` if the chunk went with a disk, or has vanished."""
+        places, path = await self._refresher.places(entry), chunk.path if chunk else ""
+        own = {holder: {path: tops[path]} for holder, tops in places.lost.items() if path in tops}
+        for why in for_lost(entry.name, own, places):
             raise TableError(why)
 
     async def catch_up(self, lineage: str, is_needed: bool) -> Entry | None:

@@ -9,14 +9,16 @@ from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 from itertools import takewhile
 from pathlib import PurePosixPath
+from urllib.parse import unquote
 
 import numpy as np
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.files import deleted
+from foresum.coordinator.files.retired_replicas import Retirements
 from foresum.model.catalog.entry import FENCE, Entry, Places
-from foresum.model.catalog.purge import History, Purge, history_key, purge_key
+from foresum.model.catalog.purge import HISTORIES, History, Purge, history_key, purge_key
 from foresum.model.codec import ChunkSet, decode, encode
 from foresum.model.errors import NotFound, Unavailable
 from foresum.model.table import Chunk, Table
@@ -29,7 +31,7 @@ from foresum.tables.erased import (
     digests_in,
     recorded,
 )
-from foresum.tables.replicas import Label, label_of, orphans
+from foresum.tables.replicas import Label, orphans, piece_of, record_of
 from foresum.tables.sources.listing import WILDCARD
 
 Held = dict[frozenset[str], Digests]
@@ -64,7 +66,7 @@ class Histories:
             return {}
         return {history_key(name): encode(await self._added(await self.read(name), before, gone))}
 
-    async def after_end(self, old: Entry) -> dict[str, bytes]:
+    async def after_end(self, old: Entry, live: Collection[str]) -> dict[str, bytes]:
         """The record to write as a table is dropped or replaced. A damaged one leaves less."""
         if not old.table:
             return {}
@@ -78,9 +80,7 @@ class Histories:
             history = replace(history, held=await self.store_held(held) or history.held)
             places = await self._entries.load(old.places, Places) if old.places else Places()
             history = history.with_notes(places)
-            if labels := await asyncio.to_thread(_labels_in, table, places):
-                blob = await self._entries.put(encode(await self.labels(history) | labels))
-                history = replace(history, labels=blob)
+            history = await self._with_labels(history, table, places, live)
         return {history_key(old.name): encode(history)}
 
     async def left_to_replicas(self, live: Collection[str]) -> list[Chunk]:
@@ -94,8 +94,32 @@ class Histories:
 
     async def labels(self, history: History) -> dict[str, Label]:
         """By the id of a replica."""
-        data = await self._entries.blobs.get(history.labels) if history.labels else encode({})
-        return decode(data, dict[str, Label])
+        return await self._load_labels(history.labels)
+
+    async def last_files(self, name: str) -> dict[str, Label]:
+        """Likewise, of the files that may outlive their deletion on one worker, as of a drop."""
+        history = await self.read(name)
+        return await self._load_labels(history.originals) | await self.labels(history)
+
+    async def _load_labels(self, blob: str | None) -> dict[str, Label]:
+        return decode(await self._entries.blobs.get(blob), dict[str, Label]) if blob else {}
+
+    async def _with_labels(
+        self, history: History, table: Table, places: Places, live: Collection[str]
+    ) -> History:
+        """Earlier tables' labels only name their replicas, as this one may have outdated them."""
+        labels = await self.labels(history)
+        retired = await Retirements(self._entries).among(table.name, labels)
+        labels = {
+            id: replace(label, doubted_on=min(label.homes, default="a worker"))
+            for id, label in labels.items()
+            if id not in retired
+        }
+        own = await asyncio.to_thread(labels_in, table, places, live)
+        replicated = {chunk.piece for chunk in table.chunks if chunk.replicas}
+        labels |= {id: own.pop(id) for id in replicated}
+        blobs = [await self._entries.put(encode(each)) if each else None for each in (labels, own)]
+        return replace(history, labels=blobs[0], originals=blobs[1])
 
     async def deleted_rows(self, history: History) -> deleted.Deleted:
         blob = history.deleted
@@ -146,8 +170,10 @@ class Histories:
         return replace(new, recent=b"", departed=await self.store(await self.departed(new)))
 
 
-def _labels_in(table: Table, places: Places) -> dict[str, Label]:
-    return {chunk.piece: label_of(chunk, places) for chunk in table.chunks if chunk.replicas}
+def labels_in(table: Table, places: Places, live: Collection[str]) -> dict[str, Label]:
+    """Of its files that have replicas, or several originals."""
+    copied = (chunk for chunk in table.chunks if chunk.replicas or len(chunk.holders) > 1)
+    return {piece_of(table.name, chunk): record_of(chunk, places, live) for chunk in copied}
 
 
 def _by_holders(table: Table) -> Held:
@@ -156,6 +182,16 @@ def _by_holders(table: Table) -> Held:
         holders = frozenset(holder for holder, *_ in chunk.copies)
         groups[holders] += recorded(chunk)
     return {holders: np.array(digests, DIGEST) for holders, digests in groups.items()}
+
+
+async def names_over(entries: Entries, source: str) -> set[str]:
+    """Those that have, or have had, a table which may share files with this source."""
+    now = {e.name.lower() for e in await entries.all() if may_share_files(e.source, source)}
+    return now | {
+        unquote(key.removeprefix(HISTORIES))
+        for key, record in (await entries.ledger.list(HISTORIES)).items()
+        if any(may_share_files(old, source) for old in decode(record.value, History).sources)
+    }
 
 
 def may_share_files(*sources: str) -> bool:

@@ -10,6 +10,7 @@ import logging
 import random
 import time
 import zlib
+from collections import defaultdict
 from collections.abc import Collection
 from contextlib import suppress
 from functools import cached_property
@@ -39,6 +40,9 @@ WITNESSES, WITNESS_SECONDS, AGREED_SECONDS = 16, 1.0, 10.0
 """So many other workers are asked about the folders that a listing found empty, for so long, and so
 often."""
 UNMOUNTED = "as if its disk were not mounted there"
+UNKNOWN_LISTING = -1
+"""No listing has this digest, so its holder's next one is sent whole."""
+Listings = dict[str, list[Listed]]
 log = logging.getLogger(__name__)
 
 
@@ -99,6 +103,15 @@ def has_overtaken(table: Table, looks: Looks, before: Table, earlier: Looks) -> 
     return True
 
 
+def as_listings(table: Table) -> Listings:
+    """What its holders would list if nothing had changed."""
+    listings = defaultdict(list)
+    for chunk in table.chunks:
+        for holder, file in as_listed(chunk).items():
+            listings[holder].append(file)
+    return dict(listings)
+
+
 def copy_of(table: Table, holder: str, path: str) -> Listed | None:
     """What the holder would list at this path, if nothing had changed."""
     chunk = table.by_path.get(path)
@@ -146,7 +159,7 @@ class Looker:
 
         async def ask(holder: str) -> None:
             known = places.digests.get(holder), places.pending.get(holder, [])
-            order = Look(source, *known, within, is_thorough, places.heard.get(holder, 0))
+            order = Look(source, *known, within, is_thorough)
             sent = time.monotonic()
             try:
                 if holder:

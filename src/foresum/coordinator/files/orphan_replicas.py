@@ -1,34 +1,48 @@
 """Takes back into a table the files of which only replicas that were set aside are left.
 
 A replica is *set aside* if no table names it and no record retires it, as after a restore or a
-drop. Its label says which file it is. A table of the same name whose source covers that path takes
-it, unless a user has since deleted the file or put another there, or a purge has erased it.
+drop. Its label says which file it is, but not what has become of that. So a table of the same name
+whose source covers the path counts it only in doubt, unless an operator accepts it, or the table is
+being added and the ledger says that the file was already out of sight.
 """
 
 import asyncio
 import os
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
-from itertools import chain
+from collections.abc import Collection, Mapping
+from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import NamedTuple, get_args
 
+import numpy as np
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.files import reconcile
+from foresum.coordinator.files import reconcile, tombstones
 from foresum.coordinator.files.history import Histories
+from foresum.coordinator.files.listings import as_listings
 from foresum.coordinator.files.losses import tenancy_of
 from foresum.coordinator.files.retired_replicas import Retirements
-from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
+from foresum.coordinator.files.source_state import expected
+from foresum.coordinator.files.tombstones import has_same_bytes
+from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each, process_of
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.synopses.pack_holders import ask_all
 from foresum.model.catalog.entry import GivenUp, Places
 from foresum.model.errors import TableError, Unavailable
+from foresum.model.messages.api import Waiver
 from foresum.model.table import POOL, Chunk, Table
 from foresum.tables import Findings, Inspect, Survey, replicas
 from foresum.tables.erased import Screen, without
-from foresum.tables.replicas import Fate, InspectReplicas, Label, ListReplicas, Replica, Trace
+from foresum.tables.replicas import (
+    Fate,
+    InspectReplicas,
+    Label,
+    ListReplicas,
+    Reason,
+    Replica,
+    Trace,
+)
 from foresum.tables.sources.listing import ON_WORKERS, WILDCARD, Walk
 from foresum.tables.stores.storage import is_conclusive
 
@@ -40,6 +54,8 @@ class Aside(NamedTuple):
     """The workers on which it is not known to have rotted."""
     is_after_purge: bool
     """Whether it counted after a restored purge. If that keeps it out, the table lacks it."""
+    doubted_on: str
+    """A worker on which its file may have been deleted, if there is one."""
 
 
 class Search(NamedTuple):
@@ -51,8 +67,46 @@ class Search(NamedTuple):
     """The workers that have any of either."""
     twins: Mapping[int, Chunk] = {}
     """The chunks that have no replicas, each with those of its very file that were set aside."""
-    outdated: frozenset[str] = frozenset()
-    """The paths at which the table has an older file than a replica that is set aside."""
+    paths: Mapping[str, str] = {}
+    """By id, those of all that are set aside."""
+    contested: frozenset[str] = frozenset()
+    """The ids of those at whose paths the table has other bytes, with no record of a rewrite."""
+
+    def as_waived(
+        self, waiver: Waiver, counted: Collection[str], sure: Collection[str]
+    ) -> tuple[list[Aside], dict[str, Reason]]:
+        """Those that are to be taken back, and the ids of those that an operator gives up.
+
+        At the `counted` paths, a removal is of the table's file, and so makes way for the replica.
+        The `sure` ones have only just been given up, and were in no doubt.
+        """
+        paths = ((id, path) for id, path in self.paths.items() if path not in counted)
+        retired = dict[str, Reason](
+            (id, "deleted") for id, p in paths if fnmatchcase(p, waiver.remove)
+        )
+        for id in self.contested:
+            if fnmatchcase(self.paths[id], waiver.accept):
+                retired[id] = "replaced"
+        wanted = [
+            aside._replace(doubted_on="") if is_kept else aside
+            for aside in self.wanted
+            for is_kept in [
+                aside.label.path in sure or fnmatchcase(aside.label.path, waiver.accept)
+            ]
+            if aside.id not in retired
+        ]
+        return wanted, retired
+
+
+def is_settled(fate: Fate, label: Label | None = None, table: Table | None = None) -> bool:
+    """Whether a replica is known to be no last copy of a file that goes on.
+
+    A file that has overwritten its original may be a damaged or an old one, until a table takes it.
+    """
+    chunk = table.by_path.get(label.path) if table and label else None
+    if fate == "overwritten" and label and chunk and chunk.size:
+        return any(h in label.homes and at > label.homes[h].stamp for h, at, _ in chunk.copies)
+    return fate in ("there", "deleted")
 
 
 async def trace(workers: Workers, labels: Mapping[str, Label]) -> dict[str, Fate]:
@@ -69,22 +123,18 @@ async def trace(workers: Workers, labels: Mapping[str, Label]) -> dict[str, Fate
     return fates
 
 
-async def shelve(
-    workers: Workers, held: list[tuple[str, Replica]], fates: Mapping[str, Fate]
-) -> set[str]:
-    """Those whose folders were taken away stay set aside. Gives the workers that have any."""
-    labels = defaultdict[str, dict[str, Label]](dict)
-    for name, replica in held:
-        if replica.label and fates.get(replica.id) == "taken away":
-            labels[name][replica.id] = replica.label.shelved()
-    await ask_all(workers, {n: replicas.LabelReplicas(labels[n]) for n in labels}, type(None))
-    return set(labels)
-
-
 async def search(
-    workers: Workers, entries: Entries, names: Collection[str], source: str, *tables: Table
+    workers: Workers,
+    entries: Entries,
+    names: Collection[str],
+    source: str,
+    *tables: Table,
+    recorded: Mapping[str, Label] = {},
 ) -> Search:
-    """On these workers. The last of the `tables` is the one to add to, and follows the others."""
+    """On these workers. The last of the `tables` is the one to add to, and follows the others.
+
+    `recorded` is what the ledger says of some replicas' files, by id.
+    """
     table, order = tables[-1], ListReplicas(replicas.family_of(tables[-1].name))
 
     async def stock(name: str) -> list[Replica]:
@@ -106,29 +156,60 @@ async def search(
     held = [(name, replica) for name, replica in held if replica.id not in gone]
     if not all(replica.label for _, replica in held):
         held = await _labelled(workers, Histories(entries), table.name, held)
-    held = await _with_returned(workers, held, chain(*stocks))
-    ended = await Retirements(entries).ended_in_backups(table.name, [r for _, r in held])
+    held = [(name, replace(r, label=_with_record(r, recorded))) for name, r in held]
+    ended = await Retirements(entries).known_to_have_ended(table.name, [r for _, r in held])
+    ended |= {r.id for _, r in held if r.label and r.label.is_passed_over}
     purge = await Histories(entries).last_purge(table.name) if held else None
-    later = {r.id for _, r in held if purge and r.outlives(purge.knew_until)}
-    labels = {replica.id: replica.label for _, replica in held if replica.label}
     twins = _twins([(name, r) for name, r in held if r.id not in ended], table)
-    fates = await trace(workers, labels)
-    await _pass_over(workers, held, table, {id for id in fates if fates[id] == "deleted"})
-    await shelve(workers, held, fates)
-    held = [(name, r) for name, r in held if fates.get(r.id) not in ("there", "deleted")]
-    passed_over = ended | {r.id for _, r in held if r.label and r.label.is_passed_over}
-    passed_over |= {id for id in fates if fates[id] == "taken away"}
-    wanted, others = dict[str, Aside](), []
+    fates = await trace(
+        workers, {replica.id: replica.label for _, replica in held if replica.label}
+    )
+    held = [(n, r) for n, r in held if not is_settled(fates.get(r.id, "unknown"), r.label, table)]
+    wanted, others, contested = dict[str, Aside](), [], set[str]()
     for name, replica in held:
-        label = None if replica.id in passed_over else labels.get(replica.id)
+        label = None if replica.id in ended else replica.label
         if label and label.path not in table.by_path and lists(source, label.path):
-            aside = wanted.setdefault(replica.id, Aside(replica.id, label, [], replica.id in later))
+            doubted_on = min(label.homes, default=name)
+            if replica.id in recorded:  # a home that is live has lost it while nobody watched
+                homes = {*label.homes, *label.forgotten}
+                doubted_on = label.doubted_on or min(homes & workers.live.keys(), default="")
+            is_later = bool(purge and replica.outlives(purge.knew_until))
+            aside = wanted.setdefault(
+                replica.id, Aside(replica.id, label, [], is_later, doubted_on)
+            )
             aside.keepers.extend([] if replica.is_rotten else [name])
-        else:
-            others.append(f"{replica.title} on {name}")
-    rest = (replica for _, replica in held if replica.id not in ended)
-    outdated = frozenset(r.label.path for r in rest if r.label and _is_later(r, r.label, table))
-    return Search(list(wanted.values()), others, {name for name, _ in held}, twins, outdated)
+            continue
+        others.append(f"{replica.title} on {name}")
+        if label and not has_same_bytes(table.by_path.get(label.path, label), label):
+            contested.add(replica.id)
+    paths = {replica.id: replica.label.path for _, replica in held if replica.label}
+    keepers = {name for name, _ in held}
+    return Search(list(wanted.values()), others, keepers, twins, paths, frozenset(contested))
+
+
+def _with_record(replica: Replica, recorded: Mapping[str, Label]) -> Label | None:
+    if (record := recorded.get(replica.id)) is None:
+        return replica.label
+    own = replica.label or record
+    return replace(record, counted=own.counted, is_passed_over=own.is_passed_over)
+
+
+async def ended_meanwhile(
+    workers: Workers, labels: Mapping[str, Label], table: Table
+) -> tuple[dict[str, Reason], tombstones.Rows]:
+    """Of the files of an earlier table, those that a witness saw end before this one was added."""
+    reasons, rows = dict[str, Reason](), [tombstones.NO_ROWS]
+    gone = {
+        id: label
+        for id, label in labels.items()
+        if not ((chunk := table.by_path.get(label.path)) and has_same_bytes(chunk, label))
+    }
+    for id, fate in (await trace(workers, gone)).items():
+        if fate != "there" and is_settled(fate, label := gone[id], table):
+            reasons[id] = "deleted" if fate == "deleted" else "replaced"
+            witnesses = {h: process for h in label.homes if (process := process_of(workers, h))}
+            rows.append(tombstones.rows_of(label, dict.fromkeys(label.homes, 0), witnesses))
+    return reasons, np.concatenate(rows)
 
 
 async def _labelled(
@@ -144,37 +225,6 @@ async def _labelled(
     return [(name, replace(r, label=r.label or known.get(r.id))) for name, r in held]
 
 
-async def _with_returned(
-    workers: Workers, held: list[tuple[str, Replica]], every: Iterable[Replica]
-) -> list[tuple[str, Replica]]:
-    """Heeds the deletions on forgotten workers that are back, as a table would have.
-
-    One with none of its files left may only have been cleared, so those are in doubt.
-    """
-    names = {name for _, r in held if r.label for name in r.label.forgotten} & workers.live.keys()
-    labels = {r.id: r.label for r in (every if names else ()) if r.label and r.label.forgotten}
-    for name in names:
-        own = {id: each.forgotten[name] for id, each in labels.items() if name in each.forgotten}
-        fates = await trace(workers, {id: replace(labels[id], homes={name: own[id]}) for id in own})
-        has_some = "there" in fates.values()
-        for id, fate in fates.items():
-            if fate == "deleted" and has_some:
-                labels[id] = replace(labels[id], homes=labels[id].homes | {name: own[id]})
-            elif fate in ("deleted", "taken away"):
-                labels[id] = replace(labels[id], doubted_on=name)
-    return [(name, replace(r, label=labels.get(r.id, r.label))) for name, r in held]
-
-
-def _is_later(replica: Replica, label: Label, table: Table) -> bool:
-    """Whether the table's file at its path is a copy that missed a rewrite."""
-    chunk = table.by_path.get(label.path)
-    may_differ = label.written and not is_conclusive(label.path, label.size)
-    if chunk is None or (chunk.fingerprint == label.fingerprint and not may_differ):
-        return False
-    own = {name: home.stamp for name, home in label.homes.items()}
-    return all(0 < stamp < own.get(name, replica.written) for name, stamp, _ in chunk.copies)
-
-
 def _twins(held: list[tuple[str, Replica]], table: Table) -> dict[int, Chunk]:
     found: dict[int, Chunk] = {}
     for name, replica in held:
@@ -186,21 +236,6 @@ def _twins(held: list[tuple[str, Replica]], table: Table) -> dict[int, Chunk]:
             if is_proved and (chunk.fingerprint, chunk.piece) == (label.fingerprint, replica.id):
                 found[chunk.id] = replicas.with_holders(chunk, (), [name])
     return found
-
-
-async def _pass_over(
-    workers: Workers, held: list[tuple[str, Replica]], table: Table, deleted: set[str]
-) -> None:
-    """Marks the `deleted`, and those at whose paths a user now has a file, as the worker that can
-    tell so may be lost."""
-    unmarked = [(n, r.id, r.label) for n, r in held if r.label and not r.label.is_passed_over]
-    paths = table.by_path.keys() & {label.path for _, _, label in unmarked}
-    fates = await trace(workers, {p: replicas.label_of(table.by_path[p], Places()) for p in paths})
-    marked = defaultdict[str, dict[str, Label]](dict)
-    for name, id, label in unmarked:
-        if id in deleted or fates.get(label.path) == "there":
-            marked[name][id] = replace(label, is_passed_over=True)
-    await ask_all(workers, {n: replicas.LabelReplicas(marked[n]) for n in marked}, type(None))
 
 
 async def take_back(
@@ -221,7 +256,7 @@ async def take_back(
         return table, places, lacking
 
     def assemble() -> Table:
-        listings = {POOL: reconcile.as_listings(table).get(POOL, []) + files}
+        listings = {POOL: as_listings(table).get(POOL, []) + files}
         survey = Survey(table.name, listings, table if table.chunks else None, source, table.reader)
         survey.receive(POOL, Findings(groups, {}))
         return reconcile.assemble(survey)
@@ -232,14 +267,14 @@ async def take_back(
         if not table.chunks:
             raise
         return table, places, lacking
-    absent = reconcile.expected(source, table, places) - workers.live.keys()
+    absent = expected(source, table, places) - workers.live.keys()
     taken = {c.id: _held(c, chosen[c.path], absent) for c in after.chunks if c.path in chosen}
     folders = dict(places.folders)
     for aside in chosen.values():
         for name in absent.intersection(aside.label.homes):
             folders[name] = aside.label.homes[name].folders | folders.get(name, {})
     after = replicas.with_chunks(after, taken)
-    doubted = {id: at for id, c in taken.items() if (at := chosen[c.path].label.doubted_on)}
+    doubted = {id: at for id, c in taken.items() if (at := chosen[c.path].doubted_on)}
     places = replace(places, folders=folders, doubted=places.doubted | doubted)
     labels = {id: chosen[chunk.path].label for id, chunk in taken.items()}
     places = _with_given_up(places, labels, {*absent, *workers.live})

@@ -8,32 +8,43 @@ so an older view of the files never replaces a newer one.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Set
+from collections.abc import AsyncIterator, Collection, Mapping, Set
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
-from functools import partial
 from weakref import WeakValueDictionary
 
+import numpy as np
 from async_lru import alru_cache
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.renames import with_renames
-from foresum.coordinator.files import losses, old_copies, orphan_replicas, reconcile
-from foresum.coordinator.files.compactions import compacted
-from foresum.coordinator.files.history import Histories, may_share_files
-from foresum.coordinator.files.listings import Looker, Looks
+from foresum.coordinator.files import (
+    losses,
+    orphan_replicas,
+    pinned_holders,
+    reconcile,
+    remedies,
+    tombstones,
+)
+from foresum.coordinator.files.evidence import Terms
+from foresum.coordinator.files.history import Histories, labels_in, may_share_files, names_over
+from foresum.coordinator.files.listings import Looker, Looks, as_listings
 from foresum.coordinator.files.lookups import Lookups
-from foresum.coordinator.files.reconcile import Surveyed, in_brief
+from foresum.coordinator.files.reconcile import Surveyed
+from foresum.coordinator.files.remedies import in_brief
 from foresum.coordinator.files.retired_replicas import Retirements, retirements
 from foresum.coordinator.files.shared_replicas import borrow
+from foresum.coordinator.files.source_state import expected, renumbered
+from foresum.coordinator.files.worker_calls import process_of
 from foresum.model.catalog.entry import Entry, Places, key_of
 from foresum.model.errors import NotFound, TableError, Unavailable
 from foresum.model.messages.api import NO_WAIVER, Waiver
 from foresum.model.table import READER_EDITION, Table
 from foresum.tables import ON_WORKERS, amending, replicas
-from foresum.tables.erased import Digests, Screen
+from foresum.tables.erased import Screen
 from foresum.tables.parquet import proving
+from foresum.tables.replicas import Label
 from foresum.tables.stores import s3
 
 MOST_WARNINGS = 10
@@ -87,7 +98,7 @@ class Refresher:
         """
         if waiver.forget_absent and (entry := (await self._entries.require(name))[0]).table:
             facts = entry.source, await self.table(entry), await self.places(entry)
-            await reconcile.await_workers(self._workers, reconcile.expected(*facts))
+            await reconcile.await_workers(self._workers, expected(*facts))
         async with self.turn(name):
             await self._refresh(name, attempt, waiver)
 
@@ -105,7 +116,9 @@ class Refresher:
 
     async def _noting(self, entry: Entry, waiver: Waiver) -> Surveyed:
         try:
-            return await self._resurvey(entry, waiver)
+            screen = await self.histories.screen(entry.name, entry.source, await self.table(entry))
+            terms = await self._terms(entry, screen, waiver, [entry.name])
+            return await self._resurvey(entry, terms)
         except TableError as error:
             await self._note(entry, str(error))
             raise TableError(str(error)) from error
@@ -124,9 +137,10 @@ class Refresher:
             raise Unsettled("its files are being moved")
         before, places = await self.table(entry), await self.places(entry)
         screen = await self.histories.screen(entry.name, entry.source, before)
-        facts = entry.source, before, places, looks, listed, screen
-        survey = partial(reconcile.resurvey, self._workers, *facts, is_hasty=True, busy=busy)
-        found = await self._survey(entry, before, places, survey)
+        terms = await self._terms(entry, screen, NO_WAIVER, [entry.name])
+        found = await reconcile.resurvey(
+            self._workers, entry.source, before, places, looks, listed, terms, True, busy
+        )
         if found.is_settling and found.is_partial and may_wait and not entry.refresh_problem:
             raise Unsettled(f"its files are changing: {found.problem}")
         is_stale = entry.refresh_problem and not _has_taken_all(places, found)
@@ -137,22 +151,18 @@ class Refresher:
             return entry
         return await self._commit(entry, found, None)
 
-    async def _survey(
-        self,
-        entry: Entry,
-        before: Table,
-        places: Places,
-        survey: Callable[..., Awaitable[Surveyed]],
-    ) -> Surveyed:
-        """It is made again if files that it has put in doubt prove to have been compacted."""
+    async def _terms(
+        self, entry: Entry, screen: Screen, waiver: Waiver, names: Collection[str]
+    ) -> Terms:
+        """With the tombstones of these names."""
+        ended = await self._retired.ended(*(names if entry.source.startswith(ON_WORKERS) else ()))
+        return Terms(screen, ended, waiver, entry.retention, proves=not entry.samples)
 
-        async def departed() -> Digests:
-            return await self.histories.departed(await self.histories.read(entry.name))
-
-        found = await (survey := partial(survey, proves=not entry.samples, departed=departed))()
-        doubted = {id: at for id, at in found.places.doubted.items() if id not in places.doubted}
-        paths = await compacted(self._workers, before, found.table, doubted) if doubted else ()
-        return await survey(compacted=paths) if paths else found
+    async def _first_terms(self, blank: Entry, screen: Screen, waiver: Waiver) -> Terms:
+        """A file that has ended has done so for every table that may come to cover it."""
+        is_local = blank.source.startswith(ON_WORKERS)
+        names = await names_over(self._entries, blank.source) if is_local else set()
+        return await self._terms(blank, screen, waiver, {blank.name.lower(), *names})
 
     async def correct(self, entry: Entry) -> Entry:
         """Without the footers that its synopsis has disproved. It may be a newer entry."""
@@ -169,19 +179,20 @@ class Refresher:
     async def amend(self, entry: Entry, table: Table, places: Places | None = None) -> Entry | None:
         """Commit another account of the same files. None if they have been surveyed since."""
         problems, places = filter(None, [entry.refresh_problem]), places or await self.places(entry)
+        places = await asyncio.to_thread(renumbered, places, await self.table(entry), table)
         return await self._commit(entry, Surveyed(table, places, [], list(problems)), None)
 
     async def strike_lost(self, entry: Entry, looks: Looks) -> bool:
         """Of a pinned table, as holders are no part of what it keeps to. Says if any were lost."""
         before, places = await self.table(entry), await self.places(entry)
-        after, places = await reconcile.without_lost(self._workers, before, places, looks)
+        after, places = await pinned_holders.corrected(self._workers, before, places, looks)
         if after is not before:
-            await self.amend(entry, after, old_copies.with_struck(places, before, after, (), {}))
+            await self.amend(entry, after, places)
         return after is not before
 
     async def note_drained(self, name: str, worker: str, is_so: bool = True) -> None:
         """A worker that has handed over its files will not be absent once it has left."""
-        process = reconcile.process_of(self._workers, worker)
+        process = process_of(self._workers, worker)
         while process and (entry := (await self._entries.read(name))[0]) and entry.source:
             places = await self.places(entry)
             others = {n: id for n, id in places.drained.items() if n != worker}
@@ -195,7 +206,7 @@ class Refresher:
     async def reclaim(
         self, entry: Entry, names: Collection[str]
     ) -> tuple[Entry, orphan_replicas.Search, set[str]]:
-        """Take back what these workers have set aside. Also gives the paths that it still lacks."""
+        """Take back what these workers have set aside. Also says why any make it stale."""
         facts = self._workers, self._entries
         while True:
             table, places = await self.table(entry), await self.places(entry)
@@ -209,44 +220,75 @@ class Refresher:
                 entry = newest
                 continue
             if entry.pinned or not found.wanted:
-                return entry, found, {aside.label.path for aside in found.wanted} | found.outdated
+                return entry, found, _told(entry, found, {a.label.path for a in found.wanted})
             found = await orphan_replicas.search(*facts, self._workers.live, entry.source, table)
             screen = await self.histories.screen(entry.name, entry.source, table)
             after, places, lacking = await orphan_replicas.take_back(
                 self._workers, entry.source, table, places, found.wanted, screen
             )
-            told = [*filter(None, [entry.refresh_problem]), *reconcile.told_doubted(places, after)]
+            told = [*filter(None, [entry.refresh_problem]), *remedies.for_doubted(after, places)]
             taken = Surveyed(after, places, [], list(set(told)))
             if new := entry if _is_same(table, after) else await self._commit(entry, taken, None):
-                return new, found, lacking | found.outdated
+                return new, found, _told(entry, found, lacking)
 
     async def _with_reclaimed(
-        self, source: str, found: Surveyed, screen: Screen, *earlier: Table
+        self,
+        source: str,
+        found: Surveyed,
+        terms: Terms,
+        *earlier: Table,
+        recorded: Mapping[str, Label] = {},
+        sure: Collection[str] = (),
     ) -> Surveyed:
         if not source.startswith(ON_WORKERS):
             return found
         workers, table, places = self._workers, found.table, found.places
-        facts = workers, self._entries, places.listed, source
-        aside = await orphan_replicas.search(*facts, *earlier, table)
+        aside = await orphan_replicas.search(
+            workers, self._entries, places.listed, source, *earlier, table, recorded=recorded
+        )
         table = table if earlier else replicas.with_chunks(table, aside.twins)
-        if wanted := aside.wanted:
-            taking = orphan_replicas.take_back(workers, source, table, places, wanted, screen)
-            table, places, _ = await taking
+        wanted, retired = aside.as_waived(terms.waiver, earlier[0].by_path if earlier else (), sure)
+        if wanted:
+            table, places, _ = await orphan_replicas.take_back(
+                workers, source, table, places, wanted, terms.applied_screen
+            )
+        if not table.chunks and found.left_out:
+            problem = in_brief(found.left_out, "; ")
+            raise TableError(f"{problem}. No other file is left, so pass that option to this add")
         if not table.chunks:
             raise reconcile.no_files(source)
-        unsure = dict.fromkeys(found.unsure + reconcile.told_doubted(places, table))
-        return found._replace(table=table, places=places, unsure=list(unsure))
+        unsure = dict.fromkeys(found.unsure + remedies.for_doubted(table, places))
+        return found._replace(table=table, places=places, unsure=list(unsure), retired=retired)
 
-    async def first_version(self, blank: Entry, screen: Screen) -> Entry:
-        found = await reconcile.survey(
-            self.looker, blank.name, blank.source, blank.reader, screen, not blank.samples
-        )
+    async def first_version(self, blank: Entry, screen: Screen, waiver: Waiver) -> Entry:
+        terms, recorded = await self._first_terms(blank, screen, waiver), {}
+        found = await reconcile.survey(self.looker, blank.name, blank.source, blank.reader, terms)
         if blank.source.startswith(ON_WORKERS):
-            await borrow(self._workers, self._entries, blank.source, found.table)
-        found = await self._with_reclaimed(blank.source, found, screen)
+            recorded = await borrow(self._workers, self._entries, blank.source, found.table)
+            if (await self._entries.read(blank.name))[0] is None:
+                recorded |= await self.histories.last_files(blank.name)
+        found = await self._with_reclaimed(blank.source, found, terms, recorded=recorded)
         found = found._replace(table=await self._as_wanted_before(blank, found.table))
         entry = await self._uncommitted(replace(blank, edition=READER_EDITION), found)
-        return await self.caught_up(entry, screen) if found.is_overtaken else entry
+        return await self.caught_up(entry, screen, waiver) if found.is_overtaken else entry
+
+    async def ends_before(self, old: Entry | None, new: Entry) -> dict[str, bytes]:
+        """To write with a first version: what has ended under other names, or since a drop."""
+        if not new.source.startswith(ON_WORKERS):
+            return {}
+        table, labels = await self.table(new), {}
+        with suppress(NotFound):  # a table whose blobs are lost is mended by replacing it
+            if old is None:
+                labels = await self.histories.last_files(new.name)
+            elif old.table:
+                before, places = await self.table(old), await self.places(old)
+                labels = await asyncio.to_thread(labels_in, before, places, ())
+        reasons, rows = await orphan_replicas.ended_meanwhile(self._workers, labels, table)
+        others = await names_over(self._entries, new.source) - {new.name.lower()}
+        if len(theirs := await self._retired.ended(*others)):
+            own = await self._retired.ended(new.name)
+            rows = np.concatenate([await asyncio.to_thread(tombstones.beyond, theirs, own), rows])
+        return await self._retired.adding(new.name, reasons, rows, table.chunks)
 
     async def _as_wanted_before(self, blank: Entry, table: Table) -> Table:
         """A file that was repaired in the table that this replaces still wants as many copies."""
@@ -275,50 +317,48 @@ class Refresher:
         with suppress(NotFound):  # a table whose blobs are lost is mended by replacing it
             places = await self.places(old)
             looks = await self.looker.look_thoroughly(new.source, Places())
-            held = await asyncio.to_thread(reconcile.as_listings, before)
+            held = await asyncio.to_thread(as_listings, before)
             now = {holder: seen.files for holder, seen in looks.seen.items()}
             checked = await losses.check_folders(self._workers, looks, held, now, places)
-            rewound = await losses.rewound(self._workers, before, places, looks)
-            every = losses.joined(checked.lost, rewound, places.lost)
+            every = losses.joined(checked.lost, places.lost)
             for holder in now.keys() & held.keys():  # a deletion of any copy counts
                 paths -= {file.path for file in held[holder]}.difference(every.get(holder, ()))
             lost = losses.joined(
                 {h: {p: at[p] for p in at.keys() & paths} for h, at in every.items()}
             )
             if lost:
-                raise TableError(in_brief(reconcile.told_lost(lost, "add it"), "; "))
+                raise TableError(
+                    in_brief(remedies.for_lost(old.name, lost, places, "add it"), "; ")
+                )
 
-    async def caught_up(self, entry: Entry, screen: Screen) -> Entry:
+    async def caught_up(self, entry: Entry, screen: Screen, waiver: Waiver) -> Entry:
         """A first version that is not yet committed, with the changes since it was made."""
-        return await self._uncommitted(entry, await self._resurvey(entry, NO_WAIVER, screen))
+        terms = await self._first_terms(entry, screen, waiver)
+        return await self._uncommitted(entry, await self._resurvey(entry, terms))
 
     async def _uncommitted(self, entry: Entry, found: Surveyed) -> Entry:
         places = await self._entries.store(found.places)
         entry = await self.with_table(entry, found.table)
         return replace(entry, places=places, refresh_problem=found.problem)
 
-    async def _resurvey(
-        self, entry: Entry, waiver: Waiver, screen: Screen | None = None
-    ) -> Surveyed:
+    async def _resurvey(self, entry: Entry, terms: Terms) -> Surveyed:
         """It lists again if a file changed after its listing, and then reads only what is left."""
         source, table, places = entry.source, await self.table(entry), await self.places(entry)
-        if waiver.accept_erased:
-            screen = Screen()
-        screen = screen or await self.histories.screen(entry.name, source, table)
-        first, given_up = table, set[str]()
+        first, given_up, witnesses = table, set[str](), dict[str, Mapping[str, str]]()
+        doubted = {table.by_id[id].path for id in places.doubted if id in table.by_id}
         for _ in range(MOST_LISTINGS):
             await reconcile.await_workers(self._workers, ())
             looks = await self.looker.look_thoroughly(source, places)
-            facts = source, table, places, looks, (), screen, waiver
-            survey = partial(reconcile.resurvey, self._workers, *facts)
-            found = await self._survey(entry, table, places, survey)
+            found = await reconcile.resurvey(self._workers, source, table, places, looks, (), terms)
             given_up.update(found.given_up)
+            witnesses.update(found.witnesses)
             if not found.is_overtaken:
                 break
             table, places = found.table, found.places
         if given_up:  # they may have replicas that the table had yet to name
             first = replace(first, chunks=[c for c in first.chunks if c.path not in given_up])
-        return await self._with_reclaimed(source, found._replace(given_up=given_up), screen, first)
+        found = found._replace(given_up=given_up, witnesses=witnesses)
+        return await self._with_reclaimed(source, found, terms, first, sure=given_up - doubted)
 
     async def with_table(self, entry: Entry, table: Table, may_defer: bool = False) -> Entry:
         """The entry of a new version, which has no samples yet.
@@ -366,8 +406,7 @@ class Refresher:
         version = None if is_same else await self.with_table(surveyed, found.table, not attempt)
         places = await self._entries.store(found.places)
         history = await self.histories.after_refresh(surveyed.name, before, found.table)
-        ended = await asyncio.to_thread(retirements, before, found.table, found.given_up)
-        history |= await self._retired.adding(surveyed.name, ended)
+        history |= await self._ends_in(before, found)
         while True:
             entry, revision = await self._entries.require(surveyed.name)
             if entry.survey != surveyed.survey:
@@ -395,8 +434,20 @@ class Refresher:
             elif await self._entries.write(new, revision, put=beside):
                 return new
 
+    async def _ends_in(self, before: Table, found: Surveyed) -> dict[str, bytes]:
+        after, given_up = found.table, found.given_up
+        reasons = await asyncio.to_thread(retirements, before, after, given_up)
+        rows = await asyncio.to_thread(tombstones.between, before, after, found.witnesses, given_up)
+        new = [after.by_id[id] for id in after.everything - before.everything if after.is_local]
+        return await self._retired.adding(before.name, {**reasons, **found.retired}, rows, new)
+
     async def _load_places(self, blob: str) -> Places:
         return await self._entries.load(blob, Places)
+
+
+def _told(entry: Entry, found: orphan_replicas.Search, lacking: set[str]) -> set[str]:
+    contested = {found.paths[id] for id in found.contested}
+    return remedies.for_unclaimed(entry.name, lacking, contested)
 
 
 def _has_taken_all(before: Places, found: Surveyed) -> bool:

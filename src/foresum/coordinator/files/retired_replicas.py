@@ -1,29 +1,31 @@
-"""Keeps the `Retired` record of each name: the files whose replicas may go, and why.
+"""Keeps the `Retired` record of each name: the files that have ended, and whose replicas may go.
 
 It is written in the commit that takes a file out of its table, and outlasts the table. A replica
-that it does not name is never removed for being unknown.
+that it does not name is never removed for being unknown. So its oldest rows can be let go: a
+replica that turns up after that is only set aside, or counted in doubt.
 """
 
 import asyncio
 import time
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 
 import numpy as np
 import numpy.typing as npt
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.files import tombstones
 from foresum.model.catalog.entry import Entry, Retired, retired_key
 from foresum.model.catalog.purge import Purge, purge_key
 from foresum.model.codec import decode, encode
-from foresum.model.table import Table
+from foresum.model.table import Chunk, Table
 from foresum.tables.replicas import Reason, Replica, piece_of
 
 ROW = np.dtype([("piece", "<u8"), ("reason", "u1")])
 Rows = npt.NDArray[np.void]
 TICK = 0.001
 REASONS: tuple[Reason, ...] = "deleted", "replaced"
-RECENT_BYTES = 4096
+RECENT_BYTES, MOST_KEPT = 4096, 1 << 18
 
 
 def retirements(before: Table, after: Table, given_up: Collection[str] = ()) -> dict[str, Reason]:
@@ -37,36 +39,70 @@ def retirements(before: Table, after: Table, given_up: Collection[str] = ()) -> 
 
 
 def as_restored(record: Retired) -> Retired:
-    own = [replace(record, restored=())] if record.recent or record.earlier else []
-    return Retired(restored=(*record.restored, *own))
+    """Its tombstones stand, as they only ever keep a file out of a stale table."""
+    own = Retired(record.recent, record.earlier, record.written)
+    restored = *record.restored, *([own] if own != Retired() else [])
+    return replace(record, recent=b"", earlier=None, written=0.0, restored=restored)
 
 
 class Retirements:
     def __init__(self, entries: Entries) -> None:
         self._entries = entries
 
-    async def adding(self, name: str, reasons: Mapping[str, Reason]) -> dict[str, bytes]:
-        """The record to write with the table's new version."""
-        if not reasons:
+    async def adding(
+        self,
+        name: str,
+        reasons: Mapping[str, Reason],
+        ended: tombstones.Rows = tombstones.NO_ROWS,
+        counted: Sequence[Chunk] = (),
+    ) -> dict[str, bytes]:
+        """The record to write with the table's new version, in which these are newly `counted`."""
+        if not (reasons or len(ended) or counted):
             return {}
-        old = await self._read(name)
-        rows = np.array([(_number(id), REASONS.index(why)) for id, why in reasons.items()], ROW)
-        written = max(time.time(), old.written + 2 * TICK)
-        new = replace(old, recent=old.recent + rows.tobytes(), written=written)
+        new = old = await self._read(name)
+        if reasons or len(ended):
+            rows = [(_number(id), REASONS.index(why)) for id, why in reasons.items()]
+            recent, written = (
+                np.array(rows, ROW).tobytes(),
+                max(time.time(), old.written + 2 * TICK),
+            )
+            new = replace(old, recent=old.recent + recent, written=written)
         if len(new.recent) > RECENT_BYTES:
             new = await self._stored(new, await self._rows(new))
-        return {retired_key(name): encode(new)}
+        new = replace(new, recent_ends=new.recent_ends + ended.tobytes())
+        if counted or len(new.recent_ends) > RECENT_BYTES:
+            every = await self._ends(new)
+            rest = await asyncio.to_thread(tombstones.without, every, counted)
+            if len(rest) < len(every) or len(new.recent_ends) > RECENT_BYTES:
+                recent, blob = await self._parted(tombstones.latest(rest))
+                new = replace(new, recent_ends=recent, earlier_ends=blob)
+        return {retired_key(name): encode(new)} if new != old else {}
+
+    async def ended(self, *names: str) -> tombstones.Rows:
+        each = [await self._ends(await self._read(name)) for name in names]
+        return np.concatenate([tombstones.NO_ROWS, *each])
 
     async def among(self, name: str, ids: Collection[str]) -> dict[str, Reason]:
         return await self._among(await self._read(name), ids) if ids else {}
 
-    async def ended_in_backups(self, name: str, replicas: Collection[Replica]) -> set[str]:
-        """The ids that a restored record retires, unless one of these shows a file to be back."""
-        found = set[str]()
-        for record in (await self._read(name)).restored if replicas else ():
+    async def known_to_have_ended(self, name: str, replicas: Collection[Replica]) -> set[str]:
+        """The ids of those whose files must not count again, though no record lets them go.
+
+        Each has a tombstone, or is retired by a restored record. A backup knows nothing of a file
+        that has counted since it was made.
+        """
+        if not replicas:
+            return set()
+        own, found, later = await self._read(name), set[str](), set[str]()
+        for record in own.restored:
             back = {replica.id for replica in replicas if replica.outlives(record.written)}
             found.update(await self._among(record, {replica.id for replica in replicas} - back))
-        return found
+            later |= back
+        labels = {r.id: r.label for r in replicas if r.label and r.id not in later}
+        stones = tombstones.at(await self._ends(own), (label.path for label in labels.values()))
+        return found | {
+            id for id, own in labels.items() if any(s.is_of(own) for s in stones.get(own.path, ()))
+        }
 
     async def just_after(self, name: str) -> float:
         """The earliest time for a new label. Another coordinator's clock may date the records."""
@@ -92,13 +128,23 @@ class Retirements:
         return decode(record.value, Retired) if record else Retired()
 
     async def _rows(self, record: Retired) -> Rows:
-        earlier = bytes(await self._entries.blobs.get(record.earlier)) if record.earlier else b""
-        return np.frombuffer(earlier + record.recent, ROW)
+        return np.frombuffer(await self._joined(record.earlier, record.recent), ROW)
+
+    async def _ends(self, record: Retired) -> tombstones.Rows:
+        data = await self._joined(record.earlier_ends, record.recent_ends)
+        return np.frombuffer(data, tombstones.ROW)
+
+    async def _joined(self, blob: str | None, recent: bytes) -> bytes:
+        return bytes(await self._entries.blobs.get(blob)) + recent if blob else recent
+
+    async def _parted(self, rows: Rows) -> tuple[bytes, str | None]:
+        """A few rows lie in the ledger itself, so that a deletion seldom rewrites a blob."""
+        data = rows.tobytes()
+        return (data, None) if len(data) <= RECENT_BYTES else (b"", await self._entries.put(data))
 
     async def _stored(self, old: Retired, rows: Rows) -> Retired:
-        if rows.nbytes <= RECENT_BYTES:
-            return replace(old, recent=rows.tobytes(), earlier=None)
-        return replace(old, recent=b"", earlier=await self._entries.put(rows.tobytes()))
+        recent, blob = await self._parted(rows[-MOST_KEPT:])
+        return replace(old, recent=recent, earlier=blob)
 
 
 def _number(id: str) -> int:

@@ -11,8 +11,9 @@ import asyncio
 from collections import Counter, defaultdict
 from contextlib import suppress
 
-from foresum.coordinator.files.reconcile import BATCH_FILES, SLOWEST_BYTES_S, in_brief
+from foresum.coordinator.files.reconcile import BATCH_FILES, SLOWEST_BYTES_S
 from foresum.coordinator.files.refresher import Refresher
+from foresum.coordinator.files.remedies import in_brief
 from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
 from foresum.model.catalog.entry import Entry
 from foresum.model.errors import Error

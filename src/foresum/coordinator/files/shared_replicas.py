@@ -1,26 +1,23 @@
 """Gives a new table the files of its source that only replicas under other names still have.
 
 Replicas belong to a name. So each worker copies its own under the new one, where they lie set aside
-until `reclaiming` takes them, as it would after a drop. The tables share nothing from then on.
+until `orphan_replicas` takes them, as it would after a drop. The tables share nothing from then on.
 """
 
 import asyncio
 from collections import defaultdict
 from contextlib import suppress
 from itertools import chain
-from urllib.parse import unquote
 
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.files.history import Histories, may_share_files
-from foresum.coordinator.files.orphan_replicas import lists, trace
+from foresum.coordinator.files.history import Histories, may_share_files, names_over
+from foresum.coordinator.files.orphan_replicas import is_settled, lists, trace
 from foresum.coordinator.files.retired_replicas import Retirements
 from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
 from foresum.coordinator.pool.workers import Workers
 from foresum.model.catalog.entry import Entry, Places
-from foresum.model.catalog.purge import HISTORIES, History
-from foresum.model.codec import decode
 from foresum.model.errors import NotFound
 from foresum.model.table import Chunk, Table
 from foresum.tables.replicas import (
@@ -30,26 +27,22 @@ from foresum.tables.replicas import (
     Replica,
     copying_seconds,
     family_of,
-    label_of,
+    record_of,
 )
 
 Held = list[tuple[str, Replica]]
 
 
-async def borrow(workers: Workers, entries: Entries, source: str, table: Table) -> None:
-    """A file that a table counts goes before one that is set aside, and a later one before an
-    earlier. A name that has a replica of its own at that path borrows none.
+async def borrow(workers: Workers, entries: Entries, source: str, table: Table) -> dict[str, Label]:
+    """Gives what the ledger says of the copies' files, by their new ids, where it says anything.
 
-    Only a table that follows its files can show that one which another name has lost is back.
+    A file that a table counts goes before one that is set aside. A name that has a replica of its
+    own at that path borrows none. Only a table that follows its files can show that one which
+    another name has lost is back.
     """
     tables = {e.name.lower(): e for e in await entries.all() if may_share_files(e.source, source)}
-    former = {
-        unquote(key.removeprefix(HISTORIES))
-        for key, record in (await entries.ledger.list(HISTORIES)).items()
-        if any(may_share_files(old, source) for old in decode(record.value, History).sources)
-    }
-    if not (names := {*tables, *former} - {table.name.lower()}):
-        return
+    if not (names := await names_over(entries, source) - {table.name.lower()}):
+        return {}
     holders, own = list(workers.live), family_of(table.name)
     asks = [(ListReplicas(), [holder], CALL_SECONDS) for holder in holders]
     families = defaultdict[str, Held](list)
@@ -57,11 +50,14 @@ async def borrow(workers: Workers, entries: Entries, source: str, table: Table) 
         for replica in (each for each in stock if not each.is_rotten):
             families[replica.family].append((holder, replica))
     had = {label.path for label in (await _aside(entries, table.name, families[own])).values()}
-    counted, labels = dict[str, Label](), dict[str, Label]()
+    counted, labels, recorded = dict[str, Label](), dict[str, Label](), dict[str, Label]()
     for name in (name for name in names if families[family_of(name)]):
         labels |= await _aside(entries, name, families[family_of(name)])
         with suppress(NotFound):  # its blobs are lost, so only the labels can tell
-            counted |= await _counted(entries, tables[name]) if name in tables else {}
+            if name in tables:
+                counted |= await _counted(entries, tables[name])
+            else:
+                recorded |= await Histories(entries).last_files(name)
     followed = {family_of(name) for name, entry in tables.items() if not entry.pinned}
     unsure = labels.keys() | counted.keys()
     unsure -= {id for id in counted if id.partition("-")[0] in followed}
@@ -75,14 +71,16 @@ async def borrow(workers: Workers, entries: Entries, source: str, table: Table) 
         if id in keepers and label.path not in table.by_path and label.path not in had
         if id not in ended and lists(source, label.path)
     }
-    fates = await trace(workers, lacked)
-    ids = [id for id in lacked if fates[id] == "unknown"]
-    ids.sort(key=lambda id: (id not in unsure, id in counted, lacked[id].written))
-    orders = []
+    fates, recorded = await trace(workers, lacked), recorded | counted
+    ids = [id for id in lacked if not is_settled(fates[id])]
+    ids.sort(key=lambda id: (id not in unsure, id in counted, lacked[id].counted))
+    orders, vouched = [], dict[str, Label]()
     for id in {lacked[id].path: id for id in ids}.values():
         order = LendReplica(id, f"{own}-{id.partition('-')[2]}", replace(lacked[id], chunk=None))
         orders += [(order, [holder], copying_seconds(order.label)) for holder in keepers[id]]
+        vouched |= {order.new_id: recorded[id]} if id in recorded else {}
     await ask_each(workers, orders, type(None))
+    return vouched
 
 
 async def _counted(entries: Entries, entry: Entry) -> dict[str, Label]:
@@ -97,7 +95,7 @@ async def _counted(entries: Entries, entry: Entry) -> dict[str, Label]:
     disks = {name: each for name, each in places.given_up.items() if entry.pinned and each.is_disk}
 
     def label(chunk: Chunk) -> Label:
-        own = label_of(chunk, places)
+        own = record_of(chunk, places)
         homes = [name for name, each in disks.items() if chunk.id in each.originals]
         homes += own.homes if has_drifted else ()
         return replace(own, doubted_on=own.doubted_on or min(homes, default=""))
@@ -119,7 +117,7 @@ async def _aside(entries: Entries, name: str, held: Held) -> dict[str, Label]:
     purge = await histories.last_purge(name)
     replicas = [r for holder, r in held if not (purge and holder in purge.workers)]
     ended = {*await retirements.among(name, {replica.id for replica in replicas})}
-    ended |= await retirements.ended_in_backups(name, replicas)
+    ended |= await retirements.known_to_have_ended(name, replicas)
     ended |= {r.id for r in replicas if r.label and r.label.is_passed_over}
     known = await histories.labels(await histories.read(name))
     labels = {r.id: r.label or known.get(r.id) for r in replicas if r.id not in ended}

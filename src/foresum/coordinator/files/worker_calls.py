@@ -34,6 +34,12 @@ async def _call_while_reading(link: Link, message: object, reply: type[T], timeo
             call.exception()
 
 
+def process_of(workers: Workers, name: str) -> str | None:
+    """None if the worker is not connected."""
+    worker = workers.live.get(name)
+    return worker.hello.tenancy.process if worker and worker.hello.tenancy else None
+
+
 async def ask_each(
     workers: Workers,
     orders: Sequence[tuple[object, Sequence[str], float]],

@@ -19,8 +19,9 @@ from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.receipts import mark_key
 from foresum.coordinator.files import content_hashes
-from foresum.coordinator.files.reconcile import expected, in_brief
 from foresum.coordinator.files.refresher import Refresher
+from foresum.coordinator.files.remedies import in_brief
+from foresum.coordinator.files.source_state import expected
 from foresum.coordinator.jobs.ddl import has_taken_effect
 from foresum.coordinator.jobs.purged_jobs import purge_of
 from foresum.coordinator.jobs.store import JobStore

@@ -18,7 +18,7 @@ from functools import partial
 from pathlib import Path
 
 from foresum.coordinator.access import job_tables
-from foresum.coordinator.files.reconcile import in_brief
+from foresum.coordinator.files.remedies import in_brief
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.copy_to import STAGINGS, Staging, is_foreign
 from foresum.coordinator.jobs.purged_jobs import AUDIT, QUOTING, is_earlier, purge_of

@@ -17,7 +17,7 @@ from foresum.coordinator.files.content_hashes import identified
 from foresum.coordinator.files.deleted import deleted_in, united
 from foresum.coordinator.files.history import Histories
 from foresum.coordinator.files.listings import Looker, copy_of
-from foresum.coordinator.files.orphan_replicas import covers, trace
+from foresum.coordinator.files.orphan_replicas import covers, is_settled, trace
 from foresum.model.catalog.entry import Places
 from foresum.model.catalog.purge import History, Purge
 from foresum.model.errors import Unavailable
@@ -93,7 +93,7 @@ async def after_drop(histories: Histories, looker: Looker, history: History) -> 
     """As `after_repeat`, once the table has ended. Files that may live only as replicas stay."""
     labels = await histories.labels(history)
     fates = await trace(looker.workers, labels)
-    kept = matching(label for id, label in labels.items() if fates[id] == "unknown")
+    kept = matching(label for id, label in labels.items() if not is_settled(fates[id]))
     if not len(due := np.setdiff1d(await undecided(histories, history), kept)):
         return history
     return replace(await _among(histories, looker, history, None, due), labels=history.labels)

@@ -12,7 +12,7 @@ from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass, field
 
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.files.reconcile import in_brief
+from foresum.coordinator.files.remedies import in_brief
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.replicas.strays import remove_strays, take_stock

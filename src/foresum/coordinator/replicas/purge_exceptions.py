@@ -10,7 +10,7 @@ import numpy as np
 
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.files.history import Histories
-from foresum.coordinator.files.orphan_replicas import trace
+from foresum.coordinator.files.orphan_replicas import is_settled, trace
 from foresum.coordinator.pool.workers import Workers
 from foresum.model.catalog.purge import Purge
 from foresum.tables.erased import DIGEST, recorded
@@ -47,4 +47,4 @@ async def untraced(workers: Workers, table: str, replicas: Collection[Replica]) 
         r.id: r.label for r in replicas if r.label and r.family == family and not r.is_removed
     }
     fates = await trace(workers, labels)
-    return {id: label for id, label in labels.items() if fates[id] == "unknown"}
+    return {id: label for id, label in labels.items() if not is_settled(fates[id])}

@@ -23,8 +23,9 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.files.losses import joined
-from foresum.coordinator.files.reconcile import in_brief, still_drained
+from foresum.coordinator.files.remedies import in_brief
 from foresum.coordinator.files.retired_replicas import Retirements
+from foresum.coordinator.files.source_state import still_drained
 from foresum.coordinator.files.worker_calls import CALL_SECONDS
 from foresum.coordinator.pool.placement import Copy, Need, plan
 from foresum.coordinator.pool.workers import Workers
@@ -416,9 +417,6 @@ class FileRepair:
     async def _send(self, order: MakeReplica, source: Member, target: Member) -> None:
         name, to = source.worker.hello.name, target.worker.hello.name
         chunk, order = order.chunk, replace(order, sources={name: source.worker.hello.address})
-        held = (r.label for r in source.stock or () if r.id == chunk.piece)
-        if not order.label.written and (own := next(held, None)):
-            order = replace(order, label=replace(order.label, written=own.written))
         try:
             if name not in chunk.replicas:
                 await source.worker.link.call(Offer(chunk), type(None), copying_seconds(chunk))

@@ -4,8 +4,9 @@ A replica may be the last copy of a file, so it goes only for a reason that name
 
 | Reason | The evidence |
 | --- | --- |
-| deleted, replaced | The ledger's `Retired` record, or the word of a worker that had the original |
-| replaced | Its table has taken a later file from the same place, or has a replica just like it |
+| deleted, replaced | The ledger's `Retired` record, or a worker that witnessed the deletion |
+| replaced | A worker has its original |
+| replaced | Its table has taken a later file in that place, or has a replica just like it |
 | purged | A purge has erased its file, or is cleaning the worker of all that its table left there |
 | purged | It has no label, and is older than a purge that passed over its forgotten worker |
 | surplus | Enough other copies have just been read, and found sound: see `surplus` |
@@ -13,7 +14,7 @@ A replica may be the last copy of a file, so it goes only for a reason that name
 A restored record knows nothing of what happened after its backup. So a restored `Retired` removes
 none, and a restored purge leaves each replica that `outlives` it, unless its file was deleted.
 
-Any other stays where it is, *set aside*, until a table takes it back: see `reclaiming`.
+Any other stays where it is, *set aside*, until a table takes it back: see `orphan_replicas`.
 """
 
 import asyncio
@@ -29,9 +30,10 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.files.history import Histories
-from foresum.coordinator.files.orphan_replicas import covers, shelve, trace
-from foresum.coordinator.files.reconcile import in_brief
+from foresum.coordinator.files.orphan_replicas import covers, is_settled, trace
+from foresum.coordinator.files.remedies import in_brief
 from foresum.coordinator.files.retired_replicas import Retirements
+from foresum.coordinator.files.tombstones import has_same_bytes
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.replicas.purge_exceptions import later_than, spared
 from foresum.coordinator.restoring import CLOSED
@@ -51,7 +53,6 @@ from foresum.tables.replicas import (
     RemoveReplicas,
     Replica,
     family_of,
-    forgotten_homes,
     label_of,
     pieces_of,
 )
@@ -115,8 +116,9 @@ class Sweeper:
         known, aside, self.is_waiting = _names(mirror.records), defaultdict(list), False
         for name, replica in rest:
             patience = seconds if replica.family in owners else dropped_seconds
-            fate = fates.get(replica.id, "unknown")
-            if fate not in ("there", "deleted") and not _has_successor(replica, owners, held):
+            fate, owner = fates.get(replica.id, "unknown"), owners.get(replica.family)
+            is_spare = is_settled(fate, replica.label, owner[1] if owner else None)
+            if not (is_spare or _has_twin(replica, owners, held)):
                 aside[name].append(replica)
             elif now < self._unnamed_since[replica.id] + patience:
                 self.is_waiting = True
@@ -130,11 +132,10 @@ class Sweeper:
         for entry, _, chunks in owners.values():
             if back := await Retirements(entries).among(entry.name, held & chunks.keys()):
                 await Retirements(entries).revoke(entry, back)
-        labelled = await self._label(stocks, owners, held)
-        labelled |= await shelve(self._workers, rest, fates)
+        labelled = await self._label(stocks, owners)
         return labelled | {name for name in verdicts if verdicts[name]}
 
-    async def _label(self, stocks: Stocks, owners: Mapping[str, Owner], held: set[str]) -> set[str]:
+    async def _label(self, stocks: Stocks, owners: Mapping[str, Owner]) -> set[str]:
         labels = defaultdict[str, dict[str, Label]](dict)
         places = {
             family: await self._entries.load(entry.places, Places) if entry.places else Places()
@@ -148,10 +149,7 @@ class Sweeper:
             (entry, _, chunks), old = owners[replica.family], replica.label
             if chunk := chunks.get(replica.id):
                 homes = set(chunk.holders[: len(chunk.stamps)])
-                facts = homes, chunk.content, places[replica.family].doubted.get(chunk.id, "")
-                is_true = old and (set(old.homes), old.content, old.doubted_on) == facts
-                forgotten = forgotten_homes(chunk, places[replica.family])
-                is_true = is_true and old and old.forgotten.keys() == forgotten.keys()
+                is_true = old and (set(old.homes), old.content) == (homes, chunk.content)
                 added = entry.added or 0.0
                 is_current = old and old.chunk == chunk.id and old.counted >= added
                 if old is None or old.is_passed_over or not (is_true and is_current):
@@ -160,28 +158,17 @@ class Sweeper:
                         ends[entry.name] = await Retirements(self._entries).just_after(entry.name)
                     counted = max(new.counted, added, ends[entry.name])
                     labels[name][replica.id] = replace(new, counted=counted)
-            elif old and not old.is_passed_over and _rival(replica, owners, held):
-                labels[name][replica.id] = replace(old, is_passed_over=True)
         await ask_all(self._workers, {n: LabelReplicas(labels[n]) for n in labels}, type(None))
         return set(labels)
 
 
-def _rival(replica: Replica, owners: Mapping[str, Owner], held: set[str]) -> Chunk | None:
-    """The chunk that its table has at its path, if that has a sound replica of its own."""
-    owner, label = owners.get(replica.family), replica.label
-    chunk = owner[1].by_path.get(label.path) if owner and label else None
-    return chunk if chunk and chunk.piece in held else None
-
-
-def _has_successor(replica: Replica, owners: Mapping[str, Owner], held: set[str]) -> bool:
-    """Whether its table has the same bytes in another replica, or a rewrite of its original."""
+def _has_twin(replica: Replica, owners: Mapping[str, Owner], held: set[str]) -> bool:
+    """Whether its table has the same bytes at its path, in a sound replica of its own."""
     owner, label = owners.get(replica.family), replica.label
     if not (owner and label and (chunk := owner[1].by_path.get(label.path))):
         return False
-    if chunk.fingerprint == label.fingerprint and is_conclusive(chunk.path, chunk.size):
-        return chunk.piece in held
-    homes = label.homes if chunk.size else {}
-    return any(name in homes and stamp > homes[name].stamp for name, stamp, _ in chunk.copies)
+    is_proved = is_conclusive(chunk.path, chunk.size) or bool(chunk.content and label.content)
+    return is_proved and has_same_bytes(chunk, label) and chunk.piece in held
 
 
 async def _owners(entries: Entries, mirror: Mirror, stocks: Stocks) -> dict[str, Owner]:

@@ -83,7 +83,7 @@ class TableAnswers:
         if RECEIPTS + ask.call not in self._mirror.records:
             old = self._access.table(ask.caller, ask.name)
             self._access.require_table(ask.caller, old, "refresh")
-        waiver = Waiver(ask.forget_absent, ask.accept_erased, ask.remove)
+        waiver = Waiver(*(getattr(ask, name) for name in Waiver.__struct_fields__))
         entry = await self._catalog.refresh(self.attempt(visit, ask), ask.name, waiver)
         if entry:
             with suppress(Denied):  # it may have been closed meanwhile, but the refresh is done

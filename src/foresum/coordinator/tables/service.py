@@ -36,6 +36,7 @@ from foresum.coordinator.files.history import may_share_files
 from foresum.coordinator.files.listings import Looker
 from foresum.coordinator.files.lookups import Lookups
 from foresum.coordinator.files.refresher import Refresher
+from foresum.coordinator.files.remedies import in_brief
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.synopses.pack_holders import known_stocks
 from foresum.coordinator.synopses.traffic import Traffic
@@ -57,7 +58,6 @@ from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.system import vital, wait_for
 from foresum.tables import ON_WORKERS, replicas, settle
-from foresum.tables.erased import Screen
 from foresum.tables.safety import Safety
 
 ROSTER = "catalog/workers"
@@ -140,9 +140,11 @@ class Catalog:
             pinned=asked.pinned,
             lineage=secrets.token_hex(8),
             copies=asked.copies,
+            retention=asked.retention,
         )
         _require_own_disks(blank)
         entry, surveyed_after, took = blank, None, 0.0
+        waiver = Waiver(accept_erased=asked.accept_erased, accept=asked.accept)
         purged, place, histories = 0.0, None, self.refresher.histories
 
         async def step() -> None:
@@ -155,8 +157,8 @@ class Catalog:
             if old and not asked.replace:
                 if not _is_as_asked(old, blank, asked):
                     raise _taken(old)
-                waiver = Waiver(asked.forget_absent, asked.accept_erased)
-                return await self._refresh(attempt, name, waiver)
+                forgets = asked.forget_absent
+                return await self._refresh(attempt, name, changed(waiver, forget_absent=forgets))
             rival = old.survey if old and old.source == blank.source else None
             began, before = time.monotonic(), await self._replaced(old, blank.source)
             last = purge.began if (purge := await histories.last_purge(name)) else 0.0
@@ -164,21 +166,21 @@ class Catalog:
                 await self._muster(blank.source, asked.forget_absent)
             announce()
             screen = await histories.screen(name, blank.source, before)
-            screen = Screen() if asked.accept_erased else screen
             if is_first:
-                entry = await self.refresher.first_version(blank, screen)
+                entry = await self.refresher.first_version(blank, screen, waiver)
                 surveyed_after, purged, took = rival, last, time.monotonic() - began
             elif rival != surveyed_after:  # it may have seen newer files
                 if old and rival:
                     await refresh_lock.pause(self._mirror, old, took)
-                entry, surveyed_after = await self.refresher.caught_up(entry, screen), rival
+                entry, surveyed_after = await self.refresher.caught_up(entry, screen, waiver), rival
                 took = time.monotonic() - began
             if old and before and not asked.forget_absent:
                 await self.refresher.refuse_losses(old, before, entry)
             version = old.version + 1 if old else 1
             private = bool(old and old.guard.private) if asked.private is None else asked.private
             guard = guard_after(old, entry, caller.user, private)
-            left = await histories.after_end(old) if old else {}
+            left = await histories.after_end(old, self._workers.live) if old else {}
+            left |= await self.refresher.ends_before(old, entry)
             new = changed(entry, version=version, guard=guard)
             if before:
                 after = await self.refresher.table(entry)
@@ -211,6 +213,7 @@ class Catalog:
                 raise TableError(f"{old.name} was uploaded, so its only option is private")
             new, claims = changed(old, guard=guard, **options), {}
             new = changed(new, refresh_every=new.refresh_every or None)
+            new = changed(new, retention=new.retention or None)
             _require_own_disks(new)
             if new.pinned != old.pinned:  # which spoils any refresh that is under way
                 new = changed(new, surveys=old.surveys + 1)
@@ -296,7 +299,9 @@ class Catalog:
             old = None if caller.has_dropped(name) else old
             guard = guard_after(old, entry, caller.user, is_private)
             new = changed(entry, version=old.version + 1 if old else 1, guard=guard)
-            beside = await self.refresher.histories.after_end(old) if old else {}
+            beside = (
+                await self.refresher.histories.after_end(old, self._workers.live) if old else {}
+            )
             if maker and old and old.guard.id == guard.id:
                 await self._mirror.reach(revision)  # which shows the grants as they then stood
                 sources, grants = self.access.grants_to_keep(old, maker)
@@ -317,7 +322,7 @@ class Catalog:
             (entry, revision), left = await self._entries.read(name), {}
             if entry:
                 self.access.require_table(caller, entry, "drop")
-                left = await self.refresher.histories.after_end(entry)
+                left = await self.refresher.histories.after_end(entry, self._workers.live)
             await attempt.commit(None, revision, beside=left)
 
         await attempt.run(step)
@@ -440,7 +445,7 @@ class Catalog:
                 paths = [chunk.path for chunk in replicas.orphans(table, self._workers.live)]
                 if paths and may_share_files(old.source, source):
                     raise TableError(
-                        f"only the pool's copies are left of {reconcile.in_brief(paths)}, and they "
+                        f"only the pool's copies are left of {in_brief(paths)}, and they "
                         f"would go with {old.name}. Use alter, or drop it first: an add takes them "
                         "back, and a purge gives them up"
                     )
@@ -448,6 +453,8 @@ class Catalog:
         return None
 
     async def _refresh(self, attempt: Attempt, name: str, waiver: Waiver) -> None:
+        if waiver.remove_doubted and waiver.keep_doubted:
+            raise TableError("pass only one of remove_doubted and keep_doubted")
         await refresh_lock.wait_out(self._mirror, name)
         if waiver.forget_absent and (entry := (await self._entries.require(name))[0]).source:
             await self._muster(entry.source, True)
@@ -460,7 +467,7 @@ class Catalog:
         if absent and not forget_absent:
             raise TableError(
                 "the table would lack any files that only absent workers hold "
-                f"({reconcile.in_brief(absent, most=20)}). "
+                f"({in_brief(absent, most=20)}). "
                 "Start them or, if they are gone for good, add it with forget_absent"
             )
         if absent:
@@ -492,15 +499,18 @@ class Catalog:
 
 def _is_as_asked(old: Entry, new: Entry, asked: NewTable) -> bool:
     options = "source", "reader", "samples", "rollups", "refresh_every", "pinned", "copies"
-    is_alike = all(getattr(old, option) == getattr(new, option) for option in options)
+    is_alike = all(getattr(old, name) == getattr(new, name) for name in (*options, "retention"))
     return (
         is_alike and asked.seed in (None, old.seed) and asked.private in (None, old.guard.private)
     )
 
 
 def _require_own_disks(entry: Entry) -> None:
-    if entry.copies and not entry.source.startswith(ON_WORKERS):
-        raise TableError(f"copies is only for files on the workers' own disks ({ON_WORKERS}...)")
+    for option in () if entry.source.startswith(ON_WORKERS) else ("copies", "retention"):
+        if getattr(entry, option):
+            raise TableError(
+                f"{option} is only for files on the workers' own disks ({ON_WORKERS}...)"
+            )
 
 
 def _taken(old: Entry) -> TableError:

@@ -13,6 +13,8 @@ FENCE = "cluster/fence"
 """A key written before tables' blobs are removed. A commit that newly names one expects it."""
 TABLES, GRANTS = "catalog/tables/", "catalog/grants/"
 TOMBSTONES, RETIRED = "catalog/closed/", "catalog/retired/"
+UNWITNESSED = "?"
+"""In `Places.lost`, in place of a disk: the file has vanished, and nobody saw it deleted."""
 
 
 def is_name(name: str) -> bool:
@@ -42,18 +44,23 @@ def retired_key(name: str) -> str:
 
 
 class Retired(Struct, frozen=True):
-    """The files whose replicas may go, each by the end of their id, and why. It outlasts a drop."""
+    """The files that have ended on workers' disks. It outlasts a drop."""
 
     recent: bytes = b""
     earlier: str | None = None
+    """These two name the replicas that may go, each by the end of its id, and say why."""
     written: float = 0.0
     """The Unix time at which the last was added."""
     restored: tuple["Retired", ...] = ()
     """Those that came from backups. Their files may have come back since, so they remove none."""
+    recent_ends: bytes = b""
+    earlier_ends: str | None = None
+    """These two are the files' tombstones. Each `earlier` is a blob."""
 
     @property
     def blobs(self) -> set[str]:
-        return {each.earlier for each in (self, *self.restored) if each.earlier}
+        blobs = self.earlier, self.earlier_ends, *(each.earlier for each in self.restored)
+        return set(filter(None, blobs))
 
 
 class GivenUp(Struct, frozen=True):
@@ -85,12 +92,16 @@ class Places(Struct, frozen=True):
     """Only 0.3.0 wrote these two. They are the workers, and by worker the folders, whose files it
     gave up and did not fingerprint. The next purge bars them."""
     struck: dict[int, int] = {}
-    """The originals that were struck off while out of sight, by a digest of the path and stamp,
-    each with its chunk's id. One that turns up again is no newer than a later chunk there."""
+    """Only 0.5.0 wrote this, in place of tombstones. It has the originals that were struck off
+    while out of sight, by a digest of the path and stamp."""
     rotten: dict[str, list[str]] = {}
     """By holder, the replicas' ids of the files whose copies there were found damaged."""
     examined: dict[str, str] = {}
     """By worker, the process whose listing was last gone through whole."""
+    restarts: dict[str, int] = {}
+    """By worker, a number for its latest new process. They rise in the order of being examined."""
+    absent_since: dict[str, int] = {}
+    """By absent worker, the highest of those numbers while it was last seen."""
     drained: dict[str, str] = {}
     """The workers that have handed over their files, each with the process that did."""
     loners: list[str] = []
@@ -99,11 +110,7 @@ class Places(Struct, frozen=True):
     """The workers that have the source's folder, if only an empty one."""
     given_up: dict[str, GivenUp] = {}
     doubted: dict[int, str] = {}
-    """By id, the chunks that replicas keep though a user may have ended them, and where."""
-    heard: dict[str, int] = {}
-    """By worker, the latest time in its `Seen.left` that has been gone through."""
-    unread: list[str] = []
-    """The pending paths whose files were still changing, so that no fault was found with them."""
+    """By id, the chunks that are counted though a user may have deleted them, and where."""
 
 
 class View(Struct, frozen=True):
@@ -199,6 +206,8 @@ class Entry(Struct, frozen=True, kw_only=True):
     if 0.4.0 or earlier made that."""
     copies: int | None = None
     """How many live copies of each file the workers' own disks should have, if that is stated."""
+    retention: float | None = None
+    """The age in seconds from which users delete its files, if that is stated."""
     added: float | None = None
     """The Unix time at which its add began. Every holder has been listed since then."""
     joined: tuple[str, ...] = ()

@@ -55,13 +55,15 @@ class History(Struct, frozen=True):
     """The blob of the last purge's unseen files. If it repeats itself, it erases only these."""
     labels: str | None = None
     """The blob of the labels of its ended tables' replicas. 0.4.0 put none beside them."""
+    originals: str | None = None
+    """Likewise, of its last table's files that had several originals and no replica."""
     copies: str | None = None
     """The blob of the audit ids of the COPYs that may have written the last purge's old rows."""
 
     @property
     def blobs(self) -> set[str]:
         blobs = self.departed, self.erased, self.held, self.deleted, self.unseen, self.labels
-        return set(filter(None, (*blobs, self.copies)))
+        return set(filter(None, (*blobs, self.copies, self.originals)))
 
     def with_notes(self, places: Places) -> "History":
         """With what 0.3.0 noted for a table that is ending, or is being purged."""

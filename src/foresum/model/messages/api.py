@@ -125,6 +125,9 @@ class NewTable(Struct, frozen=True):
     copies: Copies | None = None
     """How many live copies of each file the workers keep. By default, as many as it has had."""
     accept_erased: bool = False
+    retention: Positive | None = None
+    """Seconds. An older file that vanishes from a worker's own disk is taken to be deleted."""
+    accept: str = ""
 
 
 class Waiver(Struct, frozen=True):
@@ -135,7 +138,12 @@ class Waiver(Struct, frozen=True):
     accept_erased: bool = False
     """Count the files that are there now though a purge has erased or barred them."""
     remove: str = ""
-    """A glob. Remove the files that match it, if only the pool's own copies of them are left."""
+    """A glob. Remove the files that match it, if no worker is seen to have an original."""
+    accept: str = ""
+    """A glob. Count what is at these paths, though it was left out or is in doubt."""
+    remove_doubted: bool = False
+    keep_doubted: bool = False
+    """These two settle the files that the table has said may have been deleted."""
 
 
 NO_WAIVER = Waiver()
@@ -151,6 +159,8 @@ class TableOptions(Struct, frozen=True, omit_defaults=True):
     refresh_every: Annotated[float, Meta(ge=0)] | None = None
     """Seconds, or 0 for no timer."""
     copies: Copies | None = None
+    retention: Annotated[float, Meta(ge=0)] | None = None
+    """Seconds, or 0 for none."""
 
 
 class TableInfo(Struct, frozen=True):

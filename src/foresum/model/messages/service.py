@@ -308,6 +308,9 @@ class RefreshTable(TableWrite[TableInfo | None], frozen=True):
     forget_absent: bool
     accept_erased: bool = False
     remove: str = ""
+    accept: str = ""
+    remove_doubted: bool = False
+    keep_doubted: bool = False
     """These are the fields of a `Waiver`."""
 
 

@@ -69,7 +69,7 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
     """`base` is this worker's data folder."""
     noted = order.noted
     kinds = {mount.mountpoint: mount.fstype for mount in psutil.disk_partitions(all=True)}
-    identity = cache(lambda folder: _identity(base / folder))
+    identity = cache(lambda folder: identity_of(base / folder))
     mounted = cache(lambda folder: kinds.get(os.path.realpath(base / folder), ""))
 
     def disk(folder: str) -> int:
@@ -167,7 +167,7 @@ def folder_of(path: str) -> str:
     return os.path.dirname(path) or "."  # noqa: PTH120
 
 
-def _identity(folder: Path) -> int:
+def identity_of(folder: Path) -> int:
     """The device is left out, as its number differs from one machine to the next."""
     inode = 0
     with suppress(OSError):  # it is gone or closed to us

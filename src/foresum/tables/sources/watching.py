@@ -56,8 +56,6 @@ class Look(Struct, frozen=True):
     """How many seconds old a listing may be. At 0, it must begin after the call."""
     is_thorough: bool = False
     """Whether that must be a whole listing, which relies on nothing that is kept."""
-    heard: int = 0
-    """The latest time in a `Seen.left` that the caller knows of."""
 
 
 class Seen(Struct, frozen=True):
@@ -86,10 +84,6 @@ class Seen(Struct, frozen=True):
     """For those of the files that were heard to be made, at most how many seconds ago that was."""
     is_disputed: bool = False
     """Whether the doubt is that other workers see files in a `bare` folder."""
-    left: dict[str, int] = {}
-    """On a worker's own disk, the files that were heard to go, if only unlisted, and when."""
-    touched: list[str] = []
-    """Those of them that were written to or moved since the known listing, and not just deleted."""
     has_folder: bool = False
     """Whether the worker's own disk has the folder that the source spells out."""
 
@@ -148,10 +142,18 @@ class Watch:
     """`update` blocks, and is for one thread at a time. `hear` may be called meanwhile."""
 
     def __init__(
-        self, source: str, folder: Path, notifier: Notifier | None, stir: Callable[[bool], None]
+        self,
+        source: str,
+        folder: Path,
+        notifier: Notifier | None,
+        stir: Callable[[bool], None],
+        note: Callable[[list[Listed]], None] | None = None,
     ) -> None:
-        """`stir` is told of each change that is heard of, and whether it may be a loss."""
-        self._source, self._folder, self._stir = source, folder, stir
+        """`stir` is told of each change that is heard of, and whether it may be a loss.
+
+        `note` is told of each file that joins the listing or leaves it, before any caller is.
+        """
+        self._source, self._folder, self._stir, self._note = source, folder, stir, note
         self._notifier = None if s3.is_url(source) else notifier
         self._is_shared = not source.startswith(listing.ON_WORKERS)
         self._lister = Source(source)
@@ -173,11 +175,6 @@ class Watch:
         """The files that are being written. Only their owner could ask the kernel that."""
         self._created: deque[tuple[str, float]] = deque(maxlen=MOST_CREATED)
         """The latest files and folders to be made, and when. One that was moved here may be old."""
-        self._left: deque[tuple[str, int]] = deque(maxlen=MOST_DELETED)
-        self._touched: deque[tuple[str, int]] = deque(maxlen=MOST_DELETED)
-        """The latest files to be written to or moved, each with the `_changes` at that time."""
-        self._changes = 0
-        """How many entries the history has had."""
         self._sure_until = inf
         self._has_new_folder = self._has_folder = False
         self._footing: object = None
@@ -243,11 +240,11 @@ class Watch:
         self._take(self._listings.release(), self._latest_times, TORN)
 
     def seen(self, order: Look, asked: float) -> Seen:
-        paths, digest, since = set(order.paths), self._digest, self._changes
+        paths, digest = set(order.paths), self._digest
         for earlier, changed in reversed(self._history):
             if digest == order.known:
                 break
-            digest, since = earlier, since - 1
+            digest = earlier
             paths.update(changed)
         if is_whole := digest != order.known:
             paths = set(self._files)
@@ -257,12 +254,8 @@ class Watch:
         facts = is_whole, age, self._took, is_watched, time.time(), self._declared
         deleted = list(self._deleted) if gone or is_whole else []
         bare = self._walking.bare if self._walking and self._is_shared else []
-        created = self._ages(files)
-        left = {path: at for path, at in self._left if at > order.heard and path not in self._files}
-        touched = {path for path, at in self._touched if at >= since and path in left}
-        rest = self._doubt, deleted, bare, created
-        seen = Seen(self._digest, files, gone, *facts, *rest, left=left, touched=list(touched))
-        return replace(seen, has_folder=self._has_folder)
+        rest = self._doubt, deleted, bare, self._ages(files)
+        return Seen(self._digest, files, gone, *facts, *rest, has_folder=self._has_folder)
 
     def hear(self, folder: str, name: str, mask: int) -> None:
         walk = self._walking
@@ -282,11 +275,6 @@ class Watch:
             is_folder = mask & flags.ISDIR or path in walk.folders or walk.is_folder(path)
             if is_folder or walk.wants(path):
                 self._heard.append((None if is_folder else path, mask))
-                if mask & DEPARTURES and not (is_folder or self._is_shared):
-                    self._left.append((path, time.time_ns()))
-                is_repeat = self._touched and self._touched[-1] == (path, self._changes)
-                if not (mask & (flags.DELETE | flags.ATTRIB) or is_repeat or self._is_shared):
-                    self._touched.append((path, self._changes))
                 self._stir(path in self._listings.latest or bool(is_folder and not mask & ARRIVALS))
 
     def close(self) -> None:
@@ -373,7 +361,6 @@ class Watch:
         old, new = (int(each.digest, 16) if each else 0 for each in (self._declared, declared))
         if new != old:
             self._history.append((self._digest, ()))
-            self._changes += 1
             self._digest = (self._digest + new - old) % 2**64
         self._declared = declared
 
@@ -381,7 +368,8 @@ class Watch:
         changed = [path for path, file in changes.items() if file != self._files.get(path)]
         if changed:
             self._history.append((self._digest, changed))
-            self._changes += 1
+        if changed and self._note:
+            self._note([f for p in changed for f in (self._files.get(p), changes[p]) if f])
         for path in changed:
             change = _hash(changes[path]) - _hash(self._files.get(path))
             self._digest = (self._digest + change) % 2**64

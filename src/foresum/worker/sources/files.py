@@ -36,9 +36,8 @@ from foresum.tables import (
 from foresum.tables.erased import Identify, identify_all
 from foresum.tables.inspection import holdable
 from foresum.tables.lakes.deletes import ReadDeletes, read_deletes
-from foresum.tables.replicas import Trace
+from foresum.tables.replicas import BeginsWith, FindWitnessed, Trace
 from foresum.tables.sources.mounts import CheckFolders, FindFilled, check_folders, find_filled
-from foresum.tables.sources.rewinding import FindApart, FindRewound, find_apart, find_rewound
 from foresum.tables.sources.scrubbing import Scrub, scrub
 from foresum.tables.sources.watching import Look, Seen
 from foresum.tables.stores import s3, storage
@@ -47,10 +46,8 @@ from foresum.unload.committing import close_staging, open_staging, place_files, 
 from foresum.wire import WHILE_ALIVE, Handlers, Link, Ping
 from foresum.worker.host import WorkerHost
 from foresum.worker.sources.holder import Holder
-from foresum.worker.sources.mounting import Mountings
-from foresum.worker.sources.sightings import Sightings
-from foresum.worker.sources.tracing import trace
 from foresum.worker.sources.watches import Watches
+from foresum.worker.sources.witness import Witness, begins_with
 
 T = TypeVar("T")
 
@@ -58,21 +55,14 @@ HASHES = 1 << 14
 
 
 def handlers(host: WorkerHost) -> Handlers:
-    watches, holder = Watches(host.name, host.data), Holder(host.data, host.folder)
-    sightings, mountings = Sightings(host.folder), Mountings(host.folder, host.data)
+    witness, holder = Witness(host.name, host.data, host.folder), Holder(host.data, host.folder)
+    watches = Watches(host.name, host.data, witness.note)
 
     async def look(link: Link, order: Look) -> Seen:
         seen = await watches.look(link, order)
-        if seen.files and order.source.startswith(ON_WORKERS):
-            await asyncio.to_thread(sightings.add, (file.stamp for file in seen.files))
         if HOLDINGS.is_asked and not seen.is_whole:  # jobs are losing files, and these may be next
             await holder.hold(HoldFiles(list(holdable(seen.files).values()), is_asked=False))
         return seen
-
-    def rewound(order: FindRewound) -> list[str]:
-        unseen = [path for path, stamp in order.stamps.items() if stamp not in sightings]
-        apart = find_apart(FindApart(unseen), host.data, host.folder)
-        return sorted(set(unseen).difference(apart).union(find_rewound(order, host.data)))
 
     def run(path: str, function: Callable[..., T], *args: object) -> Awaitable[T]:
         return host.background(function, *args, urgent_for=f"files in {path.rpartition('/')[0]}")
@@ -103,9 +93,13 @@ def handlers(host: WorkerHost) -> Handlers:
         try:
             await asyncio.shield(opening)
             loan = own.loan_with(HOLDINGS, keys)
-            return await read(min(order.paths, default=""), order, _inspect, loan)
+            found = await read(min(order.paths, default=""), order, _inspect, loan)
         finally:
             opening.add_done_callback(lambda _: own.let_go())
+        files = [file for group in found.groups for file in group.files]
+        if order.source.startswith(ON_WORKERS):  # no listing may have had their stamps
+            await asyncio.to_thread(witness.note, files)
+        return found
 
     async def inspect_all(order: Inspect, is_retry: bool = False) -> Findings:
         try:
@@ -130,9 +124,9 @@ def handlers(host: WorkerHost) -> Handlers:
         Inspect: lambda _, order: inspect_all(order),
         CheckFolders: lambda _, order: asyncio.to_thread(check_folders, order, host.data),
         FindFilled: lambda _, order: asyncio.to_thread(find_filled, order, host.data),
-        FindRewound: lambda _, order: asyncio.to_thread(rewound, order),
-        FindApart: lambda _, order: asyncio.to_thread(mountings.may_have_gone_back, order),
-        Trace: lambda _, order: asyncio.to_thread(trace, order, host.name, host.data, rewound),
+        FindWitnessed: lambda _, order: asyncio.to_thread(witness.find, order),
+        BeginsWith: lambda _, order: asyncio.to_thread(begins_with, order, host.data),
+        Trace: lambda _, order: asyncio.to_thread(witness.trace, order),
         Identify: lambda _, order: read("", order, _call, identify_all),
         Scrub: lambda _, order: host.background(_call, scrub, order, host.data, reads=order.reads),
         ReadDeletes: lambda _, order: run("deletes/", _call, read_deletes, order),

@@ -13,18 +13,16 @@ from tempfile import TemporaryDirectory
 
 from msgspec.structs import replace
 
-from foresum.engine import Engine, quote
+from foresum.engine import Engine
 from foresum.model.errors import ChunkError, Crashed, Fenced, OutOfMemory, Unavailable
 from foresum.model.pieces import Lease, Piece, PiecesMissing, Replicate
 from foresum.model.table import Chunk
 from foresum.pieces import LocalPiece
 from foresum.pieces.serving import PlainPiece
-from foresum.scan.source import ChunkSource
 from foresum.tables import Findings, Inspect, inspect
 from foresum.tables.inspection import content_of, needs_content
 from foresum.tables.replicas import (
     LEASE,
-    HashRows,
     InspectReplicas,
     LabelReplicas,
     LendReplica,
@@ -34,7 +32,6 @@ from foresum.tables.replicas import (
     Prove,
     RemoveReplicas,
     Replica,
-    WhenWritten,
 )
 from foresum.tables.stores import storage
 from foresum.wire import Handlers, Link
@@ -111,10 +108,6 @@ def handlers(host: WorkerHost, shelf: Shelf) -> Handlers:
         LabelReplicas: lambda _, order: asyncio.to_thread(shelf.label, order.labels),
         RemoveReplicas: remove,
         InspectReplicas: inspect_replicas,
-        HashRows: lambda _, order: host.background(
-            _hash_rows, host.source, order, reads=order.chunk.size, urgent_for="replicas"
-        ),
-        WhenWritten: lambda _, order: asyncio.to_thread(_when_written, order, host.data),
     }
 
 
@@ -126,22 +119,6 @@ def _inspect(engine: Engine, order: Inspect, files: dict[str, Path]) -> Findings
             link.symlink_to(replica)
         engine.allow([*files.values(), *(Path(name, path) for path in files)])
         return inspect(engine, replace(order, paths=list(files)), Path(name))
-
-
-def _hash_rows(engine: Engine, source: ChunkSource, order: HashRows) -> int:
-    names = [column.name for column in order.layout.columns]
-    row = f"md5_number_lower(row({', '.join(map(quote, names))})::VARCHAR)"
-    with source.open(engine, order.layout, [order.chunk], names) as rows:
-        sql = f"SELECT coalesce(sum({row}), 0)::VARCHAR FROM {rows.sql}"
-        return int(engine.query(sql, **rows.tables)[0][0].as_py()) % 2**64
-
-
-def _when_written(order: WhenWritten, data: Path) -> list[int]:
-    times = dict.fromkeys(order.paths, 0)
-    for path in times:
-        with suppress(OSError):
-            times[path] = (data / path).stat().st_mtime_ns
-    return list(times.values())
 
 
 def _read_through(path: Path, chunk: Chunk) -> None:

@@ -68,8 +68,7 @@ class Shelf:
         for id, label in labels.items():
             path = self.pieces.path(id)
             with self._changing, suppress(OSError):  # which its next listing shows
-                written = (_label_in(path.parent) or label).written or label.written
-                _write(path.with_name(LABEL), encode(replace(label, written=written)))
+                _write(path.with_name(LABEL), encode(label))
                 if not self._opens(id) and _is_exactly(path, label):
                     _write(path.with_name(INDEX), index_of(path))
                     self.rotten.discard(id)

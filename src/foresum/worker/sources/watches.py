@@ -7,22 +7,26 @@ the next loss, so a stream of changes costs it no more messages than it makes lo
 
 import asyncio
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
 
-from foresum.tables import ON_WORKERS, SHARED
+from foresum.tables import ON_WORKERS, SHARED, Listed
 from foresum.tables.sources.watching import Look, Notifier, Seen, Stirred, Watch
 from foresum.wire import Link
 
 UNUSED_SECONDS = 900.0
 LEAST_TRIES, TRYING_SECONDS = 4, 0.5
+Note = Callable[[list[Listed]], None]
 
 
 class _Source:
-    def __init__(self, source: str, holder: str, folder: Path, notifier: Notifier | None) -> None:
+    def __init__(
+        self, source: str, holder: str, folder: Path, notifier: Notifier | None, note: Note | None
+    ) -> None:
         self._source, self._holder = source, holder
-        self.watch = Watch(source, folder, notifier, self._stir)
+        self.watch = Watch(source, folder, notifier, self._stir, note)
         self.turn = asyncio.Lock()
         self.untold: dict[bool, set[Link]] = {False: set(), True: set()}
         """Who is to be told of a new file, and of a loss."""
@@ -34,8 +38,9 @@ class _Source:
 
 
 class Watches:
-    def __init__(self, name: str, folder: Path) -> None:
-        self._name, self._folder = name, folder
+    def __init__(self, name: str, folder: Path, note: Note | None = None) -> None:
+        """`note` is told of the files on the worker's own disks, as a `Watch` tells of them."""
+        self._name, self._folder, self._note = name, folder, note
         self._sources: dict[str, _Source] = {}
         self._notifier: Notifier | None = None
 
@@ -72,7 +77,8 @@ class Watches:
                     self._notifier = Notifier()
                     loop.add_reader(self._notifier.fileno(), self._notifier.drain)
             holder = self._name if name.startswith(ON_WORKERS) else SHARED
-            self._sources[name] = _Source(name, holder, self._folder, self._notifier)
+            note = self._note if holder else None
+            self._sources[name] = _Source(name, holder, self._folder, self._notifier, note)
         source = self._sources[name]
         if source.expiry:
             source.expiry.cancel()

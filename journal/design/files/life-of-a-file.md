@@ -1,0 +1,59 @@
+# The life of a file
+
+## The problem
+
+Of 57 bugs in replicas since 0.4.0, about 21 came of guessing whether an unseen change was a deletion, a loss or a restore.
+Each was mended by a further guess: change times of folders, a record of listed stamps, mount ids in `/sys`, hashes of rows to
+prove a compaction, marks of inodes, and flags on replicas' labels. 0.5.0 still had five known ways to a wrong answer or a
+destroyed last copy. The likeliest needed one fault: a worker that was down during a compaction came back, and a sum of 11 was 22.
+`resurvey` had 144 lines and 13 parameters, with calls to workers between its rules, so no sequence of events could be tried
+without a cluster.
+
+## The rule
+
+Only a witnessed deletion or rewrite, or an operator, ends a file. Anything else leaves it as it is and
+makes the table stale. `evidence` gathers facts, `lifecycle.decide` is a pure function of one path, and `outcome` works out the
+commit. An announcement by a writer would be one more field of `Facts`, much as `accepts` is.
+
+## Options
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Where does a file's record live? | One ledger key each; one blob of all files; what exists, plus tombstones | The last. A counted file already has its `Chunk`, and a dropped table's have labels in `History`. A blob of 20,000 records would be written at each commit. A tombstone is 21 bytes of digests, so it spells nothing that a purge must remove. |
+| How are tombstones bounded? | By age; by count; until every holder is seen | By count, in two kinds of 65,536: those with a copy out of sight, and the rest. One list would let routine deletions push out the very ones that matter. With the list of retired replicas, now bounded too, the record stops at 3.7 MB under steady deletions, and at 5.1 MB if both kinds fill. |
+| Who is a witness? | The coordinator, by the worker's process id; the worker, by its memory | The worker. A machine that is restored with its memory keeps its process id, and a pinned table is looked at too seldom. |
+| Does a witness outlast its process? | Never; always; if the disk cannot have gone back | The last: the same boot, the same folder, and the same file system as the record. "Never" was the first plan. But then deleting a file whose only holder is restarting needs an operator, though nothing can have been rolled back. |
+| May an ended file be put back? | Never unasked; always, if a worker saw it arrive; only where its end was seen | The last, and only if no copy was out of sight. "Never" stops a job that is run again and writes the same bytes. "Always" lets a backup undo a compaction. The condition came of a review: an `rsync` from the returned worker brought the parts back. |
+| Is a rewrite on a stopped worker taken? | If it is later and on the same disk; only with a witness; or also if it begins with the old bytes | The last. The first was built first, but a disk that is rolled back and then written to passes that test. The second makes a growing log need an operator at each reboot. |
+| A replica that is set aside | Leave it out; count it in doubt | Count it. Both are stale, but a counted file is repaired and drained like any other, and needs no commands of its own. |
+
+## Wrong guesses
+
+- The proof of compactions by hashes of rows looked worth keeping. It only saved a command in a case that is now rare, for 120 lines.
+- The plan was to clear a dropped table's record in the commit that adds the next. That could undo a purge of the dropped name,
+  as nothing guards `History` while there is no entry. So the record is believed only while the name has no table, and the next drop
+  marks what is left of it as in doubt.
+- Striking a deleted original before the survey lost the deletion, if a new file at its path then proved unreadable. A path that a
+  survey cannot take now stays exactly as it was.
+
+An independent model on real processes then found seven more in the first draft:
+
+| Guess | What went wrong | Now |
+| --- | --- | --- |
+| A message may offer a glob that covers its files | It covered an old export beside them too, which then replaced a correction | It names one path, or a flag for doubts alone |
+| An intact original ends a doubt | It was the copy that a compaction could not reach | Only a copy that is put back does |
+| A deletion beside an intact original is tidying | The same, if both were first seen together, as in a pinned table | It is a doubt if that holder has restarted since the other was last seen |
+| `forget_absent` may go on settling doubts | It settled those on live workers | It settles none |
+| `remove_doubted` may end what its own refresh finds | Nobody had been told of those | It ends only doubts on record |
+| A path and a hash know a returning file (two cases) | A log had grown, or been rotated, while its worker was away | Its holder and inode know it too, at that worker's return |
+
+## What the search of sequences showed
+
+`tests/repair/test_lifecycle.py` tries every sequence of six of 24 events on two holders. It catches each of four planted
+guesses. It found one fault: when a copy of the counted bytes turned up, absent originals were struck off, so a deletion on one of
+them was never seen. They now stay named. It also marked out what no rule can know, which it leaves out:
+
+- Bytes that the table never had, at the path of a deleted file, are a new file.
+- A change to a copy that no survey has ever seen, or one that goes with its disk before any has, leaves no trace.
+- A file that is put back while it is still counted has been put back, even if that was a backup.
+- A holder that was only cut off, and is back before any survey sees the deletion that it missed, looks like one whose copy was meant to stay.

@@ -1,0 +1,158 @@
+"""The life of the file at one path: from its record and the facts, its next state. It does no I/O.
+
+Only a witnessed deletion or rewrite, or an operator, ends a file. Any other change
+leaves the file as it is, and makes its table stale until someone says what was meant.
+
+| State | The file |
+| --- | --- |
+| present | has an original in sight |
+| out of sight | has only replicas, or originals on workers that were not looked at |
+| in doubt | is still counted, but may have been deleted wherever its user could reach it |
+| lost | is still counted, but every copy went with a disk |
+| ended | was deleted, or removed by an operator. Its bytes get a tombstone. |
+| given up | was lost or out of sight, and an operator does without it until it turns up |
+| none | was not counted, and is not now |
+"""
+
+from collections.abc import Mapping, Set
+from typing import Literal, NamedTuple
+
+State = Literal["present", "out of sight", "in doubt", "lost", "ended", "given up", "none"]
+Fate = Literal["intact", "unseen", "deleted", "overwritten", "vanished", "lost"]
+"""What a look shows of an original.
+
+| Fate | Its holder |
+| --- | --- |
+| intact | lists it as it was |
+| unseen | was not looked at, whether or not it is connected |
+| deleted | witnessed its deletion, or has all its bytes under another name |
+| overwritten | has another file in its place, and witnessed that or still has all its bytes |
+| vanished | lacks it, with no witness, on what may be the same disk or an earlier state of that |
+| lost | has another disk there, or none |
+"""
+Refusal = Literal["returned", "rival"]
+"""A copy is left out as it has an ended file's bytes, or other bytes than a file that goes on."""
+UNREAD = ""
+"""The hash of a copy that needed no reading, or could not be read. It matches no other."""
+
+
+class Record(NamedTuple):
+    """What the ledger holds of a path."""
+
+    hash: str | None = None
+    """Of the file that is counted there, if one is."""
+    keepers: Set[str] = frozenset()
+    """The workers that have replicas of it."""
+    is_doubted: bool = False
+    ended: Mapping[str, Set[str]] = {}
+    """By hash, the files that have ended there, each with the running workers that saw it go."""
+
+
+class Facts(NamedTuple):
+    """What workers show of a path, and what an operator says of it."""
+
+    originals: Mapping[str, Fate] = {}
+    found: Mapping[str, str] = {}
+    """By holder, the hash of each copy there that is not an intact original."""
+    expired: Set[str] = frozenset()
+    """The holders whose copies are older than the table's retention."""
+    away: Set[str] = frozenset()
+    """The holders that may have been down when another's original went."""
+    removes: bool = False
+    accepts: bool = False
+    """Whether someone vouches for what is at the path: the copies found, or else the file."""
+    on_doubt: Literal["remove", "keep"] | None = None
+    """It settles only a doubt that is on record, as nobody has been told of any other."""
+    forgotten: Set[str] | None = None
+    """If an operator does without what is absent or lost: the absent workers."""
+
+    def those(self, *fates: Fate) -> set[str]:
+        return {holder for holder, fate in self.originals.items() if fate in fates}
+
+
+class Verdict(NamedTuple):
+    state: State
+    """If copies are `admitted`, it holds once a survey has found them readable and alike."""
+    struck: Set[str] = frozenset()
+    """The holders whose originals or replicas the file is to do without. An unseen original stays
+    after all, unless it is forgotten, if the admitted copies prove to have the counted bytes."""
+    awaited: Set[str] = frozenset()
+    """Those that lack their originals and stay named, as no other copy is left."""
+    admitted: Set[str] = frozenset()
+    refused: Mapping[str, Refusal] = {}
+    """The found copies are in one of these two, unless they have ended and are past retention."""
+    witnesses: Set[str] = frozenset()
+    """The holders that saw the counted bytes go."""
+
+
+def decide(record: Record, facts: Facts) -> Verdict:
+    if record.is_doubted and facts.on_doubt == "remove":
+        facts = facts._replace(removes=True)
+    holders = {*facts.originals, *record.keepers}
+    forgotten = holders.intersection(facts.forgotten or ())
+    verdict = (_in_sight if facts.those("intact") else _out_of_sight)(record, facts, forgotten)
+    return verdict._replace(struck=forgotten.union(verdict.struck))
+
+
+def _in_sight(record: Record, facts: Facts, _forgotten: Set[str]) -> Verdict:
+    """A survey holds any other copy to an intact original.
+
+    One that was away does not show that the file goes on: its user may have failed to reach it.
+    """
+    intact, found = facts.those("intact"), facts.found
+    same = {holder for holder in found if found[holder] == record.hash}
+    if record.is_doubted and facts.removes:
+        refused = dict[str, Refusal]((holder, "returned") for holder in intact | same)
+        offered = found.keys() - same - _returned(record, found)
+        refused |= dict.fromkeys(found.keys() - offered, "returned")
+        return Verdict("ended", intact | facts.those("unseen"), set(), offered, refused)
+    missing = facts.those("deleted", "vanished", "lost") - found.keys()
+    has_gone = bool(missing - facts.those("lost") - facts.expired) and intact <= facts.away
+    is_doubted = _stays_doubted(record, facts, has_gone) and not same
+    return Verdict("in doubt" if is_doubted else "present", missing, admitted=set(found))
+
+
+def _out_of_sight(record: Record, facts: Facts, forgotten: Set[str]) -> Verdict:
+    found, unseen = facts.found, facts.those("unseen")
+    returned = set() if facts.accepts else _returned(record, found)
+    offered = found.keys() - returned
+    refused = dict[str, Refusal]((holder, "returned") for holder in returned - facts.expired)
+    if record.hash is None:
+        return Verdict("present" if offered else "none", admitted=offered, refused=refused)
+
+    overwritten = facts.those("overwritten")
+    vanished = facts.those("vanished") | overwritten & returned
+    witnesses = facts.those("deleted") | overwritten - returned | vanished & facts.expired
+    if witnesses or facts.removes or (offered and facts.accepts):
+        state: State = "present" if offered else "ended"
+        if offered and offered <= overwritten and not facts.removes:  # it may only have grown
+            has_gone = bool(witnesses - overwritten or vanished) and offered <= facts.away
+            state = "in doubt" if _stays_doubted(record, facts, has_gone) else state
+        return Verdict(state, unseen, set(), offered, refused, witnesses)
+
+    keepers = record.keepers - forgotten
+    is_kept = bool(keepers or unseen - forgotten)
+    if facts.forgotten is not None and not is_kept:
+        return Verdict("given up", set(facts.originals), admitted=offered, refused=refused)
+    same = {holder for holder in offered if found[holder] == record.hash}
+    refused |= dict.fromkeys(offered - same, "rival")
+    if same:
+        return Verdict("present", unseen if keepers else set(), admitted=same, refused=refused)
+    missing = vanished | facts.those("lost")
+    if not is_kept:
+        state = "in doubt" if record.is_doubted or vanished else "lost"
+        return Verdict(state, awaited=missing, refused=refused)
+    state = "in doubt" if _stays_doubted(record, facts, bool(vanished)) else "out of sight"
+    return Verdict(state, missing, refused=refused)
+
+
+def _stays_doubted(record: Record, facts: Facts, has_gone: bool) -> bool:
+    is_kept = facts.accepts or (record.is_doubted and facts.on_doubt == "keep")
+    return (record.is_doubted or has_gone) and not is_kept
+
+
+def _returned(record: Record, found: Mapping[str, str]) -> set[str]:
+    """The holders of an ended file's bytes, unless a worker that saw it go has it back."""
+    back = {hash for holder, hash in found.items() if holder in record.ended.get(hash, ())}
+    ended = record.ended.keys() - back - {record.hash}
+    return {holder for holder, hash in found.items() if hash in ended}

@@ -12,7 +12,7 @@ import foresum
 from faults.decoding import files_with
 from foresum.coordinator.files.history import Histories
 from foresum.coordinator.purging import erasing
-from foresum.model.catalog.entry import Places
+from foresum.model.catalog.entry import SourceState
 from foresum.model.catalog.purge import History, Purge, Removed
 from foresum.model.codec import decode, encode
 from foresum.model.table import Chunk
@@ -126,7 +126,7 @@ async def test_the_files_that_a_purge_finds_of_a_table_that_0_3_0_dropped_are_sp
 def test_what_0_3_0_noted_is_barred_by_the_next_purge():
     former = {"source": "workers:t", "ended": 1.0, "places": {"folders": {"x": {"t": 7}}}}
     places = {"forgotten": ["y"], "unmounted": {"z": {"t/disk/": 1}}, "barred": {}}
-    notes = decode(encode(former), History).with_notes(decode(encode(places), Places)).places
+    notes = decode(encode(former), History).with_notes(decode(encode(places), SourceState)).places
     begun = Purge("t", "", time.time(), Removed(), frozenset(), frozenset())
     bars = erasing.with_bars(begun, None, "workers:t", set(), notes).barred
     files = ("x", "t/a", 1), ("y", "t/b", 1), ("z", "t/disk/c", 1), ("z", "t/d", 1)

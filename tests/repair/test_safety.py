@@ -13,7 +13,7 @@ from foresum.coordinator.replicas.draining import unsafe
 from foresum.coordinator.replicas.members import Member
 from foresum.coordinator.replicas.surplus import Surplus
 from foresum.engine import Engine
-from foresum.model.catalog.entry import Entry, Places, key_of
+from foresum.model.catalog.entry import Entry, SourceState, key_of
 from foresum.model.codec import encode
 from foresum.model.errors import ChunkError
 from foresum.model.synopses.placement import Site
@@ -43,7 +43,7 @@ def test_a_second_worker_on_a_machine_makes_no_other_machines_replica_spare():
     stocks = {"a1": set(), "a2": set(), "b1": {chunk.piece for chunk in table.chunks}}
     for _ in range(5):
         pool = Pool(sites(*stocks), stocks, {}, dict.fromkeys(stocks, 1.0))
-        found = reckon(ENTRY, table, Places(), pool, stocks.keys(), set())
+        found = reckon(ENTRY, table, SourceState(), pool, stocks.keys(), set())
         table = with_chunks(table, found.changed)
         for copy, _ in found.extra:
             stocks[copy.target].add(copy.key)
@@ -54,15 +54,15 @@ def test_a_second_worker_on_a_machine_makes_no_other_machines_replica_spare():
 @pytest.mark.parametrize(("others", "short"), [(["a3"], 0), (["b1"], 1)])
 def test_two_copies_on_one_host_are_short_if_there_is_another(others, short):
     table, pool = replicated("a2", files=1), sites("a1", "a2", *others)
-    assert Safety(pool, Places(), 2).count_short(table) == (short, 0)
-    assert len(reckon(ENTRY, table, Places(), Pool(pool, {}), set(pool), set()).short) == short
+    assert Safety(pool, SourceState(), 2).count_short(table) == (short, 0)
+    assert len(reckon(ENTRY, table, SourceState(), Pool(pool, {}), set(pool), set()).short) == short
 
 
 @pytest.mark.parametrize("third", ["none", "silent", "there, and the leaver's copy in doubt"])
 def test_a_drain_settles_for_one_copy_only_if_no_other_worker_could_take_one(third):
     pool = sites("b1", *["c1"] * ("there" in third)) | {"a1": Site("a", is_leaving=True)}
     failing = {"a1"} if "doubt" in third else set()
-    short = reckon(ENTRY, replicated("b1", 1), Places(), Pool(pool, {}), set(), failing).short
+    short = reckon(ENTRY, replicated("b1", 1), SourceState(), Pool(pool, {}), set(), failing).short
     left = unsafe(short, Pool(pool, {}), third == "silent")["a1"]
     assert (len(left.awaited), left.stuck) == (third != "none", [])
 
@@ -79,7 +79,7 @@ def test_a_rotten_replica_does_not_hide_its_workers_own_original(tmp_path):
     with ChunkSource(tmp_path, replicas=pieces).local(table.layout, chunk, ["x"]) as path:
         assert path == str(own)
     pool = Pool(sites("a1", "b1"), {n: {chunk.piece} for n in chunk.holders}, {chunk.piece: {"a1"}})
-    found = reckon(ENTRY, table, Places(), pool, {"a1", "b1"}, set())
+    found = reckon(ENTRY, table, SourceState(), pool, {"a1", "b1"}, set())
     assert not found.short and found.spare == {"a1": {chunk.piece}}
 
 
@@ -90,7 +90,7 @@ async def test_a_proof_of_a_surplus_holds_for_one_round(monkeypatch):
     mirror = Mock(sync=AsyncMock(), records={key_of("t"): Mock(value=encode(ENTRY))})
     surplus, id = Surplus(mirror, None, members), table.chunks[0].piece
     pool = Pool(sites("a1", "b1", "c1"), {"b1": {id}, "c1": {id}})
-    found = reckon(ENTRY, table, Places(), pool, {"a1", "b1"}, set())
+    found = reckon(ENTRY, table, SourceState(), pool, {"a1", "b1"}, set())
 
     async def round(found):
         shed = await surplus.shed(ENTRY, found)

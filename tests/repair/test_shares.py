@@ -5,7 +5,7 @@ from collections import Counter
 from msgspec.structs import replace
 
 from foresum.coordinator.replicas.copy_counts import Pool, reckon
-from foresum.model.catalog.entry import Entry, Places
+from foresum.model.catalog.entry import Entry, SourceState
 from foresum.model.synopses.placement import Site
 from foresum.tables.replicas import piece_of, with_chunks
 from simulation.cluster import table_of
@@ -16,7 +16,7 @@ def settle(table, stocks):
     entry, copied = Entry(name="t", samples=False, sampled=False, lineage="0", table="t"), 0
     for _ in range(10):
         pool = Pool({name: Site(name) for name in stocks}, stocks, {}, dict.fromkeys(stocks, 1.0))
-        found = reckon(entry, table, Places(), pool, stocks.keys(), set())
+        found = reckon(entry, table, SourceState(), pool, stocks.keys(), set())
         if not (found.changed or found.extra or any(found.spare.values())):
             assert not found.short
             return table, copied
@@ -57,7 +57,7 @@ def test_a_small_table_stays_where_it_is():
 def test_only_a_replica_that_someone_may_wait_for_must_be_named_at_once():
     def is_urgent(sites):
         stocks = {name: set() for name in sites} | {"old2": {piece_of("t", table.chunks[0])}}
-        found = reckon(entry, table, Places(), pool := Pool(sites, stocks), set(), set())
+        found = reckon(entry, table, SourceState(), pool := Pool(sites, stocks), set(), set())
         assert "old2" in found.changed[0].replicas
         return found.is_urgent(table, pool)
 

@@ -9,7 +9,7 @@ import pytest
 import foresum
 from foresum.coordinator.files import losses, reconcile
 from foresum.coordinator.files.listings import Looker, Looks
-from foresum.model.catalog.entry import Places
+from foresum.model.catalog.entry import SourceState
 from foresum.tables import SHARED, Listed
 from foresum.tables.sources import mounts
 from foresum.tables.sources.mounts import TOP, CheckFolders, FindFilled, check_folders, find_filled
@@ -189,7 +189,7 @@ class Machines:
 
     async def doubt(self):
         self.looker._agreed.clear()
-        return (await self.looker.look("/logs", Places(), [SHARED])).seen[SHARED].doubt
+        return (await self.looker.look("/logs", SourceState(), [SHARED])).seen[SHARED].doubt
 
 
 async def test_a_mount_that_appears_only_on_other_workers_is_seen(tmp_path):
@@ -208,6 +208,6 @@ async def test_the_worker_that_listed_a_folder_says_why_it_was_empty(tmp_path, i
     machines, path = Machines(tmp_path), "logs/disk/1.parquet"
     noted = check(write(tmp_path / "ba"[is_back] / path, {"x": [1]}).parents[2], [path]).identities
     looks = Looks({SHARED: SimpleNamespace(deleted=[])}, {}, {}, {SHARED: "a"})
-    facts = {SHARED: [Listed(path, 1, 1)]}, {SHARED: []}, Places(folders={SHARED: noted})
+    facts = {SHARED: [Listed(path, 1, 1)]}, {SHARED: []}, SourceState(folders={SHARED: noted})
     found = await losses.check_folders(machines, looks, *facts)
     assert list((found.missed if is_back else found.lost)[SHARED]) == [path]

@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock, Mock
 from foresum.coordinator.files import follower, reconcile
 from foresum.coordinator.files.freshness import Following
 from foresum.coordinator.files.listings import Looker
-from foresum.model.catalog.entry import Entry, Places
+from foresum.model.catalog.entry import Entry, SourceState
 from foresum.tables import SHARED
 from foresum.tables.sources.unfinished import CLOSED_SECONDS
 from foresum.tables.sources.watching import Seen
@@ -21,7 +21,7 @@ async def test_the_first_job_after_an_outage_has_the_files_checked(monkeypatch):
     monkeypatch.setattr(reconcile, "WORKER_WAIT_SECONDS", 0)
     refresher = Mock(
         table=AsyncMock(return_value=Mock(chunks=[])),
-        places=AsyncMock(return_value=Places([SHARED], digests={SHARED: 1})),
+        places=AsyncMock(return_value=SourceState([SHARED], digests={SHARED: 1})),
         correct=AsyncMock(return_value=entry),
     )
     following = Following(Mock(), Looker(workers), refresher, Mock(), (0, 1), NO_UPGRADES)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from foresum.coordinator.files.follower import Follower
 from foresum.coordinator.files.listings import Looks, has_overtaken
 from foresum.coordinator.files.refresher import Refresher
-from foresum.model.catalog.entry import Entry, Places
+from foresum.model.catalog.entry import Entry, SourceState
 from foresum.model.table import Chunk, Layout, Table
 from foresum.tables import SHARED, Listed, summaries
 from foresum.tables.sources.watching import TORN, Seen
@@ -43,7 +43,7 @@ async def test_it_is_as_well_checked_as_the_last_look_that_they_have_overtaken()
 
     refresher = SimpleNamespace(
         table=AsyncMock(side_effect=lambda entry: table_with(paths[: entry.surveys])),
-        places=AsyncMock(return_value=Places()),
+        places=AsyncMock(return_value=SourceState()),
         turn=lambda _: nullcontext(),
         take=lose,
     )

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from foresum.coordinator.files.follower import Follower, _BeingTaken
 from foresum.coordinator.files.freshness import Following
 from foresum.coordinator.files.listings import Looks
-from foresum.model.catalog.entry import Entry, Places
+from foresum.model.catalog.entry import Entry, SourceState
 from foresum.model.table import NO_TABLE, Chunk
 from foresum.tables import SHARED, Listed
 from foresum.tables.sources.watching import Seen
@@ -28,7 +28,7 @@ async def test_a_loss_that_awaits_its_second_listing(is_rewritten, took, is_stal
     files, gone = ([Listed(chunk.path, 6, 2)], []) if is_rewritten else ([], [chunk.path])
     seen = MagicMock(Seen, files=files, gone=gone, is_whole=False, declared=None, took=took)
     with pytest.raises(TimeoutError):
-        await follower._take(entry, Places(), Looks({SHARED: seen}, {}, {}, {}))
+        await follower._take(entry, SourceState(), Looks({SHARED: seen}, {}, {}, {}))
     assert follower.doubts and bool(follower.firm_doubts) == is_stale
 
 

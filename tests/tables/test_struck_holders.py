@@ -7,13 +7,13 @@ import pytest
 
 from foresum.coordinator.files.freshness import Following
 from foresum.coordinator.files.listings import UNKNOWN_LISTING
-from foresum.model.catalog.entry import Entry, Places
+from foresum.model.catalog.entry import Entry, SourceState
 
 
 @pytest.mark.parametrize("is_listed_again", [True, False])
 async def test_a_job_is_fresh_only_once_such_a_live_worker_is_listed_again(is_listed_again):
     entry = Entry(name="t", source="workers:logs")
-    places = Places(["a", "b"], digests={"a": 1, "b": UNKNOWN_LISTING})
+    places = SourceState(["a", "b"], digests={"a": 1, "b": UNKNOWN_LISTING})
     refresher = Mock(places=AsyncMock(return_value=places), correct=AsyncMock(return_value=entry))
     looker = Mock(workers=SimpleNamespace(live={"a": None, "b": None}))
     following = Following(Mock(), looker, refresher, Mock(), (0, 3), AsyncMock())

@@ -16,7 +16,7 @@ from foresum.coordinator.files import losses, reconcile
 from foresum.coordinator.files.follower import Follower
 from foresum.coordinator.files.listings import Looks
 from foresum.coordinator.files.refresher import Refresher, Unsettled
-from foresum.model.catalog.entry import Entry, Places
+from foresum.model.catalog.entry import Entry, SourceState
 from foresum.model.errors import ChunkError, TableError
 from foresum.tables import SHARED, inspection
 from foresum.tables.sources import unfinished, watching
@@ -71,7 +71,7 @@ def take(engine, tmp_path, monkeypatch):
         refresher = Refresher(Mock(), Mock(workers=Mock(live={})), Mock())
         refresher.histories.last_purge = AsyncMock(return_value=None)
         refresher.table = AsyncMock(return_value=table)
-        refresher.places = AsyncMock(return_value=Places())
+        refresher.places = AsyncMock(return_value=SourceState())
         refresher._commit = AsyncMock(side_effect=lambda _, found, __: found)
         entry = Entry(name="t", source=str(tmp_path))
         return await refresher.take(entry, looks, [SHARED], may_wait, busy)
@@ -174,7 +174,7 @@ async def test_a_new_file_is_awaited_from_when_it_was_made(
     watch = Watch(order.source, Path(), notifier, lambda _: None)
     if is_heard:
         look()
-    places = Places(pending={SHARED: [str(path)]})
+    places = SourceState(pending={SHARED: [str(path)]})
     refresher = Mock(table=AsyncMock(return_value=table), places=AsyncMock(return_value=places))
     follower = Follower(Entry(name="t", source=order.source), True, Mock(), Mock(), refresher)
     made = time.monotonic() - seconds

@@ -14,7 +14,7 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from foresum.model.catalog.entry import Places
+from foresum.model.catalog.entry import SourceState
 from foresum.model.codec import encode
 from foresum.model.pieces import Lease
 from foresum.model.table import POOL, Chunk, Table
@@ -39,7 +39,7 @@ class Home(Struct, frozen=True, array_like=True):
 
     stamp: int
     folders: dict[str, int]
-    """As in `Places.folders`, of those that lead to it."""
+    """As in `SourceState.folders`, of those that lead to it."""
 
 
 class Label(Struct, frozen=True, array_like=True):
@@ -217,7 +217,7 @@ def copying_seconds(file: Chunk | Listed | Label) -> float:
     return CALL_SECONDS + file.size / SLOWEST_BYTES_S
 
 
-def label_of(chunk: Chunk, places: Places) -> Label:
+def label_of(chunk: Chunk, places: SourceState) -> Label:
     homes = {
         holder: Home(stamp, notes_on(chunk.path, places.folders.get(holder, {})))
         for holder, stamp, _ in chunk.copies
@@ -227,7 +227,7 @@ def label_of(chunk: Chunk, places: Places) -> Label:
     return Label(*facts, content=chunk.content, chunk=chunk.id, counted=time.time())
 
 
-def record_of(chunk: Chunk, places: Places, live: Collection[str] = ()) -> Label:
+def record_of(chunk: Chunk, places: SourceState, live: Collection[str] = ()) -> Label:
     """For the ledger, as its table ends. Nobody will then watch its originals on `live` workers."""
     label = label_of(chunk, places)
     forgotten = {
@@ -323,7 +323,9 @@ def carried_over(before: Table, after: Table) -> Table:
     return with_chunks(after, changed)
 
 
-def unmatched(table: Table, places: Places, absent: set[str], live: Collection[str]) -> set[str]:
+def unmatched(
+    table: Table, places: SourceState, absent: set[str], live: Collection[str]
+) -> set[str]:
     """Those absent workers that may have gained a file which did not also arrive on a live one.
 
     Each has had such a file before, or last listed the source's folder with no file to judge it by.

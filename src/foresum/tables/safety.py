@@ -6,7 +6,7 @@ Workers that see one and the same file, as in a data folder that they share, hav
 
 from collections.abc import Collection, Iterable, Mapping
 
-from foresum.model.catalog.entry import Places
+from foresum.model.catalog.entry import SourceState
 from foresum.model.synopses.placement import Site
 from foresum.model.table import Chunk, Table
 from foresum.tables.replicas import disks, wanted
@@ -16,7 +16,7 @@ class Safety:
     def __init__(
         self,
         sites: Mapping[str, Site],
-        places: Places,
+        places: SourceState,
         stated: int | None,
         failing: Collection[str] = (),
     ) -> None:

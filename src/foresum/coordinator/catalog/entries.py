@@ -18,8 +18,8 @@ from foresum.model.catalog.entry import (
     FENCE,
     TABLES,
     Entry,
-    Places,
     Retired,
+    SourceState,
     grants_key,
     key_of,
     retired_key,
@@ -124,9 +124,9 @@ class Entries:
             if await self.write(replace(now, synopsis=None, sampled=False), revision):
                 return None
 
-    async def store(self, value: Table | Places, like: str | None = None) -> str:
+    async def store(self, value: Table | SourceState, like: str | None = None) -> str:
         """An id for an entry to name. `like` is an earlier version of a table, to share with."""
-        if isinstance(value, Places) or not value.chunks:  # there is nothing to share
+        if isinstance(value, SourceState) or not value.chunks:  # there is nothing to share
             return await self.put(await asyncio.to_thread(encode, value))
         old = await self.load(like, Table) if is_root(like) else None
         are_rows_kept = old is not None and old.layout.columns == value.layout.columns

@@ -30,7 +30,7 @@ from foresum.coordinator.files.source_state import was_struck
 from foresum.coordinator.files.tombstones import Tombstone, has_same_bytes, key_of
 from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each, process_of
 from foresum.coordinator.pool.workers import Workers
-from foresum.model.catalog.entry import UNWITNESSED, Places
+from foresum.model.catalog.entry import UNWITNESSED, SourceState
 from foresum.model.messages.api import NO_WAIVER, Waiver
 from foresum.model.table import POOL, Chunk, Table
 from foresum.tables import SHARED, Listed
@@ -69,7 +69,7 @@ class Evidence:
 
     workers: Workers
     table: Table
-    places: Places
+    places: SourceState
     looks: Looks
     terms: Terms
     forgotten: set[str] | None = None
@@ -139,7 +139,7 @@ class Evidence:
         return known is not None and known.is_like(file)
 
     def why_missing(self, holder: str, path: str) -> str | None:
-        """As in `Places.lost`, if that is to be remembered for as long as the original is named."""
+        """As in `SourceState.lost`, if that is to be remembered while the original is named."""
         known = self.places.lost.get(holder, {}).get(path)
         if top := known or self.checked.lost.get(holder, {}).get(path):
             return top

@@ -34,7 +34,7 @@ from foresum.coordinator.files.refresher import Refresher, Unsettled
 from foresum.coordinator.files.remedies import in_brief
 from foresum.coordinator.files.source_state import expected
 from foresum.coordinator.files.worker_calls import process_of
-from foresum.model.catalog.entry import Entry, Places
+from foresum.model.catalog.entry import Entry, SourceState
 from foresum.model.errors import Error, HasDeletes, NotFound, TableError, Unavailable
 from foresum.model.table import Table
 from foresum.system import wait_for
@@ -305,7 +305,7 @@ class Follower:
         self._examined |= seen
         self._searched_with = holders
 
-    def _is_unexamined(self, holder: str, places: Places) -> bool:
+    def _is_unexamined(self, holder: str, places: SourceState) -> bool:
         """A worker may have returned with other disks, and with files that were struck off."""
         if worker := self._looker.workers.live.get(holder):
             has_restarted = places.examined.get(holder) != process_of(self._looker.workers, holder)
@@ -407,7 +407,7 @@ class Follower:
                 return taken
             outrun.append((table, looks))
 
-    async def _look(self, places: Places, holders: set[str], within: float = 0.0) -> Looks:
+    async def _look(self, places: SourceState, holders: set[str], within: float = 0.0) -> Looks:
         timeout = HOLDER_SECONDS if self.entry.source.startswith(ON_WORKERS) else LOOK_SECONDS
         whole = {holder for holder in holders if self._is_unexamined(holder, places)}
         places = replace(
@@ -415,7 +415,7 @@ class Follower:
         )
         return await self._looker.look(self.entry.source, places, holders, within, timeout)
 
-    def _is_news(self, entry: Entry, places: Places, looks: Looks) -> bool:
+    def _is_news(self, entry: Entry, places: SourceState, looks: Looks) -> bool:
         if looks.seen and (entry.refresh_problem or places.pending) and self.began > self._retry_at:
             return True
         if not entry.refresh_problem and any(seen.doubt for seen in looks.seen.values()):
@@ -436,7 +436,7 @@ class Follower:
         table = await self._refresher.table(entry)
         return bool(await returned(self._looker.workers, table, places, looks.seen))
 
-    async def _take(self, entry: Entry, places: Places, looks: Looks) -> Looks | None:
+    async def _take(self, entry: Entry, places: SourceState, looks: Looks) -> Looks | None:
         """None if the table has been surveyed since `entry`, which is then learnt.
 
         The loss of a last copy is confirmed by a second look at every holder: a listing takes

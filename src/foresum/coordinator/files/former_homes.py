@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from foresum.coordinator.files.losses import tenancy_of
 from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
 from foresum.coordinator.pool.workers import Workers
-from foresum.model.catalog.entry import GivenUp, Places
+from foresum.model.catalog.entry import GivenUp, SourceState
 from foresum.model.table import Table
 from foresum.tables import Listed
 from foresum.tables.sources.mounts import CheckFolders, FindFilled, Folders, folder_of
@@ -22,7 +22,7 @@ Originals = dict[str, dict[str, Listed]]
 
 
 async def returned(
-    workers: Workers, table: Table, places: Places, seen: Mapping[str, Seen]
+    workers: Workers, table: Table, places: SourceState, seen: Mapping[str, Seen]
 ) -> Originals:
     """The former originals whose disks are in sight again, as they were last listed."""
 
@@ -51,14 +51,14 @@ async def returned(
 
 
 def noted(
-    places: Places,
+    places: SourceState,
     before: Table,
     after: Table,
     struck: Mapping[str, Collection[str]],
     settled: Mapping[str, Collection[str]],
     seen: Collection[str],
 ) -> dict[str, GivenUp]:
-    """As `Places.given_up` is to be. By holder, these paths join it and these leave it.
+    """As `SourceState.given_up` is to be. By holder, these paths join it and these leave it.
 
     What is left of a worker that was `seen` lies on a disk that is away.
     """

@@ -29,7 +29,7 @@ from foresum.coordinator.files.refresher import Refresher
 from foresum.coordinator.files.remedies import for_lost, in_brief
 from foresum.coordinator.files.scrubbing import Scrubs
 from foresum.coordinator.synopses.pack_holders import ask_all
-from foresum.model.catalog.entry import Entry, Places
+from foresum.model.catalog.entry import Entry, SourceState
 from foresum.model.errors import ChunkError, Fenced, TableError, Unavailable
 from foresum.model.table import Chunk
 from foresum.system import Background
@@ -279,7 +279,7 @@ class Following:
         follower = self._followers.get(lineage)
         return follower.drifted if follower else {}
 
-    async def places(self, entry: Entry) -> Places:
+    async def places(self, entry: Entry) -> SourceState:
         """With those as pending."""
         places = await self._refresher.places(entry)
         return replace(places, pending=places.pending | self.drifted(entry.lineage))

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.files import deleted
 from foresum.coordinator.files.retired_replicas import Retirements
-from foresum.model.catalog.entry import FENCE, Entry, Places
+from foresum.model.catalog.entry import FENCE, Entry, SourceState
 from foresum.model.catalog.purge import HISTORIES, History, Purge, history_key, purge_key
 from foresum.model.codec import ChunkSet, decode, encode
 from foresum.model.errors import NotFound, Unavailable
@@ -78,7 +78,9 @@ class Histories:
             )
             held = await asyncio.to_thread(_by_holders, table) if table.is_local else {}
             history = replace(history, held=await self.store_held(held) or history.held)
-            places = await self._entries.load(old.places, Places) if old.places else Places()
+            places = (
+                await self._entries.load(old.places, SourceState) if old.places else SourceState()
+            )
             history = history.with_notes(places)
             history = await self._with_labels(history, table, places, live)
         return {history_key(old.name): encode(history)}
@@ -105,7 +107,7 @@ class Histories:
         return decode(await self._entries.blobs.get(blob), dict[str, Label]) if blob else {}
 
     async def _with_labels(
-        self, history: History, table: Table, places: Places, live: Collection[str]
+        self, history: History, table: Table, places: SourceState, live: Collection[str]
     ) -> History:
         """Earlier tables' labels only name their replicas, as this one may have outdated them."""
         labels = await self.labels(history)
@@ -170,7 +172,7 @@ class Histories:
         return replace(new, recent=b"", departed=await self.store(await self.departed(new)))
 
 
-def labels_in(table: Table, places: Places, live: Collection[str]) -> dict[str, Label]:
+def labels_in(table: Table, places: SourceState, live: Collection[str]) -> dict[str, Label]:
     """Of its files that have replicas, or several originals."""
     copied = (chunk for chunk in table.chunks if chunk.replicas or len(chunk.holders) > 1)
     return {piece_of(table.name, chunk): record_of(chunk, places, live) for chunk in copied}

@@ -20,7 +20,7 @@ from cachetools import TTLCache
 from msgspec.structs import replace
 
 from foresum.coordinator.pool.workers import Workers
-from foresum.model.catalog.entry import Places
+from foresum.model.catalog.entry import SourceState
 from foresum.model.errors import Error, HasDeletes, TableError, Unavailable
 from foresum.model.table import Table
 from foresum.tables import ON_WORKERS, SHARED, Listed
@@ -136,7 +136,7 @@ class Looker:
         """Those that can be asked now."""
         return self.workers.live.keys() if source.startswith(ON_WORKERS) else (SHARED,)
 
-    async def look_thoroughly(self, source: str, places: Places) -> Looks:
+    async def look_thoroughly(self, source: str, places: SourceState) -> Looks:
         """For an add or a refresh. Raises unless every holder that is connected answers."""
         deadline = time.monotonic() + STILL_SECONDS
         while True:
@@ -149,7 +149,7 @@ class Looker:
     async def look(
         self,
         source: str,
-        places: Places,
+        places: SourceState,
         holders: Collection[str],
         within: float = 0.0,
         timeout: float = LOOK_SECONDS,

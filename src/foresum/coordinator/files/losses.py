@@ -8,7 +8,7 @@ from foresum.coordinator.files.listings import Listings, Looks
 from foresum.coordinator.files.remedies import Lost
 from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
 from foresum.coordinator.pool.workers import Workers
-from foresum.model.catalog.entry import Places
+from foresum.model.catalog.entry import SourceState
 from foresum.tables import SHARED, Listed
 from foresum.tables.sources.mounts import CheckFolders, FindFilled, Folders, folder_of
 from foresum.tables.stores import s3
@@ -16,7 +16,7 @@ from foresum.tables.stores import s3
 
 class Checked(NamedTuple):
     folders: dict[str, dict[str, int]]
-    """As `Places.folders`, for the holders that were asked."""
+    """As `SourceState.folders`, for the holders that were asked."""
     lost: Lost
     missed: Lost
     """The files whose folder was away only while it was listed."""
@@ -39,7 +39,7 @@ async def note_folders(
 
 
 async def check_folders(
-    workers: Workers, looks: Looks, held: Listings, now: Listings, places: Places
+    workers: Workers, looks: Looks, held: Listings, now: Listings, places: SourceState
 ) -> Checked:
     """Asks the worker that made each listing why it lacks some of the files that were `held`."""
     found = Checked({}, {}, {}, {})

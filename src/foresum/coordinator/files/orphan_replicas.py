@@ -28,7 +28,7 @@ from foresum.coordinator.files.tombstones import has_same_bytes
 from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each, process_of
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.synopses.pack_holders import ask_all
-from foresum.model.catalog.entry import GivenUp, Places
+from foresum.model.catalog.entry import GivenUp, SourceState
 from foresum.model.errors import TableError, Unavailable
 from foresum.model.messages.api import Waiver
 from foresum.model.table import POOL, Chunk, Table
@@ -239,8 +239,13 @@ def _twins(held: list[tuple[str, Replica]], table: Table) -> dict[int, Chunk]:
 
 
 async def take_back(
-    workers: Workers, source: str, table: Table, places: Places, wanted: list[Aside], screen: Screen
-) -> tuple[Table, Places, set[str]]:
+    workers: Workers,
+    source: str,
+    table: Table,
+    places: SourceState,
+    wanted: list[Aside],
+    screen: Screen,
+) -> tuple[Table, SourceState, set[str]]:
     """Also gives the paths that it still lacks: their replicas differ, or cannot be taken."""
     contents = defaultdict[str, set[str]](set)
     for aside in wanted:
@@ -281,7 +286,9 @@ async def take_back(
     return after, places, lacking - after.by_path.keys()
 
 
-def _with_given_up(places: Places, labels: Mapping[int, Label], known: set[str]) -> Places:
+def _with_given_up(
+    places: SourceState, labels: Mapping[int, Label], known: set[str]
+) -> SourceState:
     """The table does not await these files' other workers, but heeds their deletions.
 
     The `labels` are by chunk id.

@@ -17,7 +17,7 @@ from foresum.coordinator.files.listings import Listings, as_listings
 from foresum.coordinator.files.remedies import Lost
 from foresum.coordinator.files.tombstones import Witnesses, has_same_bytes
 from foresum.coordinator.files.worker_calls import process_of
-from foresum.model.catalog.entry import Places
+from foresum.model.catalog.entry import SourceState
 from foresum.model.table import POOL, Chunk, Table
 from foresum.tables import SHARED, replicas
 from foresum.tables.erased import ERASED
@@ -91,7 +91,7 @@ class Outcome:
                     changed[new.id] = new = replicas.with_original(new, holder, was[holder])
         return replicas.with_chunks(after, changed)
 
-    def state(self, after: Table, listed: set[str], put_off: set[str]) -> Places:
+    def state(self, after: Table, listed: set[str], put_off: set[str]) -> SourceState:
         evidence, verdicts, old = self._evidence, self._verdicts, self._evidence.places
         seen, new = evidence.looks.seen, old
         if evidence.forgotten is not None:
@@ -133,7 +133,7 @@ class Outcome:
         left_out = remedies.for_denied(denied) + remedies.for_refused(name, alone)
         return left_out, remedies.for_refused(name, beside)
 
-    def told_lost(self, places: Places) -> list[str]:
+    def told_lost(self, places: SourceState) -> list[str]:
         seen = self._evidence.looks.seen
         lost = defaultdict(dict, {h: dict(at) for h, at in places.lost.items() if h not in seen})
         for path, verdict in self._verdicts.items():

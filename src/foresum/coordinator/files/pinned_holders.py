@@ -11,7 +11,7 @@ from foresum.coordinator.files import former_homes, source_state
 from foresum.coordinator.files.evidence import Evidence, Terms
 from foresum.coordinator.files.listings import Looks
 from foresum.coordinator.pool.workers import Workers
-from foresum.model.catalog.entry import Places
+from foresum.model.catalog.entry import SourceState
 from foresum.model.table import Chunk, Table
 from foresum.tables import replicas
 from foresum.tables.sources.listing import as_listed
@@ -19,14 +19,14 @@ from foresum.tables.sources.mounts import notes_on
 
 
 async def corrected(
-    workers: Workers, table: Table, places: Places, looks: Looks
-) -> tuple[Table, Places]:
+    workers: Workers, table: Table, places: SourceState, looks: Looks
+) -> tuple[Table, SourceState]:
     """Without the originals that went with a disk and can be spared, and with any that are back."""
     await (evidence := Evidence(workers, table, places, looks, Terms())).gather(reads=False)
     return await asyncio.to_thread(_corrected, evidence)
 
 
-def _corrected(evidence: Evidence) -> tuple[Table, Places]:
+def _corrected(evidence: Evidence) -> tuple[Table, SourceState]:
     table, places, checked = evidence.table, evidence.places, evidence.checked
     changed, doubted, folders = dict[int, Chunk](), dict(places.doubted), dict(places.folders)
     for path in evidence.fates.keys() & table.by_path.keys():

@@ -37,7 +37,7 @@ from foresum.coordinator.files.tombstones import Witnesses
 from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
 from foresum.coordinator.pool.workers import Workers
 from foresum.engine import Engine, quote
-from foresum.model.catalog.entry import Places
+from foresum.model.catalog.entry import SourceState
 from foresum.model.errors import Error, TableError, Unavailable
 from foresum.model.table import NO_TABLE, Chunk, ReaderOptions, Table
 from foresum.tables import (
@@ -74,7 +74,7 @@ _idle_engines: deque[Engine] = deque(maxlen=2)
 
 class Surveyed(NamedTuple):
     table: Table
-    places: Places
+    places: SourceState
     left_out: list[str]
     """The changes to its files that could not be taken, and why."""
     unsure: list[str]
@@ -103,13 +103,13 @@ async def survey(
 
     On the workers' own disks it may have no files, as replicas may yet be taken back.
     """
-    looks = await looker.look_thoroughly(source, Places())
+    looks = await looker.look_thoroughly(source, SourceState())
     seen, workers = looks.seen, looker.workers
     for reply in seen.values():
         if reply.is_disputed:
             raise TableError(f"{reply.doubt}. Every worker must see all of {source}")
     table = replace(NO_TABLE, name=name, reader=reader)
-    outcome = await _judge(Evidence(workers, table, Places(), looks, terms))
+    outcome = await _judge(Evidence(workers, table, SourceState(), looks, terms))
     listings = await asyncio.to_thread(outcome.listings, table)
     left_out, is_overtaken = outcome.told_refused()[0], False
     if any(listings.values()) or _declared(seen):
@@ -130,7 +130,7 @@ async def resurvey(
     workers: Workers,
     source: str,
     previous: Table,
-    places: Places,
+    places: SourceState,
     looks: Looks,
     listed: Collection[str],
     terms: Terms,
@@ -192,7 +192,7 @@ async def _judge(evidence: Evidence) -> Outcome:
     )
 
 
-def _told_untaken(places: Places, seen: Collection[str], live: Collection[str]) -> list[str]:
+def _told_untaken(places: SourceState, seen: Collection[str], live: Collection[str]) -> list[str]:
     """Of what holders that were not seen had reported."""
     return [
         f"{in_brief(untaken)} on {holder} could not be taken"
@@ -211,7 +211,7 @@ def _declared(seen: Mapping[str, Seen]) -> Declared | None:
     return seen[SHARED].declared if SHARED in seen else None
 
 
-def _is_settling(places: Places, seen: Mapping[str, Seen]) -> bool:
+def _is_settling(places: SourceState, seen: Mapping[str, Seen]) -> bool:
     for holder, paths in places.pending.items():
         if (reply := seen.get(holder)) is None:
             return False

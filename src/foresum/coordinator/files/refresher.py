@@ -37,7 +37,7 @@ from foresum.coordinator.files.retired_replicas import Retirements, retirements
 from foresum.coordinator.files.shared_replicas import borrow
 from foresum.coordinator.files.source_state import expected, renumbered
 from foresum.coordinator.files.worker_calls import process_of
-from foresum.model.catalog.entry import Entry, Places, key_of
+from foresum.model.catalog.entry import Entry, SourceState, key_of
 from foresum.model.errors import NotFound, TableError, Unavailable
 from foresum.model.messages.api import NO_WAIVER, Waiver
 from foresum.model.table import READER_EDITION, Table
@@ -70,8 +70,8 @@ class Refresher:
         self._turns = WeakValueDictionary[str, asyncio.Lock]()
         self._places = alru_cache(maxsize=512)(self._load_places)
 
-    async def places(self, entry: Entry) -> Places:
-        return await self._places(entry.places) if entry.places else Places()
+    async def places(self, entry: Entry) -> SourceState:
+        return await self._places(entry.places) if entry.places else SourceState()
 
     async def table(self, entry: Entry) -> Table:
         return await self._entries.load(entry.table, Table)
@@ -176,7 +176,9 @@ class Refresher:
             entry, _ = await self._entries.require(entry.name)
         return entry
 
-    async def amend(self, entry: Entry, table: Table, places: Places | None = None) -> Entry | None:
+    async def amend(
+        self, entry: Entry, table: Table, places: SourceState | None = None
+    ) -> Entry | None:
         """Commit another account of the same files. None if they have been surveyed since."""
         problems, places = filter(None, [entry.refresh_problem]), places or await self.places(entry)
         places = await asyncio.to_thread(renumbered, places, await self.table(entry), table)
@@ -316,7 +318,7 @@ class Refresher:
             return
         with suppress(NotFound):  # a table whose blobs are lost is mended by replacing it
             places = await self.places(old)
-            looks = await self.looker.look_thoroughly(new.source, Places())
+            looks = await self.looker.look_thoroughly(new.source, SourceState())
             held = await asyncio.to_thread(as_listings, before)
             now = {holder: seen.files for holder, seen in looks.seen.items()}
             checked = await losses.check_folders(self._workers, looks, held, now, places)
@@ -441,8 +443,8 @@ class Refresher:
         new = [after.by_id[id] for id in after.everything - before.everything if after.is_local]
         return await self._retired.adding(before.name, {**reasons, **found.retired}, rows, new)
 
-    async def _load_places(self, blob: str) -> Places:
-        return await self._entries.load(blob, Places)
+    async def _load_places(self, blob: str) -> SourceState:
+        return await self._entries.load(blob, SourceState)
 
 
 def _told(entry: Entry, found: orphan_replicas.Search, lacking: set[str]) -> set[str]:
@@ -450,7 +452,7 @@ def _told(entry: Entry, found: orphan_replicas.Search, lacking: set[str]) -> set
     return remedies.for_unclaimed(entry.name, lacking, contested)
 
 
-def _has_taken_all(before: Places, found: Surveyed) -> bool:
+def _has_taken_all(before: SourceState, found: Surveyed) -> bool:
     """Whether some files were left out before, and the table now has them all."""
     old, new = (
         {p for paths in each.pending.values() for p in paths} for each in (before, found.places)

@@ -6,11 +6,11 @@ from collections import defaultdict
 from collections.abc import Collection, Mapping
 
 from foresum.coordinator.files.lifecycle import Refusal
-from foresum.model.catalog.entry import UNWITNESSED, Places
+from foresum.model.catalog.entry import UNWITNESSED, SourceState
 from foresum.model.table import Table
 
 Lost = dict[str, dict[str, str]]
-"""As `Places.lost`."""
+"""As `SourceState.lost`."""
 REFUSALS: dict[Refusal, str] = {
     "returned": "had left the table, and is back",
     "rival": "has other bytes than the file that the table counts",
@@ -22,7 +22,7 @@ def in_brief(items: Collection[str], separator: str = ", ", most: int = 3) -> st
     return separator.join(sorted(items)[:most] + rest)
 
 
-def for_lost(table: str, lost: Lost, places: Places, call: str = "refresh") -> list[str]:
+def for_lost(table: str, lost: Lost, places: SourceState, call: str = "refresh") -> list[str]:
     """Of files that are counted, and have no copy."""
     told = []
     for holder, tops in lost.items():
@@ -43,7 +43,7 @@ def for_lost(table: str, lost: Lost, places: Places, call: str = "refresh") -> l
     return told
 
 
-def for_doubted(table: Table, places: Places) -> list[str]:
+def for_doubted(table: Table, places: SourceState) -> list[str]:
     """Of those that have other copies. They are told of together, as they are settled so."""
     every = {table.by_id[id].path: at for id, at in places.doubted.items() if id in table.by_id}
     if not (own := {p: at for p, at in every.items() if p not in places.lost.get(at, ())}):

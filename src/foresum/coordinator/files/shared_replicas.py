@@ -17,7 +17,7 @@ from foresum.coordinator.files.orphan_replicas import is_settled, lists, trace
 from foresum.coordinator.files.retired_replicas import Retirements
 from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
 from foresum.coordinator.pool.workers import Workers
-from foresum.model.catalog.entry import Entry, Places
+from foresum.model.catalog.entry import Entry, SourceState
 from foresum.model.errors import NotFound
 from foresum.model.table import Chunk, Table
 from foresum.tables.replicas import (
@@ -89,7 +89,7 @@ async def _counted(entries: Entries, entry: Entry) -> dict[str, Label]:
     A pinned one has no record of which were deleted, and forgets that a lost disk differed.
     """
     table = await entries.load(entry.table, Table)
-    places = await entries.load(entry.places, Places) if entry.places else Places()
+    places = await entries.load(entry.places, SourceState) if entry.places else SourceState()
     surveys, why = entry.drift
     has_drifted = entry.pinned and surveys == entry.surveys and bool(why)
     disks = {name: each for name, each in places.given_up.items() if entry.pinned and each.is_disk}

@@ -10,32 +10,32 @@ from msgspec.structs import replace
 from foresum.coordinator.files.listings import UNKNOWN_LISTING, differences
 from foresum.coordinator.files.worker_calls import process_of
 from foresum.coordinator.pool.workers import Workers
-from foresum.model.catalog.entry import Places
+from foresum.model.catalog.entry import SourceState
 from foresum.model.codec import encode
 from foresum.model.table import POOL, Table
 from foresum.tables import ON_WORKERS, Listed, replicas
 from foresum.tables.sources.watching import Seen
 
 
-def expected(source: str, table: Table, places: Places) -> set[str]:
+def expected(source: str, table: Table, places: SourceState) -> set[str]:
     """The workers whose own disks count. One that held no file may have been given some since."""
     return table.holders | places.digests.keys() if source.startswith(ON_WORKERS) else set()
 
 
-def still_drained(workers: Workers, places: Places) -> dict[str, str]:
-    """As `Places.drained`, without the workers that have been started again."""
+def still_drained(workers: Workers, places: SourceState) -> dict[str, str]:
+    """As `SourceState.drained`, without the workers that have been started again."""
     return {n: id for n, id in places.drained.items() if process_of(workers, n) in (None, id)}
 
 
 def with_listings(
-    places: Places,
+    places: SourceState,
     workers: Workers,
     table: Table,
     seen: Mapping[str, Seen],
     first_new: int = 0,
     ignored: Collection[tuple[str, str]] = (),
     refused: Collection[tuple[str, str]] = (),
-) -> Places:
+) -> SourceState:
     """With what these holders have listed, and how that differs from the table.
 
     An unseen holder's file is no longer awaited once a new one is taken at its path.
@@ -72,7 +72,9 @@ def with_listings(
     )
 
 
-def with_struck(places: Places, before: Table, after: Table, seen: Collection[str]) -> Places:
+def with_struck(
+    places: SourceState, before: Table, after: Table, seen: Collection[str]
+) -> SourceState:
     """Notes the originals that the table has ceased to name.
 
     A holder that was not `seen` may still have its own, so its next listing is sent whole.
@@ -88,7 +90,7 @@ def with_struck(places: Places, before: Table, after: Table, seen: Collection[st
     return replace(places, loners=sorted(loners), digests=digests)
 
 
-def without_workers(places: Places, forgotten: set[str]) -> Places:
+def without_workers(places: SourceState, forgotten: set[str]) -> SourceState:
     """Nothing is awaited any longer. The holders that were seen are then noted afresh."""
     return replace(
         places,
@@ -103,7 +105,7 @@ def without_workers(places: Places, forgotten: set[str]) -> Places:
     )
 
 
-def renumbered(places: Places, before: Table, after: Table) -> Places:
+def renumbered(places: SourceState, before: Table, after: Table) -> SourceState:
     """For another account of the same files, in which some may have become new chunks."""
     if not (places.doubted or places.given_up) or before.everything == after.everything:
         return places
@@ -116,7 +118,7 @@ def renumbered(places: Places, before: Table, after: Table) -> Places:
     return replace(places, doubted=doubted, given_up=given_up)
 
 
-def was_struck(places: Places, file: Listed) -> bool:
+def was_struck(places: SourceState, file: Listed) -> bool:
     """Whether 0.5.0, which kept no tombstones, struck off this very copy while it was away."""
     mark = places.struck and blake2b(encode((file.path, file.stamp)), digest_size=8).digest()
     return isinstance(mark, bytes) and int.from_bytes(mark) in places.struck

@@ -32,7 +32,7 @@ from foresum.coordinator.purging.rewriting import rewritten
 from foresum.coordinator.purging.strays import stray_folders
 from foresum.coordinator.restoring import RESTORED
 from foresum.ledger import Change, revision_of
-from foresum.model.catalog.entry import FENCE, Entry, Places
+from foresum.model.catalog.entry import FENCE, Entry, SourceState
 from foresum.model.catalog.purge import (
     MOST_NAMED,
     PURGE_BEGUN,
@@ -243,7 +243,7 @@ class Beginning:
         again = replace(again, audit_step=purge.audit_step)
         return replace(again, is_of_lineage=True, barred=purge.bars(forgotten), source=purge.source)
 
-    async def _taken(self, old: Entry) -> tuple[Table, Places]:
+    async def _taken(self, old: Entry) -> tuple[Table, SourceState]:
         table, places = await self.refresher.table(old), await self.refresher.places(old)
         if untaken := table.by_path.keys() & chain(*places.pending.values()):
             raise TableError(
@@ -301,12 +301,12 @@ def _names_in(job: Job) -> Iterable[str]:
     return job_tables.names_of(job)
 
 
-def _absent(entry: Entry, table: Table, places: Places) -> frozenset[str]:
+def _absent(entry: Entry, table: Table, places: SourceState) -> frozenset[str]:
     """The holders that its last refresh could not list."""
     return frozenset(expected(entry.source, table, places).difference(places.listed))
 
 
-def _without_originals(table: Table, places: Places) -> ChunkSet:
+def _without_originals(table: Table, places: SourceState) -> ChunkSet:
     """The chunks that are lost, or live on as replicas. Their files may have been corrected."""
 
     def is_in_sight(chunk: Chunk, holder: str) -> bool:

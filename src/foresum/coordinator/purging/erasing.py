@@ -18,7 +18,7 @@ from foresum.coordinator.files.deleted import deleted_in, united
 from foresum.coordinator.files.history import Histories
 from foresum.coordinator.files.listings import Looker, copy_of
 from foresum.coordinator.files.orphan_replicas import covers, is_settled, trace
-from foresum.model.catalog.entry import Places
+from foresum.model.catalog.entry import SourceState
 from foresum.model.catalog.purge import History, Purge
 from foresum.model.errors import Unavailable
 from foresum.model.table import Chunk, Table
@@ -137,7 +137,7 @@ async def spare(histories: Histories, looker: Looker, name: str, back: Set[str])
 
 
 def with_bars(
-    purge: Purge, last: Purge | None, source: str, forgotten: Set[str], notes: Places
+    purge: Purge, last: Purge | None, source: str, forgotten: Set[str], notes: SourceState
 ) -> Purge:
     """The bars hold for any folder if the erased files may have lain outside the `source`.
 
@@ -155,7 +155,7 @@ def with_bars(
 async def _found_at(looker: Looker, source: str, table: Table | None, on: str = "") -> list[Chunk]:
     """The files there that are not the table's. What cannot be looked at is not found."""
     holders = [on] if on else looker.holders(source)
-    looks = await looker.look(source, Places(), holders, 0, LIST_SECONDS, True)
+    looks = await looker.look(source, SourceState(), holders, 0, LIST_SECONDS, True)
     if on and isinstance(error := looks.failed.get(on), Unavailable):
         raise error
     earlier, known = _read.get(source, {}), dict[str, dict[Listed, Chunk]]()

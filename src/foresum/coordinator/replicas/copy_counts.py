@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.pool.placement import Copy, staying
 from foresum.coordinator.replicas.shares import Shares
-from foresum.model.catalog.entry import Entry, Places
+from foresum.model.catalog.entry import Entry, SourceState
 from foresum.model.synopses.placement import Site
 from foresum.model.table import Chunk, Table
 from foresum.tables.replicas import (
@@ -56,7 +56,7 @@ class Short(NamedTuple):
     chunk: Chunk
     sound: list[str]
     safety: Safety
-    places: Places
+    places: SourceState
     aside: Replica | None = None
     """One of its replicas, if no table has it."""
 
@@ -89,7 +89,7 @@ class Reckoning:
     witnesses: dict[str, tuple[Chunk, list[str]]] = field(default_factory=dict)
     """By the id of each of those, its chunk, and the holders whose copies make it spare."""
     rotten: dict[str, list[str]] = field(default_factory=dict)
-    """As `Places.rotten` should be."""
+    """As `SourceState.rotten` should be."""
 
     def is_urgent(self, table: Table, pool: Pool) -> bool:
         """Whether a job or a draining worker may be waiting for these changes."""
@@ -102,7 +102,12 @@ class Reckoning:
 
 
 def reckon(
-    entry: Entry, table: Table, places: Places, pool: Pool, settled: Set[str], failing: Set[str]
+    entry: Entry,
+    table: Table,
+    places: SourceState,
+    pool: Pool,
+    settled: Set[str],
+    failing: Set[str],
 ) -> Reckoning:
     """Only the copies of `settled` workers make another one spare. Those of `failing` workers, and
     originals that are no longer as the table has them, do not count."""

@@ -11,7 +11,7 @@ from collections.abc import Collection, Mapping
 
 from foresum.coordinator.replicas.members import Member
 from foresum.coordinator.replicas.surplus import Surplus
-from foresum.model.catalog.entry import Places
+from foresum.model.catalog.entry import SourceState
 from foresum.model.table import Chunk, Table
 from foresum.tables.inspection import needs_content
 from foresum.tables.replicas import with_piece
@@ -34,7 +34,7 @@ class Vouching:
             self._read.clear()
 
     async def unread(
-        self, name: str, table: Table, places: Places, stuck: Collection[str]
+        self, name: str, table: Table, places: SourceState, stuck: Collection[str]
     ) -> list[str]:
         """The paths that worker must still wait for. Their proofs are begun."""
         staying = {n: member for n, member in self._members.items() if not member.is_leaving}

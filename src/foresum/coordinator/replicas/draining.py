@@ -8,7 +8,7 @@ from foresum.coordinator.files.follower import HOLDER_SECONDS
 from foresum.coordinator.files.listings import differences
 from foresum.coordinator.replicas.copy_counts import Pool, Short
 from foresum.coordinator.tables.service import Catalog
-from foresum.model.catalog.entry import Entry, Places
+from foresum.model.catalog.entry import Entry, SourceState
 from foresum.model.table import Chunk
 from foresum.tables.replicas import Replica
 from foresum.tables.safety import Safety
@@ -41,7 +41,7 @@ def set_aside(aside: Mapping[str, list[Replica]], pool: Pool) -> list[Short]:
     for name, replica in ((n, each) for n in aside for each in aside[n]):
         keepers[replica.id][name] = replica
     leaving = [name for name, site in pool.sites.items() if site.is_leaving]
-    safety = Safety(pool.sites, Places(), None)
+    safety = Safety(pool.sites, SourceState(), None)
     for id, replica in {r.id: r for n in leaving for r in aside.get(n, ()) if r.label}.items():
         label = replica.label
         assert label
@@ -49,7 +49,7 @@ def set_aside(aside: Mapping[str, list[Replica]], pool: Pool) -> list[Short]:
         copies = max(label.wanted, ASIDE_COPIES)
         chunk = Chunk(0, *facts, piece=id, wanted=copies, content=label.content)
         if safety.lack(chunk, sound := [n for n, r in keepers[id].items() if not r.is_rotten]):
-            found.append(Short(chunk, sound, safety, Places(), replica))
+            found.append(Short(chunk, sound, safety, SourceState(), replica))
     return found
 
 

@@ -41,7 +41,7 @@ from foresum.coordinator.synopses.pack_holders import ask_all
 from foresum.coordinator.tables.service import Catalog
 from foresum.ledger import Mirror
 from foresum.model.catalog.access import Caller
-from foresum.model.catalog.entry import TABLES, Entry, Places
+from foresum.model.catalog.entry import TABLES, Entry, SourceState
 from foresum.model.catalog.purge import HISTORIES
 from foresum.model.errors import ChunkError, DiskFull, Error, NotFound, Unavailable
 from foresum.model.synopses.placement import Site, machine_of
@@ -199,7 +199,7 @@ class FileRepair:
         self._lineages, pool = lineages, await self._pool()
         self._reckoned = {e.lineage: r for e in tables if (r := self._reckoned.get(e.lineage))}
         short, is_recorded = list[Short](), True
-        extra: list[tuple[Copy, Chunk, Places]] = []
+        extra: list[tuple[Copy, Chunk, SourceState]] = []
         for entry in tables:
             try:
                 found = await self._reckon(entry, pool)
@@ -378,7 +378,7 @@ class FileRepair:
                 order = self._order(file.chunk, file.places, file.aside)
                 self._copies.start(self._copy(copy, order, target))
 
-    def _begin_extra(self, extra: list[tuple[Copy, Chunk, Places]]) -> None:
+    def _begin_extra(self, extra: list[tuple[Copy, Chunk, SourceState]]) -> None:
         """A worker that has only just joined may have files that are yet to be listed."""
         for copy, chunk, places in extra:
             target = self._members.get(copy.target)
@@ -387,7 +387,9 @@ class FileRepair:
                 order = self._order(chunk, places)
                 self._copies.start(self._copy(copy, order, target, is_extra=True))
 
-    def _order(self, chunk: Chunk, places: Places, aside: Replica | None = None) -> MakeReplica:
+    def _order(
+        self, chunk: Chunk, places: SourceState, aside: Replica | None = None
+    ) -> MakeReplica:
         """It has no source yet."""
         if aside and aside.label:
             return MakeReplica(chunk, {}, aside.label, aside.made)

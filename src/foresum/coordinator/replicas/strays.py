@@ -39,7 +39,7 @@ from foresum.coordinator.replicas.purge_exceptions import later_than, spared
 from foresum.coordinator.restoring import CLOSED
 from foresum.coordinator.synopses.pack_holders import ask_all
 from foresum.ledger import Mirror, View
-from foresum.model.catalog.entry import TABLES, Entry, Places
+from foresum.model.catalog.entry import TABLES, Entry, SourceState
 from foresum.model.catalog.purge import HISTORIES, PURGES, Purge
 from foresum.model.codec import decode
 from foresum.model.table import Chunk, Table
@@ -138,7 +138,9 @@ class Sweeper:
     async def _label(self, stocks: Stocks, owners: Mapping[str, Owner]) -> set[str]:
         labels = defaultdict[str, dict[str, Label]](dict)
         places = {
-            family: await self._entries.load(entry.places, Places) if entry.places else Places()
+            family: await self._entries.load(entry.places, SourceState)
+            if entry.places
+            else SourceState()
             for family, (entry, _, _) in owners.items()
         }
         ends: dict[str, float] = {}

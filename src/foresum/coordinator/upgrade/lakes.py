@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from foresum.coordinator.files.listings import Looker
 from foresum.coordinator.files.reconcile import await_workers
 from foresum.engine import Engine, quote
-from foresum.model.catalog.entry import Places
+from foresum.model.catalog.entry import SourceState
 from foresum.model.errors import TableError
 from foresum.model.table import Chunk, Table
 from foresum.tables import SHARED
@@ -34,7 +34,7 @@ async def with_log(looker: Looker, source: str, table: Table) -> tuple[Table, De
     if any(chunk.logged for chunk in table.chunks):
         await await_workers(looker.workers, ())
         with suppress(TableError):
-            seen = (await looker.look_thoroughly(source, Places())).seen[SHARED]
+            seen = (await looker.look_thoroughly(source, SourceState())).seen[SHARED]
             return await asyncio.to_thread(as_logged, table, seen)
     return table, None
 

@@ -14,7 +14,7 @@ FENCE = "cluster/fence"
 TABLES, GRANTS = "catalog/tables/", "catalog/grants/"
 TOMBSTONES, RETIRED = "catalog/closed/", "catalog/retired/"
 UNWITNESSED = "?"
-"""In `Places.lost`, in place of a disk: the file has vanished, and nobody saw it deleted."""
+"""In `SourceState.lost`, in place of a disk: the file has vanished, and nobody saw it deleted."""
 
 
 def is_name(name: str) -> bool:
@@ -72,8 +72,8 @@ class GivenUp(Struct, frozen=True):
     is_disk: bool = False
 
 
-class Places(Struct, frozen=True):
-    """Where a table's files were last looked for."""
+class SourceState(Struct, frozen=True):
+    """What the last survey knew of a table's source, besides the files that count."""
 
     listed: list[str] = []
     """The workers whose own disks were listed."""
@@ -149,7 +149,7 @@ class Entry(Struct, frozen=True, kw_only=True):
     surveys: int = 0
     """Rises with each refresh that is committed, even if it found none."""
     places: str | None = None
-    """The blob id of its `Places`."""
+    """The blob id of its `SourceState`."""
     table: str | None = None
     """The blob id of the `Table`. Uploaded rows have none."""
     synopsis: str | None = None

@@ -7,7 +7,7 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from foresum.model.catalog.entry import TABLES, Places, key_of
+from foresum.model.catalog.entry import TABLES, SourceState, key_of
 from foresum.model.codec import ChunkSet
 from foresum.model.messages.service import TableWrite, UsersAsk
 
@@ -44,7 +44,7 @@ class History(Struct, frozen=True):
     erased: str | None = None
     """The blob of those that purges have erased."""
     source: str = ""
-    places: Places = Places()
+    places: SourceState = SourceState()
     """These two are what 0.3.0 noted in place of digests."""
     held: str | None = None
     """The blob of the files of its last table on workers' disks to end, grouped by their holders.
@@ -65,7 +65,7 @@ class History(Struct, frozen=True):
         blobs = self.departed, self.erased, self.held, self.deleted, self.unseen, self.labels
         return set(filter(None, (*blobs, self.copies, self.originals)))
 
-    def with_notes(self, places: Places) -> "History":
+    def with_notes(self, places: SourceState) -> "History":
         """With what 0.3.0 noted for a table that is ending, or is being purged."""
         own, other = self.places.unmounted, places.unmounted
         unmounted = {name: own.get(name, {}) | other.get(name, {}) for name in {*own, *other}}

@@ -23,7 +23,9 @@ def test_a_worker_can_be_forgotten_while_files_keep_coming():
         pool.lose(0)
         refresh = threads.submit(table.refresh, forget_absent=True)
         eventually(
-            lambda: pool.put([1], f"{next(numbers)}.parquet", x=[1]) or wait([refresh], 1)[0]
+            lambda: (
+                pool.put([1], f"{(n := next(numbers))}.parquet", x=[2 + n]) or wait([refresh], 1)[0]
+            )
         )
         assert refresh.result().info.rows > 2
         eventually(lambda: not pool.standing()[2])

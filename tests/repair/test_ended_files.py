@@ -130,6 +130,32 @@ def test_a_compaction_is_in_doubt_if_it_is_first_seen_beside_the_old_parts(pool,
     assert pool.total() == 11
 
 
+@pytest.mark.parametrize("how", ["forgotten", "dropped", "dropped first", "replaced"])
+def test_a_doubt_outlasts_its_table(pool, how):
+    def stop_second(table):
+        pool.power_off(1)
+        if how == "dropped first":
+            table.drop()
+
+    table = compact_without_first(pool, stop_second, copies=1)
+    pool.workers[1].start()
+    eventually(lambda: len(pool.db.pool().workers) == 3)
+    if how != "dropped first":
+        assert "may have been deleted" in table.refresh().info.stale
+    if how == "dropped":
+        table.drop()
+    if how == "replaced":
+        pool.start_all()
+    if how == "forgotten":
+        table.refresh(forget_absent=True)
+    else:
+        table = pool.add(replace=True, forget_absent=True)
+    pool.start_all()
+    with suppress(foresum.TableError):
+        table.refresh()
+    assert "part 1.parquet" in str(pool.total())
+
+
 def test_a_copy_that_turns_up_does_not_hide_a_deletion_on_an_absent_worker(pool):
     pool.put([0], x=[1])
     pool.put([2], "b.parquet", x=[10])

@@ -115,7 +115,8 @@ class World:
 def change(is_deletion, stopped, world):
     """A user deletes or rewrites the file wherever it can be reached.
 
-    One of those copies is an original. With none, it takes an operator to end the file.
+    The table has its bytes, and one of those copies is an original.
+    With none, it takes an operator to end the file.
     """
     having = [w for w in world.workers.values() if w.file and w.file[0] == world.truth]
     reached = [
@@ -126,11 +127,12 @@ def change(is_deletion, stopped, world):
     originals = [
         world.workers[n] for n, at in world.originals.items() if at[1] == world.workers[n].disk
     ]
+    is_known = world.truth == world.counted
     world.clock += 1
     world.truth = None if is_deletion else f"v{world.clock}"
     for worker in reached:
         worker.file, worker.is_ahead = world.truth and (world.truth, world.clock), True
-    return any(worker is original for worker in reached for original in originals)
+    return is_known and any(worker is original for worker in reached for original in originals)
 
 
 def stop(name, world):

@@ -36,7 +36,7 @@ commit. An announcement by a writer would be one more field of `Facts`, much as 
 - Striking a deleted original before the survey lost the deletion, if a new file at its path then proved unreadable. A path that a
   survey cannot take now stays exactly as it was.
 
-An independent model on real processes then found seven more in the first draft:
+An independent model on real processes then found eight more in the first draft:
 
 | Guess | What went wrong | Now |
 | --- | --- | --- |
@@ -46,6 +46,7 @@ An independent model on real processes then found seven more in the first draft:
 | `forget_absent` may go on settling doubts | It settled those on live workers | It settles none |
 | `remove_doubted` may end what its own refresh finds | Nobody had been told of those | It ends only doubts on record |
 | A path and a hash know a returning file (two cases) | A log had grown, or been rotated, while its worker was away | Its holder and inode know it too, at that worker's return |
+| A doubt may end with its table | A drop, a replacement or `forget_absent` let the parts back in | An add inherits it, and a file that leaves in doubt gets a tombstone |
 
 ## What the search of sequences showed
 

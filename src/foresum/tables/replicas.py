@@ -45,7 +45,7 @@ class Home(Struct, frozen=True, array_like=True):
 class Label(Struct, frozen=True, array_like=True):
     """It lies beside a replica, and names its file. It never says whether that file counts.
 
-    The ledger has one too for each file of a dropped table, with `doubted_on` and `forgotten`.
+    The ledger has one too for each file of a dropped table, which alone has doubts or `forgotten`.
     """
 
     path: str
@@ -66,6 +66,8 @@ class Label(Struct, frozen=True, array_like=True):
     back has another id, so its labels are later than any record of its end."""
     forgotten: dict[str, Home] = {}
     """The homes on forgotten workers."""
+    is_doubted: bool = False
+    """Whether its table had it in doubt, so that not even an original settles that."""
 
 
 class Replica(Struct, frozen=True, array_like=True):
@@ -236,7 +238,8 @@ def record_of(chunk: Chunk, places: SourceState, live: Collection[str] = ()) -> 
         if chunk.id in then.originals and not then.is_disk
     }
     doubted_on = places.doubted.get(chunk.id) or min(label.homes.keys() & live, default="")
-    return replace(label, doubted_on=doubted_on, forgotten=forgotten)
+    is_doubted = chunk.id in places.doubted
+    return replace(label, doubted_on=doubted_on, forgotten=forgotten, is_doubted=is_doubted)
 
 
 def family_of(table: str) -> str:

@@ -315,6 +315,9 @@ class Evidence:
                     _read[holder, file] = now
 
     def _has_any(self, holder: str, originals: Mapping[str, Listed]) -> bool:
+        """Of those, or of the originals that the table has named again."""
+        if any(holder in chunk.holders[: len(chunk.stamps)] for chunk in self.table.chunks):
+            return True
         inodes = {(file.inode, file.size) for file in originals.values() if file.inode}
         files = self.looks.seen[holder].files
         return any(file.path in originals or (file.inode, file.size) in inodes for file in files)

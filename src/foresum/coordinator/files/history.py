@@ -113,7 +113,7 @@ class Histories:
         labels = await self.labels(history)
         retired = await Retirements(self._entries).among(table.name, labels)
         labels = {
-            id: replace(label, doubted_on=min(label.homes, default="a worker"))
+            id: replace(label, doubted_on=min(label.homes, default="a worker"), is_doubted=False)
             for id, label in labels.items()
             if id not in retired
         }
@@ -173,8 +173,12 @@ class Histories:
 
 
 def labels_in(table: Table, places: SourceState, live: Collection[str]) -> dict[str, Label]:
-    """Of its files that have replicas, or several originals."""
-    copied = (chunk for chunk in table.chunks if chunk.replicas or len(chunk.holders) > 1)
+    """Of its files that have replicas or several originals, or are in doubt."""
+    copied = (
+        chunk
+        for chunk in table.chunks
+        if chunk.replicas or len(chunk.holders) > 1 or chunk.id in places.doubted
+    )
     return {piece_of(table.name, chunk): record_of(chunk, places, live) for chunk in copied}
 
 

@@ -9,7 +9,7 @@ being added and the ledger says that the file was already out of sight.
 import asyncio
 import os
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import NamedTuple, get_args
@@ -194,10 +194,26 @@ def _with_record(replica: Replica, recorded: Mapping[str, Label]) -> Label | Non
     return replace(record, counted=own.counted, is_passed_over=own.is_passed_over)
 
 
+def with_doubts(
+    table: Table, places: SourceState, labels: Iterable[Label], waiver: Waiver
+) -> SourceState:
+    """With those that an earlier table had of the files at the same paths."""
+    doubted = {
+        chunk.id: label.doubted_on
+        for label in labels
+        if label.is_doubted and (chunk := table.by_path.get(label.path))
+        if not fnmatchcase(label.path, waiver.accept)
+    }
+    return replace(places, doubted=places.doubted | doubted)
+
+
 async def ended_meanwhile(
     workers: Workers, labels: Mapping[str, Label], table: Table
 ) -> tuple[dict[str, Reason], tombstones.Rows]:
-    """Of the files of an earlier table, those that a witness saw end before this one was added."""
+    """Of the files of an earlier table, those that a witness saw end before this one was added.
+
+    One that only may have ended gets a tombstone too, which does no more than make a return stale.
+    """
     reasons, rows = dict[str, Reason](), [tombstones.NO_ROWS]
     gone = {
         id: label
@@ -205,10 +221,13 @@ async def ended_meanwhile(
         if not ((chunk := table.by_path.get(label.path)) and has_same_bytes(chunk, label))
     }
     for id, fate in (await trace(workers, gone)).items():
-        if fate != "there" and is_settled(fate, label := gone[id], table):
+        label = gone[id]
+        if fate != "there" and is_settled(fate, label, table):
             reasons[id] = "deleted" if fate == "deleted" else "replaced"
             witnesses = {h: process for h in label.homes if (process := process_of(workers, h))}
             rows.append(tombstones.rows_of(label, dict.fromkeys(label.homes, 0), witnesses))
+        elif fate == "unknown" and (label.is_doubted or label.homes.keys() & workers.live.keys()):
+            rows.append(tombstones.rows_of(label, dict.fromkeys(label.homes, 0), {}))
     return reasons, np.concatenate(rows)
 
 

@@ -267,8 +267,11 @@ class Refresher:
         found = await reconcile.survey(self.looker, blank.name, blank.source, blank.reader, terms)
         if blank.source.startswith(ON_WORKERS):
             recorded = await borrow(self._workers, self._entries, blank.source, found.table)
-            if (await self._entries.read(blank.name))[0] is None:
-                recorded |= await self.histories.last_files(blank.name)
+            old, _ = await self._entries.read(blank.name)
+            own = await self._last_files(blank.name, old)
+            recorded |= {} if old else own
+            places = orphan_replicas.with_doubts(found.table, found.places, own.values(), waiver)
+            found = found._replace(places=places)
         found = await self._with_reclaimed(blank.source, found, terms, recorded=recorded)
         found = found._replace(table=await self._as_wanted_before(blank, found.table))
         entry = await self._uncommitted(replace(blank, edition=READER_EDITION), found)
@@ -278,19 +281,23 @@ class Refresher:
         """To write with a first version: what has ended under other names, or since a drop."""
         if not new.source.startswith(ON_WORKERS):
             return {}
-        table, labels = await self.table(new), {}
-        with suppress(NotFound):  # a table whose blobs are lost is mended by replacing it
-            if old is None:
-                labels = await self.histories.last_files(new.name)
-            elif old.table:
-                before, places = await self.table(old), await self.places(old)
-                labels = await asyncio.to_thread(labels_in, before, places, ())
+        table, labels = await self.table(new), await self._last_files(new.name, old)
         reasons, rows = await orphan_replicas.ended_meanwhile(self._workers, labels, table)
         others = await names_over(self._entries, new.source) - {new.name.lower()}
         if len(theirs := await self._retired.ended(*others)):
             own = await self._retired.ended(new.name)
             rows = np.concatenate([await asyncio.to_thread(tombstones.beyond, theirs, own), rows])
         return await self._retired.adding(new.name, reasons, rows, table.chunks)
+
+    async def _last_files(self, name: str, old: Entry | None) -> dict[str, Label]:
+        """What is known of those of the table that is being replaced, or else was dropped."""
+        with suppress(NotFound):  # a table whose blobs are lost is mended by replacing it
+            if old is None:
+                return await self.histories.last_files(name)
+            if old.table:
+                table, places = await self.table(old), await self.places(old)
+                return await asyncio.to_thread(labels_in, table, places, ())
+        return {}
 
     async def _as_wanted_before(self, blank: Entry, table: Table) -> Table:
         """A file that was repaired in the table that this replaces still wants as many copies."""
@@ -408,7 +415,7 @@ class Refresher:
         version = None if is_same else await self.with_table(surveyed, found.table, not attempt)
         places = await self._entries.store(found.places)
         history = await self.histories.after_refresh(surveyed.name, before, found.table)
-        history |= await self._ends_in(before, found)
+        history |= await self._ends_in(before, await self.places(surveyed), found)
         while True:
             entry, revision = await self._entries.require(surveyed.name)
             if entry.survey != surveyed.survey:
@@ -436,10 +443,18 @@ class Refresher:
             elif await self._entries.write(new, revision, put=beside):
                 return new
 
-    async def _ends_in(self, before: Table, found: Surveyed) -> dict[str, bytes]:
+    async def _ends_in(
+        self, before: Table, places: SourceState, found: Surveyed
+    ) -> dict[str, bytes]:
+        """A file that was given up while in doubt may have been deleted, so it gets a tombstone."""
         after, given_up = found.table, found.given_up
         reasons = await asyncio.to_thread(retirements, before, after, given_up)
-        rows = await asyncio.to_thread(tombstones.between, before, after, found.witnesses, given_up)
+        sure = {
+            path
+            for path in given_up
+            if path in before.by_path and before.by_path[path].id not in places.doubted
+        }
+        rows = await asyncio.to_thread(tombstones.between, before, after, found.witnesses, sure)
         new = [after.by_id[id] for id in after.everything - before.everything if after.is_local]
         return await self._retired.adding(before.name, {**reasons, **found.retired}, rows, new)
 

@@ -88,7 +88,7 @@ class Retirements:
     async def known_to_have_ended(self, name: str, replicas: Collection[Replica]) -> set[str]:
         """The ids of those whose files must not count again, though no record lets them go.
 
-        Each has a tombstone, or is retired by a restored record. A backup knows nothing of a file
+        Each was seen to go everywhere, or is retired by a restored record. A backup knows nothing of a file
         that has counted since it was made.
         """
         if not replicas:
@@ -99,7 +99,8 @@ class Retirements:
             found.update(await self._among(record, {replica.id for replica in replicas} - back))
             later |= back
         labels = {r.id: r.label for r in replicas if r.label and r.id not in later}
-        stones = tombstones.at(await self._ends(own), (label.path for label in labels.values()))
+        ends = await self._ends(own)
+        stones = tombstones.at(ends[~ends["is_away"]], (label.path for label in labels.values()))
         return found | {
             id for id, own in labels.items() if any(s.is_of(own) for s in stones.get(own.path, ()))
         }

@@ -88,8 +88,8 @@ class Retirements:
     async def known_to_have_ended(self, name: str, replicas: Collection[Replica]) -> set[str]:
         """The ids of those whose files must not count again, though no record lets them go.
 
-        Each was seen to go everywhere, or is retired by a restored record. A backup knows nothing of a file
-        that has counted since it was made.
+        Each was seen to go everywhere, or is retired by a restored record. A backup knows nothing
+        of a file that has counted since it was made.
         """
         if not replicas:
             return set()

@@ -2,6 +2,8 @@
 
 import gzip
 import json
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -207,6 +209,18 @@ def test_text_stays_text_when_its_last_word_goes(engine, tmp_path):
     for number in range(2, 4):
         (tmp_path / f"{number}.jsonl").write_text(events(str(10**number)))
         assert len((table := add(engine, tmp_path, table)).chunks) == number
+
+
+def test_the_command_states_null_markers(shared_cluster, db, tmp_path):
+    (tmp_path / "a.tsv").write_text("k\tn\na\t900\n-\t-\nb\t?\nc\t1200\n")
+    words = "tables", "add", "marked", str(tmp_path), "--url", shared_cluster.url, "--no-samples"
+    done = subprocess.run([sys.executable, "-m", "foresum", *words, "--null", "-", "--null", "?"])
+    assert done.returncode == 0
+    found = db.submit("SELECT count(k) AS k, max(n) AS n FROM marked").result()
+    assert found.to_pylist() == [{"k": 3, "n": 1200}]
+    with pytest.raises(foresum.Error, match="nulls"):
+        db.add_table("marked", tmp_path, replace=True, nulls=[","])
+    db.table("marked").drop()
 
 
 def test_a_table_is_stale_until_its_cut_file_is_ended(db, tmp_path):

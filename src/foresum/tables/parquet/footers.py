@@ -17,14 +17,12 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from foresum.model.sql.types import FLOATS
-from foresum.model.table import Shape
+from foresum.model.table import Route, Shape
 from foresum.tables.schema import is_ordered
 
 MICROSECONDS = {"milliseconds": 1000, "microseconds": 1}
 NANOSECONDS = {"milliseconds": 10**6, "microseconds": 10**3, "days": 86_400 * 10**9}
 
-Route = tuple[str | None, ...]
-"""The keys that lead to a value. None stands for the items of a list, or the values of a map."""
 Span = tuple[int, int]
 """A range of bytes, without its end."""
 

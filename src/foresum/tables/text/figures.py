@@ -57,19 +57,23 @@ def text_places(route: Route, kind: str, values: str = "") -> Iterator[tuple[Rou
 
 def find(engine: Engine, rows: str, places: Mapping[Route, str]) -> tuple[Figures, ...]:
     """`places` are as `text_places` gives them. Most are ruled out by the first rows."""
-    pattern = literal(f"{NUMBER}|{PLACEHOLDER}")
-    fits = f"bool_and(regexp_full_match(_, {pattern})) IS true"
-    for source in f"(FROM {rows} LIMIT {FIRST_ROWS})", rows:
-        test = fits if source == rows else fits.replace("IS true", "IS NOT false")
-        places = dict(compress(places.items(), _for_each(engine, source, places, test)))
-    is_number = f"regexp_full_match(_, {literal(NUMBER)})"
+    is_number, is_word = (
+        f"regexp_full_match(_, {literal(form)})" for form in (NUMBER, PLACEHOLDER)
+    )
+    fits = f"bool_and({is_number} OR {is_word})"
+    first = _for_each(engine, f"(FROM {rows} LIMIT {FIRST_ROWS})", places, f"{fits} IS NOT false")
+    places = dict(compress(places.items(), first))
     digits = f"if({is_number}, if(_[1] = '-', 0, length(regexp_extract(_, '\\d+'))), NULL)"
     facts = (
-        f"struct_pack(width := if(min({digits}) < max({digits}), 0, min({digits})), "
-        f"words := list_sort(list(DISTINCT _) FILTER (NOT {is_number})))"
+        f"struct_pack(fits := {fits}, "
+        f"width := if(min({digits}) < max({digits}), 0, min({digits})), "
+        f"words := list_sort(list(DISTINCT _) FILTER ({is_word})))"
     )
-    found = zip(places, _for_each(engine, rows, places, facts), strict=True)
-    return tuple(Figures(route, own["width"], tuple(own["words"] or ())) for route, own in found)
+    return tuple(
+        Figures(route, own["width"], tuple(own["words"] or ()))
+        for route, own in zip(places, _for_each(engine, rows, places, facts), strict=True)
+        if own["fits"]
+    )
 
 
 def number_types(engine: Engine, rows: str, places: Mapping[Route, str]) -> dict[Route, str]:

@@ -7,7 +7,8 @@ import pytest
 
 import faults
 import foresum
-from faults.replicas import Broken, Model
+from faults.replicas.model import Broken, Model
+from faults.replicas.unwatched import UnwatchedModel
 from tests.repair.rig import quick_cluster
 from tests.waiting import eventually
 
@@ -19,6 +20,20 @@ def test_no_file_is_lost_and_no_fresh_answer_is_wrong(tmp_path):
     (tmp_path / "hosts").touch()
     with quick_cluster(tmp_path) as cluster:
         Model(cluster, SEED).run(STEPS)
+
+
+@pytest.mark.parametrize(
+    "kinds",
+    [
+        ("miss_a_compaction", "cover_a_correction", "roll_back", "reboot", "move"),
+        ("delete_as_a_holder_dies", "change_while_dropped", "restore_past_changes"),
+        ("expire", "gain_while_absent"),
+    ],
+    ids=lambda kinds: kinds[0],
+)
+def test_an_operator_need_only_settle_what_nobody_watched(tmp_path, kinds):
+    with quick_cluster(tmp_path) as cluster:
+        UnwatchedModel(cluster, SEED).run(len(kinds), kinds)
 
 
 def test_a_planted_early_deletion_is_caught(monkeypatch):

@@ -1,34 +1,22 @@
-"""Holds a table of changing files in two copies to a model of those files, through random steps.
+"""The files that a table should have, the steps that change them, and the checks after each."""
 
-    python -m faults.replicas --seed 1 --steps 200
-
-After each step, some disk must have every file's bytes, and no fresh answer may differ from the
-model. Before the next, each file must be on two hosts again. The disks are searched for that, and
-the cluster's own count is not believed.
-
-With `--release PYTHON`, an earlier release makes the table and its first replicas.
-"""
-
-import argparse
-import json
 import random
 import shutil
 import signal
-import subprocess
 import time
-import warnings
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import cache
 from itertools import count
 from pathlib import Path
-from tempfile import TemporaryDirectory
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 import foresum
 from faults.cluster import send
+from faults.replicas.remedies import PATH, Operator
 from foresum.cluster import operate
 from foresum.cluster.local import Node
 from foresum.cluster.processes import LOG
@@ -42,6 +30,7 @@ class Broken(AssertionError):
     pass
 
 
+@cache
 def bytes_of(value: int) -> bytes:
     pq.write_table(pa.table({"x": [value] * ROWS}), sink := pa.BufferOutputStream())
     return bytes(sink.getvalue())
@@ -63,9 +52,7 @@ class Model:
         """By path, the value in every row."""
         self._covered: dict[str, int] = {}
         """Likewise, the files with only replicas at whose paths this step has put another."""
-        self._unwatched: set[str] = set()
-        """Those paths, if that worker could not hear of it: it was down, or lacked the folder."""
-        self._watched: set[Path] = set()
+        self._operator = Operator(self._cluster.url)
         self._changes = [self.add, self.add, self.rewrite, self.rename, self.delete]
         self._faults = [self.crash, self.pause, self.wipe, self.lose_host, self.drain, self.restart]
         self._faults += [self.cut_original, self.spoil_index, self.drop, self.restore]
@@ -76,9 +63,10 @@ class Model:
             self._add_table()
         self.settle()
 
-    def run(self, steps: int) -> None:
+    def run(self, steps: int, only: Collection[str] = ()) -> None:
         """Each kind of step comes once before any comes again. An upgrade ends each such turn."""
-        kinds, due = self._changes + self._faults, list[Callable[[], None]]()
+        kinds = [kind for kind in self._kinds() if not only or kind.__name__ in only]
+        due = list[Callable[[], None]]()
         for number in range(steps):
             due = due or self._dice.sample(kinds, len(kinds))
             print(number, due[-1].__name__, flush=True)
@@ -88,30 +76,41 @@ class Model:
                 self.upgrade()
                 self.settle()
 
+    def _kinds(self) -> list[Callable[[], None]]:
+        return self._changes + self._faults
+
     def add(self, workers: list[Node] | None = None) -> None:
         workers = workers or self._dice.sample(self._workers, self._dice.randint(1, 2))
         self._write(self._new_path(), next(self._numbers), workers)
 
     def rewrite(self) -> None:
-        if not (homes := self._homes(path := self._any_file())):
+        self._rewrite(self._any_file())
+
+    def _rewrite(self, path: str) -> None:
+        if not (homes := self._homes(path)):
             self._covered[path], homes = self.files[path], [self._any_worker()]
-            if not (homes[0].is_running and _place(homes[0], path).parent in self._watched):
-                self._unwatched.add(path)
+            self._operator.successors.add(path)
         self._write(path, next(self._numbers), homes)
 
     def rename(self) -> None:
-        new = self._new_path()
-        if homes := self._homes(path := self._any_file()):
+        self._rename(new=self._new_path(), path=self._any_file())
+
+    def _rename(self, path: str, new: str = "") -> None:
+        new = new or self._new_path()
+        if homes := self._homes(path):
             self.files[new] = self.files.pop(path)
         for worker in homes:
-            _place(worker, new).parent.mkdir(exist_ok=True)
-            _place(worker, path).rename(_place(worker, new))
+            place_of(worker, new).parent.mkdir(exist_ok=True)
+            place_of(worker, path).rename(place_of(worker, new))
 
     def delete(self) -> None:
-        homes = self._homes(path := self._any_file())
+        self._delete(self._any_file())
+
+    def _delete(self, path: str) -> None:
+        homes = self._homes(path)
         del self.files[path]
         for worker in homes:
-            _place(worker, path).unlink()
+            place_of(worker, path).unlink()
         if not homes:
             self._db.table("t").refresh(remove=path)
 
@@ -128,17 +127,17 @@ class Model:
     def pause(self) -> None:
         """For long enough to be cut off."""
         send((worker := self._any_worker()).pids, signal.SIGSTOP)
-        self._until(lambda: worker.name not in {w.name for w in self._db.pool().workers}, "a cut")
+        self._await_cut(worker)
         self._change_meanwhile()
         send(worker.pids, signal.SIGCONT)
 
     def wipe(self) -> None:
-        _wipe(self._any_worker())
+        wipe_disk(self._any_worker())
 
     def lose_host(self) -> None:
         domain = self._domain(self._any_worker())
         for worker in [each for each in self._workers if self._domain(each) == domain]:
-            _wipe(worker)
+            wipe_disk(worker)
 
     def drain(self, worker: Node | None = None) -> None:
         self.add([worker := worker or self._any_worker()])
@@ -146,13 +145,13 @@ class Model:
         self._until(lambda: not worker.is_running, "a drain")
         if left := (worker.folder / LOG).read_text().partition("did not hand over")[2]:
             raise Broken(f"a drain did not hand over{left}")
-        _wipe(worker)
+        wipe_disk(worker)
         if short := self._short(2 if len(self._workers) > 2 else 1):
             raise Broken(f"a drain left {short} short")
 
     def cut_original(self) -> None:
         if homes := self._homes(path := self._any_file())[:1]:
-            _place(homes[0], path).write_bytes(bytes_of(self.files[path])[:50])
+            place_of(homes[0], path).write_bytes(bytes_of(self.files[path])[:50])
             self.add()
             with suppress(foresum.TableError):
                 self._db.table("t").refresh()
@@ -165,7 +164,7 @@ class Model:
             index.write_bytes(index.read_bytes()[::-1])
 
     def drop(self) -> None:
-        self._db.table("t").drop()
+        self._drop()
         self.rename()
         time.sleep(self._dice.uniform(0, 3))
         self._add_table()
@@ -192,9 +191,9 @@ class Model:
         self.settle()
         if self._dice.random() < 0.7:
             keeper.kill()
-        folder = _place(home, back).parent
+        folder = place_of(home, back).parent
         away = folder.rename(home.folder / "chunks" / "away")
-        _place(home, gone).unlink()
+        place_of(home, gone).unlink()
         del self.files[gone]
         self._db.purge("t") if is_purge else self._db.table("t").refresh()
         with self._going_back():
@@ -206,16 +205,21 @@ class Model:
             else:
                 self._db.drain(home.name)
                 self._until(lambda: not home.is_running, "a drain")
-                _wipe(home)
+                wipe_disk(home)
+        self._operator.doubts.add(back)
 
     @contextmanager
     def _going_back(self) -> Iterator[None]:
         operate.backup(self._cluster.config, backup := self._cluster.folder / "backup.tar")
+        before = self.files.copy()
         yield
-        _wipe(self._cluster.nodes[0])
+        wipe_disk(self._cluster.nodes[0])
         self._start_all()
         operate.restore(self._cluster.config, backup)
         backup.unlink()
+        changed = {path for path, _ in before.items() ^ self.files.items()}
+        self._operator.doubts |= changed
+        self._operator.outdated |= changed & before.keys()
 
     def upgrade(self) -> None:
         """All nodes stop, and the replicas are left as 0.4.0 stored them."""
@@ -227,29 +231,51 @@ class Model:
 
     def settle(self) -> None:
         self._start_all()
-        with suppress(foresum.TableError):  # which makes its answers stale
-            self._db.table("t").refresh()
-        if unseen := self._covered.keys() - self.files.keys():
-            self._is_fresh()  # it may be stale, and must not be wrong
-        for path in unseen:
+        self._refresh()
+        uncovered = sorted(self._covered.keys() - self.files.keys())
+        for path in uncovered:  # its successor went before anyone accepted that, so it goes on
+            self.files[path] = self._covered.pop(path)
+        self._until(self._is_mended, "a fresh answer")
+        for place in self._operator.leftovers.values():
+            place.unlink()
+        for path in uncovered:
+            del self.files[path]
             self._db.table("t").refresh(remove=path)
-        self._covered, self._unwatched = {}, set()
+        self._covered, self._operator = {}, Operator(self._cluster.url)
         self._until(self._is_fresh, "a fresh answer")
         self._until(lambda: not self._short(2), "two copies of each file")
-        self._watched = {f for w in self._workers for f in w.folder.glob("chunks/logs/*")}
+
+    def _is_mended(self) -> bool:
+        self._operator.read(stale := self._check(), self.files.keys())
+        return not stale
 
     def _is_fresh(self) -> bool:
-        """If a file came and went where no worker could hear of it, the disks are as if it had not
-        been there. Only then may the one that it covered count."""
-        if lost := self._short(1) & self._short(1):  # a search may miss a copy that is on its way
+        return not self._check()
+
+    def _check(self) -> Sequence[str]:
+        """Every file must be on a disk, and a fresh answer right. Gives the causes of staleness."""
+        if lost := self._lost() & self._lost():  # a search may miss a copy that is on its way
             raise Broken(f"no disk has {lost}")
-        last = self._answer()
+        try:
+            last = self._answer()
+        except foresum.JobStopped as failure:
+            named = set(PATH.findall(str(failure)))
+            if named and named <= self._operator.outdated:  # a restored table may need a lost file
+                return [self._db.table("t").info.stale or str(failure)]
+            raise
         counts = {row["x"]: row["n"] for row in last.values.to_pylist()}
-        unseen = {(self._covered[path], ROWS) for path in self._unwatched - self.files.keys()}
-        counts = dict(counts.items() - unseen)
-        if not last.stale and counts != dict.fromkeys(self.files.values(), ROWS):
-            raise Broken(f"a fresh answer has {counts}, and the files are {self.files}")
-        return not last.stale
+        wanted = dict.fromkeys(self.files.values(), ROWS)
+        if not last.stale and counts != wanted:
+            extra, missing = counts.items() - wanted.items(), wanted.items() - counts.items()
+            raise Broken(f"a fresh answer has {extra} and lacks {missing}, of {self.files}")
+        return last.stale
+
+    def _lost(self) -> set[str]:
+        """A file that another covers is needed too, until that one is accepted."""
+        covered = (item for item in self._covered.items() if item[0] in self._operator.successors)
+        files = [*self.files.items(), *covered]
+        stored = {data for worker in self._workers for data, _ in _copies_on(worker)}
+        return {path for path, value in files if bytes_of(value) not in stored}
 
     def _answer(self) -> foresum.Snapshot:
         """A purge that awaits a file repeats itself if that changes, and deletes the jobs. A step
@@ -277,11 +303,10 @@ class Model:
         paths = {bytes_of(x): path for path, x in self.files.items()}
         domains = defaultdict[str, set[str]](set)
         for worker in self._workers:
-            replicas = [each / each.name for each in worker.folder.glob("file-copies/all/*")]
-            for file in (*worker.folder.glob("chunks/logs/*/*.parquet"), *replicas):
-                with suppress(FileNotFoundError, NotADirectoryError):
-                    path = paths.get(file.read_bytes(), "")
-                    if copies == 1 or file not in replicas or self._is_of(file, path):
+            for data, replica in _copies_on(worker):
+                path = paths.get(data, "")
+                with suppress(FileNotFoundError):
+                    if copies == 1 or not replica or self._is_of(replica, path):
                         domains[path].add(self._domain(worker))
         return {path for path in self.files if len(domains[path]) < copies}
 
@@ -296,8 +321,19 @@ class Model:
             time.sleep(self._dice.uniform(0, 1))
             change()
 
-    def _add_table(self) -> None:
-        self._db.add_table("t", "workers:logs", copies=2, samples=False)
+    def _add_table(self, forget_absent: bool = False) -> None:
+        self._db.add_table("t", "workers:logs", False, copies=2, forget_absent=forget_absent)
+
+    def _drop(self) -> None:
+        self._db.table("t").drop()
+        self._operator.doubts |= {path for path in self.files if not self._homes(path)}
+
+    def _refresh(self) -> None:
+        with suppress(foresum.TableError):  # which makes its answers stale
+            self._db.table("t").refresh()
+
+    def _await_cut(self, worker: Node) -> None:
+        self._until(lambda: worker.name not in {w.name for w in self._db.pool().workers}, "a cut")
 
     def _start_all(self) -> None:
         for node in self._cluster.nodes:
@@ -314,7 +350,7 @@ class Model:
 
     def _write(self, path: str, value: int, workers: list[Node]) -> None:
         self.files[path] = value
-        for place in (_place(worker, path) for worker in workers):
+        for place in (place_of(worker, path) for worker in workers):
             place.parent.mkdir(parents=True, exist_ok=True)
             (draft := place.with_name(".draft")).write_bytes(bytes_of(value))
             draft.rename(place)
@@ -323,7 +359,7 @@ class Model:
         return f"logs/part{self._dice.randrange(3)}/{next(self._numbers)}.parquet"
 
     def _homes(self, path: str) -> list[Node]:
-        return [worker for worker in self._workers if _place(worker, path).exists()]
+        return [worker for worker in self._workers if place_of(worker, path).exists()]
 
     def _any_file(self) -> str:
         return self._dice.choice(sorted(self.files))
@@ -339,44 +375,18 @@ class Beginning(Model):
         return True
 
 
-def _place(worker: Node, path: str) -> Path:
+def place_of(worker: Node, path: str) -> Path:
     return worker.folder / "chunks" / path
 
 
-def _wipe(node: Node) -> None:
+def _copies_on(worker: Node) -> Iterator[tuple[bytes, Path | None]]:
+    """The bytes of each original and replica, with the replica's place."""
+    replicas = [each / each.name for each in worker.folder.glob("file-copies/all/*")]
+    for file in (*place_of(worker, "logs").glob("*/*.parquet"), *replicas):
+        with suppress(FileNotFoundError, NotADirectoryError):
+            yield file.read_bytes(), file if file in replicas else None
+
+
+def wipe_disk(node: Node) -> None:
     node.kill()
     shutil.rmtree(node.folder)
-
-
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--steps", type=int, default=60)
-    parser.add_argument("--release", metavar="PYTHON", help="It has an earlier Foresum.")
-    parser.add_argument("--begin", type=Path, help=argparse.SUPPRESS)
-    options = parser.parse_args()
-    warnings.simplefilter("ignore")
-    if options.begin:
-        with foresum.LocalCluster(options.begin, workers=4, planners=1) as local:
-            (model := Beginning(local, options.seed)).wipe()
-            model.settle()
-        return print(json.dumps(model.files))
-    with TemporaryDirectory() as folder:
-        begin = (
-            options.release,
-            "-m",
-            "faults.replicas",
-            f"--seed={options.seed}",
-            f"--begin={folder}",
-        )
-        files = json.loads(subprocess.check_output(begin)) if options.release else None
-        stored = set(Path(folder).glob("*/file-copies/all/[!.]*"))
-        with foresum.LocalCluster(folder, workers=4, planners=1) as local:
-            model = Model(local, options.seed, files)
-            if gone := [replica for replica in stored if not replica.exists()]:
-                raise Broken(f"the upgrade has removed {gone}")
-            return model.run(options.steps)
-
-
-if __name__ == "__main__":
-    main()

@@ -12,8 +12,7 @@ import foresum
 from foresum.model.errors import ChunkError, TableError
 from foresum.tables import list_files, settle
 from foresum.tables.sources import listing
-from foresum.tables.stores import storage
-from tests.tables.rig import add, ask, write
+from tests.tables.rig import add, ask, rot, write
 from tests.tables.test_freshness import answer
 from tests.waiting import eventually
 
@@ -77,17 +76,13 @@ def test_a_file_with_the_size_and_stamp_of_another_is_still_another(engine, tmp_
     assert ask(engine, add(engine, link.parent, table), "SELECT x FROM t") == [(2,)]
 
 
-def test_a_file_that_was_checked_in_the_middle_of_a_write_can_then_be_read(
-    engine, tmp_path, monkeypatch
-):
+def test_a_file_that_was_checked_in_the_middle_of_a_write_can_then_be_read(engine, in_memory):
     """A write sets the change time as it begins, so the whole file has the stamp of the part."""
-    path = write(tmp_path / "a.parquet", {"x": [1]})
-    table, part = add(engine, path), tmp_path / "part"
-    part.write_bytes(path.read_bytes()[:50])
-    with monkeypatch.context() as patch:
-        patch.setattr(storage, "fingerprint", lambda *_, real=storage.fingerprint: real(part))
-        with pytest.raises(ChunkError, match="has changed"):
-            ask(engine, table, "SELECT x FROM t")
+    table = add(engine, path := write(in_memory / "a.parquet", {"x": [1]}))
+    rot(path, 50)
+    with pytest.raises(ChunkError, match="has changed"):
+        ask(engine, table, "SELECT x FROM t")
+    rot(path, 50)
     assert ask(engine, table, "SELECT x FROM t") == [(1,)]
 
 

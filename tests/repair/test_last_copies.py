@@ -224,7 +224,7 @@ def test_a_replica_is_checked_as_it_is_read(pool, form):
     if form == "csv":
         put_text(pool, 0, "a.csv", b"x,y\n" + b"1,padding\n" * 1_200_000)
     else:
-        pool.put([0], x=np.ones(1_200_000, np.int64))
+        pool.put([0], x=np.arange(1_200_000) % 3)  # the footer would settle a constant
     pool.add(copies=2)
     pool.heal()
     pool.lose(0, *{1, 2, 3}.difference(pool.keepers()), with_disk=False)

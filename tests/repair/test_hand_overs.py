@@ -14,6 +14,8 @@ from foresum.cli import main
 from foresum.cluster import launch, operate
 from foresum.coordinator.replicas.repair import FileRepair
 from foresum.coordinator.restoring import CLOSED
+from foresum.model.sealing import seal
+from foresum.pieces.store import index_of
 from foresum.tables.replicas import HandOverFiles
 from foresum.worker.sources.leaving import LeftBehind
 from tests.purge.test_leftovers import is_over
@@ -153,6 +155,26 @@ def test_a_purge_of_another_name_on_the_same_files_leaves_a_table_its_last_copie
     eventually(lambda: f"copies of {pool.name}/" in log.read_text() or not pool.keepers())
     pool.add()
     assert pool.total() == 1
+
+
+def test_a_drain_hands_over_a_replica_that_nothing_names(pool):
+    pool.put([0], x=[1])
+    pool.put([0, 1, 2, 3], "b.parquet", x=[10])
+    table = pool.add(copies=2)
+    pool.heal()
+    (keeper,) = pool.keepers()
+    stop(pool, keeper)
+    (named,) = pool.replicas(keeper)
+    stray = shutil.copytree(named, named.with_name(id := f"{named.name[:17]}{'0' * 24}"))
+    (stray / named.name).rename(stray / id)
+    (stray / ".label").unlink()
+    for index in ".index", ".spare":
+        (stray / index).write_bytes((data := index_of(stray / id)) + seal(data))
+    pool.start_all()
+    retire(pool, keeper)
+    copies = [path.read_bytes() for path in pool.cluster.folder.glob(f"*/file-copies/all/*/{id}")]
+    assert copies == [pool.path(0).read_bytes()] * 2
+    assert table.refresh().info.rows == 2
 
 
 def test_a_last_replica_with_no_label_is_taken_back_after_a_drop(pool):

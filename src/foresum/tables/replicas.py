@@ -76,6 +76,7 @@ class Replica(Struct, frozen=True, array_like=True):
     made: float = 0.0
     """By the worker's clock."""
     is_rotten: bool = False
+    size: int = 0
 
     @property
     def family(self) -> str:
@@ -108,7 +109,8 @@ class MakeReplica(Struct, frozen=True):
     chunk: Chunk
     sources: dict[str, str]
     """Addresses by name."""
-    label: Label
+    label: Label | None
+    """A replica that has none is copied all the same, and only its checksums vouch for it."""
     made: float | None = None
     """A copy of one that is set aside keeps its age, so that the same purges reach it."""
 

@@ -10,7 +10,7 @@ from foresum.coordinator.replicas.copy_counts import Pool, Short
 from foresum.coordinator.tables.service import Catalog
 from foresum.model.catalog.entry import Entry, SourceState
 from foresum.model.table import Chunk
-from foresum.tables.replicas import Replica
+from foresum.tables.replicas import Label, Replica
 from foresum.tables.safety import Safety
 
 ASIDE_COPIES = 2
@@ -42,9 +42,9 @@ def set_aside(aside: Mapping[str, list[Replica]], pool: Pool) -> list[Short]:
         keepers[replica.id][name] = replica
     leaving = [name for name, site in pool.sites.items() if site.is_leaving]
     safety = Safety(pool.sites, SourceState(), None)
-    for id, replica in {r.id: r for n in leaving for r in aside.get(n, ()) if r.label}.items():
-        label = replica.label
-        assert label
+    for id in {replica.id for name in leaving for replica in aside.get(name, ())}:
+        replica = max(keepers[id].values(), key=lambda each: (bool(each.label), each.size))
+        label = replica.label or Label(id, "", replica.size, {}, 0)
         facts = label.path, label.fingerprint, label.size, tuple(keepers[id])
         copies = max(label.wanted, ASIDE_COPIES)
         chunk = Chunk(0, *facts, piece=id, wanted=copies, content=label.content)

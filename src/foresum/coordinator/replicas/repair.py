@@ -138,8 +138,7 @@ class FileRepair:
                     new = await draining.untaken(self._catalog, name, standing.tables)
                     awaited, stuck = new.awaited, stuck + new.stuck + await self._unclaimed(member)
                     awaited += await self._unread(name, standing.tables, stuck)
-                unknown = (r.title for r in self._sweeper.aside.get(name, ()) if not r.label)
-                told = in_brief({*awaited, *stuck, *unknown}, most=MOST_NAMED)
+                told = in_brief({*awaited, *stuck}, most=MOST_NAMED)
                 is_alone = all(other.is_leaving for other in self._members.values())
                 if standing.is_recorded and (is_alone or not awaited):
                     for entry in standing.tables if call.is_last and not (awaited or stuck) else ():
@@ -391,7 +390,7 @@ class FileRepair:
         self, chunk: Chunk, places: SourceState, aside: Replica | None = None
     ) -> MakeReplica:
         """It has no source yet."""
-        if aside and aside.label:
+        if aside:
             return MakeReplica(chunk, {}, aside.label, aside.made)
         label, end = label_of(chunk, places), self._ends.get(chunk.piece.partition("-")[0], 0.0)
         return MakeReplica(chunk, {}, replace(label, counted=max(label.counted, end)))

@@ -70,7 +70,7 @@ def handlers(host: WorkerHost, shelf: Shelf) -> Handlers:
         is_rotten = is_here and not await asyncio.to_thread(shelf.check, call.id)
         await host.pieces.replicate(call, partial(_accept, order), replaces=is_rotten)
         shelf.rotten.discard(call.id)
-        await asyncio.to_thread(shelf.label, {call.id: order.label})
+        await asyncio.to_thread(shelf.label, {call.id: order.label} if order.label else {})
 
     def prove(chunk: Chunk) -> None:
         if host.name not in chunk.replicas:
@@ -155,7 +155,7 @@ def _read(path: Path, stamp: int, start: int, end: int) -> bytes:
 def _accept(order: MakeReplica, draft: Path) -> bool:
     if order.made is not None:
         os.utime(draft, (order.made, order.made))
-    return _is_sound(order.chunk, draft)
+    return order.label is None or _is_sound(order.chunk, draft)
 
 
 def _is_sound(chunk: Chunk, path: Path) -> bool:

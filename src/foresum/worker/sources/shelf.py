@@ -46,8 +46,9 @@ class Shelf:
     def stock(self, family: str = "", with_removed: bool = False) -> list[Replica]:
         """A replica that is removed meanwhile is seen, as its new place is listed after its old."""
         found = [
-            Replica(f.name, _label_in(f), _made(f / f.name), not self._is_usable(f.name))
+            Replica(f.name, _label_in(f), _made(data), not self._is_usable(f.name), _size(data))
             for f in _folders(self.pieces.folder, family)
+            for data in [f / f.name]
         ]
         for folder in _folders(self._removed, family) if with_removed else ():
             found.append(Replica(folder.name, _label_in(folder)))
@@ -155,6 +156,12 @@ def _made(path: Path) -> float:
     with suppress(OSError):
         return path.stat().st_mtime
     return 0.0
+
+
+def _size(path: Path) -> int:
+    with suppress(OSError):
+        return path.stat().st_size
+    return 0
 
 
 def _label_in(folder: Path) -> Label | None:

@@ -1,9 +1,9 @@
 """Say where a large run's time went, as Markdown tables.
 
-    table.py RECORDS [SUMMARY.json]
+    table.py RECORDS [JOBS.csv LOAD...]
 
-RECORDS is the client's folder, after drive.py's stage `collect`. The summary has the same tables as
-JSON, with each timed job's waits.
+RECORDS is the client's folder, after drive.py's stage `collect`. JOBS.csv gets the waits of those
+loads' jobs. A *pool second* is a second of every worker, with the classes weighed by their prices.
 """
 
 import gzip
@@ -20,6 +20,7 @@ import meter
 import numpy as np
 import pandas as pd
 import timings
+import usage
 
 from foresum.model.machine import CLASSES
 from foresum.scheduler.critical_path import PARTS
@@ -73,7 +74,7 @@ def phases_of(events, loads):
         for goal, lanes in [("ready", ("urgent",)), ("exact", ("urgent", "exact"))][not is_crowd :]:
             end = max(job["clock"] + (job[goal] or 0) for job in jobs)
             phases.append(Phase(f"{name} to {goal}", begin, end, lanes))
-    return sorted(phases, key=lambda phase: phase.begin)
+    return sorted((p for p in phases if p.end - p.begin > usage.TICK), key=lambda p: p.begin)
 
 
 class Pool:
@@ -275,13 +276,67 @@ def holder_rows(name, jobs, workers):
             }
 
 
+def p95_row(name, jobs, phase, pool, finish):
+    """What the pool did until p95, in pool seconds. The parts from `limit` on sum to it.
+
+    The limit gives the cheapest 95% of the jobs their share, by cost, of the phase's own limit.
+    """
+    jobs, count = sorted(jobs, key=lambda job: job["ready"] or inf), int(0.95 * len(jobs)) + 1
+    workers = pool.workers(phase, phase.begin + (p95 := min(jobs[count - 1]["ready"] or inf, 1e6)))
+    prices = np.array([CLASSES[kind].price / 3600 for kind in workers.kind])
+    urgent, exact = (
+        np.average(sum(workers[f"{lane}_{state}"] for state in meter.STATES), weights=prices)
+        for lane in ("urgent", "exact")
+    )
+    costs = np.array([job["cost_at_ready"] or job["cost"] or 0 for job in jobs]) / prices.sum()
+    cheapest, first = np.sort(costs)[:count].sum(), costs[:count].sum()
+    limit = max(finish["limit by CPU"], finish["by bytes"]) * cheapest / costs.sum()
+    return {
+        "load": name,
+        "p95": p95,
+        "limit": limit,
+        "tasks slower than their class": cheapest - limit,
+        "dear jobs ready before cheap": first - cheapest,
+        "jobs not ready by p95": urgent - first,
+        "exact work": exact,
+        "idle": p95 - urgent - exact,
+    }
+
+
+def class_rows(name, jobs, workers):
+    """Seconds of urgent work on a worker, beside what its class is due for that CPU or bytes."""
+    jobs = sorted(jobs, key=lambda job: job["ready"] or inf)
+    kinds = [CLASSES[kind] for kind in workers.kind]
+    by_cpu = workers.own_cpu / [kind.cpu for kind in kinds]
+    workers = workers.assign(due=np.maximum(by_cpu, workers.own_mb / [k.read_mb_s for k in kinds]))
+    fifth = len(jobs) // 5
+    bands = {"middle fifth": jobs[2 * fifth : 3 * fifth], "slowest fifth": jobs[-fifth:]}
+    for (kind, is_relay), some in workers.groupby(["kind", "is_relay"]):
+        names = {f"worker-{number}" for number in some.index}
+        yield {
+            "load": name,
+            "machines": f"{kind}{', relay' * is_relay} ({len(some)})",
+            "read, GB": some.own_mb.median() / 1000,
+            "due": some.due.median(),
+            "took": some.busy.median(),
+            "took, max": some.busy.max(),
+            "computing / CPU": (some.computing / some.cpu).median(),
+            **{
+                f"held up, of the {band}": sum(
+                    timings.waits_of(j, "ready")[1] in names for j in own
+                )
+                for band, own in bands.items()
+            },
+        }
+
+
 def tables_of(records):
     events, loads, pool = lines_of(records / "drive.log"), loads_of(records), Pool(records)
     hosts, tables = defaultdict(list), defaultdict(list)
-    for path in sorted([*records.glob("*.usage"), *records.glob("*.usage.gz")]):
-        hosts["client" if path.suffix == ".usage" else path.name[: -len(".usage.gz")]] = lines_of(
-            path
-        )
+    for path in sorted(records.glob("*.usage.gz")):
+        hosts[path.name.removesuffix(".usage.gz")] = lines_of(path)
+    for path in sorted(records.glob("*.usage")):
+        hosts["client"] += lines_of(path)
     for phase in phases_of(events, loads):
         if (workers := pool.workers(phase)).empty or not workers.busy.any():
             continue
@@ -299,6 +354,8 @@ def tables_of(records):
             tables["Requests"] += request_rows(name, loads[name], capacity(workers)[2])
             tables["Where the wait until ready went"] += wait_rows(name, loads[name])
         elif goal == "ready":
+            tables["The pool until p95"].append(p95_row(name, loads[name], phase, pool, row))
+            tables["Urgent work by class"] += class_rows(name, loads[name], workers)
             tables["Who held up the slow jobs"] += holder_rows(name, loads[name], workers)
     return tables, loads
 
@@ -307,29 +364,32 @@ def cell(value):
     if not isinstance(value, float):
         return value
     digits = 0 if abs(value) >= 100 else 1 if abs(value) >= 3 else 2
-    return f"{value:.{digits}f}" if np.isfinite(value) else "never" if value == inf else ""
+    return f"{value:z.{digits}f}" if np.isfinite(value) else "never" if value == inf else ""
 
 
-def job_row(job):
+def job_row(load, job):
     waits, worker = timings.waits_of(job, "ready")
-    figures = job["ready"], job["exact"], *(waits.get(part, 0) for part in WAITS)
-    costs = (float(f"{job[name] or 0:.2g}") for name in ("cost_at_ready", "cost"))
-    times = (x and (round(x, 2) or 0) for x in figures)
-    return [job["kind"], timings.path_of(job), *times, *costs, worker and worker.split("-")[-1]]
+    times = {goal: job[goal] for goal in ("ready", "exact")} | {x: waits.get(x, 0) for x in WAITS}
+    return {
+        "load": load,
+        "kind": job["kind"],
+        "path": timings.path_of(job),
+        **{name: x and f"{round(x, 2):g}" for name, x in times.items()},
+        **{name: f"{job[name] or 0:.2g}" for name in ("cost_at_ready", "cost")},
+        "longest on": worker and worker.removeprefix("worker-"),
+    }
 
 
-def main(records, summary=None):
+def main(records, summary=None, *summed):
     tables, loads = tables_of(Path(records))
-    frames = {title: pd.DataFrame(rows).map(cell) for title, rows in tables.items()}
-    for title, frame in frames.items():
+    for title, rows in tables.items():
+        frame = pd.DataFrame(rows).map(cell)
         print(f"\n## {title}\n")
         for cells in frame.columns, ["---"] * frame.shape[1], *frame.to_numpy():
             print("|", " | ".join(map(str, cells)), "|")
     if summary:
-        columns = "kind", "path", "ready", "exact", *WAITS, "cost_at_ready", "cost", "longest on"
-        kept = {title: [list(f.columns), *f.to_numpy().tolist()] for title, f in frames.items()}
-        kept |= {f"Jobs of {name}": [columns, *map(job_row, jobs)] for name, jobs in loads.items()}
-        Path(summary).write_text(json.dumps(kept, separators=(",", ":")).replace("],[", "],\n["))
+        rows = [job_row(name, job) for name in summed for job in loads[name]]
+        pd.DataFrame(rows).to_csv(summary, index=False)
 
 
 if __name__ == "__main__":

@@ -39,7 +39,9 @@ def spread(values):
 
 
 def path_of(job):
-    return job.get("access", "unknown")
+    """A job that ended with no exact answer may list nothing that served it."""
+    path = job.get("access", "unknown")
+    return "unknown" if path == "pruned" and not job["exact"] else path
 
 
 def report(jobs):

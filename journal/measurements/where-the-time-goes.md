@@ -26,11 +26,11 @@ the work that this design does. A machine is *done* when it has had 98% of its t
 
 | Phase | Took | Limit | 50%, 90% and all done | Computing | Throttled: CPU, bytes | Fetching | No task | Real core: tasks, messages, network, disk | Why the last were last |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Add, with samples | 110 | 26 | 85, 104, 110 | 12% | 6%, 12% | 0 | **69%** | 10, 5, 4, 0% | Waiting: [the add ran twice](#faults-that-it-showed). The samples took 60 s from 50 s on. |
+| Add, with samples | 110 | 26 | 85, 104, 110 | 12% | 6%, 12% | 0 | **69%** | 10, 5, 4, 0% | Waiting: [the add seems to have run twice](#faults-that-it-showed). The samples took 60 s from 50 s on. |
 | The other synopses | 242 | 99 | 204, 210, 234 | 38% | 26%, 1% | 0 | 34% | 19, 15, 17, 0% | Slower: 30 of the last 49 were relays, with their class's usual work. |
 | Choosing again | 255 | 123 | 205, 219, 251 | 46% | 29%, 0 | 0 | 24% | 22, 15, 17, 0% | Slower: 42 of the last 49 were fast. |
 | Crowd 1, all ready | 39.9 | 15.5 | 28, 33, 39 | 29% | 11%, **59%** | 0 | 2% | 17, 10, 12, 0% | More work: 31 were cheap, with 1.06 to 1.14 times their class's. |
-| Crowd 2, all ready | 61.3 | 20.2 | 52, 53, 58 | 28% | 11%, **53%** | 4% | 4% | 16, 11, 13, 0% | Waiting for the merges of a few large jobs. |
+| Crowd 2, all ready | 61.3 | 20.2 | 52, 53, 58 | 28% | 11%, **53%** | 4% | 4% | 16, 11, 13, 0% | Waiting: the last had usual work, and none of it for a third of the time. The slowest six jobs each spent 7 s on merges. |
 | Crowd 3, all ready | 77.6 | 14.7 | 50, 51, 55 | 26% | 14%, 34% | 5% | 22% | 15, 11, 12, 0% | One job merged 210 million rows for 16 s, and its client took 14 s more to hold the answer. |
 | Crowd 1, all exact | 52.9 | 26.0 | 37, 46, 51 | 22% | 9%, 50% | 0 | 19% | 13, 9, 11, 0% | More work: 37 were cheap, and never idle. The median machine had 36 s, and the last 52. |
 | Crowd 2, all exact | 69.9 | 32.3 | 50, 57, 68 | 27% | 10%, 50% | 4% | 9% | 15, 11, 13, 0% | The same: 38 were cheap. The median had 49 s, and the last 69. |
@@ -115,7 +115,7 @@ Crowd 1 was then played again in other ways, on the same synopses:
 
 None gave a wrong answer, and none was traced.
 
-- **Adding a large table is carried out more than once.** One coordinator's front worked on it for 50 s, the last 24 of them at a whole core with the pool idle. Then another's did the same, and only then did the call
+- **Adding a large table seems to be carried out more than once,** going by the processes' CPU. One coordinator's front worked on it for 50 s, the last 24 of them at a whole core with the pool idle. Then another's did the same, and only then did the call
   return. It took 26 s on 0.4.0. Adding the same files again, with no synopses, took 313 s: all three fronts were at work, and the workers read 3.3 TB in three passes. A client that takes a busy front for a silent one would explain it.
 - Eleven reads of rollups failed, in the first two crowds, because a live holder had no such pack. The jobs read another copy.
 - Before the synopses were chosen again, 8 of 29 distinct counts were not ready in 60 s, at ten jobs a second.

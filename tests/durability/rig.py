@@ -118,7 +118,8 @@ class Node:
         )
         self.store = JobStore(mirror := Mirror(self.wire))
         manifests = Manifests(self.store, self.blobs)
-        self.retention = Retention(limits, self.store, self.blobs)
+        self.is_leader = True
+        self.retention = Retention(limits, self.store, self.blobs, lambda: self.is_leader)
         self.planner, self.planners = PlannerLink(), Planners(config, me, folder / "spill")
         self.planners.attach(self.planner, 0)
         detector = FailureDetector(config, me, self.wire, mirror, workers)

@@ -111,7 +111,7 @@ class Coordinator:
         self.mirror = Mirror(self.ledger)
         self.store = JobStore(self.mirror)
         manifests = Manifests(self.store, self.blobs)
-        self.retention = Retention(config.limits, self.store, self.blobs)
+        self.retention = Retention(config.limits, self.store, self.blobs, self._is_first_fit)
         self.workers = Workers()
         self._cells = CellMap(self.workers, config, self.member)
         self._names = Names(self.store, self.workers)

@@ -15,7 +15,7 @@ blob is removed while any root is unread. A synopsis is derived, so its root hol
 every coordinator is known to lack it. The fence restarts the submits in flight, so a table that
 grows each second has its old blobs removed in batches.
 
-Old jobs expire in the order in which the ledger says they ended. No wall clock is trusted.
+One coordinator, the leader, deletes the jobs that `jobs.excess` chooses. Two only waste commits.
 """
 
 import asyncio
@@ -23,7 +23,7 @@ import logging
 import sys
 import time
 from collections import Counter, deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 
@@ -32,6 +32,7 @@ from foresum.coordinator.audit.archive import SEALED, Segment
 from foresum.coordinator.catalog import entries
 from foresum.coordinator.files.remedies import in_brief
 from foresum.coordinator.jobs import rules
+from foresum.coordinator.jobs.excess import Kept, excess
 from foresum.coordinator.jobs.manifests import owner_for
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.memory import Tidier
@@ -84,11 +85,17 @@ def _is_a_tables(id: str) -> bool:
     return owner_of(id) == entries.OWNER or is_root(id)
 
 
+def _batches(names: list[str]) -> list[list[str]]:
+    return [names[at : at + rules.AT_ONCE] for at in range(0, len(names), rules.AT_ONCE)]
+
+
 class Retention:
-    def __init__(self, limits: Limits, store: JobStore, blobs: Blobs) -> None:
+    def __init__(
+        self, limits: Limits, store: JobStore, blobs: Blobs, is_leader: Callable[[], bool]
+    ) -> None:
         self.named = Counter[str]()
         self._limits, self._store, self._blobs = limits, store, blobs
-        self._view = store.mirror.records
+        self._view, self._is_leader = store.mirror.records, is_leader
         self._parts: dict[str, list[str]] = {}
         """Of each root that is named."""
         self._unread: set[str] = set()
@@ -214,58 +221,34 @@ class Retention:
     async def expire(self) -> None:
         """Delete the oldest ended jobs beyond the limits, and old records of deletions."""
         await self._store.mirror.sync()
-        horizon = self._horizon()
-        if CLOSED in self._view:
+        horizon = self._horizon()  # the others note it too, so that any can take over at once
+        if CLOSED in self._view or not self._is_leader():
             return
         sizes = await asyncio.to_thread(self._blobs.local.sizes)
-        sizes |= {k: len(r.value) for k, r in self._view.items() if k.startswith(rules.SNAPSHOT)}
-        is_over = sum(sizes.values()) > self._limits.kept_mb << 20
-        if is_over or len(self._store.jobs) > self._limits.kept_jobs:
-            for id in self._excess(sizes, horizon):
-                await self._store.settle(partial(rules.delete, job=id))
+        kept = Kept(
+            self._view.copy(), self._store.jobs.copy(), self._by_key.copy(), self._parts.copy()
+        )
+        ids = await asyncio.to_thread(excess, kept, sizes, self._limits, horizon)
+        for batch in _batches(ids):
+            await self._store.settle(partial(rules.for_each, rule=rules.delete, names=batch))
+            for id in batch:
                 log.info("the job has expired", extra={"job": id})
         await self._forget_deletions(horizon)
 
     async def _forget_deletions(self, horizon: int) -> None:
         """A submit that was held up since before the deletion is stopped by the fence.
 
-        That also makes the submits in flight start again, so it is done in batches.
+        That also makes the submits in flight start again, so it is done seldom.
         """
         view, now = self._view, time.monotonic()
-        old = [k for k in view if k.startswith(rules.DELETED) and view[k].revision <= horizon]
-        if old and now - self._forgot_at >= self._limits.kept_seconds:
+        if now - self._forgot_at < self._limits.kept_seconds:
+            return
+        if old := [k for k in view if k.startswith(rules.DELETED) and view[k].revision <= horizon]:
             await self._raise_fence()
-            for key in old:
-                await self._store.settle(partial(rules.forget, key=key, up_to=horizon))
+            forget = partial(rules.forget, up_to=horizon)
+            for batch in _batches(old):
+                await self._store.settle(partial(rules.for_each, rule=forget, names=batch))
             self._forgot_at = now
-
-    def _excess(self, sizes: dict[str, int], horizon: int) -> list[str]:
-        """`sizes` are of blobs and records. A blob that jobs share is charged to the newest.
-
-        One that a table still has is charged to none, as deleting them would not free it.
-        """
-        by_job: dict[str, list[str]] = {}
-        for key in self._view:
-            if key.startswith((rules.JOB, rules.SNAPSHOT)):
-                by_job.setdefault(key.split("/")[1], []).extend([key, *self._blobs_of(key)])
-            elif key.startswith(entries.TABLES):
-                sizes |= dict.fromkeys(self._blobs_of(key), 0)
-        ended = {  # a restore loads many in one commit
-            id: (self._view[rules.PROGRESS + id].revision, progress.ended or 0.0)
-            for id, (_, progress) in self._store.jobs.items()
-            if id not in self._store.running
-        }
-        size, excess = 0, []
-        for count, id in enumerate(sorted(ended, key=ended.__getitem__, reverse=True), 1):
-            size += sum(sizes.pop(name, 0) for name in by_job[id])
-            is_excess = count > self._limits.kept_jobs or size > self._limits.kept_mb << 20
-            if is_excess and ended[id][0] <= horizon:
-                excess.append(id)
-        return excess
-
-    def _blobs_of(self, key: str) -> list[str]:
-        names = self._by_key.get(key, [])
-        return [*names, *(part for name in names for part in self._parts.get(name, ()))]
 
     def _horizon(self) -> int:
         """A revision that this process saw at least `kept_seconds` ago."""

@@ -13,7 +13,7 @@ timed out is to catch up and apply the rule again.
 """
 
 import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -30,6 +30,8 @@ from foresum.model.synopses.rollup import Demand
 from foresum.model.unload import STAGINGS, Staging
 
 JOB, PROGRESS, SNAPSHOT, DELETED = "job/", "progress/", "snapshot/", "deleted/"
+AT_ONCE = 25
+"""Records in one commit. etcd takes 128 writes, and deleting a job takes up to five."""
 
 
 class Stored(Struct, frozen=True):
@@ -267,6 +269,17 @@ def forget(view: View, key: str, up_to: int) -> Change | None:
     """Remove a key, unless it was written after that revision."""
     at = revision_of(view, key)
     return Change({key: at}, {}, (key,)) if 0 < at <= up_to else None
+
+
+def for_each(
+    view: View, rule: Callable[[View, str], Change | None], names: Iterable[str]
+) -> Change | None:
+    """The rule's changes in one commit. They must have no key in common."""
+    changes = [change for name in names if (change := rule(view, name))]
+    expect = {key: at for change in changes for key, at in change.expect.items()}
+    put = {key: value for change in changes for key, value in change.put.items()}
+    deleted = tuple(key for change in changes for key in change.delete)
+    return Change(expect, put, deleted) if changes else None
 
 
 def raise_fence(view: View, past: int) -> Change | None:

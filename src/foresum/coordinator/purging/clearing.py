@@ -8,13 +8,12 @@ from msgspec.structs import replace
 from foresum.coordinator.catalog.receipts import RECEIPTS, Receipt
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.purged_jobs import purge_of
+from foresum.coordinator.jobs.rules import AT_ONCE
 from foresum.ledger import BARRIERS, Change, View
 from foresum.model.catalog.entry import FENCE, TABLES, Entry, is_name, key_of
 from foresum.model.catalog.purge import MOST_NAMED, PURGE_BEGUN, PURGE_CLEARED, Purge
 from foresum.model.codec import ChunkSet, decode, encode
 
-AT_ONCE = 25
-"""Jobs, views or receipts. etcd takes 128 writes in a commit."""
 MOST_BYTES = 256 << 10
 """Of the records that one commit rewrites. A larger one goes alone."""
 MOST_KEPT = 1000

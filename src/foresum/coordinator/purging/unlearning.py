@@ -18,8 +18,9 @@ from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.ownership import OwnedJob, Ownership
 from foresum.coordinator.jobs.purged_jobs import purge_of
+from foresum.coordinator.jobs.rules import AT_ONCE
 from foresum.coordinator.jobs.store import JobStore
-from foresum.coordinator.purging.clearing import AT_ONCE, MOST_BYTES
+from foresum.coordinator.purging.clearing import MOST_BYTES
 from foresum.coordinator.synopses.traffic import Traffic
 from foresum.coordinator.synopses.upkeep import CLAIMS
 from foresum.ledger import Change, View, revision_of

@@ -39,7 +39,7 @@ class World:
     originals: dict = field(default_factory=dict)
     """By holder: the stamp, and the disk."""
     awaited: dict = field(default_factory=dict)
-    is_doubted: bool = False
+    doubted_on: str = ""
     ended: dict = field(default_factory=dict)
     pending: tuple = ()
     """The holders whose listings differ from the table, as they were last seen."""
@@ -69,7 +69,7 @@ class World:
         facts, workers = self.facts(**word), self.workers
         seers = {v: {n for n, p in own if workers[n].process == p} for v, own in self.ended.items()}
         keepers = {"keeper"} if self.has_replica and self.counted else set()
-        verdict = decide(Record(self.counted, keepers, self.is_doubted, seers), facts)
+        verdict = decide(Record(self.counted, keepers, self.doubted_on, seers), facts)
         self.is_stale = bool(verdict.refused or verdict.awaited) or verdict.state == "in doubt"
         is_taken = self.take(verdict, facts)
         left_out = {n for n, v in facts.found.items() if v != self.counted or not is_taken}
@@ -107,7 +107,8 @@ class World:
         self.awaited = {n: known[n] for n in known.keys() & self.originals.keys()} | {
             n: "lost" if facts.originals[n] == "lost" else "vanished" for n in verdict.awaited
         }
-        self.counted, self.is_doubted = new, verdict.state == "in doubt"
+        gone = self.doubted_on or min(facts.those("vanished", "deleted"), default="")
+        self.counted, self.doubted_on = new, gone if verdict.state == "in doubt" else ""
         self.is_stale |= bool(self.awaited)
         return True
 
@@ -203,7 +204,7 @@ def has_new_file(world):
     """Once a file is deleted, bytes that the table never had are a new one. And whoever puts back
     a file that is in doubt has settled that."""
     files = [worker.file for worker in world.workers.values() if worker.file and not world.truth]
-    return any(v == "v0" or (v == world.counted and world.is_doubted) for v, _ in files)
+    return any(v == "v0" or (v == world.counted and world.doubted_on) for v, _ in files)
 
 
 def check(world, decide):
@@ -295,15 +296,21 @@ def test_an_ended_file_that_is_past_retention_is_left_out_without_a_word():
 
 
 def test_a_word_on_doubts_settles_only_those_that_are_on_record():
-    new, known = Record("v1", {"keeper"}), Record("v1", {"keeper"}, is_doubted=True)
+    new, known = Record("v1", {"keeper"}), Record("v1", {"keeper"}, "a")
     for word, state in ("remove", "ended"), ("keep", "out of sight"):
         assert decide(new, Facts({"a": "vanished"}, on_doubt=word)).state == "in doubt"
         assert decide(known, Facts(on_doubt=word)).state == state
+
+
+def test_an_intact_original_ends_a_doubt_only_where_that_arose():
+    record = Record("v1", doubted_on="a")
+    assert decide(record, Facts({"a": "intact"})).state == "present"
+    assert decide(record, Facts({"b": "intact"})).state == "in doubt"
 
 
 def test_an_operator_gives_up_only_what_has_no_copy_left():
     facts = Facts({"a": "unseen"}, forgotten={"a"})
     assert decide(Record("v1"), facts).state == "given up"
     assert decide(Record("v1", {"a"}), facts).state == "given up"
-    assert decide(Record("v1", {"keeper"}, True), facts) == Verdict("in doubt", {"a"})
+    assert decide(Record("v1", {"keeper"}, "b"), facts) == Verdict("in doubt", {"a"})
     assert decide(Record("v1"), Facts({"a": "intact"}, removes=True)).state == "present"

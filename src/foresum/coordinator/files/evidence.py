@@ -120,7 +120,9 @@ class Evidence:
                 ended[hashes[holder]] = self._witnesses(stones, found)
         record, waiver = Record(ended=ended), self.terms.waiver
         if chunk:
-            record = Record(COUNTED, set(chunk.replicas), chunk.id in self.places.doubted, ended)
+            record = Record(
+                COUNTED, set(chunk.replicas), self.places.doubted.get(chunk.id, ""), ended
+            )
         is_erased = waiver.accept_erased and any((h, path) in self.erased for h in found)
         return record, Facts(
             self.fates[path],

@@ -43,9 +43,14 @@ class Record(NamedTuple):
     """Of the file that is counted there, if one is."""
     keepers: Set[str] = frozenset()
     """The workers that have replicas of it."""
-    is_doubted: bool = False
+    doubted_on: str = ""
+    """The holder on which it may have been deleted, if it is in doubt."""
     ended: Mapping[str, Set[str]] = {}
     """By hash, the files that have ended there, each with the running workers that saw it go."""
+
+    @property
+    def is_doubted(self) -> bool:
+        return bool(self.doubted_on)
 
 
 class Facts(NamedTuple):
@@ -101,14 +106,15 @@ def _in_sight(record: Record, facts: Facts, _forgotten: Set[str]) -> Verdict:
     """
     intact, found = facts.those("intact"), facts.found
     same = {holder for holder in found if found[holder] == record.hash}
-    if record.is_doubted and facts.removes:
+    is_back = bool(same) or record.doubted_on in intact
+    if record.is_doubted and facts.removes and record.doubted_on not in intact:
         refused = dict[str, Refusal]((holder, "returned") for holder in intact | same)
         offered = found.keys() - same - _returned(record, found)
         refused |= dict.fromkeys(found.keys() - offered, "returned")
         return Verdict("ended", intact | facts.those("unseen"), set(), offered, refused)
     missing = facts.those("deleted", "vanished", "lost") - found.keys()
     has_gone = bool(missing - facts.those("lost") - facts.expired) and intact <= facts.away
-    is_doubted = _stays_doubted(record, facts, has_gone) and not same
+    is_doubted = _stays_doubted(record, facts, has_gone) and not is_back
     return Verdict("in doubt" if is_doubted else "present", missing, admitted=set(found))
 
 

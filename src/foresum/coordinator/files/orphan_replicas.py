@@ -169,10 +169,12 @@ async def search(
     for name, replica in held:
         label = None if replica.id in ended else replica.label
         if label and label.path not in table.by_path and lists(source, label.path):
-            doubted_on = min(label.homes, default=name)
-            if replica.id in recorded:  # a home that is live has lost it while nobody watched
-                homes = {*label.homes, *label.forgotten}
-                doubted_on = label.doubted_on or min(homes & workers.live.keys(), default="")
+            homes = {*label.homes, *label.forgotten}  # one that is live has lost it unwatched
+            doubted_on = min(homes & workers.live.keys(), default="")
+            if replica.id not in recorded:
+                doubted_on = doubted_on or min(homes, default=name)
+            elif label.is_doubted or not doubted_on:
+                doubted_on = label.doubted_on
             is_later = bool(purge and replica.outlives(purge.knew_until))
             aside = wanted.setdefault(
                 replica.id, Aside(replica.id, label, [], is_later, doubted_on)

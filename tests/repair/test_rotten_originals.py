@@ -1,7 +1,9 @@
 """A byte rots in the middle of a large original, which keeps its stamp and its fingerprint."""
 
 import mmap
+import os
 from contextlib import ExitStack
+from pathlib import Path
 from tempfile import TemporaryDirectory, mkdtemp
 
 import numpy as np
@@ -88,3 +90,14 @@ def test_a_drain_reads_every_copy_that_stays(pool):
             pages[MIDDLE] ^= 8
         assert not drain(pool, 2)
         assert sound_replicas(pool) == [True, True]
+
+
+def test_an_original_that_is_missing_for_a_moment_is_not_taken_for_damaged(pool):
+    pool.put([0], "day/a.parquet", x=[1])
+    table = pool.add()
+    (mark := Path(os.environ["PHASES"], "missing")).touch()
+    table.alter(copies=2)
+    log = pool.cluster.nodes[0].folder / "node.log"
+    eventually(lambda: not mark.exists() and f"cannot copy {pool.name}/day" in log.read_text())
+    pool.heal()
+    assert f"{pool.name}/day/a.parquet on worker-0 is damaged" not in log.read_text()

@@ -11,6 +11,7 @@ While there is a file `ahead`, that clock is an hour ahead.
 While there is a file `slow-add`, an add waits after its survey, and makes the file `surveyed`.
 While there is a file `unnamed`, no repair tells a table of its replicas.
 While there is a file `young`, each file that cannot be read has only just been written.
+While there is a file `missing`, no original is found for a copy. The first proof takes that file.
 """
 
 import asyncio
@@ -78,6 +79,18 @@ def is_older(path, stamp, real=witness._is_older):
     return real(mark if (mark := Path(os.environ["PHASES"], "rewound")).exists() else path, stamp)
 
 
+def prove(path, chunk, real=replicas._prove):
+    is_missing = Path(os.environ["PHASES"], "missing").exists()
+    return real(path.with_name(".missing") if is_missing else path, chunk)
+
+
+def read_through(path, chunk, real=replicas._read_through):
+    with suppress(FileNotFoundError):
+        Path(os.environ["PHASES"], "missing").unlink()
+        path = path.with_name(".missing")
+    return real(path, chunk)
+
+
 def require_writable(folder):
     if Path(os.environ["PHASES"], f"read-only-{folder.name}").exists():
         raise OSError(errno.EROFS, os.strerror(errno.EROFS))
@@ -120,6 +133,7 @@ reconcile._is_settling = is_settling
 labels.time = SimpleNamespace(time=now)
 Shelf.remove, inventory.TemporaryFile = remove, temporary_file
 witness._is_older = is_older
+replicas._prove, replicas._read_through = prove, read_through
 Worker.run, Worker._leave, WorkerPieces.replicate = run, leave, replicate
 die_after(replicas, "_prove", "offered")
 die_after(replicas, "_read", "read")

@@ -100,8 +100,8 @@ class FileRepair:
         self._put_off: dict[str, float] = {}
         self._swept: object = None
         self._short_since: dict[str, float] = {}
-        self._unsound: TTLCache[tuple[str, str], None] = TTLCache(1 << 16, STOCK_SECONDS)
-        """The pieces of which a holder has lately failed to give a sound copy."""
+        self._unsound: TTLCache[tuple[str, str], None] = TTLCache(1 << 16, REST_SECONDS)
+        """The pieces of which a holder has just failed to give a sound copy."""
         self._failed: TTLCache[tuple[str, str], None] = TTLCache(1 << 16, REST_SECONDS)
         """The sources and targets between which a copy has lately failed."""
         self._retirements = Retirements(entries)

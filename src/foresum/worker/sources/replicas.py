@@ -74,7 +74,7 @@ def handlers(host: WorkerHost, shelf: Shelf) -> Handlers:
 
     def prove(chunk: Chunk) -> None:
         if host.name not in chunk.replicas:
-            _read_through(host.data / chunk.path, chunk)
+            _prove_original(host.data / chunk.path, chunk)
         elif not shelf.check(chunk.piece):
             raise ChunkError(f"the replica of {chunk.path} is damaged or gone", chunk.id)
 
@@ -119,6 +119,16 @@ def _inspect(engine: Engine, order: Inspect, files: dict[str, Path]) -> Findings
             link.symlink_to(replica)
         engine.allow([*files.values(), *(Path(name, path) for path in files)])
         return inspect(engine, replace(order, paths=list(files)), Path(name))
+
+
+def _prove_original(path: Path, chunk: Chunk) -> None:
+    """One that is missing is not damaged. It may be back in a moment, and surveys tell if not."""
+    try:
+        _read_through(path, chunk)
+    except ChunkError as error:
+        if isinstance(error.__cause__, FileNotFoundError):
+            raise Unavailable(str(error)) from error
+        raise
 
 
 def _read_through(path: Path, chunk: Chunk) -> None:

@@ -18,6 +18,7 @@ from foresum.model.errors import QueryError, Unavailable
 from foresum.model.plan import Aggregate
 from foresum.model.synopses.rollup import WHOLE, Demand, Rollup
 from foresum.model.synopses.synopsis import Synopsis
+from foresum.model.table import READER_EDITION
 from foresum.model.tuning import RollupTuning
 from foresum.synopses.rollups.layout import demand_key
 from tests.tables.rig import add, write
@@ -43,7 +44,7 @@ class Scene:
 
     async def publish(self, table) -> None:
         entry, revision = await self.entries.read("t")
-        entry = entry or Entry(name="t", samples=True, lineage="one")
+        entry = entry or Entry(name="t", samples=True, lineage="one", edition=READER_EDITION)
         assert await self.entries.write(
             replace(entry, table=await self.entries.store(table), chunks=len(table.chunks)),
             revision,

@@ -375,6 +375,15 @@ class Table(Struct, frozen=True, dict=True, weakref=True):
         return set(chain.from_iterable(chunk.holders for chunk in self.chunks))
 
     @cached_property
+    def originals(self) -> dict[str, set[str]]:
+        """By holder, as `Chunk.copies` names them, the paths that it should list."""
+        paths: dict[str, set[str]] = {}
+        for chunk in self.chunks:
+            for holder, _, _ in chunk.copies:
+                paths.setdefault(holder, set()).add(chunk.path)
+        return paths
+
+    @cached_property
     def is_local(self) -> bool:
         """Whether its chunks are on workers' own disks."""
         return any(chunk.holders for chunk in self.chunks)

@@ -84,7 +84,9 @@ def differences(table: Table, holder: str, seen: Seen) -> Differences:
     for file in seen.files:
         if not ((held := copy_of(table, holder, file.path)) and held.is_like(file)):
             (found.changed if held else found.new).append(file.path)
-    absent = table.by_path.keys() - {f.path for f in seen.files} if seen.is_whole else seen.gone
+    absent: Collection[str] = seen.gone
+    if seen.is_whole:
+        absent = table.originals.get(holder, set()) - {file.path for file in seen.files}
     found.gone.extend(path for path in absent if copy_of(table, holder, path))
     return found
 

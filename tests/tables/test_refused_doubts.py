@@ -125,6 +125,12 @@ def test_null_markers_hold_in_every_csv_column(engine, tmp_path):
     assert ask(engine, table, sql) == [(4, 1, 1000, 2)] and not table.layout.notes
 
 
+def test_the_marker_that_a_refusal_names_may_be_padded_as_in_a_spreadsheet(engine, tmp_path):
+    with pytest.raises(TableError, match=r"also '-' .*`nulls`"):
+        table_of(engine, tmp_path, "k,n\na, -   \n ,2\n")
+    assert contents(engine, add(engine, tmp_path, nulls=("-",))) == [(" ", 2), ("a", None)]
+
+
 def test_null_markers_are_whole_strings_of_json_and_no_keys(engine, tmp_path):
     row = {"N/A": {"n": ["N/A", 2]}, "s": 'say "N/A', "t": '"N/A"', "u": "", "v": "\\", "w": 1.10}
     text = lines(row).replace("/", "\\/").replace("1.1", "1.10")

@@ -115,8 +115,8 @@ def text_field(name: str, form: FileFormat, dialect: Dialect) -> str:
     if not dialect.is_copied:  # a copy has only the quoted spaces, and no escapes
         field = f"ltrim({field})" if dialect.is_spaced else field
         field = escapes.unescaped_sql(field) if dialect.quoting == "escaped" else field
-    if dialect.nulls:
-        return f"if({field} IN ({', '.join(map(literal, ('', *dialect.nulls)))}), NULL, {field})"
+    if markers := [literal(marker.strip(" ")) for marker in dialect.nulls if marker]:
+        return f"if({field} = '' OR trim({field}, ' ') IN ({', '.join(markers)}), NULL, {field})"
     return f"nullif({field}, '')"
 
 

@@ -4,7 +4,9 @@ A join may drop every row that has the zero. `sql.postgres.zeros` writes these c
 """
 
 from foresum.compiler.expressions import Expr, columns_in
-from foresum.compiler.tree import Aggregate, Filter, Join, Project, Rel, Tree, outer_columns
+from foresum.compiler.tree import Aggregate, Filter, Join, Project, Rel, Tree
+
+_STRICT = "+", "-", "*", "/", "cast", "abs", "round", "=", ">="
 
 
 def with_checks_deferred(tree: Tree) -> Tree:
@@ -14,14 +16,38 @@ def with_checks_deferred(tree: Tree) -> Tree:
 
 def _after_join(rel: Rel) -> Rel:
     is_above = isinstance(rel, Filter) and any(isinstance(each, Join) for each in rel.walk())
-    if not (isinstance(rel, Join) or is_above) or outer_columns(rel):
+    if not (isinstance(rel, Join) or is_above):
         return rel
     inputs, late = list(rel.inputs), dict[Expr, Expr]()
     for side, each in enumerate(rel.inputs):
-        if not isinstance(rel, Join) or (rel.keeps_apart(side) and not rel.is_lateral):
-            inputs[side], own = _without_checks(each, set(columns_in(rel.reads)))
+        needed = set(columns_in(rel.reads))
+        if isinstance(rel, Join) and _is_padded(rel, side) and isinstance(each, Project):
+            needed |= {column for column, x in each.items.items() if not _stays_null(x)}
+            narrower, own = _without_checks(each, needed)
+            if all(map(_stays_null, own.values())):
+                inputs[side], late = narrower, late | own
+        elif not isinstance(rel, Join) or (rel.keeps_apart(side) and not rel.is_lateral):
+            inputs[side], own = _without_checks(each, needed)
             late |= own
     return Project([rel.over(*inputs)], {c: late.get(c, c) for c in rel.columns}) if late else rel
+
+
+def _is_padded(join: Join, side: int) -> bool:
+    """Whether it gives nulls for that side, in a row that has no match."""
+    is_plain = not (join.is_asof or join.is_lateral)
+    return is_plain and join.kind in ("FULL", "LEFT" if side else "RIGHT")
+
+
+def _stays_null(x: Expr) -> bool:
+    """Whether it is null, and cannot fail, if all its columns are null."""
+    if x.name == "CASE":
+        return len(x.args) == 3 and _stays_untrue(x.args[0]) and _stays_null(x.args[2])
+    varying = [arg for arg in x.args if columns_in([arg])]
+    return x.is_column or (x.name in _STRICT and bool(varying) and all(map(_stays_null, varying)))
+
+
+def _stays_untrue(test: Expr) -> bool:
+    return _stays_untrue(test.args[0]) if test.name == "AND" else _stays_null(test)
 
 
 def _without_checks(rel: Rel, needed: set[Expr]) -> tuple[Rel, dict[Expr, Expr]]:

@@ -372,6 +372,10 @@ def test_an_error_target_may_begin_with_its_point(pg):
         "select sum(b * 100000000) / 1.0 from t",
         "select round(sum(b * 100000000) / 1e9) from t",
         "select floor(sum(b * 100000000) / 1e9) from t",
+        "select floor((sum(b * 100000000) / 1e9)::numeric) from t",
+        "select floor(sum(b * 100000000) / 1000 / 1000000) from t",
+        "select s::bigint from (select * from (select sum(b * 100000000) / 1e9 s from t) y) z",
+        "select floor(100.0 * sum(b * 100000000) / sum(b * 100000000)) from t",
         "select id from t where (b * 100000000 - 1) / 1e8 >= 10000000001",
         "select count(distinct (b * 100000000 + id) / 1e9) from t",
     ],
@@ -396,6 +400,51 @@ def test_nor_is_a_views_unless_its_reader_would_see_the_digits(pg, db):
         with pytest.raises(foresum.Error, match="over 15 digits"):
             db.submit(f"SELECT {items} FROM pg_long").result()
     db.table("pg_long").drop()
+
+
+@pytest.mark.parametrize(
+    ("item", "value"),
+    [
+        ("sum(ns) / 1e9", 1000000000.1),
+        ("round(sum(ns) / 1e9, 1)", 1000000000.1),
+        ("sum(ns) / 1000.0", 1000000000100000),
+        ("100.0 * sum(ns) / sum(4 * ns)", 25),
+        ("round(100.0 * sum(ns) / sum(4 * ns), 2)", 25),
+    ],
+)
+def test_a_long_total_or_its_share_is_refused_only_if_a_reader_cuts_it(pg, item, value):
+    query = f"SELECT {item} AS s FROM (SELECT b * 100000000 AS ns FROM pg_meant WHERE id = 1) y"
+    pg.execute(f"CREATE OR REPLACE VIEW pg_total AS {query}")
+    for source in "pg_total", f"({query}) z":
+        found = pg.execute(f"SELECT s, round(s, 1) FROM {source}").fetchone()
+        assert list(map(float, found)) == pytest.approx([value] * 2, rel=1e-15)
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="over 15 digits"):
+            pg.execute(f"SELECT floor(s) FROM {source}")
+    pg.execute("DROP VIEW pg_total")
+
+
+def test_a_quotient_is_guarded_by_a_subquerys_comparison_with_its_outer_row(pg):
+    cost = "(select q from (select id, f / j as q from t) z where z.id = u.id)"
+    direct = run(pg, "select id, f / j from t where j <> 0 order by id").fetchall()
+    assert run(pg, f"select id, {cost} from t u where j <> 0 order by id").fetchall() == direct
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        run(pg, f"select id, {cost} from t u")
+
+
+@pytest.mark.parametrize("item", ["f / j", "n / j", "100.0 * b / j"])
+def test_and_by_an_outer_join_that_gives_its_row_no_match(pg, item):
+    joined = f"t u left join (select id, {item} as q from t) z on z.id = u.id and u.j > 0"
+    direct = f"select id, case when j > 0 then {item} end from t order by 1"
+    found = run(pg, f"select u.id, q from {joined} order by 1").fetchall()
+    assert found == run(pg, direct).fetchall()
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        run(pg, f"select q from {joined.replace('>', '>=')}")
+
+
+def test_a_row_with_no_match_has_a_null_for_any_quotient(pg):
+    rates = "(select id, coalesce(f / j, 5) as q, coalesce(f, 1) / coalesce(j, 1) as p from t"
+    sql = f"select count(q), count(p) from t left join {rates} where j > 0) z on z.id = -t.id"
+    assert run(pg, sql).fetchall() == [(0, 0)]
 
 
 def test_a_series_that_would_step_to_another_hour_is_refused(pg):

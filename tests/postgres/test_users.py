@@ -35,6 +35,18 @@ def al(shared_cluster, tmp_path_factory):
             table.drop()
 
 
+def test_a_hidden_column_does_not_guard_a_views_quotient(shared_cluster, al):
+    """Its name is another table's, for one who cannot see it."""
+    with psycopg.connect(shared_cluster.postgres_url, user="own", autocommit=True) as own:
+        own.execute("CREATE VIEW pg_rates AS SELECT *, 1.0 / n AS q FROM pg_visits")
+    with foresum.connect(shared_cluster.url, user="own") as db:
+        db.grant("pg_rates", "al")
+        other = "(SELECT n, n AS secret FROM pg_small) s"
+        sql = f"SELECT q FROM pg_rates JOIN {other} USING (n) WHERE secret = 2"
+        assert al.execute(sql).fetchall() == [(0.5,)]
+        db.table("pg_rates").drop()
+
+
 def test_with_no_table_it_is_the_caller(pg):
     assert pg.execute("SELECT user").fetchone() == ("local",)
 

@@ -146,7 +146,7 @@ def message(letter: bytes, *parts: bytes | str) -> bytes:
 def report(severity: str, state: str, text: str) -> bytes:
     if state == STATES["division"]:  # DuckDB's advice is a setting that no client can make
         text = text.partition("Division by zero")[0].removesuffix("Invalid Input Error: ")
-        text += "division by zero. Write x / nullif(y, 0) to get a null."
+        text += " " * text.endswith(")") + "division by zero. Write x / nullif(y, 0) to get a null."
     letter = b"N" if severity in ("WARNING", "NOTICE") else b"E"
     routine = ["RRevalidateCachedQuery"] * (text == CHANGED)  # JDBC then prepares it again
     return message(letter, f"S{severity}", f"V{severity}", f"C{state}", f"M{text}", *routine, "")

@@ -86,7 +86,7 @@ def translate(
     """
     with pointing_into(sql):
         reading = Reading(engine, sql, params, columns, given, _TYPED, views, made)
-        reading.is_tools = is_tools
+        reading.is_tools, reading.is_view = is_tools, makes == "view"
         check(query := reading.query, also)
         is_renamed = names.uncover_tables(reading) | names.name_sought_items(reading)
         names.name_series(reading)

@@ -2,7 +2,8 @@
 
 Past 2^53 a DOUBLE skips whole numbers. So `ns / 1e9` would show other digits than Postgres's, and
 `floor` could put it in the next second. The check is left out where it could only cost: where the
-types rule that out, and where the result is a float or a total, which has 15 digits anyway.
+types rule that out, and where the result is a float or a total, which has 15 digits anyway. So
+has a share of totals, such as a percentage. Neither may be *cut*, which would show what is lost.
 """
 
 import math
@@ -27,6 +28,7 @@ REFUSAL = (
     "Write a::float8 / b to round it, or a // b to drop the fraction."
 )
 _COUNTS = "count", "count_star", "row_number", "rank", "dense_rank"
+_CUTS = "floor", "ceil", "ceiling", "trunc", "-", "+", "%", "mod", "//"
 _SIZES: dict[str, Callable[[list[float]], float]] = {"*": math.prod, "least": min}
 _SIZES |= dict.fromkeys(("+", "-", "abs", "CAST"), sum)
 
@@ -46,6 +48,8 @@ def checked_dividend(reading: Reading, quotient: Node) -> Node | None:
     if not constant and least < 1:
         size = "least(abs(CAST(_1 AS DOUBLE)), 1)"
         test = f"abs(CAST(_0 AS DOUBLE)) >= {LIMIT:.16e} * {size} AND _1 <> 0"
+    if _has_total(reading, dividend) and not is_cut(reading, quotient):
+        test += f" AND {LARGE:.0e} * abs(CAST(_1 AS DOUBLE)) <= abs(CAST(_0 AS DOUBLE))"
     # Unlike `refusing`, it has only what a rollup may have, and is harmless if worked out early.
     failure = f"CAST(CASE WHEN {test} THEN {literal(REFUSAL)} ELSE '0' END AS TINYINT)"
     return reading.write(f"CASE WHEN {test} THEN {failure} ELSE _0 END", dividend, divisor)
@@ -55,6 +59,34 @@ def is_check(node: Node) -> bool:
     failures = (check["then_expr"].get("child", {}) for check in node.get("case_checks", ()))
     texts = (check["then_expr"] for x in failures for check in x.get("case_checks", ()))
     return any(x.get("literal", {}).get("text") == REFUSAL for x in texts)
+
+
+def without_allowance(check: Node) -> None:
+    """Make a check fail on a small quotient too, now that a view's reader is seen to cut it."""
+    (outer,) = check["case_checks"]
+    for case in outer, *outer["then_expr"]["child"]["case_checks"]:
+        terms = case["when_expr"].get("children")
+        if terms and terms[-1]["type"] == "COMPARE_LESSTHANOREQUALTO":
+            terms[-1] = terms[0]
+
+
+def is_unit_of_total(reading: Reading, dividend: Node, divisor: Node) -> bool:
+    return form_of(dividend) == "sum" and (_number(reading, divisor) or 0) >= LEAST_UNIT
+
+
+def is_cut(reading: Reading, quotient: Node) -> bool:
+    """Whether any use of it or of a copy makes a whole number, or takes leading digits away."""
+    shape, select = loose_shape(quotient), reading.select_of(quotient)
+    due = [x for x in walk(select) if form_of(x) == "/" and loose_shape(x) == shape]
+    seen = set[int]()
+    for node in due:
+        for part in (node, *reading.above(node)):
+            if id(part) not in seen and "class" in part:
+                seen.add(id(part))
+                if _cuts(part):
+                    return True
+                due += reading.columns_from.get(id(part), ())
+    return False
 
 
 def is_rounded_anyway(reading: Reading, value: Node) -> bool:
@@ -74,9 +106,8 @@ def is_rounded_anyway(reading: Reading, value: Node) -> bool:
 
 def _is_spared(reading: Reading, quotient: Node) -> bool:
     """Copies of a group's key must stay alike."""
-    dividend, divisor = operands(quotient)
-    if form_of(dividend) == "sum" and (_number(reading, divisor) or 0) >= LEAST_UNIT:
-        return _is_only_shown(reading, quotient)  # a top N by it is still known to go by the sum
+    if is_unit_of_total(reading, *operands(quotient)):  # a top N by it then goes by the sum
+        return not (reading.is_view or is_cut(reading, quotient))  # a view's readers decide
     if not is_rounded_anyway(reading, quotient):
         return False
     select, shape = reading.select_of(quotient), loose_shape(quotient)
@@ -84,12 +115,15 @@ def _is_spared(reading: Reading, quotient: Node) -> bool:
     return all(is_rounded_anyway(reading, x) for x in others if loose_shape(x) == shape)
 
 
-def _is_only_shown(reading: Reading, value: Node) -> bool:
-    """Whether nothing makes a whole number of it, or takes its leading digits away."""
-    outer = next(reading.above(value))
-    is_cut = form_of(outer) in ("floor", "ceil", "ceiling", "trunc", "-", "+", "%", "mod")
-    is_cut |= form_of(outer) == "round" and len(operands(outer)) == 1
-    return not (is_cut or "INT" in outer.get("type_expr", {}).get("type_name", "").upper())
+def _cuts(node: Node) -> bool:
+    if (form := form_of(node)) == "+" and form_of(operands(node)[-1]) == "greatest":
+        return False  # `numbers` has added the last bits, to round a tie
+    is_whole = "INT" in node.get("type_expr", {}).get("type_name", "").upper()
+    return is_whole or form in _CUTS or (form == "round" and len(operands(node)) == 1)
+
+
+def _has_total(reading: Reading, value: Node) -> bool:
+    return any(form_of(y) == "sum" for x in walk(value) for y in walk(reading.origin(x)))
 
 
 def _is_exact(type: str, node: Node) -> bool:

@@ -114,6 +114,8 @@ class Reading:
         """The types of the quoted texts that have been put in a lambda, which no plan shows."""
         self.is_tools = False
         """Whether a tool wrote it for the catalog, and so means it just as Postgres does."""
+        self.is_view = False
+        """Whether it is a view's query, whose readers are not yet known."""
         self.asked_for: dict[tuple[int, int], list[Node]] = {}
         """By a query and a value, the conditions of its reader. Many paths lead to one."""
         self.doubt = ""
@@ -127,6 +129,16 @@ class Reading:
         self._parents = {id(child): node for node in walk(self.query) for child in children(node)}
         self._plain: dict[int, bool] = {}
         self.origins.forget()
+        vars(self).pop("columns_from", None)
+
+    @cached_property
+    def columns_from(self) -> dict[int, list[Node]]:
+        """By an item's `id`, the columns that read it."""
+        found = defaultdict[int, list[Node]](list)
+        for node in (x for x in walk(self.query) if "column_names" in x):
+            for source in self.origins.sources(node):
+                found[id(source)].append(node)
+        return found
 
     def layers(self) -> list[list[Node]]:
         """Every node, each in a later layer than all that its value comes from."""

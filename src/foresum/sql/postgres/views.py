@@ -16,7 +16,7 @@ from foresum.model.errors import QueryError
 from foresum.model.messages.control import Spelled, SpellOut
 from foresum.model.messages.service import Translate, Translation
 from foresum.sql.postgres import digits, earlier, translate, zeros
-from foresum.sql.postgres.binding import with_stand_ins
+from foresum.sql.postgres.binding import is_constant, with_stand_ins
 from foresum.sql.postgres.readers import is_only_given, sole_reader, uses
 from foresum.sql.postgres.reading import Reading, form_of, operands
 from foresum.sql.syntax.drafting import become, shape
@@ -53,7 +53,7 @@ def spell_out_views(engine: Engine, order: SpellOut) -> Spelled:
                 raise QueryError(f"A view in this query {_CHANGED}. It must be made again.")
             raise QueryError(f"The view {name} {_CHANGED}. Make it again. {refusal}")
     if any("/" in texts[name] for name in translated):
-        sql = _rechecked(engine, sql, translated, order.columns)
+        sql = _rechecked(engine, sql, translated, _granted(order))
     return Spelled(sql, [name for name in stored if views.is_in_doubt(name)])
 
 
@@ -114,6 +114,15 @@ def _types_of(engine: Engine, view: str, texts: Mapping[str, str], tables: Types
     return {column.name: column.type for column in engine.describe(sql)}
 
 
+def _granted(order: SpellOut) -> Types:
+    """The columns that the reader's names can bind to."""
+    hidden = {table_key(name): set(map(table_key, x)) for name, x in order.hidden.items()}
+    return {
+        name: {c: type for c, type in types.items() if table_key(c) not in hidden.get(name, ())}
+        for name, types in order.columns.items()
+    }
+
+
 def _rechecked(engine: Engine, sql: str, views: list[str], tables: Types) -> str:
     """The spelled-out query, in which these views' checks heed what their readers ask of them."""
     reading = Reading(engine, sql, (), tables, {}, frozenset())
@@ -123,21 +132,40 @@ def _rechecked(engine: Engine, sql: str, views: list[str], tables: Types) -> str
     quotients = [node for body in bodies for node in walk(body) if form_of(node) == "/"]
     due = [node for node in quotients if _uncheck(node, 1, zeros.is_check)]
     reading.note_new_items()
-    for node in filter(reading.has, quotients):
-        if _is_only_added(reading, _as_item(reading, node)):
-            _uncheck(node, 0, digits.is_check)
+    long = [node for node in filter(reading.has, quotients) if _check_of(node, 0, digits.is_check)]
+    for node, is_cut in [(node, digits.is_cut(reading, node)) for node in long]:
+        _recheck_digits(reading, node, is_cut)
     reading.note_new_items()
     for node, new in list(zeros.checked(reading, filter(reading.has, due))):
         become(node, new | {"alias": node["alias"]})
     return unparse(engine, query)
 
 
+def _recheck_digits(reading: Reading, quotient: Node, is_cut: bool) -> None:
+    if not (check := _check_of(quotient, 0, digits.is_check)):
+        return
+    divisor = _unscaled(operands(quotient)[1], check is not operands(quotient)[0])
+    is_shown = not is_cut and is_constant(operands(quotient)[1])
+    is_shown = is_shown and digits.is_unit_of_total(reading, check["else_expr"], divisor)
+    if is_shown or _is_only_added(reading, _as_item(reading, quotient)):
+        _uncheck(quotient, 0, digits.is_check)
+    elif is_cut:
+        digits.without_allowance(check)
+
+
+def _unscaled(operand: Node, is_scaled: bool = True) -> Node:
+    while is_scaled and form_of(operand) in ("CAST", "*", "round"):
+        operand = operands(operand)[0]
+    return operand
+
+
+def _check_of(quotient: Node, side: int, is_check: Callable[[Node], bool]) -> Node | None:
+    return check if is_check(check := _unscaled(operands(quotient)[side])) else None
+
+
 def _uncheck(quotient: Node, side: int, is_check: Callable[[Node], bool]) -> bool:
     """Take away the check of an operand, which may have been scaled. False if it has none."""
-    check = operands(quotient)[side]
-    while form_of(check) in ("CAST", "*", "round"):
-        check = operands(check)[0]
-    if not is_check(check):
+    if not (check := _check_of(quotient, side, is_check)):
         return False
     written = shape(check)
     for copy in [node for node in walk(quotient) if is_check(node) and shape(node) == written]:

@@ -55,6 +55,11 @@ def test_each_form_is_read_alone_and_beside_the_newer_one(engine, tmp_path, sche
     assert sorted(read(engine, both), key=str) == sorted(rows * 2, key=str)
 
 
+def test_an_item_whose_one_field_has_no_name_is_read(engine, tmp_path):
+    pq.write_table(pa.table({"x": [[{"": 7}]]}), tmp_path / "a.parquet")
+    assert ask(engine, add(engine, tmp_path), "SELECT x[1][1] FROM t") == [(7,)]
+
+
 def any_node(chance, depth, name="a", repetitions="!?*"):
     repetition = chance.choice(repetitions)
     form = chance.choice(["leaf", "one", "one", "two", "LIST", "LIST", "MAP"]) if depth else "leaf"

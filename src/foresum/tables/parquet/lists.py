@@ -58,5 +58,5 @@ def _restored(stored: pa.DataType, kind: str) -> str:
 
 def _lone_fields(stored: pa.DataType) -> int:
     """As `lone_fields`."""
-    is_lone = pa.types.is_struct(stored) and stored.num_fields == 1
+    is_lone = pa.types.is_struct(stored) and stored.num_fields == 1 and stored[0].name
     return 1 + _lone_fields(stored[0].type) if is_lone else 0

@@ -442,8 +442,8 @@ def test_and_by_an_outer_join_that_gives_its_row_no_match(pg, item):
 
 
 def test_a_row_with_no_match_has_a_null_for_any_quotient(pg):
-    rates = "(select id, coalesce(f / j, 5) as q, coalesce(f, 1) / coalesce(j, 1) as p from t"
-    sql = f"select count(q), count(p) from t left join {rates} where j > 0) z on z.id = -t.id"
+    rates = "(select id, coalesce(f / j, 5) as q, coalesce(f, 1) / coalesce(j, 1) as qq from t"
+    sql = f"select count(q), count(qq) from t left join {rates} where j > 0) z on z.id = -t.id"
     assert run(pg, sql).fetchall() == [(0, 0)]
 
 

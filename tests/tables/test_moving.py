@@ -14,6 +14,7 @@ from unittest.mock import AsyncMock, Mock
 
 import duckdb
 import numpy as np
+import psycopg
 import pyarrow as pa
 import pytest
 import urllib3
@@ -185,6 +186,22 @@ def test_a_job_that_has_published_starts_again_on_the_new_version(
     assert subprocess.check_output(read_anew, text=True).split() == [first.table_version, "6"]
     with pytest.raises(foresum.Error, match="its files have gone, or there was an upgrade"):
         job.verify(first.version)
+
+
+@pytest.mark.parametrize(
+    "then", ["SELECT 1", "DROP VIEW {}_v", "CREATE OR REPLACE VIEW {}_v AS SELECT 1"]
+)
+def test_a_job_of_a_postgres_view_does_not_move_to_other_types(cluster, db, name, doomed, then):
+    db.add_table(name, f"workers:{name}", samples=False)
+    with psycopg.connect(cluster.postgres_url, autocommit=True) as pg:
+        pg.execute(f"CREATE VIEW {name}_v AS SELECT round(x) AS x FROM {name}")
+    with last_worker_down(cluster, db):
+        job = db.submit(f"SELECT sum(x) FROM {name}_v")
+        eventually(lambda: job.refresh().version)
+        db.submit(then.format(name)).result()
+        write(doomed, {"day": [0], "x": [2.5]})
+    with pytest.raises(foresum.Error, match="changed beneath a view"):
+        job.result()
 
 
 def test_a_move_does_not_tell_one_with_hidden_columns_why_it_was_stale(cluster, db, name, doomed):

@@ -147,6 +147,8 @@ class Job(Struct, frozen=True):
     """How many of the last moves in `left` changed nothing but the holders of its chunks."""
     unloads: Destination | None = None
     """Where its rows are written. Its answer then only says what was written."""
+    rests_on_types: bool = False
+    """Whether it reads a view of Postgres's dialect, translated for the types that it pinned."""
 
     @property
     def pins(self) -> list[Pin]:

@@ -44,4 +44,5 @@ def pin(
         absent=tuple(sorted({name for entry in entries.values() for name in entry.absent})),
         others={e.name: Pin(e.table or "", e.synopsis, e.lineage, not e.pinned) for e in others},
         whole=None if others else main.lookup,
+        rests_on_types=any(e.view and e.view.dialect == "postgres" for e in entries.values()),
     )

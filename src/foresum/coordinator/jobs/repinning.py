@@ -67,7 +67,7 @@ class Repinning:
 
     async def _on(self, job: Job, pin: Pin, entry: Entry) -> Job:
         new = Pin(entry.table or "", entry.synopsis, entry.lineage, not entry.pinned)
-        if self._reads_postgres_view(job):
+        if job.rests_on_types:
             before, after = await self._table(pin.table), await self._table(new.table)
             _require_same_types(entry, before.layout.columns, after.layout.columns)
         if pin.table == job.table:
@@ -187,15 +187,10 @@ class Repinning:
             raise _outdated(f"{name} has since become too large to be joined to in the same way")
         if (columns := job.visible.get(name.lower())) is not None:
             rows = await self._catalog.columns.narrowed(rows, frozenset(columns), self._named)
-        if self._reads_postgres_view(job):
+        if job.rests_on_types:
             schemas = await self._catalog.columns.schemas([job.lookups[name], rows])
             _require_same_types(entry, *schemas)
         return replace(_told_of(job, entry), lookups=job.lookups | {name: rows})
-
-    def _reads_postgres_view(self, job: Job) -> bool:
-        """Then its query was written for the types that it pinned."""
-        entries = map(self._catalog.access.entry, filter(is_name, job.guards))
-        return any(e and e.view and e.view.dialect == "postgres" for e in entries)
 
     async def _entry(self, job: Job, pin: Pin) -> Entry | None:
         """The first releases' jobs have no lineage. A file in common stands for one."""

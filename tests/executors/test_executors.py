@@ -94,6 +94,17 @@ async def test_a_reused_object_is_sent_once_and_again_after_it_is_forgotten(exec
         assert (await executors.run(identity, [table], reused=[table]))[1] == len(table)
 
 
+@pytest.mark.parametrize(("budget_mb", "sends"), [(4, 3), (1, 9)])
+async def test_tables_that_take_turns_are_sent_once_if_they_fit(tmp_path, budget_mb, sends):
+    tables, sent = [pa.table({"n": range(100_000)}) for _ in range(3)], 0
+    with closing(Executors(tmp_path, 512, 256, reused_bytes=budget_mb << 20)) as executors:
+        for table in tables * 3:
+            call = executors.start(identity, [table], reused=[table])
+            assert (await call.result)[1] == len(table)
+            sent += call.sent > table.nbytes
+    assert sent == sends
+
+
 @pytest.mark.parametrize("count", [1, 300])
 async def test_shared_tables_outlive_the_executor_that_made_them(executors, count):
     made = await executors.run(share, count)

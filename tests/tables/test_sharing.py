@@ -1,5 +1,6 @@
 """Versions of a table share what has not changed, on disk and in memory, and lose nothing by it."""
 
+import asyncio
 import pickle
 import random
 from pathlib import Path
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from foresum.blobs.versions import Versions
 from foresum.coordinator import retention
 from foresum.executors.known import Known
+from foresum.executors.messages import Received, channel
 from foresum.ledger import MemoryLedger
 from foresum.model.catalog import versions
 from foresum.model.catalog.entry import Entry
@@ -58,6 +60,25 @@ async def test_a_new_file_adds_little_to_the_disk_and_to_an_executor(node):
     sent = [executor.compose(table, versions.reusable(table), ()).size for table in tables]
     assert sent[1] < sent[0] / 50
     assert pickle.loads(pickle.dumps(tables[1])) == tables[1] == table_of(range(10_001))
+
+
+async def test_a_table_over_an_executors_budget_is_kept_until_a_version_replaces_it(node):
+    planner, executor = Versions(node.blobs.get), Known(most_bytes=1000)
+    entry, _ = await commit(node, table_of(range(1000)))
+    table, sent = await planner.load(entry.table, Table), []
+    for _ in range(3):
+        sent.append(executor.compose(table, versions.reusable(table), ()).size)
+        executor.compose("a finish, which names no table", (), ())
+    assert max(sent[1:]) < sent[0] / 50
+
+    old = set(map(id, [table, *versions.pieces_of(table)]))
+    entry, _ = await commit(node, table_of(range(5000, 5010)))  # as after a purge
+    table = await planner.load(entry.table, Table)
+    await asyncio.sleep(0.1)
+    ours, theirs = channel()
+    with ours, theirs:
+        executor.compose("a call that brings nothing", (), ()).send(ours)
+        assert old <= set(Received(theirs).load().forget)
 
 
 async def test_random_versions_are_read_back_whole_after_every_sweep(node, monkeypatch):

@@ -2,6 +2,9 @@
 
 An object goes by its `id`. Where it can be, it is held weakly, and the executor is told to forget
 it once the node has. Otherwise it is held, which keeps its `id` from being used again.
+
+Live objects are dropped only to make room for new ones. So a table that is over the budget by
+itself outlasts the calls that name no table.
 """
 
 import weakref
@@ -15,10 +18,10 @@ MOST_OBJECTS, MOST_BYTES = 4096, 128 << 20
 
 
 class Known:
-    def __init__(self) -> None:
+    def __init__(self, most_bytes: int = MOST_BYTES) -> None:
         self._entries: OrderedDict[int, tuple[object, int]] = OrderedDict()
         """Each is a hold on the object, and about how large its copy is."""
-        self._bytes = 0
+        self._bytes, self._most_bytes = 0, most_bytes
         self._dead: list[int] = []
 
     def compose(self, call: object, reused: Iterable[object], readable: tuple[str, ...]) -> Message:
@@ -32,7 +35,7 @@ class Known:
         for key in wanted.keys() - fresh.keys():
             self._entries.move_to_end(key)
         while len(self._entries) > len(wanted) - len(fresh) and (
-            len(self._entries) > MOST_OBJECTS or self._bytes > MOST_BYTES
+            len(self._entries) > MOST_OBJECTS or (fresh and self._bytes > self._most_bytes)
         ):
             stale.append(self._drop(next(iter(self._entries))))
         message = Message()

@@ -20,7 +20,7 @@ from typing import Any, Generic, TypeVar
 from foresum.engine import Engine
 from foresum.executors.executor import Reply
 from foresum.executors.fork_server import ForkServer, Settings
-from foresum.executors.known import Known
+from foresum.executors.known import MOST_BYTES, Known
 from foresum.executors.messages import Received, channel
 from foresum.executors.sizes import anonymous_bytes, bytes_moved, cpu_seconds
 from foresum.model.disks import Hindered
@@ -108,13 +108,16 @@ class Executors:
         most: int = 4,
         spare: int = 1,
         warm: Callable[[Engine], object] = Engine.warm,
+        reused_bytes: int = MOST_BYTES,
     ) -> None:
         """Forks this process: do it after importing what calls need, and before starting threads.
 
         Each executor has `memory_mb`, of which DuckDB may use `engine_mb` before it spills to
         `folder`. `run` keeps at most `most` busy, and `spare` are kept however long they idle.
-        `warm` is run once in their parent, on the engine that each inherits.
+        `warm` is run once in their parent, on the engine that each inherits. Each keeps about
+        `reused_bytes` of what earlier calls have `reused`.
         """
+        self._reused_bytes = reused_bytes
         self._settings, self._spare = Settings(folder.absolute(), memory_mb, engine_mb, warm), spare
         self._server: ForkServer | None = ForkServer(self._settings)
         self._is_watched = False
@@ -241,7 +244,8 @@ class Executors:
             asyncio.get_running_loop().add_reader(self._server.orders, self._hear_server)
             self._is_watched = True
         number = next(self._numbers)
-        executor = _Executor(self._server, number, self._rest, self._forget, self._end_idle)
+        known = Known(self._reused_bytes)
+        executor = _Executor(self._server, number, known, self._rest, self._forget, self._end_idle)
         self._all.add(executor)
         return executor
 
@@ -273,6 +277,7 @@ class _Executor:
         self,
         server: ForkServer,
         number: int,
+        known: Known,
         on_idle: Callable[["_Executor", Reply], None],
         on_end: Callable[["_Executor"], None],
         on_killed: Callable[[], None],
@@ -286,7 +291,7 @@ class _Executor:
         """The seconds of CPU that it had had at its last reply."""
         self.is_paused = self.is_last_call = self._is_ended = False
         self._sending: asyncio.Future[None] | None = None
-        self._known = Known()
+        self._known = known
         self._socket, theirs = channel()
         self._socket.setblocking(False)
         with theirs, suppress(OSError):  # if the server has died, the pool is about to hear of it

@@ -35,7 +35,8 @@ def run(config: Config, member: Member, number: int, spill: Path, ticks: int) ->
     log_as_json(f"{member.name}/planner-{number}")
     memory_mb, spare = config.limits.planner_memory_mb, config.tuning.planner.executors
     native.is_ready()  # so that its executors are forked with the compiled loops loaded
-    executors = Executors(spill, memory_mb, memory_mb // 2, spare=spare, warm=warm)
+    half = memory_mb // 2  # for DuckDB, and as much for tables' summaries
+    executors = Executors(spill, memory_mb, half, spare=spare, warm=warm, reused_bytes=half << 20)
     threading.Thread(target=_tick, args=[ticks], daemon=True).start()
     try:
         uvloop.run(run_planner(config, member, number, executors))

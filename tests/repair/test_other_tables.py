@@ -133,3 +133,15 @@ def test_a_pinned_table_does_not_vouch_for_files_that_may_be_deleted(pool, twin,
     assert "a.parquet may have been deleted on worker-0" in str(new.total())
     table.refresh(remove="*/a.parquet")
     assert new.total() == 10
+
+
+def test_a_replacement_has_a_file_that_was_accepted_since_it_ended_under_another_name(pool):
+    pool.put([0], x=[1])
+    pool.put([0], "b.parquet", x=[10])
+    table, other = pool.add(), pool.db.add_table(f"{pool.name}_other", f"workers:{pool.name}")
+    pool.path(0).unlink()
+    table.refresh(), other.refresh().drop()
+    pool.put([1], x=[1])
+    table.refresh(accept="*/a.parquet")
+    pool.add(replace=True)
+    assert pool.total() == 11

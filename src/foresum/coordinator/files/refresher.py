@@ -8,6 +8,7 @@ so an older view of the files never replaces a newer one.
 """
 
 import asyncio
+import dataclasses
 from collections.abc import AsyncIterator, Collection, Mapping, Set
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from weakref import WeakValueDictionary
@@ -159,10 +160,18 @@ class Refresher:
         return Terms(screen, ended, waiver, entry.retention, proves=not entry.samples)
 
     async def _first_terms(self, blank: Entry, screen: Screen, waiver: Waiver) -> Terms:
-        """A file that has ended has done so for every table that may come to cover it."""
+        """A file that has ended has done so for every table that may come to cover it, unless the
+        table that this replaces follows its files, and has counted it again."""
         is_local = blank.source.startswith(ON_WORKERS)
         names = await names_over(self._entries, blank.source) if is_local else set()
-        return await self._terms(blank, screen, waiver, {blank.name.lower(), *names})
+        terms = await self._terms(blank, screen, waiver, {blank.name.lower(), *names})
+        old = (await self._entries.read(blank.name))[0] if len(terms.ended) else None
+        with suppress(NotFound):  # a table whose blobs are lost is mended by replacing it
+            if old and old.table and not old.pinned:
+                counted = (await self.table(old)).chunks
+                ended = await asyncio.to_thread(tombstones.without, terms.ended, counted)
+                return dataclasses.replace(terms, ended=ended)
+        return terms
 
     async def correct(self, entry: Entry) -> Entry:
         """Without the footers that its synopsis has disproved. It may be a newer entry."""

@@ -36,3 +36,4 @@ def test_no_answer_turns_on_a_division_by_zero(server, pg, db, tmp_path):
     table.drop()
     assert not trial.wrong, "\n".join(trial.wrong)
     assert trial.counts["refused"] < min(8, trial.counts["same"] / 10)
+    assert trial.counts["same"] >= 50

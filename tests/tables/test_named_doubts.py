@@ -52,13 +52,14 @@ def test_bytes_with_two_meanings_are_named(engine, tmp_path, texts, suffix, told
     assert told in found and bool(told) == bool(found)
 
 
-def test_a_note_follows_the_files_that_a_table_gains(engine, tmp_path):
+@pytest.mark.parametrize(("end", "named"), [("", 1), (",\n", 3)])
+def test_a_note_follows_the_files_that_a_table_gains(engine, tmp_path, end, named):
     table = table_of(engine, tmp_path, "k,x\na,1\n", "k,x\na,1\n,\n", "k,x\na,2\n")
     before = amending.extract(table, [])
     (tmp_path / "2.csv").unlink()
-    (tmp_path / "3.csv").write_text("k,x\na,3\n,\n")
+    (tmp_path / "3.csv").write_text("k,x\na,3\n" + end)
     found = note(amending.splice(table, before, add(engine, tmp_path, before)))
-    assert "1.csv has rows of only" in note(table) and "3.csv has rows of only" in found
+    assert "1.csv has rows of only" in note(table) and f"{named}.csv has rows of only" in found
 
 
 @pytest.mark.parametrize(

@@ -117,6 +117,18 @@ def test_a_json_word_is_read_alike_however_the_rows_are_filed(engine, tmp_path, 
     }
 
 
+@pytest.mark.parametrize("value", ["1", "1.10", "true", '{"y":5}'])
+def test_a_new_json_file_of_stated_nulls_leaves_a_columns_type(engine, tmp_path, value):
+    texts = f'{{"x":{value}}}', '{"x":""}'
+    before = table_of(engine, tmp_path, *texts, suffix="jsonl", nulls=("N/A",))
+    (tmp_path / "2.jsonl").write_text('{"x":"N/A"}\n')
+    for table in add(engine, tmp_path, before), add(engine, tmp_path, nulls=("N/A",)):
+        assert types(table) == types(before)
+        assert contents(engine, table) == [(json.loads(value),), (None,), (None,)]
+    as_text = add(engine, tmp_path, types={"x": "VARCHAR"})
+    assert contents(engine, as_text) == [(value,), ("",), ("N/A",)]
+
+
 def test_null_markers_hold_in_every_csv_column(engine, tmp_path):
     texts = "at,n,page\n2026-03-01,900,/a\n-,1000,-\n", 'at,n,page\n-,-,"a-b"\n-,-,-\n'
     table = table_of(engine, tmp_path, *texts, nulls=("-", "?"))

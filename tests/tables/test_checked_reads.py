@@ -245,3 +245,19 @@ def test_a_chunk_of_an_earlier_release_is_checked_whole(engine, in_memory, rows)
     rot(path, 4 * rows)
     with pytest.raises(ChunkError, match="damaged"):
         scanned(engine, SOURCE, table)
+
+
+@test_s3.pytestmark
+def test_a_probe_finds_no_damage_in_an_object_that_a_scan_has_fetched_ahead(engine, store, url):
+    """That copy has one column, and the probe's row group is checked with all the others."""
+    for number in range(2):
+        columns = noise(400_000 + number)
+        data = test_s3.parquet(columns, row_group_size=50_000, **PLAIN)
+        test_s3.put(store, f"{url}/{number}.parquet", data)
+    first, second = (table := hashed(engine, url)).chunks
+    checking._known.cache_clear()  # as in a process that did not inspect it
+    with SOURCE.reading([first], [second]) as source, source.local(table.layout, first, ["x"]):
+        pass
+    with SOURCE.open(engine, table.layout, [second], ["x"], lambda *_: [1]) as rows:
+        found = engine.query(f"SELECT max(x) FROM {rows.sql}")
+    assert found[0].to_pylist() == [columns["x"][50_000:100_000].max()]

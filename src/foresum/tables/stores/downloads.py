@@ -148,7 +148,7 @@ class Window:
     def start(self, wanted: Callable[[Chunk], Wanted | None], share: float) -> None:
         """Begin on every chunk. What is wanted is about `share` of their bytes."""
         for chunk in self._chunks:
-            self._copy(chunk).start(wanted(chunk))
+            self._started(chunk, wanted(chunk))
         most = shutil.disk_usage(tempfile.gettempdir()).free * AHEAD_SHARE if self._ahead else 0
         room, taken = min(AHEAD_BYTES, most), 0.0
         for chunk in self._ahead:
@@ -158,14 +158,17 @@ class Window:
             _fetched_ahead().start(chunk, wanted(chunk), size, 2 * room)
 
     def path(self, chunk: Chunk, wanted: Wanted | None) -> str:
-        copy = self._copy(chunk)
-        copy.start(wanted)
+        copy = self._started(chunk, wanted)
         copy.wait()
         return copy.path
 
-    def _copy(self, chunk: Chunk) -> Copy:
+    def _started(self, chunk: Chunk, wanted: Wanted | None) -> Copy:
+        """A copy that was fetched ahead has whole columns, and lacks the bands by which chosen row
+        groups may be checked."""
         if (key := _version(chunk)) not in self._copies:
-            self._copies[key] = _fetched_ahead().take(chunk) or Copy(key.url, key, chunk)
+            ahead = None if wanted and wanted.choose else _fetched_ahead().take(chunk)
+            self._copies[key] = ahead or Copy(key.url, key, chunk)
+        self._copies[key].start(wanted)
         return self._copies[key]
 
 

@@ -104,6 +104,26 @@ def test_a_later_attempt_asks_only_about_the_absent_workers_files(engine, tmp_pa
     assert pool.asked == [("x", "0.parquet"), ("y", "1.parquet")]
 
 
+def test_a_holder_that_hangs_is_passed_over(engine, tmp_path, large):
+    (pool := Pool(engine, tmp_path, "xyz")).hung = {"x", "y"}
+    assert lives(pool.upgraded(large)) == lives(large)
+    (pool := Pool(engine, tmp_path, "xyz")).hung = {"x", "y", "z"}
+    with pytest.raises(Unavailable, match="by x or y or z, as there was no answer"):
+        pool.upgraded(large)
+
+
+def test_a_holder_that_dies_midway_costs_the_others_none_of_their_work(engine, tmp_path):
+    for number, worker in enumerate("xy"):
+        write(tmp_path / worker / f"{number}.parquet", {"x": [number]})
+    old, pool = survey(engine, tmp_path, "xy")[0], Pool(engine, tmp_path, "xy")
+    pool.hung = {"y"}
+    with pytest.raises(Unavailable):
+        pool.upgraded(old)
+    pool.hung = set()
+    assert lives(pool.upgraded(old)) == lives(old)
+    assert pool.asked == [("x", "0.parquet"), ("y", "1.parquet")]
+
+
 def test_copies_that_the_first_release_did_not_compare_are_compared(engine, tmp_path, monkeypatch):
     monkeypatch.setattr(storage, "HASHED_WHOLE", 200_000)
     for worker in "xy":

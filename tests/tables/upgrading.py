@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from foresum.coordinator.files import reconcile
 from foresum.coordinator.upgrade import inspections, lakes, reassembly
 from foresum.model.catalog.entry import Entry
+from foresum.model.errors import Unavailable
 from foresum.tables import inspect
 from foresum.tables.replicas import InspectReplicas
 
@@ -25,6 +26,7 @@ class Pool:
 
     def __init__(self, engine, folder=Path(), live="w"):
         self._engine, self._folder, self.live = engine, folder, dict.fromkeys(live)
+        self.hung = set()
         self._inspections, self.asked = inspections.Inspections(SimpleNamespace(live=self.live)), []
 
     def upgraded(self, table, source="", seen=None):
@@ -41,6 +43,8 @@ class Pool:
     async def _ask_each(self, _, orders, __):
         replies = []
         for call, only, _ in orders:
+            if self.hung.intersection(only):
+                raise Unavailable(f"no answer about files from {only[0]}")
             is_replica = isinstance(call, InspectReplicas)
             order, place = (
                 (call.order, f"{only[0]}-replicas") if is_replica else (call, "".join(only))

@@ -4,9 +4,11 @@ No folder is listed, so the table keeps its files. A copy counts only if it has 
 table knows. What has been found is kept, so a later attempt asks only about the rest.
 """
 
+import asyncio
 import math
 from collections import defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
+from itertools import chain
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -39,6 +41,9 @@ Copy = tuple[Chunk, str]
 """With its holder."""
 Problems = defaultdict[int, dict[str, str]]
 """By a chunk's id, and then by holder."""
+Order = tuple[object, list[str], float]
+Reply = tuple[str, Findings]
+"""With the holder that gave it."""
 
 
 class Inspections:
@@ -67,13 +72,14 @@ class Inspections:
             is_screened=is_purged,
         )
         untried = {chunk.id: self._holders(chunk) for chunk in due}
-        problems = defaultdict[int, dict[str, str]](dict)
+        problems, silent = defaultdict[int, dict[str, str]](dict), dict[str, str]()
         while copies := [copy for chunk in due for copy in _next(table, chunk, untried[chunk.id])]:
-            for chunk, found in await self._inspect(table, blank, copies, problems):
+            replies = await self._ask(self._orders(table, blank, copies), silent)
+            for chunk, found in _sound(table, replies, problems):
                 self._found[keys[chunk.id]] = found
             due = [chunk for chunk in due if keys[chunk.id] not in self._found]
         if due:
-            raise _failure(table, due, problems, self._workers.live)
+            raise _failure(table, due, problems, self._workers.live, silent)
         return [self._found[key] for key in keys.values()]
 
     def _holders(self, chunk: Chunk) -> list[str]:
@@ -84,36 +90,25 @@ class Inspections:
         near = homes[first:] + homes[:first] + [name for name in chunk.replicas if name in live]
         return near if chunk.holders else [SHARED]
 
-    async def _inspect(
-        self, table: Table, blank: Inspect, copies: list[Copy], problems: Problems
-    ) -> list[tuple[Chunk, Found]]:
-        """The chunks that have a sound copy among these. `problems` gains those of the others."""
-        orders = list(self._orders(table, blank, copies))
-        sound = defaultdict[int, dict[str, Found]](dict)
-        replies = await ask_each(self._workers, orders, Findings)
-        for (_, only, _), findings in zip(orders, replies, strict=True):
-            holder, where = (only[0], f" (on {only[0]})") if only else (SHARED, "")
-            for path, problem in findings.problems.items():
-                problems[table.by_path[path].id][holder] = problem + where
-            for found in (Found(g, n) for g in findings.groups for n in range(len(g.files))):
-                chunk = table.by_path[found.group.files[found.place].path]
-                if _has_same_bytes(chunk, holder, found):
-                    sound[chunk.id][holder] = found
-                else:
-                    problems[chunk.id][holder] = f"{chunk.path} has changed or is damaged{where}"
-        taken = []
-        for id, own in sound.items():
-            chunk = table.by_id[id]
-            if len({found.content for found in own.values()}) > 1:
-                why = f"the copies of {chunk.path} on {', '.join(sorted(own))} differ"
-                problems[id] = dict.fromkeys(own, why)
-            elif not _is_uncompared(table, chunk) or len(own) == len(chunk.stamps):
-                taken.append((chunk, own[min(own)]))
-        return taken
+    async def _ask(self, orders: Iterable[Order], silent: dict[str, str]) -> list[Reply]:
+        """A holder that dies or hangs joins the `silent`, and the others' work is kept."""
+        by_holder = defaultdict[str, list[Order]](list)
+        for order in orders:
+            by_holder[order[1][0] if order[1] else SHARED].append(order)
 
-    def _orders(
-        self, table: Table, blank: Inspect, copies: list[Copy]
-    ) -> Iterator[tuple[object, list[str], float]]:
+        async def ask(holder: str, own: list[Order]) -> list[Reply]:
+            try:
+                return [(holder, reply) for reply in await ask_each(self._workers, own, Findings)]
+            except Unavailable as error:
+                if holder == SHARED:
+                    raise
+                silent[holder] = f"there was {error}"
+                return []
+
+        due = (ask(holder, own) for holder, own in by_holder.items() if holder not in silent)
+        return list(chain(*await asyncio.gather(*due)))
+
+    def _orders(self, table: Table, blank: Inspect, copies: list[Copy]) -> Iterator[Order]:
         held = defaultdict[tuple[str, bool], list[Listed]](list)
         for chunk, holder in copies:
             file = Listed(chunk.path, chunk.size, 0, chunk.logged)
@@ -139,6 +134,30 @@ def _next(table: Table, chunk: Chunk, untried: list[str]) -> list[Copy]:
     return [(chunk, name) for name in names]
 
 
+def _sound(table: Table, replies: list[Reply], problems: Problems) -> list[tuple[Chunk, Found]]:
+    """The chunks that have a sound copy among these. `problems` gains those of the others."""
+    sound = defaultdict[int, dict[str, Found]](dict)
+    for holder, findings in replies:
+        where = "" if holder == SHARED else f" (on {holder})"
+        for path, problem in findings.problems.items():
+            problems[table.by_path[path].id][holder] = problem + where
+        for found in (Found(g, n) for g in findings.groups for n in range(len(g.files))):
+            chunk = table.by_path[found.group.files[found.place].path]
+            if _has_same_bytes(chunk, holder, found):
+                sound[chunk.id][holder] = found
+            else:
+                problems[chunk.id][holder] = f"{chunk.path} has changed or is damaged{where}"
+    taken = []
+    for id, own in sound.items():
+        chunk = table.by_id[id]
+        if len({found.content for found in own.values()}) > 1:
+            why = f"the copies of {chunk.path} on {', '.join(sorted(own))} differ"
+            problems[id] = dict.fromkeys(own, why)
+        elif not _is_uncompared(table, chunk) or len(own) == len(chunk.stamps):
+            taken.append((chunk, own[min(own)]))
+    return taken
+
+
 def _is_uncompared(table: Table, chunk: Chunk) -> bool:
     """0.1.0 took the copies of a large file to be alike by their two ends."""
     is_first = table.layout.shapes[chunk.shape].quirks is None
@@ -159,14 +178,20 @@ def _has_same_bytes(chunk: Chunk, holder: str, found: Found) -> bool:
 
 
 def _failure(
-    table: Table, due: list[Chunk], problems: Problems, live: Collection[str]
+    table: Table,
+    due: list[Chunk],
+    problems: Problems,
+    live: Collection[str],
+    silent: dict[str, str],
 ) -> TableError | Unavailable:
     """A replica has been held to its checksums, so its problem is the file's, and not a copy's."""
     for chunk in due:
-        own, absent = problems[chunk.id], sorted(set(chunk.holders).difference(live))
+        own = problems[chunk.id]
+        absent = sorted(name for name in chunk.holders if name in silent or name not in live)
         if not absent or own.keys() & chunk.replicas:
             return TableError(next(iter(own.values()), f"the replicas of {chunk.path} are damaged"))
-    why = f", as {min(own.values())}" if own else ""
+    causes = [*own.values(), *(silent[name] for name in absent if name in silent)]
+    why = f", as {min(causes)}" if causes else ""
     return Unavailable(
         f"{table.name} was added by an older release, and {chunk.path} must be inspected again by "
         f"{' or '.join(absent)}{why} (if that is gone for good, refresh with "

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from foresum.coordinator.files.follower import Follower
 from foresum.coordinator.files.freshness import Following
 from foresum.coordinator.upgrade.tables import Upgrades
-from foresum.model.catalog.entry import Entry
-from foresum.model.errors import TableError
+from foresum.model.catalog.entry import UNWITNESSED, Entry, SourceState
+from foresum.model.errors import TableError, Unavailable
 from foresum.model.table import READER_EDITION
 from tests.durability.rig import until
 
@@ -81,3 +81,40 @@ async def test_a_follower_waits_for_the_first_attempt_however_that_ends(monkeypa
     slow.may_end[0].set()
     await until(lambda: run.called)
     slow.upgrades.stop()
+
+
+async def test_a_follower_gives_way_to_a_later_attempt_too(monkeypatch):
+    """Or each new file would spoil it."""
+    monkeypatch.setattr(Follower, "_round", round := AsyncMock())
+    monkeypatch.setattr(Follower, "_pause", lambda _: asyncio.sleep(0))
+    slow = Slow()
+    slow.error = Unavailable("a worker has yet to join")
+    slow.may_end[0].set()
+    following = Following(Mock(), Mock(), Mock(), Mock(), (0, 1), slow.upgrades)
+    following.learn(slow.old[0])
+    with pytest.raises(Unavailable):
+        await slow.upgrades.for_job(slow.old[0])
+    await until(lambda: round.called)
+    slow.error, slow.may_end[0] = None, asyncio.Event()
+    job = asyncio.create_task(slow.upgrades.for_job(slow.old[0]))
+    await until(lambda: len(slow.begun) == 2)
+    await asyncio.sleep(0.01)
+    round.reset_mock()
+    await asyncio.sleep(0.1)
+    assert not round.called
+    slow.may_end[0].set()
+    await until(lambda: job.done() and round.called)
+    following.stop()
+
+
+@pytest.mark.parametrize("problem", ["b.csv cannot be read; and 3 more", "a.csv is missing"])
+async def test_a_refusal_gives_its_cause_once_and_the_command_that_ends_it(problem):
+    slow = Slow()
+    slow.now["0"] = replace(slow.old[0], refresh_problem=problem)
+    places = SourceState(lost={"w": {"a.csv": UNWITNESSED}})
+    slow.upgrades._refresher.places = AsyncMock(return_value=places)
+    slow.error = TableError("a.csv is missing")
+    slow.may_end[0].set()
+    with pytest.raises(TableError, match="refresh 0 --remove-doubted") as caught:
+        await slow.upgrades.for_job(slow.old[0])
+    assert str(caught.value).count("a.csv is missing") == 1 and problem in str(caught.value)

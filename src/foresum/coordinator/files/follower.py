@@ -14,7 +14,7 @@ and the others would take them a few seconds later. All hurry after a loss, whic
 import asyncio
 import logging
 import time
-from collections.abc import Collection
+from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 from math import inf
 
@@ -219,8 +219,11 @@ class Follower:
                 await wait_for(self._ended.wait(), max(left, 0.0))
         return self.tried >= since
 
-    async def run(self) -> None:
+    async def run(self, give_way: Callable[[], Awaitable[None]] | None = None) -> None:
+        """`give_way` is awaited before each round."""
         while True:
+            if give_way:
+                await give_way()
             self._is_hurried, self._is_running, self.began = False, True, time.monotonic()
             had_workers = bool(self._looker.workers.live)
             if self.has_regained_workers:

@@ -14,6 +14,7 @@ import time
 import zlib
 from collections.abc import Collection, Mapping
 from contextlib import nullcontext
+from functools import partial
 from math import inf
 from typing import Protocol
 
@@ -53,6 +54,7 @@ class Upgrader(Protocol):
 
     async def for_job(self, entry: Entry) -> Entry: ...
     async def await_attempt(self, entry: Entry) -> None: ...
+    async def give_way(self, lineage: str) -> None: ...
 
 
 class Following:
@@ -336,7 +338,7 @@ class Following:
 
     async def _follow(self, follower: Follower) -> None:
         await self._upgrades.await_attempt(follower.entry)  # which each new version would spoil
-        await follower.run()
+        await follower.run(partial(self._upgrades.give_way, follower.entry.lineage))
 
     async def _unlisted(self, follower: Follower) -> set[str]:
         """The workers that have just connected, and that the table's last survey did not see.

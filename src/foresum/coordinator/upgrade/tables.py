@@ -19,6 +19,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.files import remedies
 from foresum.coordinator.files.refresher import OF_A_VERSION, Refresher
 from foresum.coordinator.upgrade import lakes, reassembly, uploads
 from foresum.coordinator.upgrade.inspections import Inspections
@@ -72,6 +73,14 @@ class Upgrades:
         """Returns once the table's first attempt has ended, well or not."""
         if entry.is_outdated:
             await self._upgrade_of(entry).has_tried.wait()
+
+    async def give_way(self, lineage: str) -> None:
+        """Returns once the attempt that is under way, if any, has ended.
+
+        Each new version spoils one, so a large table that keeps gaining files would never be done.
+        """
+        if (upgrade := self._due.get(lineage)) and upgrade.attempt:
+            await asyncio.wait([upgrade.attempt])
 
     def look_after(self, entries: list[Entry]) -> None:
         """So that the first job seldom has to wait."""
@@ -132,11 +141,17 @@ class Upgrades:
                 is_spent = entry.table in refreshed or len(refreshed) == MOST_REFRESHES
                 if entry.pinned or is_spent or isinstance(error, NotFound):
                     if isinstance(error, TableError) and entry.refresh_problem:
-                        raise TableError(f"{error}; {entry.refresh_problem}") from error
+                        raise TableError(await self._with_remedies(entry, str(error))) from error
                     raise
                 refreshed.append(entry.table)
                 with suppress(Error):  # the first error names the file
                     await self._refresher.refresh(entry.name)
+
+    async def _with_remedies(self, entry: Entry, error: str) -> str:
+        """A busy table's problem may name only new files, and not the lost ones that hold it up."""
+        places, problem = await self._refresher.places(entry), entry.refresh_problem or ""
+        told = [error, *remedies.for_lost(entry.name, places.lost, places)]
+        return "; ".join([*(each for each in told if each not in problem), problem])
 
     async def _try(self, entry: Entry, inspections: Inspections) -> None:
         """It may commit only a part, or nothing if a survey comes first."""

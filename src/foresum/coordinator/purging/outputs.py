@@ -1,10 +1,11 @@
 """The results that COPY wrote from a purged table's old rows.
 
 They are their users' files, so a purge deletes none. It names them, and is not clean until each has
-been deleted, moved away or written again. The audit log says where they are, and a worker whether.
+been deleted, moved away or written again. The audit log says where they are, and workers whether.
 A folder was written again only if its `_SUCCESS` names a COPY that the purge does not suspect.
 """
 
+import asyncio
 from collections.abc import Iterable, Mapping, Set
 from contextlib import suppress
 from dataclasses import dataclass
@@ -15,17 +16,19 @@ from msgspec.structs import replace
 
 from foresum.coordinator.audit.archive import Archive, Copied
 from foresum.coordinator.audit.records import id_of_copy
+from foresum.coordinator.files.listings import WITNESSES
 from foresum.coordinator.files.worker_calls import CALL_SECONDS
 from foresum.coordinator.jobs.copy_to import is_foreign
 from foresum.coordinator.jobs.purged_jobs import QUOTING
 from foresum.coordinator.jobs.store import JobStore
-from foresum.coordinator.pool.workers import Workers
+from foresum.coordinator.pool.workers import Worker, Workers
 from foresum.coordinator.purging import clearing
 from foresum.model.catalog.purge import MOST_NAMED, FindOutputs, Purge, ReadTokens, purge_key
 from foresum.model.codec import decode
 from foresum.model.errors import Error
 from foresum.model.job import Job
 from foresum.model.unload import STAGINGS, Staging
+from foresum.tables.stores import s3
 
 R = TypeVar("R")
 
@@ -81,15 +84,31 @@ class Outputs:
         coming = due & {s.destination.path for s in stagings if not is_foreign(s, self.workers)}
         others = {(c.path, c.id) for c in copies if c.id not in suspects and c.path in due}
         reused = sorted({path for path, _ in others if not paths.get(path)})
-        tokens = await self._ask(ReadTokens(reused), dict[str, str]) or {}
-        due -= {path for path, token in tokens.items() if (path, id_of_copy(token)) in others}
-        found = await self._ask(FindOutputs(sorted(due)), list[str])
-        left = sorted(coming.union(due if found is None else found))
+        lookers = [each for each in self.workers.live.values() if each.is_answering]
+        if lookers:
+            tokens = await _ask(lookers[0], ReadTokens(reused), dict[str, str]) or {}
+            due -= {path for path, token in tokens.items() if (path, id_of_copy(token)) in others}
+            due -= await _gone_for_all(lookers, due)
+        left = sorted(coming | due)
         return {path: paths.get(path, 0.0) for path in left[:MOST_NAMED]}
 
-    async def _ask(self, order: FindOutputs | ReadTokens, reply: type[R]) -> R | None:
-        worker = next((each for each in self.workers.live.values() if each.is_answering), None)
-        if order.paths and worker:
-            with suppress(Error):
-                return await worker.link.call(order, reply, CALL_SECONDS)
-        return None
+
+async def _gone_for_all(workers: list[Worker], paths: set[str]) -> set[str]:
+    """Others must agree with the first about a folder, as that one may lack its mount."""
+    gone = await _gone(workers[0], paths)
+    folders = {path for path in gone if not s3.is_url(path)}
+    agreed = await asyncio.gather(*(_gone(each, folders) for each in workers[1:][:WITNESSES]))
+    return gone - folders | folders.intersection(*agreed)
+
+
+async def _gone(worker: Worker, paths: set[str]) -> set[str]:
+    """Those in which it finds no rows. There are none if it cannot look."""
+    found = await _ask(worker, FindOutputs(sorted(paths)), list[str])
+    return set() if found is None else paths.difference(found)
+
+
+async def _ask(worker: Worker, order: FindOutputs | ReadTokens, reply: type[R]) -> R | None:
+    if order.paths:
+        with suppress(Error):
+            return await worker.link.call(order, reply, CALL_SECONDS)
+    return None

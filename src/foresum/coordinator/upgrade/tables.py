@@ -149,9 +149,9 @@ class Upgrades:
 
     async def _with_remedies(self, entry: Entry, error: str) -> str:
         """A busy table's problem may name only new files, and not the lost ones that hold it up."""
-        places, problem = await self._refresher.places(entry), entry.refresh_problem or ""
-        told = [error, *remedies.for_lost(entry.name, places.lost, places)]
-        return "; ".join([*(each for each in told if each not in problem), problem])
+        places = await self._refresher.places(entry)
+        told = error, *remedies.for_lost(entry.name, places.lost, places), entry.refresh_problem
+        return "; ".join(dict.fromkeys(filter(None, told)))
 
     async def _try(self, entry: Entry, inspections: Inspections) -> None:
         """It may commit only a part, or nothing if a survey comes first."""

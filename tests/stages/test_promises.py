@@ -69,7 +69,7 @@ def test_all_stages_read_the_version_of_the_submit(db, folders, hold, tmp_path):
     first, second, *_ = sorted(folders["older"].glob("*.parquet"))
     for file in folders["older"].glob("*.parquet"):
         shutil.copy(file, tmp_path)
-    table = db.add_table("growing", tmp_path, samples=False)
+    table = db.add_table("growing", tmp_path, samples=False, accept_duplicates=True)
     rows = table.info.rows
     sql = (
         "SELECT count(*), (SELECT count(latency_ms) FROM growing) FROM growing WHERE latency_ms > "
@@ -92,7 +92,7 @@ def test_a_repeat_over_more_files_takes_each_stages_runs(db, folders, tmp_path):
     *files, last = sorted(folders["older"].glob("*.parquet"))
     for file in files:
         shutil.copy(file, tmp_path)
-    table = db.add_table("longer", tmp_path, samples=False)
+    table = db.add_table("longer", tmp_path, samples=False, accept_duplicates=True)
     sql = "SELECT count(*) AS n FROM longer UNION ALL SELECT count(latency_ms) FROM longer"
 
     def takes_runs():

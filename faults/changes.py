@@ -1,8 +1,9 @@
 """Keeps the files of some tables changing under their jobs, and says what each job may have seen.
 
 Each *edition* differs from the last by one file, which is added, removed or rewritten in one step.
-The files are links to the chunks of the other tables. Each edition is kept in the record as a
-folder of such links, which is all that an oracle needs. A snapshot must count one edition.
+The files are links to the chunks of the other tables, and in a long run they repeat. Each edition
+is kept in the record as a folder of such links, which is all that an oracle needs. A snapshot must
+count one edition.
 
 One table is pinned. It is refreshed after each change, sometimes only after a while, so that jobs
 meet it stale. A job must count the last edition whose refresh was acknowledged before its submit,
@@ -32,6 +33,9 @@ FILES = 16
 FRESH_SECONDS, MOVES = 30, 1000
 SPARED = 8
 """A followed file is left alone for so many editions, as a listing is not one instant."""
+RETENTION = 0.001
+"""The table on a worker's disk declares that its files go at any age, also while that worker is
+down. `faults.replicas` has tables that do not, and so may be in doubt."""
 STEPS = ["remove", "add", "rewrite"]
 
 
@@ -53,7 +57,8 @@ class Changer:
         self._keep(0)
         with access.connect() as db:
             source = f"workers:{table}" if table == OWN else str(self._folder)
-            db.add_table(table, source, seed=1, pinned=table == PINNED).wait()
+            options = {"pinned": table == PINNED, "retention": RETENTION if table == OWN else None}
+            db.add_table(table, source, seed=1, accept_duplicates=True, **options).wait()
         record.add(Edition(0, "", 0.0, 0.0, refreshed=time.monotonic(), table=table))
 
     def change(

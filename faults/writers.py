@@ -145,7 +145,8 @@ def _rows(count: int) -> pa.Table:
 
 def _write_file(path: Path, rows: int) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
-    pq.write_table(_rows(rows), draft := path.with_name(".draft"))
+    own = _rows(rows).replace_schema_metadata({"name": path.name})  # or it could pass for a copy
+    pq.write_table(own, draft := path.with_name(".draft"))
     draft.rename(path)
 
 

@@ -182,7 +182,7 @@ def main(workers, chunks, rows, mbit, samples, times, rate, seconds, patience, g
     threading.Thread(target=guard_memory, args=(cluster, gb, peak), daemon=True).start()
 
     with step(cluster, "the build") as figures, cluster.access.connect() as db:
-        db.add_table("t", data, samples=samples, seed=1)
+        db.add_table("t", data, samples=samples, seed=1, accept_duplicates=True)
         wait_until(lambda: db.table("t").info.samples != "building", patience, 1)
         figures["samples"] = db.table("t").info.samples
     crowd = Crowd(cluster.access, mix, seed)

@@ -1,0 +1,18 @@
+# The fault harness under the rules on doubt and duplicates
+
+**The problem.** With those rules in, two seeded runs of the harness failed. Their records showed two causes, and no fresh answer that was wrong.
+
+| It showed as | Cause |
+| --- | --- |
+| Refreshes of the written tables were refused | Two files in a row had one row of the same value, so the same bytes. That is now taken for a move by copy and deletion. |
+| `followed_own` stayed stale, and its stale answers counted no edition | The harness deleted a file while its worker was restarting. Its data is on another file system than its folder, so nobody witnessed that. The file stayed in doubt, beside later ones. |
+
+Both are what the rules ask for: the second cannot be told from a disk that went back to a snapshot, which used to lose rows.
+
+| Option | Verdict |
+| --- | --- |
+| Let the checker accept stale mixtures, and have an operator settle doubts | No. It is looser, and `faults.replicas` already has that operator. |
+| Put the data on the worker's own file system | No. It changes what the faults on disks do. |
+| Take the documented upgrade steps: the table declares a `retention`, and that its files repeat. The written files get distinct bytes. | Chosen. The checker, the faults, their timing and the seeds are unchanged, so every deletion must still count within 30 s with no operator. |
+
+**What it no longer tries:** a followed table on a worker's disk with no `retention`, under these faults. `faults.replicas` does that.

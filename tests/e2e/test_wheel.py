@@ -44,7 +44,7 @@ def test_an_installed_wheel_runs_the_main_job(tmp_path, ad_log, true_answer, mon
 
 
 def test_every_library_that_the_package_imports_is_declared():
-    """One of an extra may be imported only by the module that is named for that extra."""
+    """One of an extra may be imported only by the modules that are named for that extra."""
     project = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
     providers, undeclared = packages_distributions(), set()
     for path in (ROOT / "src").rglob("*.py"):
@@ -54,7 +54,7 @@ def test_every_library_that_the_package_imports_is_declared():
                 imported |= {alias.name.partition(".")[0] for alias in node.names}
             elif isinstance(node, ast.ImportFrom):
                 imported.add(node.module.partition(".")[0])
-        extra = project["optional-dependencies"].get(path.stem, [])
+        extra = project["optional-dependencies"].get(path.stem.partition("_")[0], [])
         declared = {re.match(r"[\w-]+", line)[0] for line in project["dependencies"] + extra}
         for module in imported - {"foresum", *sys.stdlib_module_names, *ONLY_FOR_THOSE_WHO_HAVE_IT}:
             if declared.isdisjoint(name.lower().replace("_", "-") for name in providers[module]):

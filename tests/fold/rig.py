@@ -15,6 +15,7 @@ from foresum.model.codec import ChunkSet, decode, encode, table_from_bytes
 from foresum.model.job import Request
 from foresum.model.messages.tasks import Gather, Reduce, Reduced
 from foresum.model.snapshot import Page, Run
+from foresum.model.table import ReaderOptions
 from foresum.scan.source import ChunkSource
 from foresum.tables import survey_here
 
@@ -30,7 +31,8 @@ class Rig:
             self.oracle.execute(f"COPY ({sql}) TO {path} (ROW_GROUP_SIZE 4096)")
         files = literal(str(folder / "*.parquet"))
         self.oracle.execute(f"CREATE TABLE events AS FROM read_parquet({files})")
-        self.table = survey_here(self.engine, "events", str(folder))
+        reader = ReaderOptions(accept_duplicates=True)
+        self.table = survey_here(self.engine, "events", str(folder), reader)
         self.source = ChunkSource(folder)
         self.spill, self.memory = folder.with_name(f"{folder.name}-spill"), 64 << 20
 

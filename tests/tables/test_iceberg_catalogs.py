@@ -11,7 +11,7 @@ from pyiceberg import catalog as catalogs
 from pyiceberg.io.pyarrow import PyArrowFileIO
 
 from foresum.model.errors import HasDeletes, TableError, Unavailable
-from foresum.tables.lakes.catalogs import _catalog
+from foresum.tables.lakes.iceberg_catalogs import _catalog
 from foresum.tables.stores import s3
 from tests.tables.rig import add
 from tests.tables.test_lakes import catalog, iceberg, read, rows

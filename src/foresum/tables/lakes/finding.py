@@ -131,7 +131,7 @@ class Source:
         if root.startswith(CATALOG):
             with self._blame("iceberg"):
                 catalog, table = root.removeprefix(CATALOG).split("/", 1)
-                file = _module("iceberg", "catalogs").current(catalog, table)
+                file = _module("iceberg", "iceberg_catalogs").current(catalog, table)
             return _Log("iceberg", file, lambda iceberg: iceberg.read(file))
         if self._names_metadata():
             with self._blame("iceberg"):

@@ -36,7 +36,7 @@ from foresum.tables.lakes.commit import (
     unsupported,
 )
 from foresum.tables.lakes.deletes import listed_in
-from foresum.tables.lakes.metadata import read_metadata
+from foresum.tables.lakes.iceberg_metadata import read_metadata
 from foresum.tables.stores.downloads import SmallThreads
 
 KEPT_ENTRIES = 200_000

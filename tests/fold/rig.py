@@ -32,7 +32,7 @@ class Rig:
         files = literal(str(folder / "*.parquet"))
         self.oracle.execute(f"CREATE TABLE events AS FROM read_parquet({files})")
         reader = ReaderOptions(accept_duplicates=True)
-        self.table = survey_here(self.engine, "events", str(folder), reader)
+        self.table = survey_here(self.engine, "events", str(folder), reader=reader)
         self.source = ChunkSource(folder)
         self.spill, self.memory = folder.with_name(f"{folder.name}-spill"), 64 << 20
 

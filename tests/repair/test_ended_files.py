@@ -13,6 +13,7 @@ import pytest
 
 import foresum
 from faults.decoding import files_with
+from foresum.worker.sources import witness
 from tests.repair import rig
 from tests.repair.test_last_copies import put_text, retire
 from tests.waiting import eventually
@@ -127,6 +128,47 @@ def test_a_compaction_is_in_doubt_if_it_is_first_seen_beside_the_old_parts(pool,
     for part in pool.path(0, "").glob("part*"):
         part.unlink()
     table.refresh()
+    assert pool.total() == 11
+
+
+@pytest.mark.parametrize("pinned", [False, True])
+@pytest.mark.parametrize("how", ["chmod", "backup"])
+def test_old_parts_with_new_stamps_settle_no_doubt(pool, tmp_path, how, pinned):
+    table = compact_without_first(pool, lambda _: pool.power_off(1), pinned=pinned, copies=2)
+    if not pinned:
+        pool.workers[1].start()
+        eventually(lambda: "may have been deleted" in table.refresh().info.stale)
+    if how == "backup":
+        backup = shutil.copytree(pool.path(0, ""), tmp_path / "backup")
+        shutil.rmtree(pool.workers[0].folder)
+        shutil.copytree(backup, pool.path(0, ""))
+    else:
+        (pool.workers[0].folder / witness.FILE).unlink()
+        for part in pool.path(0, "").iterdir():
+            part.chmod(0o640)
+    pool.start_all()
+    table.refresh().refresh()
+    assert "may have been deleted on worker-1" in str(pool.total())
+    for part in pool.path(0, "").iterdir():
+        part.unlink()
+    table.refresh()
+    assert pool.total() == 11
+
+
+def test_a_disk_that_goes_back_past_a_rename_does_not_end_the_file(pool):
+    pool.put([0], x=[1])
+    pool.put([1], "z.parquet", x=[10])
+    table = pool.add(copies=2)
+    renamed = pool.path(0).rename(pool.path(0, "b.parquet"))
+    table.refresh()
+    pool.heal()
+    pool.power_off(0)
+    renamed.rename(pool.path(0))
+    pool.start_all()
+    eventually(lambda: "is back (delete that copy" in pool.stale_total()[1])
+    pool.path(0).unlink()
+    assert "b.parquet may have been deleted" in table.refresh().info.stale
+    table.refresh(keep_doubted=True)
     assert pool.total() == 11
 
 

@@ -56,3 +56,28 @@ def test_files_that_came_back_after_a_backup_are_kept_and_no_others_count(tmp_pa
         assert "back/a.parquet" in str(purged.total())
         db.table(purged.name).refresh(accept_erased=True, accept="*")
         assert purged.total() == 11
+
+
+def test_a_move_after_a_backup_does_not_pass_for_a_deletion(tmp_path):
+    with rig.quick_cluster(tmp_path, workers=3) as cluster:
+        pool, coordinator = rig.Pool(cluster, foresum.connect(cluster.url)), cluster.nodes[0]
+        pool.put([0], x=[1])
+        pool.put([2], "z.parquet", x=[10])
+        table = pool.add(copies=2)
+        pool.heal()
+        operate.backup(cluster.config, tmp_path / "backup.tar")
+        pool.put([1], x=[1])
+        pool.path(0).unlink()
+        table.refresh()
+        retire(pool, 1)
+
+        coordinator.kill()
+        shutil.rmtree(coordinator.folder)
+        coordinator.start()
+        pool.start_all()
+        operate.restore(cluster.config, tmp_path / "backup.tar")
+        pool.db = foresum.connect(cluster.url)
+        table = pool.db.table(pool.name).refresh()
+        assert "a.parquet may have been deleted on worker-0" in table.info.stale
+        table.refresh(keep_doubted=True)
+        assert pool.total() == 11

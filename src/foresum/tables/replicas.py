@@ -169,6 +169,13 @@ class FindWitnessed(Struct, frozen=True):
     """Those whose disks have been out of its sight."""
 
 
+class ForgetWitnessed(Struct, frozen=True):
+    """Tells a worker that these files have outlived its copies, so it has not seen them end."""
+
+    stamps: dict[str, int]
+    """By path."""
+
+
 class BeginsWith(Struct, frozen=True):
     """Asks a worker whether this file of its own begins with all the bytes of that chunk."""
 

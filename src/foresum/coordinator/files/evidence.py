@@ -99,6 +99,9 @@ class Evidence:
             self.checked = await losses.note_folders(workers, looks, places.folders)
         await asyncio.to_thread(self._sort_originals)
         if reads:
+            inodes = (key_of(holder, file.inode) for holder, file in self._copies())
+            keys = chain(self.found, inodes)
+            self._ended = await asyncio.to_thread(tombstones.at, self.terms.ended, keys)
             await self._ask_witnesses()
             await self._find_continued()
             await self._read_suspects()
@@ -226,6 +229,7 @@ class Evidence:
         """A file that has only grown, or been renamed, needs no witness: all its bytes are there.
 
         An earlier state of a disk gives the same inode to a new file, so the bytes must match.
+        It also undoes renames, so a name at which those bytes have ended shows nothing.
         """
         vanished = self._vanished()
         inodes = {(holder, old.inode): old for holder, old in vanished if old.inode}
@@ -237,7 +241,9 @@ class Evidence:
         for holder, new in self._copies() if inodes else ():
             old = inodes.get((holder, new.inode))
             if old and old.path != new.path and new.size >= old.size:
-                pairs.append((holder, old.path, new))
+                chunk = self.table.by_path[old.path]
+                if not any(stone.is_of(chunk) for stone in self._ended.get(new.path, ())):
+                    pairs.append((holder, old.path, new))
         asks = [
             (BeginsWith(new, chunk), [holder], copying_seconds(chunk))
             for holder, path, new in pairs
@@ -252,8 +258,6 @@ class Evidence:
         self.fates[path][holder] = "overwritten" if self._found_at(holder, path) else "deleted"
 
     async def _read_suspects(self) -> None:
-        keys = chain(self.found, (key_of(holder, file.inode) for holder, file in self._copies()))
-        self._ended = await asyncio.to_thread(tombstones.at, self.terms.ended, keys)
         await self._read(copy for copy in self._copies() if self._matters(*copy))
         if len((screen := self.terms.screen).erased) and self._hashes:
             asked = matching(self._hashes.values())
@@ -289,7 +293,7 @@ class Evidence:
         fates, places = self.fates[path], self.places
         gone = (holder for holder, fate in fates.items() if fate in ("deleted", "vanished"))
         since = min((places.absent_since.get(holder, inf) for holder in gone), default=inf)
-        others = (holder for holder, fate in fates.items() if fate in ("intact", "overwritten"))
+        others = (holder for holder, fate in fates.items() if fate not in ("unseen", "deleted"))
         return {h for h in others if self._has_restarted(h) or places.restarts.get(h, 0) > since}
 
     async def _read(self, copies: Iterable[tuple[str, Listed]]) -> None:

@@ -106,7 +106,7 @@ def _in_sight(record: Record, facts: Facts, _forgotten: Set[str]) -> Verdict:
     """
     intact, found = facts.those("intact"), facts.found
     same = {holder for holder in found if found[holder] == record.hash}
-    is_back = bool(same) or record.doubted_on in intact
+    is_back = bool(same - _restamped(record, facts)) or record.doubted_on in intact
     if record.is_doubted and facts.removes and record.doubted_on not in intact:
         refused = dict[str, Refusal]((holder, "returned") for holder in intact | same)
         offered = found.keys() - same - _returned(record, found)
@@ -129,11 +129,12 @@ def _out_of_sight(record: Record, facts: Facts, forgotten: Set[str]) -> Verdict:
     overwritten = facts.those("overwritten")
     vanished = facts.those("vanished") | overwritten & returned
     witnesses = facts.those("deleted") | overwritten - returned | vanished & facts.expired
+    stayed = overwritten | _restamped(record, facts)  # the former may only have grown
+    has_gone = bool(witnesses - overwritten or vanished - offered) and offered <= facts.away
+    is_doubted = _stays_doubted(record, facts, has_gone) and not facts.removes
     if witnesses or facts.removes or (offered and facts.accepts):
         state: State = "present" if offered else "ended"
-        if offered and offered <= overwritten and not facts.removes:  # it may only have grown
-            has_gone = bool(witnesses - overwritten or vanished) and offered <= facts.away
-            state = "in doubt" if _stays_doubted(record, facts, has_gone) else state
+        state = "in doubt" if is_doubted and offered and offered <= stayed else state
         return Verdict(state, unseen, set(), offered, refused, witnesses)
 
     keepers = record.keepers - forgotten
@@ -143,13 +144,23 @@ def _out_of_sight(record: Record, facts: Facts, forgotten: Set[str]) -> Verdict:
     same = {holder for holder in offered if found[holder] == record.hash}
     refused |= dict.fromkeys(offered - same, "rival")
     if same:
-        return Verdict("present", unseen if keepers else set(), admitted=same, refused=refused)
+        state = "in doubt" if is_doubted and same <= stayed else "present"
+        return Verdict(state, unseen if keepers else set(), admitted=same, refused=refused)
     missing = vanished | facts.those("lost")
     if not is_kept:
         state = "in doubt" if record.is_doubted or vanished else "lost"
         return Verdict(state, awaited=missing, refused=refused)
     state = "in doubt" if _stays_doubted(record, facts, bool(vanished)) else "out of sight"
     return Verdict(state, missing, refused=refused)
+
+
+def _restamped(record: Record, facts: Facts) -> set[str]:
+    """The holders that still have the file, as after a `chmod` or from a backup of their disks.
+
+    Nobody has put it back, so they show no more than an intact original would.
+    """
+    same = {holder for holder in facts.originals if facts.found.get(holder) == record.hash}
+    return same - {record.doubted_on}
 
 
 def _stays_doubted(record: Record, facts: Facts, has_gone: bool) -> bool:

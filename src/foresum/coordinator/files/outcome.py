@@ -21,6 +21,7 @@ from foresum.model.catalog.entry import SourceState
 from foresum.model.table import POOL, Chunk, Table
 from foresum.tables import SHARED, replicas
 from foresum.tables.erased import ERASED
+from foresum.tables.replicas import ForgetWitnessed
 from foresum.tables.sources.listing import as_listed
 
 
@@ -91,6 +92,20 @@ class Outcome:
                     changed[new.id] = new = replicas.with_original(new, holder, was[holder])
         return replicas.with_chunks(after, changed)
 
+    def outlived(self, after: Table) -> dict[str, ForgetWitnessed]:
+        """By holder, the deleted originals of files that go on, as when they have been moved.
+
+        A restored or pinned table may know of no other original, and would take that for an end.
+        """
+        stamps = defaultdict[str, dict[str, int]](dict)
+        for path, old in self._counted.items():
+            new, fates = after.by_path.get(path), self._evidence.fates[path]
+            if new and path not in self._untaken and has_same_bytes(old, new):
+                for holder, file in as_listed(old).items():
+                    if fates.get(holder) == "deleted":
+                        stamps[holder][path] = file.stamp
+        return {holder: ForgetWitnessed(own) for holder, own in stamps.items()}
+
     def state(self, after: Table, listed: set[str], put_off: set[str]) -> SourceState:
         evidence, verdicts, old = self._evidence, self._verdicts, self._evidence.places
         seen, new = evidence.looks.seen, old
@@ -159,7 +174,8 @@ class Outcome:
             fates, new = self._evidence.fates[path], after.by_path.get(path)
             is_so = self._verdicts[path].state == "in doubt"
             if new and (is_so or (path in self._untaken and chunk.id in known)):
-                gone = (holder for holder in fates if fates[holder] in ("vanished", "deleted"))
+                lacking = fates.keys() - self._verdicts[path].admitted
+                gone = (holder for holder in lacking if fates[holder] in ("vanished", "deleted"))
                 doubted[new.id] = known.get(chunk.id) or min(gone, default="") or min(fates)
         return doubted
 

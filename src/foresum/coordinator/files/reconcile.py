@@ -36,6 +36,7 @@ from foresum.coordinator.files.source_state import expected
 from foresum.coordinator.files.tombstones import Witnesses
 from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
 from foresum.coordinator.pool.workers import Workers
+from foresum.coordinator.synopses.pack_holders import ask_all
 from foresum.engine import Engine, quote
 from foresum.model.catalog.entry import SourceState
 from foresum.model.errors import Error, TableError, Unavailable
@@ -163,6 +164,7 @@ async def resurvey(
     assert table is not None
     table = await asyncio.to_thread(outcome.with_untaken, table)
     table = await asyncio.to_thread(remembering, previous, table)
+    await ask_all(workers, await asyncio.to_thread(outcome.outlived, table), type(None))
 
     places = await asyncio.to_thread(outcome.state, table, listed, found.put_off)
     left_out, unsure = outcome.told_refused(table.by_path)

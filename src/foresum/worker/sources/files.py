@@ -36,7 +36,7 @@ from foresum.tables import (
 from foresum.tables.erased import Identify, identify_all
 from foresum.tables.inspection import holdable
 from foresum.tables.lakes.deletes import ReadDeletes, read_deletes
-from foresum.tables.replicas import BeginsWith, FindWitnessed, Trace
+from foresum.tables.replicas import BeginsWith, FindWitnessed, ForgetWitnessed, Trace
 from foresum.tables.sources.mounts import CheckFolders, FindFilled, check_folders, find_filled
 from foresum.tables.sources.scrubbing import Scrub, scrub
 from foresum.tables.sources.watching import Look, Seen
@@ -125,6 +125,7 @@ def handlers(host: WorkerHost) -> Handlers:
         CheckFolders: lambda _, order: asyncio.to_thread(check_folders, order, host.data),
         FindFilled: lambda _, order: asyncio.to_thread(find_filled, order, host.data),
         FindWitnessed: lambda _, order: asyncio.to_thread(witness.find, order),
+        ForgetWitnessed: lambda _, order: asyncio.to_thread(witness.forget, order),
         BeginsWith: lambda _, order: asyncio.to_thread(begins_with, order, host.data),
         Trace: lambda _, order: asyncio.to_thread(witness.trace, order),
         Identify: lambda _, order: read("", order, _call, identify_all),

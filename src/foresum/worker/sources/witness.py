@@ -25,7 +25,7 @@ from foresum.model.codec import encode
 from foresum.model.table import Chunk
 from foresum.system import drafted
 from foresum.tables import Listed
-from foresum.tables.replicas import BeginsWith, Fate, FindWitnessed, Label, Trace
+from foresum.tables.replicas import BeginsWith, Fate, FindWitnessed, ForgetWitnessed, Label, Trace
 from foresum.tables.sources.mounts import (
     CheckFolders,
     check_folders,
@@ -84,6 +84,14 @@ class Witness:
             return not all(_is_older(self._data / each, stamp) for each in with_parents([path]))
 
         return [p for p, at in order.stamps.items() if has_listed(p, at) and has_changed(p, at)]
+
+    def forget(self, order: ForgetWitnessed) -> None:
+        place_of = cache(self._place_of)
+        with self._lock:
+            for path, stamp in order.stamps.items():
+                self._listed.pop(_mark(path, stamp), None)
+                self._lasting.pop(_mark(path, stamp, place_of(folder_of(path))), None)
+            self._rewrite()
 
     def trace(self, order: Trace) -> list[Fate]:
         @cache

@@ -333,6 +333,7 @@ def test_a_file_that_the_table_has_taken_back_may_move_with_its_folder(cluster, 
 def test_a_disk_that_came_back_before_the_purge_is_not_barred(cluster, db):
     folder = spread(cluster, db, "back")
     away = unmount(cluster, folder, cluster.nodes[2].folder / "back")
+    eventually(lambda: "is lost" in db.table("back").info.stale)
     db.table("back").refresh(forget_absent=True).drop()
     away.rename(folder)
     table = db.add_table("back", "workers:back")

@@ -198,7 +198,11 @@ class Evidence:
             is_lost = known or is_missed or path in checked.lost.get(holder, ())
             if holder == SHARED:
                 return "overwritten" if new else "lost" if is_lost else "deleted"
-            is_unsure = known == UNWITNESSED if known else path in checked.remade.get(holder, ())
+            is_remade = path in checked.remade.get(holder, ())
+            is_remade = (
+                is_remade and len(self.table.by_path[path].holders) > 1
+            )  # or else it is lost
+            is_unsure = known == UNWITNESSED if known else is_remade
             return "lost" if is_lost and not is_unsure else "vanished"
 
         for path, fates in self.fates.items():

@@ -103,7 +103,8 @@ class Sweeper:
     async def sweep(self, stocks: Stocks, dropped_seconds: float, seconds: float) -> set[str]:
         """Gives the workers whose stocks have changed.
 
-        A table is left so many seconds to name a replica whose original is still there.
+        A table is left so many seconds to name a replica whose original is still there. A witness
+        is heeded at once, as it may be about to leave.
         """
         entries, mirror, now = self._entries, self._mirror, time.monotonic()
         owners = await _owners(entries, mirror, stocks)
@@ -120,7 +121,7 @@ class Sweeper:
             is_spare = is_settled(fate, replica.label, owner[1] if owner else None)
             if not (is_spare or _has_twin(replica, owners, held)):
                 aside[name].append(replica)
-            elif now < self._unnamed_since[replica.id] + patience:
+            elif fate != "deleted" and now < self._unnamed_since[replica.id] + patience:
                 self.is_waiting = True
             elif replica.family in known:  # a new cluster may be about to be restored
                 verdicts[name][replica.id] = "deleted" if fate == "deleted" else "replaced"

@@ -141,13 +141,16 @@ class Model:
 
     def drain(self, worker: Node | None = None) -> None:
         self.add([worker := worker or self._any_worker()])
+        self._retire(worker)
+        if short := self._short(2 if len(self._workers) > 2 else 1):
+            raise Broken(f"a drain left {short} short")
+
+    def _retire(self, worker: Node) -> None:
         self._db.drain(worker.name)
         self._until(lambda: not worker.is_running, "a drain")
         if left := (worker.folder / LOG).read_text().partition("did not hand over")[2]:
             raise Broken(f"a drain did not hand over{left}")
         wipe_disk(worker)
-        if short := self._short(2 if len(self._workers) > 2 else 1):
-            raise Broken(f"a drain left {short} short")
 
     def cut_original(self) -> None:
         if homes := self._homes(path := self._any_file())[:1]:
@@ -203,9 +206,7 @@ class Model:
                 self.settle()
                 self.drain(home)
             else:
-                self._db.drain(home.name)
-                self._until(lambda: not home.is_running, "a drain")
-                wipe_disk(home)
+                self._retire(home)
         self._operator.doubts.add(back)
 
     @contextmanager

@@ -33,7 +33,7 @@ import foresum
 from benchmarks.rig.seaweed import Proxy, environment, seaweed
 from faults import churn, sandbox
 from faults.beside import PATIENCE
-from faults.changes import FRESH_SECONDS
+from faults.changes import FRESH_SECONDS, RETENTION
 from faults.cluster import Cluster, wait_until
 from faults.inject import Scene
 from faults.load import Load
@@ -181,7 +181,8 @@ def _churning(scene: Scene, world: churn.World, trials: list[Trial], seed: int) 
             for trial in trials:
                 dice = random.Random(f"{seed} {trial.name}")
                 steps = trial.source(world, trial.history, dice)
-                db.add_table(trial.name, next(steps), copies=trial.copies)
+                retention = RETENTION if (source := next(steps)).startswith("workers:") else None
+                db.add_table(trial.name, source, copies=trial.copies, retention=retention)
                 tasks.append(pool.submit(trial.change, steps, dice, ending))
                 tasks += [pool.submit(keep_asking, trial, n) for n in range(ASKERS)]
             yield

@@ -15,4 +15,6 @@ Both are what the rules ask for: the second cannot be told from a disk that went
 | Put the data on the worker's own file system | No. It changes what the faults on disks do. |
 | Take the documented upgrade steps: the table declares a `retention`, and that its files repeat. The written files get distinct bytes. | Chosen. The checker, the faults, their timing and the seeds are unchanged, so every deletion must still count within 30 s with no operator. |
 
+`faults.sources` failed in the same way for `on_a_worker`, whose table now declares that `retention` too.
+
 **What it no longer tries:** a followed table on a worker's disk with no `retention`, under these faults. `faults.replicas` does that.

@@ -96,8 +96,8 @@ def handlers(host: WorkerHost) -> Handlers:
             found = await read(min(order.paths, default=""), order, _inspect, loan)
         finally:
             opening.add_done_callback(lambda _: own.let_go())
-        files = [file for group in found.groups for file in group.files]
         if order.source.startswith(ON_WORKERS):  # no listing may have had their stamps
+            files = [file for group in found.groups for file in group.files]
             await asyncio.to_thread(witness.note, files)
         return found
 

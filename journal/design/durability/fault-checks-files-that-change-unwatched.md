@@ -62,12 +62,13 @@ All were on a saturated machine. Fixes landed between them, so they are not of o
 | Run | Result |
 | --- | --- |
 | The long model, seed 42, 85 steps | It failed at step 59 before the rule, and at step 21 for the label. It then passed twice. |
-| Seeds 301 to 320, 85 steps | 16 passed at once. 301, 308 and 310 passed after the two fixes. **314 failed, and is not mended.** |
-| `--unwatched`, seeds 11 to 16, 27 steps | Five passed at once, and seed 12 after the fix for dropped tables. |
+| Seeds 301 to 320, 85 steps | 16 passed at once. 301, 308 and 310 passed after the two fixes. **314 failed, and was not run again.** |
+| `--unwatched`, seeds 11 to 16 and 21 to 23, 27 steps | Eight passed at once, and seed 12 after the fix for dropped tables. |
 | `--release`, from 0.4.0 and 0.5.0, 17 steps | Both passed. |
-| Files that change on two workers under cuts, crashes and drains, five minutes a seed | No answer was wrong. |
+| Files that change on two workers under cuts, crashes and drains, five minutes a seed | Seed 42 and 13 new seeds passed. |
+| `faults run --originals` | **It failed,** as its tables did not yet declare their retention or their repeated files. The four differing answers that were looked at were stale. It was not run again. |
 | `faults.steady`, four minutes | It passed. |
 
 **Seed 314** ended in needless staleness, with nothing lost or wrong. A file was renamed between a drop and an add, just after it got
 a replica. Its worker witnessed that, but drained and was wiped within the 30 s that a sweep waits. After a restore the old replica
-was set aside, and the table was stale until `remove`. That order is read from labels and times. A drain should wait for such a sweep.
+was set aside, and the table was stale until `remove`. That order is read from labels and times. The sweep has since been changed to heed a witness at once.

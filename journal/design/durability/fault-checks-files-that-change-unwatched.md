@@ -71,4 +71,4 @@ All were on a saturated machine. Fixes landed between them, so they are not of o
 
 **Seed 314** ended in needless staleness, with nothing lost or wrong. A file was renamed between a drop and an add, just after it got
 a replica. Its worker witnessed that, but drained and was wiped within the 30 s that a sweep waits. After a restore the old replica
-was set aside, and the table was stale until `remove`. That order is read from labels and times. The sweep has since been changed to heed a witness at once.
+was set aside, and the table was stale until `remove`. That order is read from labels and times. The sweep has since been changed to heed a witness at once, and on 88c2102e the seed passed.

@@ -171,7 +171,7 @@ REUSE = Shortcut(
     | features("Job.", "groups visible reads")
     | features("Job.", "others whole written originals loans")
     | features("Loan.", "takers givers")
-    | features("Job.", "origins")
+    | features("Job.", "origins rests_on_types")
     | features("Pin.", "table synopsis lineage follows")
     | features("Guard.", "id owner private era never_shared is_traced is_made shows renames")
     | features("Seen.", "table guard columns")

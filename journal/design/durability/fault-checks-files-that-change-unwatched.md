@@ -72,3 +72,6 @@ All were on a saturated machine. Fixes landed between them, so they are not of o
 **Seed 314** ended in needless staleness, with nothing lost or wrong. A file was renamed between a drop and an add, just after it got
 a replica. Its worker witnessed that, but drained and was wiped within the 30 s that a sweep waits. After a restore the old replica
 was set aside, and the table was stale until `remove`. That order is read from labels and times. The sweep has since been changed to heed a witness at once, and on 88c2102e the seed passed.
+
+**A wrong answer that is not yet traced.** On 88c2102e, the run of changing files had seeds 42 and 901 to 907 side by side, at a load of about 125. Seven passed. In
+**seed 907, eleven fresh answers counted file 37, which had been deleted before their `checked` time.** The last answer was right, and no job failed. Its logs were not kept.

@@ -78,11 +78,13 @@ class Trial:
             disk.mkdir(parents=True)
             sandbox.add_disk(disk)
         sandbox.command("mount", "--bind", disk, self._point)
+        self._disk = name
 
     def _write(self, x: int) -> None:
-        if not (path := self._day / f"{x}.parquet").exists():
+        """Each disk's file is a new one. One that had left the table would need `accept`."""
+        if not (path := self._day / f"{self._disk}-{x}.parquet").exists():
             self._day.mkdir(parents=True, exist_ok=True)
-            pq.write_table(pa.table({"x": [x]}), path)
+            pq.write_table(pa.table({"x": [x]}, metadata={"disk": self._disk}), path)
 
     def _refresh(self, forget_absent: bool = False) -> None:
         with suppress(foresum.TableError):

@@ -18,3 +18,7 @@ Both are what the rules ask for: the second cannot be told from a disk that went
 `faults.sources` failed in the same way for `on_a_worker`, whose table now declares that `retention` too.
 
 **What it no longer tries:** a followed table on a worker's disk with no `retention`, under these faults. `faults.replicas` does that.
+
+**`faults.disks` failed in about one run in three.** It wrote the same file, at the same path, on its second and its third new disk. If a survey had put the first in doubt
+before `forget_absent` gave it up, it got a tombstone. The second was then a file that had returned, and the refresh named `--accept`. That is the rule, and no answer was wrong.
+Each disk now has a file of its own. Why a replaced disk gave a doubt, and not a loss, was not traced.

@@ -10,7 +10,15 @@ from foresum.coordinator.audit.archive import Archive
 from foresum.coordinator.purging.outputs import Outputs
 from foresum.ledger import Record
 from foresum.model.catalog.audit import AuditRecord
-from foresum.model.catalog.purge import History, Purge, ReadTokens, Removed, history_key, purge_key
+from foresum.model.catalog.purge import (
+    CheckVolumes,
+    History,
+    Purge,
+    ReadTokens,
+    Removed,
+    history_key,
+    purge_key,
+)
 from foresum.model.codec import decode, encode
 from foresum.model.unload import Destination
 
@@ -49,6 +57,8 @@ class Rig:
         return set(self.purge.outputs)
 
     async def _look(self, order, *_):
+        if isinstance(order, CheckVolumes):
+            return []
         found = {path: self.folders[path] for path in order.paths if path in self.folders}
         return found if isinstance(order, ReadTokens) else list(found)
 

@@ -13,6 +13,7 @@ from faults.decoding import files_with
 from foresum.cluster import operate
 from foresum.coordinator.audit import records
 from foresum.model.catalog.access import Caller
+from foresum.model.config import Audit
 from foresum.model.errors import ChunkError, Unavailable
 from foresum.model.messages import service
 from foresum.system import JsonLines
@@ -118,6 +119,37 @@ def test_the_files_of_a_deleted_copy_are_named(db, tmp_path, out):
     (out / "copied").rename(tmp_path / "kept")
     eventually(lambda: db.last_purge("copied").is_clean)
     assert purge(db, "copied").is_clean
+
+
+def test_outputs_are_named_after_their_jobs_and_audit_records_have_gone(tmp_path):
+    (out := tmp_path / "out").mkdir()
+    with started(workers=1, outputs=[str(out)], audit=Audit(days=1 / 86400)) as (_, db):
+        db.add_table("aged", put(tmp_path / "a.parquet", ["zoe"]), samples=False)
+        db.query("CREATE TABLE made AS FROM aged")
+        for name in "aged", "made":
+            db.query(f"COPY {name} TO '{out}/{name}'")
+        db.table("made").drop()
+        for job in db.jobs():
+            db.job(job.id).delete()
+        eventually(lambda: not len(db.audit(action="query")))
+        assert not len(db.audit(action=records.OUTPUT))
+        assert purge(db, "aged").written_results == (f"{out}/aged", f"{out}/made")
+        shutil.rmtree(out / "aged")
+        shutil.rmtree(out / "made")
+        eventually(lambda: db.last_purge("aged").is_clean)
+
+
+def test_an_output_is_named_while_its_volume_is_away(db, tmp_path, out):
+    db.add_table("away", put(tmp_path / "a.parquet", ["zoe"]), samples=False)
+    db.query(f"COPY away TO '{out}/away'")
+    out.rename(tmp_path / "volume")
+    out.mkdir()
+    try:
+        assert purge(db, "away").written_results == (f"{out}/away",)
+    finally:
+        (tmp_path / "volume").replace(out)
+    shutil.rmtree(out / "away")
+    eventually(lambda: db.last_purge("away").is_clean)
 
 
 def test_an_output_that_is_written_again_no_longer_counts(db, tmp_path, out):

@@ -44,6 +44,21 @@ rank, which exceeds every rank in the ledger, and whose commit expects that no o
 - **Make `Purge.began` itself monotonic.** Workers compare it with their files' times, so one bad clock would bar good files.
 - **Have a restored purge delete the doubtful replica.** It may be the last copy of a file that was accepted after the backup.
 
+## Outputs that are old, or out of sight
+
+Three more gaps leaned towards clean. A `COPY` was forgotten with its audit record. A `COPY` of a made table was tied to that table's
+sources only by its job. And a missing folder counted as deleted, though no worker that was asked had its volume.
+
+| Gap | What was built | What lost |
+| --- | --- | --- |
+| The record expires | A segment's `COPY`s pass to a lasting segment first, without user, time or SQL, until a purge sees each gone. One key holds 10,000. | A bounded list for each table, where overflow means "not clean". It would never be clean again, and needs its own backup, restore and masking. |
+| The job goes | The `COPY`'s commit has a second, hidden record, with the keys of its origins. | A new column in `system.audit` |
+| The volume is away | That record has the mount point, and the inode of the `outputs` folder. Some worker must see the same. | A marker file in `outputs`. It litters users' folders, and a `COPY` to the bare mount point would write one too. |
+
+A replaced volume can never be seen again, so an empty folder at the output's path is the operator's word that it has gone. For a `COPY`
+of 0.5.0, which recorded no volume, the `outputs` folder must be a mount point or hold something. A restore into a new cluster still
+knows no `COPY` since its backup.
+
 ## What it costs
 
 An upload of 0.4.0 or earlier is named if its record has expired, or if a query once made a table of that name. It must be uploaded again.

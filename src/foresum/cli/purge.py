@@ -53,6 +53,7 @@ def purge(address: Address, name: str, status: bool, yes: bool) -> None:
     if info.written_results:
         say(f"Not clean: a COPY may have left its old rows in {', '.join(info.written_results)}.")
         say("Delete each, or move it away if it may be kept.")
+        say("If one is missing, mount its volume on a worker, or make an empty folder at its path.")
     if info.is_clean:
         say("Every node's disk is clean.")
     say("Earlier backups, and the nodes' logs, are yours to delete.")

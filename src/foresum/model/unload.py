@@ -59,6 +59,8 @@ class Destination(Struct, frozen=True):
     compression: Compression = "snappy"
     token: str = ""
     """Drawn at submit. It tells this job's output from any other's."""
+    volume: str = ""
+    """Set once a folder's staging is open: see `unload.volumes`."""
 
     @property
     def staging(self) -> str:
@@ -127,7 +129,7 @@ class Allowance(Struct, frozen=True):
 
 
 class OpenStaging(Struct, frozen=True):
-    """Asks a worker to check a destination, and to make its staging folder."""
+    """Asks a worker to check a destination, make its staging folder, and name its volume."""
 
     destination: Destination
     allowance: Allowance

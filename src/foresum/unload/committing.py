@@ -24,6 +24,7 @@ from foresum.tables.sources.listing import ON_WORKERS
 from foresum.tables.stores import s3
 from foresum.tables.stores.s3_client import NoCredentials, Outage
 from foresum.unload.stores import Store, store_of
+from foresum.unload.volumes import volume_of
 
 
 @contextmanager
@@ -43,11 +44,13 @@ def using(destination: Destination) -> Iterator[Store]:
         raise kind(f"cannot write to {destination.path}: {error.strerror or error}") from None
 
 
-def open_staging(order: OpenStaging, data: Path) -> None:
+def open_staging(order: OpenStaging, data: Path) -> str:
     """`data` is the folder that this worker's `workers:` sources are in."""
     _require_allowed(order.destination, order.allowance, data, follows_links=True)
     with using(order.destination) as store:
+        volume = volume_of(order.destination.path, order.allowance.places)
         store.open()
+    return volume
 
 
 def prepare_files(order: PrepareFiles, data: Path) -> str:

@@ -6,6 +6,9 @@
 One coordinator seals the open records once they are many or old, and only then removes them. If it
 fails in between, or two do it at once, a record is stored twice, and is shown once. The blobs are
 the catalog's, so they are repaired, backed up and swept as those are.
+
+Before a segment expires, its COPYs pass to a lasting one, which has no user, time or SQL. Each
+stays there until a purge has seen that its output is gone.
 """
 
 import asyncio
@@ -14,8 +17,10 @@ import io
 import logging
 import secrets
 import time
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
+from itertools import groupby
+from operator import attrgetter
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -29,7 +34,7 @@ from msgspec.structs import asdict, replace
 from foresum.blobs import Blobs
 from foresum.coordinator.audit.forgetting import FORGOTTEN, Forgetting
 from foresum.coordinator.audit.recorder import REPEAT_SECONDS
-from foresum.coordinator.audit.records import OPEN, remasked, without_columns
+from foresum.coordinator.audit.records import OPEN, OUTPUT, of_output, remasked, without_columns
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.ledger import Change, Mirror, Record, revision_of
 from foresum.ledger.batcher import MOST_KEYS
@@ -47,9 +52,12 @@ CLEANING = 2
 """Raise it when a purge learns to find more values, so that it looks through all records again."""
 OPEN_BYTES = 4 << 20
 OPEN_SECONDS = 3600.0
+LASTING_COPIES = 10_000
+"""In one lasting segment, before another is begun."""
 TEXTS = pa.list_(pa.string())
 TYPES = {"time": pa.float64(), "tables": TEXTS, "columns": TEXTS}
 SCHEMA = pa.schema((name, TYPES.get(name, pa.string())) for name in AuditRecord.__struct_fields__)
+BY_COPY = attrgetter("id", "path")
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
@@ -63,6 +71,9 @@ class Segment(Struct, frozen=True):
     format: int = 1
     cleaning: int = 0
     """The `CLEANING` by which a purge has seen that its records hold no value."""
+    is_lasting: bool = False
+    has_passed_on: bool = False
+    """Whether a lasting segment has its COPYs, so that it may expire."""
 
     @property
     def is_clean(self) -> bool:
@@ -75,6 +86,7 @@ class Copied(NamedTuple):
     table: str
     path: str
     id: str
+    volume: str = ""
 
 
 class Archive:
@@ -90,9 +102,11 @@ class Archive:
         mirror.listeners.append(self._follow)
 
     def ends(self) -> dict[str, float]:
-        """The Unix time until which each segment must be kept."""
-        kept = self._settings.days * DAY
-        return {key: max(each.last, each.sealed) + kept for key, each in self._sealed.items()}
+        """The Unix time until which each segment that may expire must be kept."""
+        return {key: self._end(each) for key, each in self._sealed.items() if each.has_passed_on}
+
+    def _end(self, segment: Segment) -> float:
+        return max(segment.last, segment.sealed) + self._settings.days * DAY
 
     async def run(self, is_mine: Callable[[], bool]) -> None:
         """`is_mine` says whether it falls to this coordinator to seal."""
@@ -102,6 +116,11 @@ class Archive:
                 if is_mine() and self._is_due():
                     async with self._turn:
                         await self.seal()
+                for key, segment in [*self._sealed.items()] if is_mine() else ():
+                    is_old = not segment.is_lasting and self._end(segment) < time.time()
+                    if is_old and not segment.has_passed_on:
+                        async with self._turn:
+                            await self.pass_on(key)
             except Unavailable as error:
                 log.debug("the audit log will be sealed later: %s", error)
 
@@ -117,6 +136,29 @@ class Archive:
             keys = tuple(values)
             for start in range(0, len(keys), MOST_KEYS):
                 await self._mirror.commit(Change({}, {}, keys[start : start + MOST_KEYS]))
+
+    async def pass_on(self, key: str) -> None:
+        """Add a segment's COPYs to the newest lasting one, less those that are known to be gone."""
+        view, segments = self._mirror.records, dict(self._sealed)
+        if key not in segments:
+            return
+        lasting = (each for each in segments if segments[each].is_lasting)
+        heir = max(lasting, key=lambda each: segments[each].sealed, default=key)
+        expect = {each: revision_of(view, each) for each in (FENCE, key, heir)}
+        put = {key: encode(replace(segments[key], has_passed_on=True))}
+        if copies := await self._copies_of(segments[key]):
+            older = await self._copies_of(segments[heir])
+            if heir == key or len({copy.id for copy in older}) >= LASTING_COPIES:
+                heir, older = SEALED + secrets.token_hex(8), []
+            rows = await asyncio.to_thread(_rows, _lasting(older + copies))
+            blob = await self._blobs.put(await asyncio.to_thread(_parquet, rows), OWNER)
+            put[heir] = encode(Segment(blob, 0.0, 0.0, time.time(), is_lasting=True))
+        await self._mirror.commit(Change(expect, put))
+
+    async def _copies_of(self, segment: Segment) -> list[Copied]:
+        with suppress(NotFound):  # it is lost, or has been rewritten, which stops the commit
+            return await self._copies(segment.blob)
+        return []
 
     async def remask(self, forget: Forgetting | None = None) -> None:
         """Rewrite the records that may hold values. A purge does this before it sweeps."""
@@ -188,7 +230,8 @@ class Archive:
         """Newest first. It has every record whose call was answered before this one."""
         await self._mirror.sync()
         values = [value for value, _ in self._open.values()]
-        segments = sorted(self._sealed.items(), key=lambda item: -item[1].last)
+        segments = [item for item in self._sealed.items() if not item[1].is_lasting]
+        segments.sort(key=lambda item: -item[1].last)
         found = await asyncio.to_thread(lambda: _newest(_rows(_decoded(values)), wanted))
         for key, segment in segments:
             is_full = len(found) == wanted.limit and found["time"][-1].as_py() > segment.last
@@ -288,10 +331,20 @@ def _writes_in(rows: pa.Table) -> list[tuple[str, str]]:
 
 
 def _copies_in(rows: pa.Table) -> list[Copied]:
-    is_accepted = (pc.field("action") == "query") & (pc.field("outcome") == "ok")
+    is_accepted = pc.field("action").isin(("query", OUTPUT)) & (pc.field("outcome") == "ok")
     rows = rows.filter(is_accepted & (pc.field("detail") != ""))
     known = (r for r in rows.to_pylist() if not r["detail"].endswith(FORGOTTEN))
-    return [Copied(t.lower(), r["detail"], r["id"]) for r in known for t in r["tables"] or [""]]
+    return [
+        Copied(table.lower(), r["detail"], r["id"], r["token"] if r["action"] == OUTPUT else "")
+        for r in known
+        for table in r["tables"] or [""]
+    ]
+
+
+def _lasting(copies: list[Copied]) -> Iterator[AuditRecord]:
+    for (id, path), group in groupby(sorted(copies, key=BY_COPY), BY_COPY):
+        tables, _, _, volumes = zip(*group, strict=True)
+        yield of_output(id, sorted(set(tables)), path, max(volumes))
 
 
 def _changes(
@@ -320,6 +373,7 @@ def _parquet(rows: pa.Table) -> bytes:
 
 def _newest(rows: pa.Table, wanted: AuditFilter) -> pa.Table:
     """Those that pass, once each."""
+    rows = rows.filter(pc.field("action") != OUTPUT)
     for name in ("user", "action", "outcome", "job"):
         if (value := getattr(wanted, name)) is not None:
             rows = rows.filter(pc.equal(rows[name], value))

@@ -14,7 +14,7 @@ from functools import cache
 
 from msgspec.structs import replace
 
-from foresum.coordinator.audit.records import PIECE
+from foresum.coordinator.audit.records import OUTPUT, PIECE
 from foresum.coordinator.catalog.columns import Columns
 from foresum.engine import Engine
 from foresum.ledger import View
@@ -31,7 +31,7 @@ OWN_WORDS |= {"current_date", "current_time", "current_timestamp", "current_user
 
 
 def is_of_an_output(record: AuditRecord) -> bool:
-    return (record.action, record.outcome) == ("query", "ok") and bool(record.detail)
+    return record.action in ("query", OUTPUT) and record.outcome == "ok" and bool(record.detail)
 
 
 @cache
@@ -69,7 +69,8 @@ class Forgetting:
             path = record.detail
             places = (place.rstrip("/") for place in self.places)
             place = next((place for place in places if path.startswith(f"{place}/")), "")
-            record = replace(record, detail=place + FORGOTTEN)
+            token = "" if record.action == OUTPUT else record.token
+            record = replace(record, detail=place + FORGOTTEN, token=token)
         return replace(record, sql=self._without_words(record)) if record.sql else record
 
     def _without_words(self, record: AuditRecord) -> str:

@@ -33,6 +33,8 @@ from foresum.model.messages.tokens import CheckToken, RevokeToken
 from foresum.model.sql.lexing import statements
 
 OPEN = "audit/open/"
+OUTPUT = "output"
+"""The action of a record that only purges read. It says where a COPY wrote, and from what."""
 ACTIONS: dict[type, str] = {service.Submit: "query", CheckToken: "connect"}
 ABOUT_A_JOB_ONLY = (
     service.GetJob,
@@ -73,11 +75,20 @@ def blank(user: str, action: str) -> AuditRecord:
 def of_query(caller: Caller, job: Job) -> dict[str, bytes]:
     """For the commit of a job that has been compiled."""
     record = _about(_by(caller, ACTIONS[service.Submit]), job)
+    beside = {}
     if output := job.unloads:  # the token in its `_SUCCESS` then tells which COPY wrote a folder
         record = replace(record, id=id_of_copy(output.token), detail=output.path[:MOST_TEXT])
+        own = of_output(record.id, [*record.tables, *job.origins], output.path, output.volume)
+        beside = {f"{OPEN}{record.id}-{OUTPUT}": encode(replace(own, time=record.time))}
     values = _value_names(job)
     names = *job.guards, *(set(chain(*job.reads.values())) - values)
-    return as_put(replace(record, sql=masked((job.written or job.request).sql, names, values)))
+    sql = masked((job.written or job.request).sql, names, values)
+    return as_put(replace(record, sql=sql)) | beside
+
+
+def of_output(id: str, sources: Iterable[str], path: str, volume: str) -> AuditRecord:
+    """`sources` has the names of the tables that a COPY read, and the keys of their origins."""
+    return AuditRecord(id, 0.0, "", OUTPUT, tables=tuple(sources), detail=path, token=volume)
 
 
 def id_of_copy(token: str) -> str:

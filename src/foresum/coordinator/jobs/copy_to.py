@@ -100,7 +100,7 @@ class Unloads:
         store.mirror.listeners.append(self._follow)
 
     async def open(self, job: str, caller: Caller, destination: Destination) -> Destination:
-        """Gives it with a token. Raises if no output may go there."""
+        """Gives it with a token and a volume. Raises if no output may go there."""
         if not self._places:
             raise Denied(
                 "COPY may write only under the `outputs` of the cluster's configuration, and it "
@@ -112,17 +112,17 @@ class Unloads:
         put = Change({key: 0}, {key: encode(staging)})
         await self._store.settle(lambda records: None if key in records else put)
         try:
-            await self._make(OpenStaging(destination, await self._allowance()))
+            volume = await self._make(OpenStaging(destination, await self._allowance()))
         except Error as error:
             if not isinstance(error, Unavailable):
                 await self._forget(key)
             raise
-        return destination
+        return replace(destination, volume=volume)
 
-    async def _make(self, order: OpenStaging) -> None:
+    async def _make(self, order: OpenStaging) -> str:
         """A stalled disk may make the folder after its record has gone, so the call is seen out."""
         link = self._links()[0]
-        making = asyncio.ensure_future(link.call(order, type(None), WHILE_ALIVE))
+        making = asyncio.ensure_future(link.call(order, str, WHILE_ALIVE))
 
         async def undo() -> None:
             with suppress(Error):  # then the worker has removed it
@@ -137,7 +137,7 @@ class Unloads:
                 self._background.start(undo())
         if not is_made_in_time:
             raise Unavailable(f"a worker's disk is stalled at {order.destination.path}")
-        making.result()
+        return making.result()
 
     async def resume(self, job: Job) -> Manifest | None:
         """As `decided`. A restored job must not run, as its folder may be another cluster's."""
@@ -251,7 +251,7 @@ class Unloads:
                 await self._forget(key)
             return
         status = self._store.jobs.get(staging.job)
-        if status and status.job.unloads == staging.destination:
+        if status and (own := status.job.unloads) and own.token == staging.destination.token:
             if status.progress.state == "running":
                 return
         elif staging.plan:  # its job has been deleted, which is no reason to leave half an output

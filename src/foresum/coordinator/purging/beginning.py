@@ -69,7 +69,7 @@ class Beginning:
     @property
     def written(self) -> Outputs | None:
         workers = self.refresher.looker.workers
-        return Outputs(self.archive, self.store, workers) if self.archive else None
+        return Outputs(self.archive, self.store, workers, self.outputs) if self.archive else None
 
     async def begin(self, attempt: Attempt, name: str, user: str) -> None:
         """The table may have been dropped, in which case only what it left behind goes."""

@@ -3,6 +3,7 @@
 They are their users' files, so a purge deletes none. It names them, and is not clean until each has
 been deleted, moved away or written again. The audit log says where they are, and workers whether.
 A folder was written again only if its `_SUCCESS` names a COPY that the purge does not suspect.
+Neither that nor its absence counts until a worker has shown that it has the folder's volume.
 """
 
 import asyncio
@@ -23,7 +24,15 @@ from foresum.coordinator.jobs.purged_jobs import QUOTING
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.pool.workers import Worker, Workers
 from foresum.coordinator.purging import clearing
-from foresum.model.catalog.purge import MOST_NAMED, FindOutputs, Purge, ReadTokens, purge_key
+from foresum.model.catalog.purge import (
+    MOST_NAMED,
+    CheckVolumes,
+    FindOutputs,
+    Purge,
+    ReadTokens,
+    origin_key,
+    purge_key,
+)
 from foresum.model.codec import decode
 from foresum.model.errors import Error
 from foresum.model.job import Job
@@ -38,6 +47,7 @@ class Outputs:
     archive: Archive
     store: JobStore
     workers: Workers
+    places: tuple[str, ...] = ()
 
     async def noted_in(
         self, purge: Purge, last: Purge | None, jobs: Iterable[Job]
@@ -48,7 +58,9 @@ class Outputs:
         """
         copies, written = await self.archive.copies(), [j.unloads for j in jobs if j.unloads]
         paths = {output.path for output in written}.union(last.outputs if last else ())
-        ids = {c.id for c in copies if c.table in (purge.table.lower(), *QUOTING)}
+        names = purge.table.lower(), *QUOTING
+        sources = {*names, *map(origin_key, names)}
+        ids = {c.id for c in copies if c.table in sources}
         ids |= {id_of_copy(output.token) for output in written}
         if last:
             ids |= await self.archive.suspects(last, copies) & {c.id for c in copies}
@@ -87,10 +99,29 @@ class Outputs:
         lookers = [each for each in self.workers.live.values() if each.is_answering]
         if lookers:
             tokens = await _ask(lookers[0], ReadTokens(reused), dict[str, str]) or {}
-            due -= {path for path, token in tokens.items() if (path, id_of_copy(token)) in others}
-            due -= await _gone_for_all(lookers, due)
+            gone = {path for path, token in tokens.items() if (path, id_of_copy(token)) in others}
+            gone |= await _gone_for_all(lookers, due - gone)
+            order = CheckVolumes(_volumes(gone, suspects, copies), list(self.places))
+            unseen = await asyncio.gather(*(_unseen(w, order) for w in lookers[: 1 + WITNESSES]))
+            due -= gone - gone.intersection(*unseen)
         left = sorted(coming | due)
         return {path: paths.get(path, 0.0) for path in left[:MOST_NAMED]}
+
+
+def _volumes(paths: set[str], suspects: Set[str], copies: list[Copied]) -> dict[str, set[str]]:
+    """Those of the suspects at each path, or of all that wrote there if none of them is listed."""
+    by_path: dict[str, dict[str, str]] = {path: {} for path in paths}
+    for copy in sorted((c for c in copies if c.path in paths), key=lambda c: c.volume):
+        by_path[copy.path][copy.id] = copy.volume
+    return {
+        path: {own[id] for id in own.keys() & suspects or own} or {""}
+        for path, own in by_path.items()
+    }
+
+
+async def _unseen(worker: Worker, order: CheckVolumes) -> list[str]:
+    paths = await _ask(worker, order, list[str])
+    return list(order.paths) if paths is None else paths
 
 
 async def _gone_for_all(workers: list[Worker], paths: set[str]) -> set[str]:
@@ -107,7 +138,9 @@ async def _gone(worker: Worker, paths: set[str]) -> set[str]:
     return set() if found is None else paths.difference(found)
 
 
-async def _ask(worker: Worker, order: FindOutputs | ReadTokens, reply: type[R]) -> R | None:
+async def _ask(
+    worker: Worker, order: CheckVolumes | FindOutputs | ReadTokens, reply: type[R]
+) -> R | None:
     if order.paths:
         with suppress(Error):
             return await worker.link.call(order, reply, CALL_SECONDS)

@@ -210,6 +210,14 @@ class FindOutputs(Struct, frozen=True):
     paths: list[str]
 
 
+class CheckVolumes(Struct, frozen=True):
+    """Asks a worker about which of these destinations it proves nothing, as it may lack a mount."""
+
+    paths: dict[str, set[str]]
+    """Each with the volumes on which COPYs wrote there. One that was not recorded is empty."""
+    places: list[str]
+
+
 class ReadTokens(Struct, frozen=True):
     """Asks a worker for the token of the COPY that wrote each of these, where it can tell."""
 

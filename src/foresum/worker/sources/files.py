@@ -162,11 +162,12 @@ def _read_whole(engine: Engine, source: ChunkSource, order: ReadWhole) -> pa.Tab
         return pa.concat_tables(parts)
 
 
-async def _open_staging(link: Link, order: OpenStaging, data: Path) -> None:
+async def _open_staging(link: Link, order: OpenStaging, data: Path) -> str:
     """If this worker was paused, its caller may have given up, and had the staging removed."""
-    await asyncio.to_thread(open_staging, order, data)
+    volume = await asyncio.to_thread(open_staging, order, data)
     try:
         await link.call(Ping(), type(None), WHILE_ALIVE)
     except Unavailable:
         await asyncio.to_thread(close_staging, CloseStaging(order.destination))
         raise
+    return volume

@@ -14,6 +14,7 @@ from tempfile import TemporaryFile
 from foresum.executors import Executors
 from foresum.model.catalog.purge import (
     CheckDisk,
+    CheckVolumes,
     DropDrafts,
     FindOutputs,
     FindStagings,
@@ -26,6 +27,7 @@ from foresum.pieces import PieceStore
 from foresum.system import DRAFT, files_under
 from foresum.tables.stores.holding import HOLDINGS
 from foresum.unload.finding import find_outputs, find_stagings, read_tokens
+from foresum.unload.volumes import check_volumes
 from foresum.wire import Handlers
 from foresum.worker.storage.pieces import WorkerPieces
 
@@ -46,6 +48,7 @@ def handlers(executors: Executors, pieces: WorkerPieces) -> Handlers:
         CheckDisk: lambda _, __: asyncio.to_thread(_why_unwritable, folder),
         DropDrafts: lambda _, __: asyncio.to_thread(_drop_drafts, folder),
         FindOutputs: lambda _, order: asyncio.to_thread(find_outputs, order),
+        CheckVolumes: lambda _, order: asyncio.to_thread(check_volumes, order),
         ReadTokens: lambda _, order: asyncio.to_thread(read_tokens, order),
         FindStagings: lambda _, order: asyncio.to_thread(find_stagings, order),
     }

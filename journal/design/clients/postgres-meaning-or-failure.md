@@ -78,3 +78,24 @@ Refusing there broke `\d` and SQLAlchemy, as their types could not be found. For
 was taken for a constant. SQLAlchemy passes values to macros that drop them. So unknown types are excused in a query of the catalog that
 has no fraction, time or division. 22 of psql's commands, 21 of JDBC's calls, and SQLAlchemy's inspector, Ibis and ADBC gave the same
 outcomes as in 0.5.0.
+
+## Powers, and totals in another unit
+
+`sum(ns) / 1e9` and `power(price, 2)` still lost digits in silence where they were only shown or compared.
+
+| Option | Why not |
+| --- | --- |
+| Multiply by `0.000000001`, in decimals | That is not Postgres's value either, which is rounded to 16 to 20 digits by its size. It also turns a `float8` column into a `numeric`, and does nothing for 1,024 or a power. |
+| The check of a dividend, on every total | A top N would no longer go by the sum. An estimate of a large total has arbitrary digits, so it would never be early. |
+| Fail the value where it is made | `sqrt(sum(x ^ 2))` and `round(sum(ns) / 1e9, 2)` are right today. |
+
+So `precision.py` checks each *use*. It follows an expression through subqueries and views, to find how many places Postgres's value has.
+
+- **Shown:** the gateway looks at the exact answer, so the plan is unchanged. From 10^7 on, a value that needs over 15 digits fails. One that
+  equals a number of 15 digits passes under 2^53, as it then agrees with Postgres to the 16 digits that Postgres itself promises. So
+  5100000002.9999999 is shown as 5100000003. With an error target nothing is checked here.
+- **Compared:** it fails only within two last bits of a tie. A comparison with a constant that is too small for that gets no check.
+- **Cut, subtracted, or cast to a wide exact type:** it fails from the size at which digits are lost.
+
+A mean stays a `float8`, and is checked only where it is cast back. A table that a query makes has `double precision` columns, and is not
+checked. A large exponent magnifies the rounding of its base, as it does for any float.

@@ -6,7 +6,7 @@ columns, since tools such as Superset take those by their places.
 """
 
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Container, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Container, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import NamedTuple, cast
@@ -53,6 +53,7 @@ from foresum.model.messages.service import (
     Translation,
 )
 from foresum.model.snapshot import Manifest, bound_names
+from foresum.model.sql.digits import require_digits
 from foresum.model.sql.lexing import Token, spell, statements
 from foresum.model.sql.parameters import Parameter, portable
 from foresum.model.sql.statements import (
@@ -417,9 +418,9 @@ class StatementRunner:
             raise Stale.of(manifest.stale, "SET foresum.allow_stale = on")
         bounded = manifest.measures if request.stop_when_ready else []
         kinds = manifest.values(manifest.answer.cells).schema.types
-        pieces = (
-            _with_bounds(manifest, cells, bounded) async for cells in self._session.rows(manifest)
-        )
+        limits = {} if request.stop_when_ready else meant.limits
+        rows = self._session.rows(manifest)
+        pieces = (_shown(manifest, cells, bounded, limits) async for cells in rows)
         require = self._session.keeping_access(manifest.job)
 
         async def require_access(is_due: bool) -> None:
@@ -453,10 +454,14 @@ def _with_numerics(result: ResultSet, names: Container[str]) -> ResultSet:
     return result._replace(headings=headings)
 
 
-def _with_bounds(manifest: Manifest, cells: pa.Table, bounded: list[int]) -> pa.Table:
+def _shown(
+    manifest: Manifest, cells: pa.Table, bounded: list[int], limits: Mapping[str, float]
+) -> pa.Table:
     sides = ("v", "v") if manifest.exact else ("lo", "hi")
     values = [f"v{place}" for place in range(len(manifest.names))]
-    return cells.select(values + [f"{side}{place}" for place in bounded for side in sides])
+    rows = cells.select(values + [f"{side}{place}" for place in bounded for side in sides])
+    require_digits(rows, manifest.names, limits)
+    return rows
 
 
 def _small(rows: pa.Table) -> ResultSet:

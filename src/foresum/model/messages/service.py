@@ -122,6 +122,8 @@ class Translation(Struct, frozen=True):
     """The parameters whose values have been written into it."""
     numerics: list[str] = []
     """The names of columns that are `numeric` to Postgres, and may be DOUBLE to DuckDB."""
+    limits: dict[str, float] = {}
+    """For those that may lose digits, by their names in lower case, the size from which they do."""
     refusal: str = ""
     """Why it must not be run. A mistake in the query may be the cause, and is to be told first."""
     compared: dict[str, list[str]] = {}

@@ -14,6 +14,7 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.errors import QueryError
+from foresum.model.sql.digits import require_digits
 from foresum.model.sql.parameters import Parameter
 from foresum.sql.postgres import translate
 from foresum.sql.postgres.compared import compared_types
@@ -73,6 +74,7 @@ def evaluate(
     engine.use_time_zone(zone)
     pieces, size = [], 0
     for piece in engine.stream(meant.sql, PIECE_ROWS, **tables):
+        require_digits(piece, piece.column_names, meant.limits)
         pieces.append(piece)
         if (size := size + piece.nbytes + len(piece)) > ANSWER_BYTES:
             raise QueryError(f"a query of no table may give {ANSWER_BYTES >> 20} MB at most")

@@ -30,6 +30,7 @@ from foresum.sql.postgres import (
     numbers,
     ordering,
     places,
+    precision,
     statistics,
     texts,
     times,
@@ -102,22 +103,26 @@ def translate(
             found = ((node, _rewritten(reading, node, refusals)) for node in layer)
             reading.change({id(node): new for node, new in found if new})
         numerics = numbers.numeric_items(reading)
+        long = precision.Precision(reading)
+        shown, used = list(long.shown(numerics)) * (not makes), long.due()
         doubt = "" if is_tools and _needs_no_types(reading) else reading.doubt
         numbered = list(kinds_of_columns(reading)) if makes else []
     with _noting(sql, refusals):
         for node, new in chain(ordering.nulls_first(reading), names.other_cases(reading)):
             changes[id(node)] = new
     changes |= {id(node): new for node, new in zeros.checked(reading, zeros.due(reading))}
-    items = (item for _, item, _ in numbered if makes == "table")
+    changes |= precision.checked(reading, used)
+    items = (item for _, item, _ in (numbered if makes == "table" else shown))
     name_items(engine, [*numerics, *(x for x in items if isinstance(x, dict))])
     keep_names(engine, query, lambda item: any(id(node) in changes for node in walk(item)))
     for node in (node for layer in layers for node in layer if id(node) in changes):
         become(node, changes[id(node)] | {key: node[key] for key in node.keys() & {"alias"}})
-    used = {node["identifier"] for node in walk(query) if node.get("class") == "PARAMETER"}
+    marks = {node["identifier"] for node in walk(query) if node.get("class") == "PARAMETER"}
     return Translation(
         sql=unparse(engine, query) if changes or is_renamed else sql,
-        spent=sorted(reading.marks - used),
+        spent=sorted(reading.marks - marks),
         numerics=[item["alias"] for item in numerics],
+        limits={(name or output_name(item)).lower(): limit for name, item, limit in shown},
         refusal=next(iter(refusals), doubt),
         kinds={name or output_name(item): kind.name for name, item, kind in numbered},
     )

@@ -2,8 +2,8 @@
 
 Past 2^53 a DOUBLE skips whole numbers. So `ns / 1e9` would show other digits than Postgres's, and
 `floor` could put it in the next second. The check is left out where it could only cost: where the
-types rule that out, and where the result is a float or a total, which has 15 digits anyway. So
-has a share of totals, such as a percentage. Neither may be *cut*, which would show what is lost.
+types rule that out, and where the result is a float or a total, whose uses `precision` checks. A
+share of totals, such as a percentage, passes too. Neither may be *cut*, which shows what is lost.
 """
 
 import math
@@ -13,13 +13,13 @@ from contextlib import suppress
 from itertools import pairwise
 
 from foresum.engine import literal
+from foresum.model.sql.digits import WHOLE
 from foresum.model.sql.types import INTEGERS, decimal_scale
 from foresum.sql.postgres.binding import loose_shape
 from foresum.sql.postgres.kinds import Kind, kind_of
 from foresum.sql.postgres.reading import COMPARISONS, Reading, form_of, operands
 from foresum.sql.syntax.parse import Node, walk
 
-LIMIT = 2.0**53
 LARGE = 1e7
 """From here on the last bits may mean something, as they do in an epoch's microseconds."""
 MOST_ROWS, LEAST_UNIT = 1e13, 100
@@ -42,12 +42,12 @@ def checked_dividend(reading: Reading, quotient: Node) -> Node | None:
         return None
     constant = _number(reading, divisor)
     least = constant or 10.0 ** -decimal_scale(reading.type_of(divisor))
-    if _most(reading, dividend) < (limit := LIMIT * min(least, 1)):
+    if _most(reading, dividend) < (limit := WHOLE * min(least, 1)):
         return None
     test = f"abs(CAST(_0 AS DOUBLE)) >= {limit:.16e}"
     if not constant and least < 1:
         size = "least(abs(CAST(_1 AS DOUBLE)), 1)"
-        test = f"abs(CAST(_0 AS DOUBLE)) >= {LIMIT:.16e} * {size} AND _1 <> 0"
+        test = f"abs(CAST(_0 AS DOUBLE)) >= {WHOLE:.16e} * {size} AND _1 <> 0"
     if _has_total(reading, dividend) and not is_cut(reading, quotient):
         test += f" AND {LARGE:.0e} * abs(CAST(_1 AS DOUBLE)) <= abs(CAST(_0 AS DOUBLE))"
     # Unlike `refusing`, it has only what a rollup may have, and is harmless if worked out early.
@@ -96,7 +96,7 @@ def is_rounded_anyway(reading: Reading, value: Node) -> bool:
     """
     for inner, outer in pairwise((value, *reading.above(value))):
         if (form := form_of(outer)) in COMPARISONS and inner is value:
-            return all(_constant(reading, x) < LARGE for x in operands(outer) if x is not inner)
+            return all(size_of(reading, x) < LARGE for x in operands(outer) if x is not inner)
         if form not in ("*", "/"):
             target = outer.get("type_expr", {}).get("type_name", "").upper()
             is_total = form in ("sum", "avg") and not outer["distinct"]
@@ -139,12 +139,12 @@ def _number(reading: Reading, node: Node) -> float | None:
     return None
 
 
-def _constant(reading: Reading, node: Node) -> float:
+def size_of(reading: Reading, node: Node) -> float:
     """At most the size of arithmetic on constants. Infinite for anything else."""
     if (number := _number(reading, node)) is not None:
         return number
     combine = _SIZES.get(form_of(node))
-    return combine([_constant(reading, x) for x in operands(node)]) if combine else math.inf
+    return combine([size_of(reading, x) for x in operands(node)]) if combine else math.inf
 
 
 def _most(reading: Reading, value: Node) -> float:

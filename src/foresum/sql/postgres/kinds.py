@@ -32,10 +32,10 @@ def _names(text: str) -> frozenset[str]:
 WHOLE = Kind.INTEGER, Kind.BIGINT
 _WIDEST = _names("+ - * / % & | ~ @ abs mod greatest least min max nullif CASE OPERATOR_COALESCE")
 _FIRST = _names("lag lead first_value last_value nth_value any_value")
-_MEANS = _names("avg stddev stddev_samp stddev_pop variance var_samp var_pop")
+MEANS = _names("avg stddev stddev_samp stddev_pop variance var_samp var_pop")
 _REAL = _names("round trunc floor ceil ceiling sign sqrt exp ln log log10 pow power ^")
 """These have no form for integers, which they take as floats."""
-_INEXACT = _MEANS | _names("/ sqrt exp ln log log10 pow power ^")
+_INEXACT = MEANS | _names("/ sqrt exp ln log log10 pow power ^")
 _WIDE = _names("BIGINT HUGEINT UINTEGER UBIGINT UHUGEINT")
 _SHORT = _names("""array_length array_position bit_length cardinality char_length character_length
     json_array_length length ntile octet_length position strpos -""")
@@ -44,7 +44,7 @@ _UNTRACED = (
     "Over Postgres, this use of the view's column {} is not supported. "
     "Cast it to numeric or to float8."
 )
-TRACED = _WIDEST | _FIRST | _MEANS | _REAL | {"sum"}
+TRACED = _WIDEST | _FIRST | MEANS | _REAL | {"sum"}
 """The forms whose kind turns on their operands'."""
 _OF_FIRST_LIST = _FIRST | _names("ARRAY_SLICE ARRAY_EXTRACT unnest array_agg list min max nullif")
 LISTING = _OF_FIRST_LIST | _names("""ARRAY_CONSTRUCTOR list_value array_append array_prepend
@@ -174,4 +174,4 @@ def _of_call(reading: Reading, node: Node) -> Kind:
     if form == "sum":
         return Kind(widest + 1)
     has_places = form in ("round", "trunc", "log") and len(parts) == 2
-    return Kind.NUMERIC if form in _MEANS or has_places else Kind.FLOAT
+    return Kind.NUMERIC if form in MEANS or has_places else Kind.FLOAT

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -71,6 +72,57 @@ def test_a_returning_worker_does_not_undo_a_compaction(pool, how):
     eventually(lambda: pool.total() == 11)
     if how == "renamed":
         table.drop()
+
+
+@pytest.fixture
+def forgetful(pool):
+    (mark := Path(os.environ["PHASES"], "forgetful")).touch()
+    yield
+    mark.unlink()
+
+
+@pytest.mark.parametrize("how", ["absent", "forgotten"])
+def test_nor_once_their_tombstones_are_let_go(pool, forgetful, how):
+    def forget(table):
+        if how == "forgotten":
+            table.refresh(forget_absent=True)
+
+    table = compact_without_first(pool, forget)
+    for number in range(5):
+        pool.put([1], f"{number}.parquet", x=[100 + number])
+    table.refresh()
+    for number in range(5):
+        pool.path(1, f"{number}.parquet").unlink()
+    table.refresh()
+    pool.put([0], "new.parquet", x=[1000])
+    pool.start_all()
+    with pytest.raises(foresum.TableError, match="left the table"):
+        table.refresh()
+    total, why = pool.stale_total()
+    assert total == 11 and "on worker-0 may have left the table" in why
+    for part in pool.path(0, "").glob("part*"):
+        part.unlink()
+    table.refresh(accept="*new*")
+    pool.put([0], "newer.parquet", x=[2000])
+    eventually(lambda: pool.total() == 3011)
+
+
+def test_a_growing_log_pushes_out_no_tombstone(pool, forgetful):
+    parts = [put_text(pool, worker, "part.csv", b"x\n11\n") for worker in (0, 1)]
+    log, table = put_text(pool, 1, "log.csv", b"x\n0\n"), pool.add()
+    pool.lose(0, with_disk=False)
+    table.refresh(forget_absent=True)
+    put_text(pool, 1, "day.csv", b"x\n1\n10\n")
+    parts[1].unlink()
+    for _ in range(7):
+        with log.open("ab") as file:
+            file.write(b"0\n")
+        table.refresh()
+    put_text(pool, 0, "new.csv", b"x\n100\n")
+    pool.start_all()
+    with pytest.raises(foresum.TableError, match=r"part.csv on worker-0 had left the table"):
+        table.refresh()
+    assert pool.stale_total()[0] == 111
 
 
 def test_nor_do_its_files_once_they_have_spread(pool):

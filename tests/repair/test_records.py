@@ -1,5 +1,6 @@
 """What workers and the ledger remember of files is bounded, and vouches only for what it can."""
 
+import random
 import shutil
 import time
 from pathlib import Path
@@ -9,7 +10,8 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from foresum.coordinator.files import retired_replicas, tombstones
+from foresum.coordinator.files import forgetting, retired_replicas, tombstones
+from foresum.coordinator.files.forgetting import Sight
 from foresum.coordinator.files.retired_replicas import Retirements, as_restored
 from foresum.model.catalog.entry import Retired, retired_key
 from foresum.model.codec import decode, encode
@@ -68,6 +70,36 @@ async def test_steady_deletions_fill_the_record_no_further_and_keep_the_files_th
         assert len(store.records[retired_key("t")]) < 3 * retired_replicas.RECENT_BYTES
     assert sizes[-1] == sizes[-2] < 4 << 20
     assert [await has_ended(store, n) for n in (0, 1, 320_000)] == [True, False, True]
+
+
+@pytest.mark.parametrize("seed", range(20))
+async def test_a_file_that_ended_while_a_worker_was_away_is_never_taken_for_new(monkeypatch, seed):
+    monkeypatch.setattr(forgetting, "MOST_KEPT", 16)
+    monkeypatch.setattr(retired_replicas, "RECENT_BYTES", 0)
+    rng, store, missed, paths = random.Random(seed), Store(), [], 3 + seed
+    for number in range(150):
+        old = Chunk(number, f"logs/{rng.randrange(paths)}", f"hash {number}", 1, ("a",), (1,))
+        is_away = number >= 5 * seed
+        originals = dict.fromkeys(["a", "b"] if is_away and rng.random() < seed / 200 else "a", 0)
+        rows, sight = tombstones.rows_of(old, originals, {"a": "pid"}), Sight(["b"] * is_away)
+        store.records |= await Retirements(store).adding("t", {}, rows, sight=sight)
+        missed += [old] * is_away
+        rows, key = await Retirements(store).ended("t"), forgetting.bookmark_of("b")
+        found = tombstones.at(rows, [key, "logs/new", *(each.path for each in missed)])
+        assert len(rows) <= 33
+        for each in missed:
+            stones = found.get(each.path, ())
+            assert any(s.is_of(each) for s in stones) or forgetting.may_hide(found[key], stones)
+    assert paths > 6 or not forgetting.may_hide(found[key], ())
+    store.records |= await Retirements(store).adding("t", {}, sight=Sight(settled=["b"]))
+    assert not tombstones.at(await Retirements(store).ended("t"), [key])
+
+
+def test_a_tombstone_stays_while_a_copy_is_left_out_at_its_path(monkeypatch):
+    monkeypatch.setattr(forgetting, "MOST_KEPT", 4)
+    rows = np.concatenate([tombstones.rows_of(file(n), {"a": 7}, {"a": "pid"}) for n in range(9)])
+    kept = forgetting.latest(rows, Sight(pending=[file(1).path]))
+    assert kept.tolist() == rows[[1, 5, 6, 7, 8]].tolist()
 
 
 @pytest.mark.parametrize("count", [2, 2000])

@@ -21,6 +21,7 @@ commit. An announcement by a writer would be one more field of `Facts`, much as 
 | --- | --- | --- |
 | Where does a file's record live? | One ledger key each; one blob of all files; what exists, plus tombstones | The last. A counted file already has its `Chunk`, and a dropped table's have labels in `History`. A blob of 20,000 records would be written at each commit. A tombstone is 21 bytes of digests, so it spells nothing that a purge must remove. |
 | How are tombstones bounded? | By age; by count; until every holder is seen | By count, in two kinds of 65,536: those with a copy out of sight, and the rest. One list would let routine deletions push out the very ones that matter. With the list of retired replicas, now bounded too, the record stops at 3.7 MB under steady deletions, and at 5.1 MB if both kinds fill. |
+| What if one is let go while a worker needs it? | Nothing; keep all until it is back; doubt files older than the last one let go; a bookmark for each absent worker | The last. "Nothing" was built first, and growing logs then pushed out a compaction's tombstones: a sum of 11 was 22 with no word. Keeping all has no bound, as some workers never return. Doubt by age would refuse every old file of a table that is added again. A bookmark that is passed makes all that its worker brings back doubtful. So that logs do not cause that, a path's earlier versions fold into one row. A disk that is unmounted under a running worker has no bookmark, as its return cannot be told from new files. |
 | Who is a witness? | The coordinator, by the worker's process id; the worker, by its memory | The worker. A machine that is restored with its memory keeps its process id, and a pinned table is looked at too seldom. |
 | Does a witness outlast its process? | Never; always; if the disk cannot have gone back | The last: the same boot, the same folder, and the same file system as the record. "Never" was the first plan. But then deleting a file whose only holder is restarting needs an operator, though nothing can have been rolled back. |
 | May an ended file be put back? | Never unasked; always, if a worker saw it arrive; only where its end was seen | The last, and only if no copy was out of sight. "Never" stops a job that is run again and writes the same bytes. "Always" lets a backup undo a compaction. The condition came of a review: an `rsync` from the returned worker brought the parts back. |

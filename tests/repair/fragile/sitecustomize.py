@@ -12,6 +12,7 @@ While there is a file `slow-add`, an add waits after its survey, and makes the f
 While there is a file `unnamed`, no repair tells a table of its replicas.
 While there is a file `young`, each file that cannot be read has only just been written.
 While there is a file `missing`, no original is found for a copy. The first proof takes that file.
+While there is a file `forgetful`, a source keeps only four tombstones of each kind.
 """
 
 import asyncio
@@ -23,7 +24,7 @@ from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 
-from foresum.coordinator.files import reconcile, refresher
+from foresum.coordinator.files import forgetting, reconcile, refresher, retired_replicas
 from foresum.coordinator.replicas import repair
 from foresum.model.errors import Unavailable
 from foresum.pieces.store import Draft
@@ -127,6 +128,14 @@ async def first_version(self, *args, real=refresher.Refresher.first_version):
     return entry
 
 
+async def adding(self, *args, real=retired_replicas.Retirements.adding):
+    is_small = Path(os.environ["PHASES"], "forgetful").exists()
+    forgetting.MOST_KEPT, retired_replicas.RECENT_BYTES = (4, 0) if is_small else LIMITS
+    return await real(self, *args)
+
+
+LIMITS = forgetting.MOST_KEPT, retired_replicas.RECENT_BYTES
+retired_replicas.Retirements.adding = adding
 refresher.Refresher.first_version = first_version
 repair.FileRepair._record = record
 reconcile._is_settling = is_settling

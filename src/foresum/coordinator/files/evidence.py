@@ -15,7 +15,8 @@ from math import inf
 import numpy as np
 from cachetools import TTLCache
 
-from foresum.coordinator.files import former_homes, losses, tombstones
+from foresum.coordinator.files import forgetting, former_homes, losses, tombstones
+from foresum.coordinator.files.forgetting import bookmark_of
 from foresum.coordinator.files.former_homes import Originals
 from foresum.coordinator.files.lifecycle import UNREAD, Facts, Fate, Record
 from foresum.coordinator.files.listings import (
@@ -83,6 +84,8 @@ class Evidence:
     """Likewise, the other copies."""
     erased: set[Copy] = field(default_factory=set)
     """Those of them that a purge has erased, as far as they were read."""
+    untraced: set[Copy] = field(default_factory=set)
+    """Those whose tombstones, if they had any, were let go while their workers were away."""
     _hashes: dict[Copy, Chunk] = field(default_factory=dict)
     _ended: dict[str, list[Tombstone]] = field(default_factory=dict)
 
@@ -100,7 +103,7 @@ class Evidence:
         await asyncio.to_thread(self._sort_originals)
         if reads:
             inodes = (key_of(holder, file.inode) for holder, file in self._copies())
-            keys = chain(self.found, inodes)
+            keys = chain(self.found, inodes, map(bookmark_of, looks.seen))
             self._ended = await asyncio.to_thread(tombstones.at, self.terms.ended, keys)
             await self._ask_witnesses()
             await self._find_continued()
@@ -118,7 +121,10 @@ class Evidence:
             stones = [stone for stone in self._ended.get(path, ()) if now and stone.is_of(now)]
             marks = self._marks_of(holder, file)
             is_marked = any(mark.is_at(path) or (now and mark.is_of(now)) for mark in marks)
-            if stones or is_marked or (now and was_struck(self.places, file)):
+            is_known = stones or is_marked or (now and was_struck(self.places, file))
+            if not is_known and self._is_untraced(holder, path):
+                self.untraced.add((holder, path))
+            if is_known or (holder, path) in self.untraced:
                 hashes[holder] = hashes[holder] or holder
                 ended[hashes[holder]] = self._witnesses(stones, found)
         record, waiver = Record(ended=ended), self.terms.waiver
@@ -280,6 +286,10 @@ class Evidence:
             return not self.is_former(holder, file)
         is_marked = bool(self._marks_of(holder, file)) or was_struck(self.places, file)
         return is_marked or file.path in self._ended
+
+    def _is_untraced(self, holder: str, path: str) -> bool:
+        bookmarks, stones = self._ended.get(bookmark_of(holder), ()), self._ended.get(path, ())
+        return holder not in self.fates[path] and forgetting.may_hide(bookmarks, stones)
 
     def _marks_of(self, holder: str, file: Listed) -> list[Tombstone]:
         """An original that was away as its file ended may have grown since, or been renamed.

@@ -30,8 +30,9 @@ Fate = Literal["intact", "unseen", "deleted", "overwritten", "vanished", "lost"]
 | vanished | lacks it, with no witness, on what may be the same disk or an earlier state of that |
 | lost | has another disk there, or none |
 """
-Refusal = Literal["returned", "rival"]
-"""A copy is left out as it has an ended file's bytes, or other bytes than a file that goes on."""
+Refusal = Literal["returned", "untraced", "rival"]
+"""A copy is left out as it has an ended file's bytes, or may have, or has other bytes than a file
+that goes on."""
 UNREAD = ""
 """The hash of a copy that needed no reading, or could not be read. It matches no other."""
 

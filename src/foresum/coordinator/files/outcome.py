@@ -35,6 +35,7 @@ class Outcome:
         self._refused: dict[Copy, Refusal] = {
             (holder, path): why for path, v in verdicts.items() for holder, why in v.refused.items()
         }
+        self._refused |= dict.fromkeys(self._refused.keys() & evidence.untraced, "untraced")
 
     @property
     def witnesses(self) -> Witnesses:

@@ -21,6 +21,7 @@ from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.renames import with_renames
 from foresum.coordinator.files import (
+    forgetting,
     losses,
     orphan_replicas,
     pinned_holders,
@@ -29,6 +30,7 @@ from foresum.coordinator.files import (
     tombstones,
 )
 from foresum.coordinator.files.evidence import Terms
+from foresum.coordinator.files.forgetting import Sight
 from foresum.coordinator.files.history import Histories, labels_in, may_share_files, names_over
 from foresum.coordinator.files.listings import Looker, Looks, as_listings
 from foresum.coordinator.files.lookups import Lookups
@@ -296,7 +298,8 @@ class Refresher:
         if len(theirs := await self._retired.ended(*others)):
             own = await self._retired.ended(new.name)
             rows = np.concatenate([await asyncio.to_thread(tombstones.beyond, theirs, own), rows])
-        return await self._retired.adding(new.name, reasons, rows, table.chunks)
+        absent = {name for label in labels.values() for name in label.homes} - {*self._workers.live}
+        return await self._retired.adding(new.name, reasons, rows, table.chunks, Sight(absent))
 
     async def _last_files(self, name: str, old: Entry | None) -> dict[str, Label]:
         """What is known of those of the table that is being replaced, or else was dropped."""
@@ -465,7 +468,9 @@ class Refresher:
         }
         rows = await asyncio.to_thread(tombstones.between, before, after, found.witnesses, sure)
         new = [after.by_id[id] for id in after.everything - before.everything if after.is_local]
-        return await self._retired.adding(before.name, {**reasons, **found.retired}, rows, new)
+        sight = forgetting.sight_after(places, found.places) if before.is_local else Sight()
+        reasons |= found.retired
+        return await self._retired.adding(before.name, reasons, rows, new, sight)
 
     async def _load_places(self, blob: str) -> SourceState:
         return await self._entries.load(blob, SourceState)

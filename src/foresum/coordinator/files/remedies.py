@@ -13,6 +13,7 @@ Lost = dict[str, dict[str, str]]
 """As `SourceState.lost`."""
 REFUSALS: dict[Refusal, str] = {
     "returned": "had left the table, and is back",
+    "untraced": "may have left the table during that worker's long absence",
     "rival": "has other bytes than the file that the table counts",
 }
 

@@ -14,7 +14,8 @@ import numpy.typing as npt
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.files import tombstones
+from foresum.coordinator.files import forgetting, tombstones
+from foresum.coordinator.files.forgetting import Sight
 from foresum.model.catalog.entry import Entry, Retired, retired_key
 from foresum.model.catalog.purge import Purge, purge_key
 from foresum.model.codec import decode, encode
@@ -55,9 +56,10 @@ class Retirements:
         reasons: Mapping[str, Reason],
         ended: tombstones.Rows = tombstones.NO_ROWS,
         counted: Sequence[Chunk] = (),
+        sight: Sight = Sight(),  # noqa: B008
     ) -> dict[str, bytes]:
         """The record to write with the table's new version, in which these are newly `counted`."""
-        if not (reasons or len(ended) or counted):
+        if not (reasons or len(ended) or counted or sight.settled):
             return {}
         new = old = await self._read(name)
         if reasons or len(ended):
@@ -69,13 +71,17 @@ class Retirements:
             new = replace(old, recent=old.recent + recent, written=written)
         if len(new.recent) > RECENT_BYTES:
             new = await self._stored(new, await self._rows(new))
-        new = replace(new, recent_ends=new.recent_ends + ended.tobytes())
-        if counted or len(new.recent_ends) > RECENT_BYTES:
-            every = await self._ends(new)
-            rest = await asyncio.to_thread(tombstones.without, every, counted)
-            if len(rest) < len(every) or len(new.recent_ends) > RECENT_BYTES:
-                recent, blob = await self._parted(tombstones.latest(rest))
-                new = replace(new, recent_ends=recent, earlier_ends=blob)
+        every = await self._ends(new)
+        if len(ended):
+            ended = np.concatenate([forgetting.new_bookmarks(every, sight), ended])
+            every = np.concatenate([every, ended])
+            new = replace(new, recent_ends=new.recent_ends + ended.tobytes())
+        rest = forgetting.without_settled(every, sight)
+        rest = await asyncio.to_thread(tombstones.without, rest, counted)
+        if len(rest) < len(every) or len(new.recent_ends) > RECENT_BYTES:
+            rest = await asyncio.to_thread(forgetting.latest, rest, sight)
+            recent, blob = await self._parted(rest)
+            new = replace(new, recent_ends=recent, earlier_ends=blob)
         return {retired_key(name): encode(new)} if new != old else {}
 
     async def ended(self, *names: str) -> tombstones.Rows:

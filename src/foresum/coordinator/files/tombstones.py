@@ -1,7 +1,7 @@
 """The files that have ended on workers' disks, by path and hash, so that none returns unnoticed.
 
-A tombstone holds only digests, as a path may spell a value that is purged. The latest `MOST_KEPT`
-of each of two kinds are kept, so routine deletions never push out a file whose copy is still away.
+A tombstone holds only digests, as a path may spell a value that is purged. `forgetting` bounds
+their number.
 """
 
 from collections import defaultdict
@@ -20,7 +20,6 @@ ROW = np.dtype([("path", "<u8"), ("hash", "<u8"), ("witness", "<u4"), ("is_away"
 seen to go, it has one with no witness: that copy may spread to any worker."""
 Rows = npt.NDArray[np.void]
 NO_ROWS: Rows = np.empty(0, ROW)
-MOST_KEPT = 1 << 16
 Witnesses = Mapping[str, Mapping[str, str]]
 """By path and then by holder, the process that saw a file go."""
 
@@ -82,7 +81,7 @@ def between(before: Table, after: Table, witnesses: Witnesses, given_up: Collect
 def at(rows: Rows, paths: Iterable[str]) -> dict[str, list[Tombstone]]:
     by_digest = {digest(path): path for path in (paths if len(rows) else ())}
     found = defaultdict[str, list[Tombstone]](list)
-    for path, hash, witness, _ in rows[_is_at(rows, by_digest)].tolist():
+    for path, hash, witness, _ in rows[is_at(rows, by_digest)].tolist():
         found[by_digest[path]].append(Tombstone(hash, witness))
     return dict(found)
 
@@ -94,7 +93,7 @@ def without(rows: Rows, counted: Iterable[Chunk]) -> Rows:
         for chunk in (counted if len(rows) else ())
         for key in (chunk.path, *(key_of(holder, inode) for holder, _, inode in chunk.copies))
     }
-    places = np.flatnonzero(_is_at(rows, files))
+    places = np.flatnonzero(is_at(rows, files))
     near = zip(places, rows[places].tolist(), strict=True)
     stones = ((place, Tombstone(hash, 0), files[key]) for place, (key, hash, *_) in near)
     void = [place for place, stone, file in stones if stone.is_of(file) or stone.is_at(file.path)]
@@ -107,12 +106,7 @@ def beyond(rows: Rows, known: Rows) -> Rows:
     return rows[np.sort(places[places >= len(known)]) - len(known)]
 
 
-def latest(rows: Rows) -> Rows:
-    kinds = (np.flatnonzero(rows["is_away"] == is_away)[-MOST_KEPT:] for is_away in (False, True))
-    return rows[np.union1d(*kinds)]
-
-
-def _is_at(rows: Rows, paths: Collection[int]) -> npt.NDArray[np.bool_]:
+def is_at(rows: Rows, paths: Collection[int]) -> npt.NDArray[np.bool_]:
     return np.isin(rows["path"], np.array(list(paths), np.uint64))
 
 

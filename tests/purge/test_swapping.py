@@ -29,8 +29,8 @@ class Swapped:
         put(self.folder / "b.parquet", ["kept", ERASED])
 
     def add(self):
-        source = f"workers:{self.name}"
-        return self.db.add_table(self.name, source, samples=False, pinned=True, replace=True)
+        options = {"samples": False, "pinned": True, "replace": True, "accept_duplicates": True}
+        return self.db.add_table(self.name, f"workers:{self.name}", **options)
 
     def correct(self, folder, emails=("kept",)):
         """Files' clocks are coarse, and this one must be dated after all that has happened."""

@@ -34,11 +34,29 @@ def test_a_copy_is_left_out_until_either_file_goes(engine, tmp_path):
     assert names(add(engine, tmp_path, table)) == ["1.csv", "copy.csv", "new.csv"]
 
 
-def test_of_two_new_files_that_are_alike_one_counts(engine, tmp_path):
+@pytest.mark.parametrize("stems", ["ab", "abc"])
+def test_of_new_files_that_are_alike_one_counts(engine, tmp_path, stems):
     before = table_of(engine, tmp_path, "x\n1\n")
-    for name in "ab":
+    for name in stems:
         (tmp_path / f"{name}.csv").write_text("x\n2\n")
     assert names(add(engine, tmp_path, before)) == ["0.csv", "a.csv"]
+
+
+@pytest.mark.parametrize(
+    ("copies", "others"),
+    [
+        (["in/a", "done/a", "backup/a"], ["in/b"]),
+        (["0", "1", "2", "done/0"], ["b"]),
+        (["a", "a (1)", "a (2)"], ["b"]),
+        (["a", "a (1)", "a (2)"], []),
+        (["a", "a.final"], []),
+    ],
+)
+def test_an_add_refuses_copies_however_many(engine, tmp_path, copies, others):
+    for stem in *copies, *others:
+        write(tmp_path / f"{stem}.parquet", {"x": [stem in copies]})
+    with pytest.raises(TableError, match="has the same bytes as"):
+        add(engine, tmp_path)
 
 
 def test_a_file_that_is_overwritten_by_a_copy_no_longer_counts(engine, tmp_path):

@@ -44,8 +44,11 @@ unpacks to, so `gzip a.csv` is covered too. A large Parquet file may be known on
 another ETag. So a new one that is as long as a counted one is both outlined and read whole.
 
 The first design refused any two files that were alike, also at an add. A search of the regression scripts showed a dozen
-that add a folder of identical files, as anyone does who wants a table quickly. None is a move. A move makes exactly two,
-among other files. So three or more, or two that are the whole table, count. That is a guess, and the manual lists it.
+that add a folder of identical files, as anyone does who wants a table quickly. None is a move. The second design
+let any three or more count, and two that are the whole table. But a file that is copied to two places, or downloaded three times,
+then counted three times, at an add or at any later look. Now a look counts one of any that are alike. An add counts them all only
+if none is named after another, and they are the whole table or three or more in one folder, or in numbered ones. That is still a guess, and the manual lists it.
+It cannot go: `first/f.parquet` beside `second/f.parquet` is both a released use and a table's only file in the middle of a move.
 Only the number of counted files with some bytes may not grow, so each of a set of twins can still be renamed.
 
 A small change is surveyed against an extract of its table, which lacks the original. Rather than give every survey the whole

@@ -328,7 +328,7 @@ class Survey:
             if counts[chunk.shape][row]
         ]
         new.sort(key=lambda chunk: chunk.path not in before)
-        gone = (before[path] for path in before.keys() - {chunk.path for chunk in kept})
+        gone = [before[path] for path in before.keys() - {chunk.path for chunk in kept}]
         found = list(duplicates.find(kept, gone, new, list(self._shapes)))
         self.left_out += [duplicates.refusal(*pair) for pair in found]
         if found and not self._previous:

@@ -3,12 +3,13 @@
 A move by a copy and a deletion has both files for a while, as does a log that is being compressed.
 So the second is left out until either goes. Files with no rows are often alike, and do no harm.
 
-Of files that come together, none counts yet. A move makes two alike among others. So three or more,
-or two that are the whole table, show that its batches repeat, and they all count.
+Of files that come together, one counts. The exception is a table that is made of one batch over
+and over, as people do to have a large one quickly: see `_is_series`.
 """
 
-from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+import re
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
 
@@ -28,7 +29,7 @@ class _Alike:
 
 
 def find(
-    counted: Sequence[Chunk], gone: Iterable[Chunk], new: Sequence[Chunk], shapes: Sequence[Shape]
+    counted: Sequence[Chunk], gone: Collection[Chunk], new: Sequence[Chunk], shapes: Sequence[Shape]
 ) -> Iterator[tuple[Chunk, Chunk]]:
     """Each duplicate, with its original. A file may take the place of one that has just `gone`."""
     groups, by_mark = list[_Alike](), defaultdict[object, list[_Alike]](list)
@@ -55,10 +56,22 @@ def find(
         if group.counted or group.gone:
             original = (group.counted or group.new or group.gone)[0]
             yield from ((chunk, original) for chunk in group.new[len(group.gone) :])
-        elif len(group.new) == 2:
-            original, second = group.new
-            if len(counted) + len(new) > 2 or original.size != second.size:
-                yield second, original
+        elif counted or gone or not _is_series(group.new, len(new)):
+            yield from ((chunk, group.new[0]) for chunk in group.new[1:])
+
+
+def _is_series(alike: list[Chunk], total: int) -> bool:
+    """Whether these, of a new table's `total` files, were written alike on purpose.
+
+    A copy lies in another folder, or adds to its original's name, as in `a (1).csv` or `a.csv.gz`.
+    A pair among other files may be one that is being renamed.
+    """
+    places, names = zip(*(chunk.path.rpartition("/")[::2] for chunk in alike), strict=True)
+    words = [Counter(re.findall(r"[^\W_]+", name)) for name in names]
+    shortest = min(words, key=Counter.total)
+    is_together = len({re.sub(r"\d+", "0", place) for place in places}) == 1
+    is_many = len(alike) == total or (len(alike) > 2 and is_together)
+    return is_many and not any(shortest < each for each in words)
 
 
 def _marks(chunk: Chunk) -> list[str]:

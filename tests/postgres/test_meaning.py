@@ -431,6 +431,24 @@ def test_a_quotient_is_guarded_by_a_subquerys_comparison_with_its_outer_row(pg):
         run(pg, f"select id, {cost} from t u")
 
 
+@pytest.mark.parametrize(
+    "reader",
+    [
+        "select id, case when j <> 0 then q end from {} order by 1",
+        "select max(q) filter (where j <> 0) from {}",
+        "select id from {} where j = 0 or q > 1 order by 1",
+        "select j, max(q) from {} group by j having j <> 0 order by 1",
+        "select z.id, q from {} left join t using (id) where z.j > 0 order by 1",
+    ],
+)
+def test_and_by_the_conditions_on_that_row(pg, reader):
+    rates = "(select id, j, (select n / j from t where t.id = u.id) as q from t u) z"
+    direct = run(pg, reader.format("(select id, j, n / j as q from t) z")).fetchall()
+    assert run(pg, reader.format(rates)).fetchall() == direct
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        run(pg, re.sub("j (<> 0|= 0|> 0)", "j < 9", reader).replace(" or ", " and ").format(rates))
+
+
 @pytest.mark.parametrize("item", ["f / j", "n / j", "100.0 * b / j"])
 def test_and_by_an_outer_join_that_gives_its_row_no_match(pg, item):
     joined = f"t u left join (select id, {item} as q from t) z on z.id = u.id and u.j > 0"

@@ -12,9 +12,10 @@
 
 The last fix took the needless failures of `tests/postgres/dividing.py` from 13 to 10 of 600 (seeds 0 and 1), with no wrong answer.
 
-**Left.** Eight of the ten have a quotient in a scalar subquery, whose value an outer query passes over. The subquery would have to give
-both operands, or read its reader's conditions as outer columns. Neither was built. A total that is only shown keeps 15 digits, as a
-mean does: to refuse it would stop `sum(bytes) / 1e9` from 9 PB on.
+Most of those had a quotient in a scalar subquery, whose value an outer query passes over. A correlated one now reads its reader's
+conditions as outer columns. To give both operands would have run it twice. With seed 0 the needless failures went from 14 to 4 of 600.
+
+**Left.** Two of the four are guarded only by the other table of a join above such a subquery, and two by a `HAVING` above a union.
 
 **Measured.** 26 ratios on an ad log of 2.4 million rows had 0.5.0's values and its paths, shards included. Without rollups, the same 24
 were ready early.

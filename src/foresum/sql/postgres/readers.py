@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from foresum.engine import quote
 from foresum.sql.postgres.origins import leaf_name, named
 from foresum.sql.postgres.reading import MOST_REPEATED, Reading, form_of
-from foresum.sql.syntax.drafting import become, is_aggregate
+from foresum.sql.syntax.drafting import become, is_aggregate, leaves
 from foresum.sql.syntax.parse import Node, aggregates, is_table, table_key, walk
 
 _UNMOVED = "/", "SUBQUERY", "STAR", "unnest", "generate_series", "GROUPING_FUNCTION"
@@ -79,6 +79,32 @@ def carried_down(reading: Reading, leaf: Node, query: Node, conditions: list[Nod
             if not new:
                 return False
             become(column, new)
+        return True
+
+    return list(filter(is_carried, map(reading.copy, conditions)))
+
+
+def carried_in(reading: Reading, outer: Node, query: Node, conditions: list[Node]) -> list[Node]:
+    """Copies that a subquery can test, of conditions on its outer row.
+
+    There are none unless it reads that row already, and has no use of its own for its value.
+    """
+    own = {leaf_name(leaf) for leaf in leaves(query["from_table"])}
+    columns = (x for x in _own(query) if "column_names" in x)
+    tables = (tuple(map(table_key, x["column_names"][:-1])) for x in columns)
+    if query["modifiers"] or all(not table or table[-1] in own for table in tables):
+        return []
+
+    def is_carried(copy: Node) -> bool:
+        nodes = [node for node in walk(copy) if "class" in node]
+        if any(_is_of_many(x) or form_of(x) == "/" for x in nodes):
+            return False
+        for column in (node for node in nodes if "column_names" in node):
+            *table, name = map(table_key, column["column_names"])
+            holder = table[0] if len(table) == 1 else reading.origins.holder(outer, name)
+            if table[1:] or not holder or holder in own:
+                return False
+            become(column, reading.write(f"{quote(holder)}.{quote(name)}"))
         return True
 
     return list(filter(is_carried, map(reading.copy, conditions)))

@@ -16,7 +16,7 @@ from operator import is_not
 
 from foresum.sql.postgres.binding import is_constant, loose_shape
 from foresum.sql.postgres.origins import Stored
-from foresum.sql.postgres.readers import carried_down, is_only_given, sole_leaf, uses
+from foresum.sql.postgres.readers import carried_down, carried_in, is_only_given, sole_leaf, uses
 from foresum.sql.postgres.reading import (
     COMPARISONS,
     LITERALS,
@@ -141,11 +141,25 @@ def _conditions(reading: Reading, node: Node, value: Node | None) -> list[Node]:
     if is_early and len(select["group_sets"]) > 1:
         asked = []  # a row is in groups that lack its keys too
     guards += (x for x in asked if not (is_early and _folds(x)))
+    if is_item and not _is_of_rows(reading, node):
+        guards += _of_outer_row(reading, select)
     if _is_of_rows(reading, node) or not (clause is select["having"] or _folds(node)):
         guards += _tests_of_keys(select)
     if is_filter and joins and form_of(node) == "/":
         guards = [x for x in guards + _beside(reading, select, clause) if not _is_key(reading, x)]
     return guards
+
+
+def _of_outer_row(reading: Reading, query: Node) -> list[Node]:
+    """If it gives a value for each row of an outer query, when that value matters."""
+    value = next(reading.above(query), {})
+    if value.get("subquery_type") != "SCALAR" or value["subquery"]["node"] is not query:
+        return []
+    outer = reading.select_of(value)
+    if "from_table" not in outer or (aggregates(outer) and not _is_of_rows(reading, value)):
+        return []
+    conditions = _conditions(reading, value, _around(reading, value)[-1])
+    return carried_in(reading, outer, query, list(filter(_is_repeatable, conditions)))
 
 
 def _within_clause(reading: Reading, node: Node) -> list[Node]:

@@ -60,6 +60,11 @@ class Trial:
 
     def must_be_whole(self) -> Iterator[str]:
         """A file that came with the new disk is lost in its turn, so that loss is accepted."""
+        if self._is_written:
+            self._refresh()
+            why = insist(lambda: self._db.table(self.name).info.stale)
+            if f"{NEW}.parquet is lost with the disk" not in (why or ""):
+                yield f"{self.name} does not call the new disk's file lost: {why}"
         self._refresh(forget_absent=self._is_written)
         yield from self._must_give(OLD)
 
@@ -78,13 +83,11 @@ class Trial:
             disk.mkdir(parents=True)
             sandbox.add_disk(disk)
         sandbox.command("mount", "--bind", disk, self._point)
-        self._disk = name
 
     def _write(self, x: int) -> None:
-        """Each disk's file is a new one. One that had left the table would need `accept`."""
-        if not (path := self._day / f"{self._disk}-{x}.parquet").exists():
+        if not (path := self._day / f"{x}.parquet").exists():
             self._day.mkdir(parents=True, exist_ok=True)
-            pq.write_table(pa.table({"x": [x]}, metadata={"disk": self._disk}), path)
+            pq.write_table(pa.table({"x": [x]}), path)
 
     def _refresh(self, forget_absent: bool = False) -> None:
         with suppress(foresum.TableError):

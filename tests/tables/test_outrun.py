@@ -1,6 +1,7 @@
 """A coordinator whose peers are always first to take a growing table's new files."""
 
 import asyncio
+import time
 from contextlib import nullcontext
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -57,6 +58,34 @@ async def test_it_is_as_well_checked_as_the_last_look_that_they_have_overtaken()
     try:
         await follower.await_round(0.0, 60)
         assert (follower.checked, follower.unchecked, follower.entry.surveys) == (1.0, "", 3)
+    finally:
+        following.cancel()
+
+
+async def test_a_slow_survey_does_not_bring_back_a_file_that_came_and_went():
+    """A peer has seen the file, and commits only after this one has found the old listing."""
+    entry = first = Entry(name="t", source="/t", surveys=1)
+    seen = replace(looks_at("").seen[SHARED], reverted=1.0)
+
+    async def amend(surveyed, _):
+        nonlocal entry
+        entry = replace(surveyed, surveys=surveyed.surveys + 1)
+
+    refresher = SimpleNamespace(
+        table=AsyncMock(return_value=table_with("a")),
+        places=AsyncMock(return_value=SourceState(listed=[SHARED], digests={SHARED: 1})),
+        amend=amend,
+    )
+    entries = SimpleNamespace(read=AsyncMock(side_effect=lambda _: (entry, 0)))
+    look = AsyncMock(return_value=Looks({SHARED: seen}, {}, {SHARED: 5.0}, {}))
+    workers = SimpleNamespace(live={"w": None})
+    looker = SimpleNamespace(workers=workers, holders=lambda _: [SHARED], look=look, first_asked=0)
+    follower = Follower(entry, True, entries, looker, refresher)
+    following = asyncio.create_task(follower.run())
+    try:
+        for _ in range(3):
+            await follower.await_round(time.monotonic(), 60)
+        assert follower.checked == 5.0 and entry.surveys == first.surveys + 1
     finally:
         following.cancel()
 

@@ -102,3 +102,28 @@ async def test_a_folder_that_becomes_a_delta_table_is_refused(tmp_path):
     for _ in range(2):
         with pytest.raises(TableError, match="Delta"):
             await caller.look()
+
+
+async def test_a_listing_that_is_the_known_one_again_says_so(tmp_path):
+    put(tmp_path / "0.csv")
+    caller = Caller(tmp_path)
+    await caller.look()
+    known = Look(caller.source, caller.digest)
+    assert not (await caller.watches.look(caller, known)).reverted
+    put(tmp_path / "1.csv")
+    assert not (await caller.look()).reverted
+    (tmp_path / "1.csv").unlink()
+    seen = await caller.watches.look(caller, known)
+    assert seen.digest == known.known and seen.reverted
+
+
+async def test_each_file_that_leaves_an_own_disk_is_told_of_with_no_look(tmp_path):
+    for name in ("0.csv", "1.csv", "day/2.csv", "kept.csv"):
+        put(tmp_path / "t" / name)
+    await (caller := Caller("workers:t", tmp_path)).look()
+    stamps = {path: file.stamp for path, file in caller.files.items() if "kept" not in path}
+    (tmp_path / "t/0.csv").unlink()
+    await until(lambda: caller.told)
+    (tmp_path / "t/1.csv").unlink()
+    (tmp_path / "t/day").rename(tmp_path / "day")
+    await until(lambda: {p: at for n in caller.told for p, at in n.departed.items()} == stamps)

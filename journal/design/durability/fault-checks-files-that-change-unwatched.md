@@ -75,3 +75,4 @@ was set aside, and the table was stale until `remove`. That order is read from l
 
 **A wrong answer that is not yet traced.** On 88c2102e, the run of changing files had seeds 42 and 901 to 907 side by side, at a load of about 125. Seven passed. In
 **seed 907, eleven fresh answers counted file 37, which had been deleted before their `checked` time.** The last answer was right, and no job failed. Its logs were not kept.
+See [what was found later](../../bugs/files/deleted-file-counted-before-checked.md).

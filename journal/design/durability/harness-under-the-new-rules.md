@@ -21,4 +21,5 @@ Both are what the rules ask for: the second cannot be told from a disk that went
 
 **`faults.disks` failed in about one run in three.** It wrote the same file, at the same path, on its second and its third new disk. If a survey had put the first in doubt
 before `forget_absent` gave it up, it got a tombstone. The second was then a file that had returned, and the refresh named `--accept`. That is the rule, and no answer was wrong.
-Each disk now has a file of its own. Why a replaced disk gave a doubt, and not a loss, was not traced.
+Each disk now has a file of its own. Why a replaced disk gave a doubt, and not a loss, was not traced then.
+It was [a fault](../../bugs/files/returned-file-vouched-for-another-disk.md), and the harness is as it was again.

@@ -342,10 +342,14 @@ def unmatched(
 
     Each has had such a file before, or last listed the source's folder with no file to judge it by.
     """
-    homes = {chunk.holders[: len(chunk.stamps)] for chunk in table.chunks}
-    alone = (name for names in homes if not any(n in live for n in names) for name in names)
     empty = (name for name in places.with_folder if places.digests.get(name) == 0)
-    return absent & {*places.loners, *alone, *empty}
+    return absent & {*places.loners, *last_homes(table, live), *empty}
+
+
+def last_homes(table: Table, live: Collection[str]) -> set[str]:
+    """The workers with an original of which no live one has another."""
+    homes = {chunk.holders[: len(chunk.stamps)] for chunk in table.chunks}
+    return {name for names in homes if not any(n in live for n in names) for name in names}
 
 
 def orphans(table: Table, live: Collection[str]) -> list[Chunk]:

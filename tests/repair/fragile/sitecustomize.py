@@ -30,7 +30,7 @@ from foresum.model.errors import Unavailable
 from foresum.pieces.store import Draft
 from foresum.tables import replicas as labels
 from foresum.worker.node import Worker
-from foresum.worker.sources import replicas, scrubbing, witness
+from foresum.worker.sources import replicas, scrubbing, watches, witness
 from foresum.worker.sources.shelf import Shelf
 from foresum.worker.storage import inventory
 from foresum.worker.storage.pieces import WorkerPieces
@@ -149,3 +149,4 @@ die_after(replicas, "_read", "read")
 die_after(Draft, "extend", "written")
 die_after(replicas, "_is_sound", "checked")
 die_after(Draft, "commit", "committed")
+die_after(watches._Source, "_tell_departed", "told")

@@ -6,7 +6,7 @@ only if its bytes matter: it may be an ended file, or may stand in for one that 
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Set
 from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
 from itertools import chain
@@ -29,7 +29,7 @@ from foresum.coordinator.files.listings import (
 )
 from foresum.coordinator.files.source_state import was_struck
 from foresum.coordinator.files.tombstones import Tombstone, has_same_bytes, key_of
-from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each, process_of
+from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each, process_of, stint_of
 from foresum.coordinator.pool.workers import Workers
 from foresum.model.catalog.entry import UNWITNESSED, SourceState
 from foresum.model.messages.api import NO_WAIVER, Waiver
@@ -58,6 +58,8 @@ class Terms:
     retention: float | None = None
     proves: bool = False
     """Whether footers are to be held to their rows now, as no sample will."""
+    removed: Set[str] = frozenset()
+    """Paths that are to end, as if the waiver removed them."""
 
     @property
     def applied_screen(self) -> Screen:
@@ -138,7 +140,7 @@ class Evidence:
             hashes,
             self._expired(path),
             self._away(path),
-            removes=fnmatchcase(path, waiver.remove),
+            removes=path in self.terms.removed or fnmatchcase(path, waiver.remove),
             accepts=is_erased or fnmatchcase(path, waiver.accept),
             on_doubt="remove" if waiver.remove_doubted else "keep" if waiver.keep_doubted else None,
             forgotten=self.forgotten,
@@ -166,6 +168,7 @@ class Evidence:
         paths = {*self.found, *chain(*(own.gone for own in self.changes.values()))}
         doubted = self.places.doubted.keys() & table.by_id.keys()
         paths.update(*self.former.values(), (table.by_id[id].path for id in doubted))
+        paths.update(table.by_path.keys() & self.terms.removed)
         absent = self.forgotten or set()
         for chunk in table.chunks if waiver.remove or absent else ():
             if fnmatchcase(chunk.path, waiver.remove) or not absent.isdisjoint(chunk.holders):
@@ -281,7 +284,7 @@ class Evidence:
         if "intact" in fates.values():
             return self.table.by_path[file.path].id in self.places.doubted
         if fates.get(holder) == "overwritten":
-            return self._has_restarted(holder) or file.path in self.former.get(holder, ())
+            return self._has_been_away(holder) or file.path in self.former.get(holder, ())
         if file.path in self.table.by_path:
             return not self.is_former(holder, file)
         is_marked = bool(self._marks_of(holder, file)) or was_struck(self.places, file)
@@ -303,12 +306,12 @@ class Evidence:
         return marks if is_back and holder not in self.fates[file.path] else []
 
     def _away(self, path: str) -> set[str]:
-        """The holders that have been started again since one that lacks it was last seen."""
+        """The holders that have been down or cut off since one that lacks it was last seen."""
         fates, places = self.fates[path], self.places
         gone = (holder for holder, fate in fates.items() if fate in ("deleted", "vanished"))
         since = min((places.absent_since.get(holder, inf) for holder in gone), default=inf)
         others = (holder for holder, fate in fates.items() if fate not in ("unseen", "deleted"))
-        return {h for h in others if self._has_restarted(h) or places.restarts.get(h, 0) > since}
+        return {h for h in others if self._has_been_away(h) or places.restarts.get(h, 0) > since}
 
     async def _read(self, copies: Iterable[tuple[str, Listed]]) -> None:
         due = defaultdict[str, list[Listed]](list)
@@ -370,5 +373,5 @@ class Evidence:
         processes = {holder: process_of(self.workers, holder) for holder in holders}
         return {h for h in holders if any(stone.was_seen_by(processes[h]) for stone in stones)}
 
-    def _has_restarted(self, holder: str) -> bool:
-        return process_of(self.workers, holder) != self.places.examined.get(holder)
+    def _has_been_away(self, holder: str) -> bool:
+        return stint_of(self.workers, holder) != self.places.examined.get(holder)

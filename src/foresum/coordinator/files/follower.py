@@ -14,13 +14,14 @@ and the others would take them a few seconds later. All hurry after a loss, whic
 import asyncio
 import logging
 import time
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Set
 from contextlib import suppress
 from math import inf
 
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.files.departures import Departures
 from foresum.coordinator.files.former_homes import returned
 from foresum.coordinator.files.listings import (
     LOOK_SECONDS,
@@ -33,14 +34,15 @@ from foresum.coordinator.files.reconcile import await_workers
 from foresum.coordinator.files.refresher import Refresher, Unsettled
 from foresum.coordinator.files.remedies import in_brief
 from foresum.coordinator.files.source_state import expected
-from foresum.coordinator.files.worker_calls import process_of
+from foresum.coordinator.files.worker_calls import stint_of
 from foresum.model.catalog.entry import Entry, SourceState
 from foresum.model.errors import Error, HasDeletes, NotFound, TableError, Unavailable
 from foresum.model.table import Table
 from foresum.system import wait_for
 from foresum.tables import ON_WORKERS, SHARED, Listed
-from foresum.tables.replicas import unmatched
+from foresum.tables.replicas import last_homes, unmatched
 from foresum.tables.sources.mounts import lacks_disks
+from foresum.tables.sources.watching import Stirred
 from foresum.wire import Link
 
 LEAST_GAP, LONGEST_GAP, IDLE_GAP = 2.0, 10.0, 300.0
@@ -123,6 +125,9 @@ class Follower:
         """The survey that left them out."""
         self._asked: dict[str, tuple[float, Link | None]] = {}
         self._stirred: set[str] = set()
+        self._departures = Departures(looker.workers, refresher)
+        self._reverted: dict[str, float] = {}
+        """By holder, the last return to an earlier listing for which surveys were shut out."""
         self._unsettled_since = inf
         self._gap, self._rest_until, self._retry_at = LEAST_GAP, -inf, -inf
         self._is_hurried = self._is_running = self._lacked_workers = False
@@ -204,9 +209,11 @@ class Follower:
             self.stirred_at = self.lost_at = self.loss_round = time.monotonic()
         self._wake.set()
 
-    def hear(self, holder: str, is_loss: bool) -> None:
-        if is_loss or self._is_leader:
-            self.stir([holder], is_loss)
+    def hear(self, notice: Stirred) -> None:
+        if notice.departed:
+            self._departures.hear(notice, self.entry)
+        elif notice.is_loss or self._is_leader:
+            self.stir([notice.holder], notice.is_loss)
 
     async def await_round(self, since: float, patience: float) -> bool:
         """Wait for a round that began after that time. False if one has taken too long."""
@@ -311,8 +318,8 @@ class Follower:
     def _is_unexamined(self, holder: str, places: SourceState) -> bool:
         """A worker may have returned with other disks, and with files that were struck off."""
         if worker := self._looker.workers.live.get(holder):
-            has_restarted = places.examined.get(holder) != process_of(self._looker.workers, holder)
-            return has_restarted and self._examined.get(holder) is not worker.link
+            has_been_away = places.examined.get(holder) != stint_of(self._looker.workers, holder)
+            return has_been_away and self._examined.get(holder) is not worker.link
         return holder not in self._examined and lacks_disks(places.folders.get(holder, {}))
 
     async def _note_unfinished(self, looks: Looks) -> None:
@@ -337,17 +344,20 @@ class Follower:
         """The table is as well checked as its least checked holder.
 
         An absent one is left out only if all that arrives there also arrives on a live one. One
-        that has drained is not absent.
+        that has drained is not absent, but nobody knows if the last originals are still on it.
         """
         places = await self._refresher.places(self.entry)
-        away = (await self._holders()).difference(present, places.drained)
+        unseen = (await self._holders()).difference(present)
+        away = unseen.difference(places.drained)
         table, known = await self._refresher.table(self.entry), {*present, *away}
         is_open = away and not self.entry.pinned
         missed = await asyncio.to_thread(unmatched, table, places, away, present) if is_open else ()
-        self._as_of = dict.fromkeys(away, self._added) | self._as_of
+        if drained := unseen - away:
+            unseen = away | drained & await asyncio.to_thread(last_homes, table, present)
+        self._as_of = dict.fromkeys(unseen, self._added) | self._as_of
         times = [self._as_of.get(h, -inf) for h in ({*present, *missed} if present else known)]
         self.checked = min([*times, *self._unfinished.values()], default=-inf)
-        self.absent_checked = min((self._as_of.get(h, -inf) for h in away), default=inf)
+        self.absent_checked = min((self._as_of.get(h, -inf) for h in unseen), default=inf)
         self._listed = sorted(known - {SHARED})
         self.doubts = {holder: why for holder, why in self.doubts.items() if holder in known}
         if not present:
@@ -380,7 +390,14 @@ class Follower:
         while True:
             entry = self.entry
             places = await self._refresher.places(entry)
+            if (ended := await self._departures.settle(entry, self._as_of)) is None:
+                await self._is_newest(entry)
+                continue
+            if ended:  # they may have been moved
+                due, within = set(self._looker.holders(entry.source)), 0.0
             looks = await self._look(places, due, within)
+            if await self._has_shut_out(entry, looks):
+                continue
             is_timed = self.began - self._refreshed >= (entry.refresh_every or inf) * 0.9
             if entry.pinned and not is_timed:
                 if await self._has_struck_lost(entry, looks):
@@ -388,12 +405,13 @@ class Follower:
                 await self._compare(entry, looks)
                 return looks
             self._refreshed = self.began
-            if not (self._is_news(entry, places, looks) or await self._has_disk_back(entry, looks)):
+            is_news = ended or self._is_news(entry, places, looks)
+            if not (is_news or await self._has_disk_back(entry, looks)):
                 self.doubts = {h: why for h, why in self.doubts.items() if h not in looks.seen}
                 self._unsettled_since = inf
                 return looks
             table = await self._refresher.table(entry)
-            for before, earlier in reversed(outrun) if not entry.refresh_problem else ():
+            for before, earlier in reversed(outrun) if not (entry.refresh_problem or ended) else ():
                 if await asyncio.to_thread(has_overtaken, table, looks, before, earlier):
                     self.doubts = {h: why for h, why in self.doubts.items() if h not in looks.seen}
                     self._stirred.update(looks.seen)
@@ -401,7 +419,7 @@ class Follower:
             began = time.monotonic()
             try:
                 async with self._refresher.turn(entry.name):
-                    taken = await self._take(entry, places, looks)
+                    taken = await self._take(entry, places, looks, ended)
             finally:
                 rest = max(REST * (time.monotonic() - began), LEAST_REST)
                 self._rest_until = time.monotonic() + min(rest, LONGEST_GAP / 2)
@@ -409,6 +427,19 @@ class Follower:
             if taken:
                 return taken
             outrun.append((table, looks))
+
+    async def _has_shut_out(self, entry: Entry, looks: Looks) -> bool:
+        """A survey that is under way may have seen a change that has since been undone.
+
+        It would take the table back to an older view than these looks, unless a commit spoils it.
+        """
+        times = {holder: seen.reverted for holder, seen in looks.seen.items() if seen.reverted}
+        if times.items() <= self._reverted.items():
+            return False
+        await self._refresher.amend(entry, await self._refresher.table(entry))
+        await self._is_newest(entry)
+        self._reverted |= times
+        return True
 
     async def _look(self, places: SourceState, holders: set[str], within: float = 0.0) -> Looks:
         timeout = HOLDER_SECONDS if self.entry.source.startswith(ON_WORKERS) else LOOK_SECONDS
@@ -439,7 +470,9 @@ class Follower:
         table = await self._refresher.table(entry)
         return bool(await returned(self._looker.workers, table, places, looks.seen))
 
-    async def _take(self, entry: Entry, places: SourceState, looks: Looks) -> Looks | None:
+    async def _take(
+        self, entry: Entry, places: SourceState, looks: Looks, ended: Set[str] = frozenset()
+    ) -> Looks | None:
         """None if the table has been surveyed since `entry`, which is then learnt.
 
         The loss of a last copy is confirmed by a second look at every holder: a listing takes
@@ -472,7 +505,7 @@ class Follower:
         busy = {p for p, at in self._unfinished.items() if self.began > at + UNSETTLED_SECONDS}
         self.arriving = {holder: seen.files for holder, seen in looks.seen.items()}
         try:
-            taken = await self._refresher.take(entry, looks, listed, may_wait, busy)
+            taken = await self._refresher.take(entry, looks, listed, may_wait, busy, ended)
         except Unsettled:
             self._unsettled_since = min(self._unsettled_since, self.began)
             self._stirred.update(looks.seen)

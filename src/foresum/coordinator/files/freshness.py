@@ -115,7 +115,7 @@ class Following:
     def hear(self, notice: Stirred) -> None:
         for follower in self._followers.values():
             if follower.entry.source == notice.source:
-                follower.hear(notice.holder, notice.is_loss)
+                follower.hear(notice)
 
     def describe(self, entry: Entry, since: float = -inf, asked: float = inf) -> Entry:
         """The entry, with all that is known here. It is stale unless checked since that time.
@@ -125,7 +125,7 @@ class Following:
         if (follower := self._followers.get(entry.lineage)) is None:
             return entry
         follower.learn(entry)
-        entry, now = follower.entry, time.monotonic()
+        entry, clock, now = follower.entry, time.time(), time.monotonic()  # a pause adds to age
         drift = entry.drift[1] if entry.drift[0] == entry.surveys else ""
         doubts = {*(follower.firm_doubts or [drift])} - {"", entry.refresh_problem}
         doubts |= self._scrubs.doubts(entry)
@@ -138,7 +138,7 @@ class Following:
             why = why or "listing them takes too long"
             problem = problem or f"they have not been checked for {FRESH_SECONDS:.0f} s: {why}"
         age = now - min(follower.checked, follower.absent_checked)
-        checked = time.time() - age if age < inf else None
+        checked = clock - age if age < inf else None
         if checked is None and follower.checked > -inf:  # an absent holder was never seen here
             checked = entry.added
         if follower.awaited:

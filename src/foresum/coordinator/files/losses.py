@@ -48,12 +48,15 @@ async def check_folders(
         """The folders that hold files, and what is missing from those that keep none as it was.
 
         A file that has moved with its folder is not missing. On a worker's own disk, one that has
-        another in its place is.
+        another in its place is. One that is back from a lost disk is no sign of the disk that stood
+        in for that.
         """
         files, before = {file.path: file for file in now[holder]}, held.get(holder, [])
-        sound = {folder_of(f.path) for f in before if files.get(f.path) == f}
-        sound.update(looks.seen[holder].deleted)
+        kept, lost = {f.path for f in before if files.get(f.path) == f}, places.lost.get(holder, {})
+        sound = {*map(folder_of, kept.difference(lost)), *looks.seen[holder].deleted}
+        back = set(map(folder_of, kept.intersection(lost)))
         missing = [f for f in before if folder_of(f.path) not in sound]
+        missing = [f for f in missing if not (f.path in lost and folder_of(f.path) in back)]
         missing = [f for f in missing if holder != SHARED or f.path not in files]
         moved = {(f.size, f.stamp, f.inode) for f in files.values()} if missing else ()
         missing = [f for f in missing if (f.size, f.stamp, f.inode) not in moved]

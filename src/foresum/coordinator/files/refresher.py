@@ -127,20 +127,27 @@ class Refresher:
             raise TableError(str(error)) from error
 
     async def take(
-        self, entry: Entry, looks: Looks, listed: Collection[str], may_wait: bool, busy: Set[str]
+        self,
+        entry: Entry,
+        looks: Looks,
+        listed: Collection[str],
+        may_wait: bool,
+        busy: Set[str],
+        deleted: Set[str] = frozenset(),
     ) -> Entry | None:
         """Commit what was seen. None if another survey came first.
 
         A file that cannot be read while it is being written is no reason to call the table stale.
         But no version is fresh that has lost rows which may lie in such a file, or whose listing
         may be torn. If it `may_wait` for a better one, it raises `Unsettled`. The `busy` paths
-        have been waited for long enough.
+        have been waited for long enough. The `deleted` ones were told of by workers that have died.
         """
         if looks.is_torn and may_wait:
             raise Unsettled("its files are being moved")
         before, places = await self.table(entry), await self.places(entry)
         screen = await self.histories.screen(entry.name, entry.source, before)
         terms = await self._terms(entry, screen, NO_WAIVER, [entry.name])
+        terms = dataclasses.replace(terms, removed=deleted)
         found = await reconcile.resurvey(
             self._workers, entry.source, before, places, looks, listed, terms, True, busy
         )
@@ -188,10 +195,15 @@ class Refresher:
         return entry
 
     async def amend(
-        self, entry: Entry, table: Table, places: SourceState | None = None
+        self,
+        entry: Entry,
+        table: Table,
+        places: SourceState | None = None,
+        unsure: Collection[str] = (),
     ) -> Entry | None:
         """Commit another account of the same files. None if they have been surveyed since."""
-        problems, places = filter(None, [entry.refresh_problem]), places or await self.places(entry)
+        problems = filter(None, [entry.refresh_problem, *unsure])
+        places = places or await self.places(entry)
         places = await asyncio.to_thread(renumbered, places, await self.table(entry), table)
         return await self._commit(entry, Surveyed(table, places, [], list(problems)), None)
 

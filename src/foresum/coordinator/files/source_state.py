@@ -8,7 +8,7 @@ from itertools import chain
 from msgspec.structs import replace
 
 from foresum.coordinator.files.listings import UNKNOWN_LISTING, differences
-from foresum.coordinator.files.worker_calls import process_of
+from foresum.coordinator.files.worker_calls import process_of, stint_of
 from foresum.coordinator.pool.workers import Workers
 from foresum.model.catalog.entry import SourceState
 from foresum.model.codec import encode
@@ -54,11 +54,11 @@ def with_listings(
     pending |= {holder: sorted(paths.union(pending[holder])) for holder, paths in unlisted.items()}
     lost = {h: {p: at[p] for p in pending.get(h, ()) if p in at} for h, at in places.lost.items()}
     digests = places.digests | {holder: reply.digest for holder, reply in seen.items()}
-    examined = {name: process for name, process in places.examined.items() if name in digests}
-    examined |= {h: id for h in seen if seen[h].is_whole and (id := process_of(workers, h))}
+    examined = {name: stint for name, stint in places.examined.items() if name in digests}
+    examined |= {h: id for h in seen if seen[h].is_whole and (id := stint_of(workers, h))}
     last = max(places.restarts.values(), default=0)
     restarts = {h: last + 1 for h, id in examined.items() if places.examined.get(h, id) != id}
-    absent = (h for h, id in examined.items() if h not in seen and process_of(workers, h) != id)
+    absent = (h for h, id in examined.items() if h not in seen and stint_of(workers, h) != id)
     with_folder = {*places.with_folder} - seen.keys() | {h for h in seen if seen[h].has_folder}
     return replace(
         places,

@@ -40,6 +40,12 @@ def process_of(workers: Workers, name: str) -> str | None:
     return worker.hello.tenancy.process if worker and worker.hello.tenancy else None
 
 
+def stint_of(workers: Workers, name: str) -> str | None:
+    """It differs once the worker has been down or cut off, as its users may not have reached it."""
+    process = process_of(workers, name)
+    return process and f"{process}/{workers.live[name].hello.stint}"
+
+
 async def ask_each(
     workers: Workers,
     orders: Sequence[tuple[object, Sequence[str], float]],

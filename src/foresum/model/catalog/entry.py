@@ -97,9 +97,9 @@ class SourceState(Struct, frozen=True):
     rotten: dict[str, list[str]] = {}
     """By holder, the replicas' ids of the files whose copies there were found damaged."""
     examined: dict[str, str] = {}
-    """By worker, the process whose listing was last gone through whole."""
+    """By worker, the stint in which its listing was last gone through whole: see `stint_of`."""
     restarts: dict[str, int] = {}
-    """By worker, a number for its latest new process. They rise in the order of being examined."""
+    """By worker, a number for its latest new stint. They rise in the order of being examined."""
     absent_since: dict[str, int] = {}
     """By absent worker, the highest of those numbers while it was last seen."""
     drained: dict[str, str] = {}

@@ -35,7 +35,7 @@ WHOLE_SECONDS = 8.0
 """A watched source is listed whole so often, or half as often for a caller who cannot wait."""
 DOUBT_SECONDS = 25.0
 """A log that may have a later commit only makes its listing seem older, until it seems so old."""
-HISTORY, MOST_DELETED, MOST_CREATED = 256, 4096, 4096
+HISTORY, MOST_BASES, MOST_DELETED, MOST_CREATED = 256, 16, 4096, 4096
 TORN = "files came and went while they were listed, so some may be missed or counted twice"
 EVENTS = (
     flags.CREATE | flags.DELETE | flags.MOVED_FROM | flags.MOVED_TO | flags.MODIFY
@@ -86,6 +86,8 @@ class Seen(Struct, frozen=True):
     """Whether the doubt is that other workers see files in a `bare` folder."""
     has_folder: bool = False
     """Whether the worker's own disk has the folder that the source spells out."""
+    reverted: float = 0.0
+    """If the listing is the known one again after being another, the worker's time of that."""
 
 
 class Stirred(Struct, frozen=True):
@@ -95,6 +97,11 @@ class Stirred(Struct, frozen=True):
     holder: str
     is_loss: bool
     """Whether a file may have gone or been rewritten. If not, there are only new ones."""
+    departed: dict[str, int] = {}
+    """The stamps of files that have just left the worker's own disk. Each is told of at once, as
+    that disk may be lost before the next look."""
+    bases: tuple[int, ...] = ()
+    """The digests of listings since which files have only been deleted."""
 
 
 class _Times(NamedTuple):
@@ -148,12 +155,15 @@ class Watch:
         notifier: Notifier | None,
         stir: Callable[[bool], None],
         note: Callable[[list[Listed]], None] | None = None,
+        depart: Callable[[list[Listed]], None] | None = None,
     ) -> None:
         """`stir` is told of each change that is heard of, and whether it may be a loss.
 
         `note` is told of each file that joins the listing or leaves it, before any caller is.
+        `depart` is told of the listed files that are heard to be deleted or moved.
         """
         self._source, self._folder, self._stir, self._note = source, folder, stir, note
+        self._depart = depart
         self._notifier = None if s3.is_url(source) else notifier
         self._is_shared = not source.startswith(listing.ON_WORKERS)
         self._lister = Source(source)
@@ -162,7 +172,11 @@ class Watch:
         self._listings = Listings()
         self._files: dict[str, Listed] = {}
         """The listing that callers are told of."""
-        self._digest = 0
+        self._digest, self._reverted = 0, 0.0
+        self._bases: deque[int] = deque(maxlen=MOST_BASES)
+        """The digests since a file last came or changed."""
+        self._is_plain = False
+        """Whether the latest update, which may be under way, has only deletions to take."""
         self._history: deque[tuple[int, Collection[str]]] = deque(maxlen=HISTORY)
         """Earlier digests, each with the paths that changed next."""
         self._walk: listing.Walk | None = None
@@ -198,11 +212,13 @@ class Watch:
     def update(self, order: Look, asked: float) -> None:
         """List once more. That may only confirm the listing before."""
         began, before = time.monotonic(), self._latest_times
+        was_plain, self._is_plain = self._is_plain or self._listings.is_settled, False
+        walk, self._walk = self._walk, None
         events = {self._heard.popleft() for _ in range(len(self._heard))}
+        self._is_plain = bool(walk and was_plain and _are_deletions(events))
         heard = {path for path, _ in events}
         came, left = (any(mask & way for _, mask in events) for way in (ARRIVALS, DEPARTURES))
         stirs, self._has_new_folder = Stirs(came, left, self._has_new_folder), False
-        walk, self._walk = self._walk, None
         is_thorough = order.is_thorough and before.thorough < asked
         is_due = began - before.listed >= WHOLE_SECONDS * (1 if order.within else 2)
         if walk and not (is_thorough or is_due or None in heard or self._has_shifted(walk)):
@@ -255,7 +271,14 @@ class Watch:
         deleted = list(self._deleted) if gone or is_whole else []
         bare = self._walking.bare if self._walking and self._is_shared else []
         rest = self._doubt, deleted, bare, self._ages(files)
-        return Seen(self._digest, files, gone, *facts, *rest, has_folder=self._has_folder)
+        seen = Seen(self._digest, files, gone, *facts, *rest, has_folder=self._has_folder)
+        return replace(seen, reverted=self._reverted) if self._digest == order.known else seen
+
+    def bases(self) -> tuple[int, ...]:
+        """As in `Stirred`, going by all that has been heard."""
+        is_plain = _are_deletions(self._heard.copy())
+        is_plain = is_plain and (self._is_plain or bool(self._walk and self._listings.is_settled))
+        return tuple(self._bases) if is_plain else ()
 
     def hear(self, folder: str, name: str, mask: int) -> None:
         walk = self._walking
@@ -276,10 +299,17 @@ class Watch:
             if is_folder or walk.wants(path):
                 self._heard.append((None if is_folder else path, mask))
                 self._stir(path in self._listings.latest or bool(is_folder and not mask & ARRIVALS))
+        if self._depart and mask & DEPARTURES:
+            self._depart(self._listed_at(listing.join(folder, name), mask))
 
     def close(self) -> None:
         if self._notifier:
             self._notifier.remove(self, self._descriptors)
+
+    def _listed_at(self, path: str, mask: int) -> list[Listed]:
+        if mask & flags.ISDIR and mask & flags.MOVED_FROM:  # one that is deleted is empty
+            return [f for f in list(self._files.values()) if f.path.startswith(f"{path}/")]
+        return [file] if (file := self._files.get(path)) else []
 
     def _hear_writer(self, path: str, mask: int, is_plain: bool) -> None:
         if is_plain and mask & flags.MODIFY:
@@ -374,7 +404,17 @@ class Watch:
             change = _hash(changes[path]) - _hash(self._files.get(path))
             self._digest = (self._digest + change) % 2**64
         apply(changes, self._files)
+        if changed:
+            is_old = any(digest == self._digest for digest, _ in self._history)
+            self._reverted = time.monotonic() if is_old else 0.0
+            if any(changes[path] for path in changed):
+                self._bases.clear()
+            self._bases.append(self._digest)
         self._times, self._doubt = times, doubt
+
+
+def _are_deletions(events: Iterable[tuple[str | None, int]]) -> bool:
+    return all(mask & flags.DELETE for _, mask in events)
 
 
 def _hash(file: Listed | None) -> int:

@@ -40,6 +40,8 @@ class Links:
         this_flow().network.widen(WORKER_WINDOW)
         self._tls = node_context(config.certificates, server=False)
         self._coordinators: list[Link] = []
+        self._greeted = self._stint = 0
+        """The links to coordinators that are open, and how often the last has closed."""
         self._unfit: TTLCache[Link, Unavailable] = TTLCache(len(config.coordinators), UNFIT_SECONDS)
         self._peers: dict[str, asyncio.Task[Link]] = {}
         self._wanted: set[str] = set()
@@ -58,8 +60,16 @@ class Links:
             uplinks.learn(news)
 
         async def greet(link: Link) -> None:
+            self._greeted += 1
             try:
-                reply = await link.call(hello, Planners, HELLO_TIMEOUT)
+                await serve(link)
+            finally:
+                self._greeted -= 1
+                self._stint += not self._greeted
+
+        async def serve(link: Link) -> None:
+            try:
+                reply = await link.call(replace(hello, stint=self._stint), Planners, HELLO_TIMEOUT)
             except Refused as refusal:
                 refusals.put_nowait(refusal)
                 return
@@ -69,6 +79,8 @@ class Links:
             await asyncio.shield(link.closed)
             self._coordinators.remove(link)
             uplinks.lose_coordinator(reply)
+            for other in self._coordinators:  # after a cut, only sending shows that they are closed
+                other.send(Ping())
 
         handlers = {**for_coordinators, Planners: learn}
         kept = [

@@ -2,7 +2,8 @@
 
 Listing is all waiting, so it is done in a thread, outside the queue. Callers who wait together
 share the next listing. A coordinator that has looked is told once of the next new file, and once of
-the next loss, so a stream of changes costs it no more messages than it makes looks.
+the next loss, so a stream of changes costs it no more messages than it makes looks. But it is told
+of every file that leaves the worker's own disk.
 """
 
 import asyncio
@@ -26,7 +27,11 @@ class _Source:
         self, source: str, holder: str, folder: Path, notifier: Notifier | None, note: Note | None
     ) -> None:
         self._source, self._holder = source, holder
-        self.watch = Watch(source, folder, notifier, self._stir, note)
+        self.watch = Watch(
+            source, folder, notifier, self._stir, note, self._depart if holder else None
+        )
+        self.callers: set[Link] = set()
+        self._departed: dict[str, int] = {}
         self.turn = asyncio.Lock()
         self.untold: dict[bool, set[Link]] = {False: set(), True: set()}
         """Who is to be told of a new file, and of a loss."""
@@ -35,6 +40,17 @@ class _Source:
     def _stir(self, is_loss: bool) -> None:
         while self.untold[is_loss]:
             self.untold[is_loss].pop().send(Stirred(self._source, self._holder, is_loss))
+
+    def _depart(self, files: list[Listed]) -> None:
+        if files and not self._departed:
+            asyncio.get_running_loop().call_soon(self._tell_departed)
+        self._departed |= {file.path: file.stamp for file in files}
+
+    def _tell_departed(self) -> None:
+        notice = Stirred(self._source, self._holder, True, self._departed, self.watch.bases())
+        self._departed = {}
+        for link in self.callers:
+            link.send(notice)
 
 
 class Watches:
@@ -49,7 +65,7 @@ class Watches:
         async with source.turn:
             if self._notifier:
                 self._notifier.drain()
-            for links in source.untold.values():
+            for links in source.callers, *source.untold.values():
                 links -= {known for known in links if known.closed.done()}
                 links.add(link)
             if not source.watch.is_current(order, asked):

@@ -5,6 +5,7 @@ import os
 import shutil
 import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -277,3 +278,42 @@ def test_a_disk_apart_may_go_back_and_lose_a_file_that_has_no_replica(pool):
         stale = pool.db.table(pool.name).info.stale
         pool.path(0, "").unlink()
     assert "lost.parquet may have been deleted on worker-0" in stale
+
+
+@pytest.mark.parametrize("how", ["dropped", "renamed", "replaced"])
+def test_an_add_names_a_lone_file_that_an_earlier_table_lost_to_a_rollback(pool, how):
+    for number, name in enumerate(["lost", "undone", "moved", "kept"]):
+        pool.put([0], f"{name}.parquet", x=[10**number])
+    table, source = pool.add(pinned=True), f"workers:{pool.name}"
+    pool.power_off(0)
+    if how != "replaced":
+        table.drop()
+    pool.path(0, "lost.parquet").unlink()
+    pool.put([0], "undone.parquet", x=[20])
+    pool.path(0, "moved.parquet").rename(pool.path(0, "new.parquet"))
+    pool.start_all()
+    pool.name += "_2" * (how == "renamed")
+    add = partial(pool.db.add_table, pool.name, source, samples=False, replace=how == "replaced")
+    with pytest.raises(foresum.TableError, match=r"^\w+/lost.parquet, \w+/undone.parquet counted"):
+        add(forget_absent=True)
+    with pytest.raises(foresum.TableError, match=r"^\w+/undone.parquet counted.* on worker-0"):
+        add(accept="*/lost.parquet")
+    add(accept="*/[lu]*.parquet")
+    assert pool.total() == 1120
+    pool.db.add_table(other := pool.name + "_3", source, samples=False)
+    pool.db.table(other).drop()
+
+
+@pytest.mark.parametrize("is_cleared", [False, True])
+def test_files_that_are_seen_to_change_between_a_drop_and_an_add_need_no_operator(pool, is_cleared):
+    for number, name in enumerate(["deleted", "rewritten"]):
+        pool.put([0], f"{name}.parquet", x=[10**number])
+    pool.add().drop()
+    if is_cleared:
+        pool.path(0, "").rename(pool.workers[0].folder / "old")
+        pool.path(0, "").mkdir()
+    else:
+        pool.path(0, "deleted.parquet").unlink()
+    pool.put([1 if is_cleared else 0], "rewritten.parquet", x=[20])
+    pool.add()
+    assert pool.total() == 20

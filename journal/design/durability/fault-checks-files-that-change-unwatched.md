@@ -33,7 +33,7 @@ was ended or replaced after the backup that was restored.
 
 ## What it found in the new rule
 
-The first five, and the last, came from reading the code, and were then shown by short scripts. All but the last row were mended.
+The first five, and the last, came from reading the code, and were then shown by short scripts. All were mended.
 
 | Trigger | Result |
 | --- | --- |
@@ -43,7 +43,7 @@ The first five, and the last, came from reading the code, and were then shown by
 | The returning copy had grown, or been renamed | It passed for a new file. |
 | The holder returned before any survey, as in a pinned table | The deletion passed for tidying: 22 for 11. |
 | A table in doubt was dropped or replaced, or gave the file up | The doubt was lost: 22 for 11. Two random seeds found it. |
-| A table is dropped, and a rollback then takes a file with no replica | The next add counts what is there. The manual says so. |
+| A table is dropped, and a rollback then takes a file with no replica | The next add lacked it, with no word. [It is now refused](../files/life-of-a-file.md#between-a-drop-and-an-add). |
 
 ## Two older faults, found by the long runs
 

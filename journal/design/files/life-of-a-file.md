@@ -49,6 +49,22 @@ An independent model on real processes then found eight more in the first draft:
 | A path and a hash know a returning file (two cases) | A log had grown, or been rotated, while its worker was away | Its holder and inode know it too, at that worker's return |
 | A doubt may end with its table | A drop, a replacement or `forget_absent` let the parts back in | An add inherits it, and a file that leaves in doubt gets a tombstone |
 
+## Between a drop and an add
+
+A drop kept labels only of files with several copies. So a rollback that then took a lone file was never told, and nor was one
+that brought back a lone file which had been deleted since the drop. A drop now keeps a label of every file. An add under any
+name, or a replacement, asks the holders about those that it lacks.
+
+| Option | Why not |
+| --- | --- |
+| Count the file in doubt, as a live table does | There is nothing to read, and a label has no summary. Every job would fail until it was settled. |
+| A stale table without the file | It needs a new kind of doubt, with no chunk, through every survey. An operator is at hand during an add. |
+| Let `forget_absent` settle it | It is passed for other workers, and would hide the loss. It settles only lost disks, files that absent workers have, and losses that were told. |
+| Excuse a source of which no file is left | A disk may go back to before them all. |
+
+So the add is refused, until `accept` covers the path. A witness, a tombstone, retention, a rename or growth excuses a file.
+The cost: a machine that restarts between the drop and the deletion is no witness, as it has not listed the file since.
+
 ## What the search of sequences showed
 
 `tests/repair/test_lifecycle.py` tries every sequence of six of 24 events on two holders. It catches each of four planted

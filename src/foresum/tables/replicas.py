@@ -30,8 +30,10 @@ ID = re.compile(r"[0-9a-f]{16}-[0-9a-f]{24}(\.\w+)?")
 CALL_SECONDS, SLOWEST_BYTES_S = 30.0, 1e6
 
 Reason = Literal["deleted", "replaced", "purged", "surplus"]
-Fate = Literal["there", "deleted", "overwritten", "unknown"]
-"""Of an original that no table names, the surest first. The middle two have a witness."""
+Fate = Literal["there", "deleted", "overwritten", "cleared", "unknown", "lost"]
+"""Of an original that no table names, the surest first. The second and third have a witness. So has
+one that is `cleared`, but an empty folder stands in for its own. One that is `lost` went with a
+disk."""
 
 
 class Home(Struct, frozen=True, array_like=True):
@@ -68,6 +70,8 @@ class Label(Struct, frozen=True, array_like=True):
     """The homes on forgotten workers."""
     is_doubted: bool = False
     """Whether its table had it in doubt, so that not even an original settles that."""
+    is_missed: bool = False
+    """Whether its table had said that an original was lost, or had vanished."""
 
 
 class Replica(Struct, frozen=True, array_like=True):
@@ -248,7 +252,8 @@ def record_of(chunk: Chunk, places: SourceState, live: Collection[str] = ()) -> 
     }
     doubted_on = places.doubted.get(chunk.id) or min(label.homes.keys() & live, default="")
     is_doubted = chunk.id in places.doubted
-    return replace(label, doubted_on=doubted_on, forgotten=forgotten, is_doubted=is_doubted)
+    label = replace(label, doubted_on=doubted_on, forgotten=forgotten, is_doubted=is_doubted)
+    return replace(label, is_missed=any(chunk.path in places.lost.get(h, ()) for h in label.homes))
 
 
 def family_of(table: str) -> str:

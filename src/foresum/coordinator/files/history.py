@@ -99,9 +99,13 @@ class Histories:
         return await self._load_labels(history.labels)
 
     async def last_files(self, name: str) -> dict[str, Label]:
-        """Likewise, of the files that may outlive their deletion on one worker, as of a drop."""
+        """Likewise, with those of the last table's other files, as of a drop."""
         history = await self.read(name)
         return await self._load_labels(history.originals) | await self.labels(history)
+
+    async def last_originals(self, name: str) -> dict[str, Label]:
+        """Of just those others, which had no replica."""
+        return await self._load_labels((await self.read(name)).originals)
 
     async def _load_labels(self, blob: str | None) -> dict[str, Label]:
         return decode(await self._entries.blobs.get(blob), dict[str, Label]) if blob else {}
@@ -173,13 +177,13 @@ class Histories:
 
 
 def labels_in(table: Table, places: SourceState, live: Collection[str]) -> dict[str, Label]:
-    """Of its files that have replicas or several originals, or are in doubt."""
-    copied = (
-        chunk
-        for chunk in table.chunks
-        if chunk.replicas or len(chunk.holders) > 1 or chunk.id in places.doubted
-    )
-    return {piece_of(table.name, chunk): record_of(chunk, places, live) for chunk in copied}
+    """Of its files on workers' disks, less lone ones with no rows, which change no answer."""
+    counts = table.summaries["rows"].to_pylist() if table.is_local and table.chunks else ()
+    return {
+        piece_of(table.name, chunk): record_of(chunk, places, live)
+        for chunk, rows in zip(table.chunks, counts, strict=False)
+        if rows != 0 or chunk.replicas or len(chunk.holders) > 1 or chunk.id in places.doubted
+    }
 
 
 def _by_holders(table: Table) -> Held:

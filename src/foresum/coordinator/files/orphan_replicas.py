@@ -116,11 +116,11 @@ async def trace(workers: Workers, labels: Mapping[str, Label]) -> dict[str, Fate
         for name in label.homes.keys() & workers.live.keys():
             ids[name].append(id)
     orders = {n: Trace([labels[id] for id in ids[n]], tenancy_of(workers, n)) for n in ids}
-    fates: dict[str, Fate] = dict.fromkeys(labels, "unknown")
+    fates = dict[str, Fate]()
     for name, told in (await ask_all(workers, orders, list[Fate])).items():
         for id, fate in zip(ids[name], told, strict=True):
-            fates[id] = min(fates[id], fate, key=get_args(Fate).index)
-    return fates
+            fates[id] = min(fates.get(id, fate), fate, key=get_args(Fate).index)
+    return {id: fates.get(id, "unknown") for id in labels}
 
 
 async def search(
@@ -216,6 +216,10 @@ async def ended_meanwhile(
 
     One that only may have ended gets a tombstone too, which does no more than make a return stale.
     """
+
+    def has_live_home(label: Label) -> bool:
+        return not workers.live.keys().isdisjoint(label.homes)
+
     reasons, rows = dict[str, Reason](), [tombstones.NO_ROWS]
     gone = {
         id: label
@@ -228,7 +232,7 @@ async def ended_meanwhile(
             reasons[id] = "deleted" if fate == "deleted" else "replaced"
             witnesses = {h: process for h in label.homes if (process := process_of(workers, h))}
             rows.append(tombstones.rows_of(label, dict.fromkeys(label.homes, 0), witnesses))
-        elif fate == "unknown" and (label.is_doubted or label.homes.keys() & workers.live.keys()):
+        elif fate in ("cleared", "unknown", "lost") and (label.is_doubted or has_live_home(label)):
             rows.append(tombstones.rows_of(label, dict.fromkeys(label.homes, 0), {}))
     return reasons, np.concatenate(rows)
 

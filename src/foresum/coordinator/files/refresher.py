@@ -25,6 +25,7 @@ from foresum.coordinator.files import (
     losses,
     orphan_replicas,
     pinned_holders,
+    predecessors,
     reconcile,
     remedies,
     tombstones,
@@ -306,12 +307,43 @@ class Refresher:
             return {}
         table, labels = await self.table(new), await self._last_files(new.name, old)
         reasons, rows = await orphan_replicas.ended_meanwhile(self._workers, labels, table)
+        dropped = await self._dropped_files(new)
+        _, more = await orphan_replicas.ended_meanwhile(self._workers, dropped, table)
+        rows = np.concatenate([more, rows])
         others = await names_over(self._entries, new.source) - {new.name.lower()}
         if len(theirs := await self._retired.ended(*others)):
             own = await self._retired.ended(new.name)
             rows = np.concatenate([await asyncio.to_thread(tombstones.beyond, theirs, own), rows])
         absent = {name for label in labels.values() for name in label.homes} - {*self._workers.live}
         return await self._retired.adding(new.name, reasons, rows, table.chunks, Sight(absent))
+
+    async def refuse_unwitnessed(self, old: Entry | None, new: Entry, waiver: Waiver) -> None:
+        """A first version must not lack the earlier tables' files, unless they have ended."""
+        if not new.source.startswith(ON_WORKERS):
+            return
+        labels = await self._dropped_files(new)
+        with suppress(NotFound):  # a table whose blobs are lost is mended by replacing it
+            if old is None:
+                labels |= await self.histories.last_originals(new.name)
+            elif old.table:
+                kept = {c.piece for c in (await self.table(old)).chunks if c.replicas}
+                own = await self._last_files(new.name, old)
+                labels |= {id: own[id] for id in own.keys() - kept}
+        if labels:
+            names = {new.name.lower(), *await names_over(self._entries, new.source)}
+            table, ended = await self.table(new), await self._retired.ended(*names)
+            await predecessors.refuse_unwitnessed(self._workers, new, table, labels, ended, waiver)
+
+    async def _dropped_files(self, new: Entry) -> dict[str, Label]:
+        """Those in its source that had no replica when tables of other names were dropped."""
+        labels = dict[str, Label]()
+        for name in await names_over(self._entries, new.source) - {new.name.lower()}:
+            with suppress(NotFound):
+                if (await self._entries.read(name))[0] is None:
+                    labels |= await self.histories.last_originals(name)
+        return await asyncio.to_thread(
+            lambda: {id: f for id, f in labels.items() if orphan_replicas.lists(new.source, f.path)}
+        )
 
     async def _last_files(self, name: str, old: Entry | None) -> dict[str, Label]:
         """What is known of those of the table that is being replaced, or else was dropped."""

@@ -44,6 +44,17 @@ def for_lost(table: str, lost: Lost, places: SourceState, call: str = "refresh")
     return told
 
 
+def for_unwitnessed(paths: Mapping[str, Collection[str]]) -> list[str]:
+    """Of an earlier table's files that an add would lack, by a worker that had each."""
+    return [
+        f"{in_brief(own)} counted in an earlier table, and has gone or changed on {holder} with no "
+        "witness, as when a disk is lost or rolled back (put it back or, to take what is there "
+        f"now, add the table with --accept {shlex.quote(glob.escape(min(own)))}"
+        f"{', or a glob that covers them all' * (len(own) > 1)})"
+        for holder, own in paths.items()
+    ]
+
+
 def for_doubted(table: Table, places: SourceState) -> list[str]:
     """Of those that have other copies. They are told of together, as they are settled so."""
     every = {table.by_id[id].path: at for id, at in places.doubted.items() if id in table.by_id}

@@ -176,6 +176,8 @@ class Catalog:
                 took = time.monotonic() - began
             if old and before and not asked.forget_absent:
                 await self.refresher.refuse_losses(old, before, entry)
+            waived = changed(waiver, forget_absent=asked.forget_absent)
+            await self.refresher.refuse_unwitnessed(old, entry, waived)
             version = old.version + 1 if old else 1
             private = bool(old and old.guard.private) if asked.private is None else asked.private
             guard = guard_after(old, entry, caller.user, private)

@@ -95,9 +95,11 @@ class Witness:
 
     def trace(self, order: Trace) -> list[Fate]:
         @cache
-        def is_same_disk(folder: str, noted: tuple[tuple[str, int], ...]) -> bool:
-            asked = CheckFolders({}, [folder], dict(noted), order.tenancy)
-            return bool(noted) and not check_folders(asked, self._data).lost
+        def fate_of_folder(folder: str, noted: tuple[tuple[str, int], ...]) -> Fate:
+            if not noted:
+                return "unknown"
+            now = check_folders(CheckFolders({}, [folder], dict(noted), order.tenancy), self._data)
+            return "cleared" if now.remade else "lost" if now.lost else "there"
 
         def fate(label: Label) -> Fate:
             home, path = label.homes[self._name], self._data / label.path
@@ -110,8 +112,10 @@ class Witness:
                 end = "deleted"
             except OSError:
                 return "unknown"
-            is_seen = self.find(FindWitnessed({label.path: home.stamp}))
-            return end if is_seen and is_same_disk(*place) else "unknown"
+            folder = fate_of_folder(*place)
+            if not self.find(FindWitnessed({label.path: home.stamp})):
+                return "lost" if folder in ("cleared", "lost") else "unknown"
+            return end if folder == "there" else folder
 
         return list(map(fate, order.labels))
 

@@ -4,7 +4,9 @@ import asyncio
 import time
 from unittest.mock import AsyncMock, Mock
 
-from foresum.coordinator.files import follower, reconcile
+from msgspec.structs import replace
+
+from foresum.coordinator.files import follower, freshness, reconcile
 from foresum.coordinator.files.freshness import Following
 from foresum.coordinator.files.listings import Looker
 from foresum.model.catalog.entry import Entry, SourceState
@@ -54,5 +56,41 @@ async def test_a_job_outwaits_a_deletion_that_lets_a_new_file_lie_still(monkeypa
     following._followers[entry.lineage].checked = time.monotonic()
     following.suspect(entry.lineage)
     assert (await following.for_job(entry, False)).refresh_problem is None
+    following.stop()
+    await asyncio.sleep(0)
+
+
+async def test_nobody_waits_for_a_round_that_cannot_clear_an_absence(monkeypatch):
+    async def one_round(self):
+        if rounds:
+            await asyncio.Event().wait()  # a worker is late
+        rounds.append(self.began)
+        self._asked["live"] = self.began, workers.live["live"].link
+        self._as_of = {"live": self.began, "gone": self.began - 60}
+        await self._reckon(["live"], Mock(failed={}))
+
+    rounds, workers = [], Mock(live={"live": Mock()})
+    entry = Entry(name="t", source="workers:", table="v", places="with gone")
+    places = {
+        "with gone": SourceState(["live"], digests={"live": 1, "gone": 1}, loners=["gone"]),
+        "without": SourceState(["live"], digests={"live": 1}),
+    }
+    monkeypatch.setattr(follower.Follower, "_round", one_round)
+    monkeypatch.setattr(freshness, "ROUND_SECONDS", 3600)
+    refresher = Mock(
+        table=AsyncMock(return_value=Mock(chunks=[], holders=set())),
+        places=AsyncMock(side_effect=lambda entry: places[entry.places]),
+        correct=AsyncMock(return_value=entry),
+    )
+    following = Following(Mock(), Looker(workers), refresher, Mock(), (0, 1), NO_UPGRADES)
+    await following.for_job(entry, False)
+    repaired = replace(entry, table="w", surveys=1)
+    async with asyncio.timeout(30):
+        assert "on gone alone" in (await following.for_job(repaired, False)).refresh_problem
+        assert await following.has_looked(entry.lineage, time.monotonic())
+    forgotten = replace(repaired, places="without", surveys=2)
+    submit = asyncio.create_task(following.for_job(forgotten, False))
+    assert not (await asyncio.wait([submit], timeout=0.2))[0], "a round would now clear it"
+    submit.cancel()
     following.stop()
     await asyncio.sleep(0)

@@ -18,6 +18,7 @@ from collections.abc import Awaitable, Callable, Collection, Set
 from contextlib import suppress
 from math import inf
 
+from async_lru import alru_cache
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
@@ -79,6 +80,8 @@ class Follower:
         self.checked = -inf
         """Every change that a connected holder had before this time is in `entry`, or else in its
         problem."""
+        self._present_checked = -inf
+        """The same, if no absent holder held it back."""
         self.absent_checked = inf
         """The same, of the absent holders. Users are told the earlier of the two."""
         self.unchecked = ""
@@ -132,6 +135,7 @@ class Follower:
         self._gap, self._rest_until, self._retry_at = LEAST_GAP, -inf, -inf
         self._is_hurried = self._is_running = self._lacked_workers = False
         self._wake, self._ended = asyncio.Event(), asyncio.Event()
+        self._missed = alru_cache(1)(self._find_missed)
 
     @property
     def is_suspect(self) -> bool:
@@ -172,6 +176,17 @@ class Follower:
     def has_regained_workers(self) -> bool:
         """Whether there are some now, though the last round had none to ask."""
         return self._lacked_workers and bool(self._looker.workers.live)
+
+    async def is_beyond_rounds(self, since: float) -> bool:
+        """Whether only an absence keeps `checked` before that time, which no round can change.
+
+        The newest entry is judged, as a survey since the last round may have forgotten the absent.
+        """
+        if not self.checked < since <= self._present_checked or self.entry.pinned:
+            return False
+        present = frozenset(self._looker.holders(self.entry.source))
+        missed = await self._missed(self.entry.table, self.entry.places, present)
+        return not self.newcomers() and any(self._as_of.get(h, inf) < since for h in missed)
 
     def learn(self, entry: Entry) -> None:
         is_noted = entry.refresh_problem not in (None, self.entry.refresh_problem)
@@ -357,6 +372,8 @@ class Follower:
         self._as_of = dict.fromkeys(unseen, self._added) | self._as_of
         times = [self._as_of.get(h, -inf) for h in ({*present, *missed} if present else known)]
         self.checked = min([*times, *self._unfinished.values()], default=-inf)
+        times = [*(self._as_of.get(h, -inf) for h in present), *self._unfinished.values()]
+        self._present_checked = min(times) if present else -inf
         self.absent_checked = min((self._as_of.get(h, -inf) for h in unseen), default=inf)
         self._listed = sorted(known - {SHARED})
         self.doubts = {holder: why for holder, why in self.doubts.items() if holder in known}
@@ -373,6 +390,14 @@ class Follower:
             self.unchecked = in_brief(
                 [f"{h}: {e}" if h else str(e) for h, e in looks.failed.items()]
             )
+
+    async def _find_missed(
+        self, version: str | None, state: str | None, present: frozenset[str]
+    ) -> set[str]:
+        entry = replace(self.entry, table=version, places=state)
+        table, places = await self._refresher.table(entry), await self._refresher.places(entry)
+        away = expected(entry.source, table, places).difference(present, places.drained)
+        return await asyncio.to_thread(unmatched, table, places, away, present)
 
     async def _holders(self) -> set[str]:
         if not self.entry.source.startswith(ON_WORKERS):

@@ -162,7 +162,8 @@ class Following:
             self._proved[entry.lineage] = built
         follower, now = self._follower(entry), time.monotonic()
         follower.use()
-        if follower.checked < asked - FRESH_SECONDS + 1 and not follower.firm_doubts:
+        is_old = follower.checked < (due := asked - FRESH_SECONDS + 1)
+        if is_old and not (follower.firm_doubts or await follower.is_beyond_rounds(due)):
             is_due = follower.newcomers() or follower.has_regained_workers
             since = now if is_due else max(now - FRESH_SECONDS / 2, follower.relearnt)
             await follower.await_round(since, ROUND_SECONDS)
@@ -194,6 +195,8 @@ class Following:
         if follower is None or follower.firm_doubts or follower.entry.refresh_problem:
             return True
         if follower.checked >= asked - FRESH_SECONDS and not await self._unlisted(follower):
+            return True
+        if await follower.is_beyond_rounds(asked - FRESH_SECONDS):
             return True
         is_due = follower.is_failing or follower.newcomers()
         if not await follower.await_round(time.monotonic() if is_due else asked, ROUND_SECONDS):

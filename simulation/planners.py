@@ -10,11 +10,11 @@ from msgspec import json
 
 from foresum.model.config import Config, Member
 from foresum.model.errors import Fenced
-from foresum.model.job import Job
 from foresum.model.messages.cells import CellReport
 from foresum.model.messages.control import Conclude, Publish
 from foresum.model.messages.tasks import Report
-from foresum.planner import Source
+from foresum.model.synopses.synopsis import Synopsis
+from foresum.model.table import Table
 from foresum.planner.process import sending
 from foresum.planner.process.server import PlannerProcess
 from foresum.system import TICK
@@ -26,9 +26,9 @@ from simulation.world import Act, Details, this_node
 
 
 class Preloaded(PlannerProcess):
-    async def _source(self, job: Job) -> Source:
+    async def load(self, table: str, synopsis: str | None) -> tuple[Table, Synopsis | None]:
         load = this_node().load
-        return Source(job, load.table, load.synopsis, {})
+        return load.table, load.synopsis
 
 
 class PlannerNode(Process):

@@ -26,7 +26,7 @@ from foresum.model.codec import ChunkSet, decode
 from foresum.model.config import Config, Limits, Member
 from foresum.model.errors import QueryError, Unavailable
 from foresum.model.job import Request
-from foresum.model.messages.control import NameTables, Publish, Start, Stop
+from foresum.model.messages.control import NameTables, Publish, Start, Started, Stop
 from foresum.model.snapshot import Answer, Manifest, Page
 from foresum.sql import table_names
 
@@ -102,7 +102,7 @@ class PlannerLink:
             reply.set_exception(QueryError("there is no column nonsense"))
         else:
             self.starts.append(start)
-            reply.set_result(None)
+            reply.set_result(Started({}, "leaf"))
         return reply
 
 

@@ -10,12 +10,15 @@ import pytest
 from msgspec.structs import replace
 
 import foresum
+from foresum.engine import Engine
 from foresum.model.config import Config, Limits
 from foresum.model.errors import Fenced, NeedsRows
 from foresum.model.job import Job, Request
 from foresum.model.messages.control import Start
+from foresum.planner.composite.graphs import PinnedTable
+from foresum.planner.composite.routes import Graph, Query, Stages, choose, nothing_more
 from foresum.planner.process.server import PlannerProcess
-from simulation.cluster import table_of
+from foresum.tables import survey_here
 from tests.sql.messy import difference
 
 ROWS = """SELECT i AS id, (hash(i) % 7)::INT AS slot, (hash(-i) % 1000000)::INT AS price,
@@ -105,15 +108,40 @@ def test_a_limit_that_outgrows_its_stage_keeps_its_rows(db, duck):
 
 
 @pytest.mark.parametrize("is_adopted", [False, True])
-async def test_a_small_tables_rows_are_asked_for_whoever_starts_the_job(is_adopted):
+async def test_a_small_tables_rows_are_asked_for_whoever_starts_the_job(root, duck, is_adopted):
+    table = survey_here(engine := Engine(), "small", str(root / "small"))
     process = PlannerProcess(Config(()), Mock())
-    process._start_alone = process.start_graph = AsyncMock(return_value=None)
-    process._staged.start = AsyncMock(side_effect=NeedsRows("a window"))
-    process.table = AsyncMock(return_value=table_of([1000]))
-    job = Job("job", "ann", 0.0, Request("a window"), "version", None)
+    process.load = AsyncMock(return_value=(table, None))
+    process._graphs.start = Mock()
+
+    async def compile(_key, _user, function, args, *_):
+        return function(engine, *args)
+
+    process.compile, request = compile, Request("SELECT lag(price) OVER (ORDER BY id) FROM small")
+    job = Job("job", "ann", 0.0, request, "version", None)
     with pytest.raises(NeedsRows):
         await process._start(None, Start(job, 2, is_adopted=is_adopted))
-    await process._start(None, Start(replace(job, whole=""), 2, is_adopted=is_adopted))
+    started = await process._start(None, Start(replace(job, whole=""), 2, is_adopted=is_adopted))
+    assert started.route == "graph" and process._graphs.start.called
+
+
+def test_a_job_keeps_its_route_wherever_another_could_serve(db, root):
+    by_slot = "(SELECT slot, sum(price) AS n FROM large GROUP BY 1)"
+    stages = f"SELECT (SELECT count(*) FROM large) / max(n) FROM {by_slot}"
+    routes = {f"FROM {by_slot}": "leaf", stages: "stages"}
+    routes["SELECT count(*) FROM large JOIN large b USING (id)"] = "graph"
+    assert {sql: db.submit(sql).compiled().job.route for sql in routes} == routes
+
+    pinned = PinnedTable("v", survey_here(engine := Engine(), "large", str(root / "large")), None)
+    for sql, had, kind in [
+        (f"FROM {by_slot}", "stages", Stages),
+        (f"FROM {by_slot}", "graph", Graph),
+        (stages, "graph", Graph),
+        (stages, "leaf", Stages),
+    ]:
+        job = Job("job", "ann", 0.0, Request(sql), "v", None, route=had)
+        query = Query(job, [pinned], {}, 1, Config(()).tuning.planner)
+        assert isinstance(choose(engine, query, nothing_more), kind)
 
 
 async def test_a_job_may_begin_again_as_fragments_before_its_first_start_has_returned():

@@ -49,7 +49,7 @@ def test_many_groups_are_joined_on_workers_unless_that_costs_an_early_answer(
     table = tables.survey_here(engine := Engine(), "hits", str(folder))
     question = scripts.Question(Request(sql), 0.0, {"hits": table.layout}, {})
     stage_plan = scripts.plan_stages(engine, question, {})
-    assert routing.has_bulky_result(stage_plan, [table], lookup_mb << 20) == is_moved
+    assert routing.has_bulky_result(engine, stage_plan, [table], lookup_mb << 20) == is_moved
 
 
 def test_such_a_query_is_described_and_answered(db, folder):

@@ -7,6 +7,7 @@ allocate. So the kernel is asked to refuse memory past a ceiling. Most code then
 
 import ctypes
 import resource
+import signal
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -34,6 +35,22 @@ def cap_memory(memory_mb: int) -> None:
     hard = resource.getrlimit(resource.RLIMIT_DATA)[1]
     if hard == resource.RLIM_INFINITY or ceiling < hard:
         resource.setrlimit(resource.RLIMIT_DATA, (ceiling, ceiling))
+
+
+@contextmanager
+def limiting_cpu(seconds: float) -> Iterator[None]:
+    """The kernel ends the process once it has had so much more."""
+    signal.setitimer(signal.ITIMER_PROF, seconds, seconds)
+    try:
+        yield
+    finally:
+        signal.setitimer(signal.ITIMER_PROF, 0)
+
+
+def renew_cpu_limit() -> None:
+    """What follows has all of the limit again, if there is one."""
+    _, seconds = signal.getitimer(signal.ITIMER_PROF)
+    signal.setitimer(signal.ITIMER_PROF, seconds, seconds)
 
 
 def _keep_freed_memory() -> None:

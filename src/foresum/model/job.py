@@ -24,6 +24,7 @@ JobState = Literal["running", "exact", "stopped", "cancelled", "failed"]
 Awaited = Literal["", "holder", "worker", "table", "retry"]
 """What holds a job up: no worker that has some file is there, no worker at all is, its table is not
 ready, or a fault has yet to pass."""
+RouteKind = Literal["leaf", "stages", "graph"]
 ColumnsByTable = dict[str, tuple[str, ...]]
 """By the table's name in lower case."""
 
@@ -149,6 +150,8 @@ class Job(Struct, frozen=True):
     """Where its rows are written. Its answer then only says what was written."""
     rests_on_types: bool = False
     """Whether it reads a view of Postgres's dialect, translated for the types that it pinned."""
+    route: RouteKind | None = None
+    """As it was first compiled. A later owner takes it again, wherever there is a choice."""
 
     @property
     def pins(self) -> list[Pin]:
@@ -165,6 +168,7 @@ class Job(Struct, frozen=True):
         """One of its stages, as a job of one large table."""
         pin = self.others.get(table) or self.pins[0]
         alone = replace(self, others={}, whole=None, written=None, makes=None, **asdict(pin))
+        alone = replace(alone, route="leaf")
         return replace(alone, id=f"{self.id}{STAGE_MARK}{number}", request=request, lookups=lookups)
 
     def narrow(self, table: str, layout: Layout) -> Layout:

@@ -168,7 +168,7 @@ REUSE = Shortcut(
     Job,
     safe=features("Job.", "id user submitted request table synopsis lookups edition format stale")
     | features("Job.", "guards lineage checked absent moves follows")
-    | features("Job.", "groups visible reads")
+    | features("Job.", "groups visible reads route")
     | features("Job.", "others whole written originals loans")
     | features("Loan.", "takers givers")
     | features("Job.", "origins rests_on_types")

@@ -27,7 +27,7 @@ from msgspec.structs import replace
 from foresum import fold
 from foresum.engine import Engine
 from foresum.fold.state import SPARED
-from foresum.model.codec import ChunkSet, encode
+from foresum.model.codec import ChunkSet, decode, encode
 from foresum.model.job import ANSWERS_EDITION
 from foresum.model.plan import Plan
 from foresum.model.shortcuts import PARTIALS
@@ -89,6 +89,13 @@ class Partials(NamedTuple):
     @property
     def chunks(self) -> ChunkSet:
         return ChunkSet().union(*(run.chunks for run in self.runs))
+
+
+def read(data: bytes | None) -> Kept | None:
+    """None if the job is to keep nothing. With no bytes, it has nothing to take."""
+    if data is None:
+        return None
+    return decode(data, Kept) if data else Kept(b"", "", [], ChunkSet())
 
 
 def plan_in(source: Source, kept: Kept | None) -> Plan | None:

@@ -105,7 +105,7 @@ class _Compiler:
         plan = first
         for later in [*blocks[1:], None]:
             _require_window(block)
-            if any("SELECT" in key.sql for key in plan.keys):
+            if block.cut and any(key.find("subquery") for key in block.cut.keys):
                 raise Tangled
             steps.append(_step(self._engine, plan, block))
             if later:

@@ -44,8 +44,16 @@ from foresum.model.errors import (
     TableError,
     Unavailable,
 )
-from foresum.model.job import ANSWERS_EDITION, ColumnsByTable, Job, Progress
-from foresum.model.messages.control import Bill, Conclude, KeepPartials, Publish, Start, Stop
+from foresum.model.job import ANSWERS_EDITION, Job, Progress
+from foresum.model.messages.control import (
+    Bill,
+    Conclude,
+    KeepPartials,
+    Publish,
+    Start,
+    Started,
+    Stop,
+)
 from foresum.model.snapshot import Manifest
 from foresum.system import Background
 
@@ -154,9 +162,9 @@ class Ownership:
             async with owned.turn:
                 if stand_in is None:
                     async with while_wanted(require_caller):
-                        reads = await self._start(owned, None, retry_after)
-                    is_short = len(encode(reads)) <= MOST_READS_BYTES
-                    job = owned.job = replace(job, reads=(is_short and reads) or {})
+                        started = await self._start(owned, None, retry_after)
+                    reads = started.reads if len(encode(started.reads)) <= MOST_READS_BYTES else {}
+                    job = owned.job = replace(job, reads=reads, route=started.route)
                 fence, more = await check(), beside(job)
                 await (settle or self._store.settle)(
                     lambda view: rules.create(view, job, self._me, epoch, fence, more)
@@ -361,7 +369,7 @@ class Ownership:
 
     async def _start(
         self, owned: OwnedJob, last: Manifest | None, retry_after: float = 0.0
-    ) -> ColumnsByTable:
+    ) -> Started:
         self._require(owned)
         owned.planner = planner = self.planners.least_busy()
         planner.jobs.add(owned.job.id)
@@ -370,7 +378,7 @@ class Ownership:
             past = owned.kept, owned.carried, owned.is_recorded
             later = {version: newest for version, (newest, _) in owned.holders.items()}
             order = Start(owned.job, owned.epoch, last, retry_after, *past, holders=later)
-            reply = planner.link.begin_call(order, ColumnsByTable)
+            reply = planner.link.begin_call(order, Started)
             owned.dropped.add_done_callback(lambda _: reply.cancel())
             ends: list[asyncio.Future[Any]] = [reply, owned.dropped]
             await asyncio.wait(ends, timeout=LONGEST_TURN, return_when=asyncio.FIRST_COMPLETED)

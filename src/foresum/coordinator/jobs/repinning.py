@@ -166,7 +166,7 @@ class Repinning:
             copies, loans = await widened(own, self._named, job.request.sql, bool(job.makes))
             originals = {name: own[name] for name in copies} | job.originals
             job = replace(job, lookups=job.lookups | copies, originals=originals, loans=loans)
-        return replace(job, edition=ANSWERS_EDITION, reads={})
+        return replace(job, edition=ANSWERS_EDITION, reads={}, route=None)
 
     async def _with_lookup(self, job: Job, name: str, asked: float = inf) -> Job:
         """Files are read again. Of an upload, it keeps the rows that it pinned."""

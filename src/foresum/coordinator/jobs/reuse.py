@@ -32,7 +32,7 @@ def question(job: Job) -> bytes | None:
         return None
     request = replace(job.request, reuse=True)
     job = replace(job, id="", user="", groups=(), submitted=0.0, checked=None, moves=0, reads={})
-    return encode(replace(job, request=request, written=None, absent=()))
+    return encode(replace(job, request=request, written=None, absent=(), route=None))
 
 
 class Reuse:

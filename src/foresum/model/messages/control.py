@@ -10,7 +10,7 @@ from pyroaring import AbstractBitMap, FrozenBitMap
 
 from foresum.model.catalog.entry import View
 from foresum.model.causes import Cause
-from foresum.model.job import Awaited, Job
+from foresum.model.job import Awaited, ColumnsByTable, Job, RouteKind
 from foresum.model.snapshot import Manifest
 
 
@@ -54,7 +54,7 @@ class GetKept(Struct, frozen=True):
 
 
 class Start(Struct, frozen=True):
-    """Compile and run a job. The reply is its `reads`, or `QueryError` if its SQL is refused."""
+    """Compile and run a job. The reply is `Started`, or `QueryError` if its SQL is refused."""
 
     job: Job
     epoch: int
@@ -69,6 +69,13 @@ class Start(Struct, frozen=True):
     """Its epoch does not tell, as coordinators take turns in those."""
     holders: dict[str, str] = {}
     """For some of its tables' versions, a later one that says where their files now are."""
+
+
+class Started(Struct, frozen=True):
+    """These are as in `Job`."""
+
+    reads: ColumnsByTable
+    route: RouteKind
 
 
 class Compile(Struct, frozen=True):

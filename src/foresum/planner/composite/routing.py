@@ -4,7 +4,6 @@ A stage's result passes through the coordinator, which is slow for a row for eac
 that no early answer would serve sooner is moved, and only for keys that are too many for a rollup.
 """
 
-import re
 from collections.abc import Sequence
 from contextlib import suppress
 from math import inf, sqrt
@@ -20,6 +19,8 @@ from foresum.model.sql.types import INTEGERS
 from foresum.model.table import Table
 from foresum.planner.composite.graphs import most_values
 from foresum.planner.composite.scripts import Question, StagePlan
+from foresum.sql import read_expressions
+from foresum.sql.expressions.expression import BETWEEN, TRUE, Expr
 from foresum.sql.pruning.summary import Summaries
 
 LEAST_ROWS = 2_000_000
@@ -27,11 +28,9 @@ MOST_PASSED_ROWS = 2**26
 """More cannot pass through a coordinator."""
 WIDE_BYTES = 5
 """A column that takes more for each row has many values. A dictionary's codes take under half."""
-_NOT_NULL = re.compile(r'NOT \(t\."[^"]*" IS NULL\)')
-_RANGE = re.compile(r" (?:[<>]=?|BETWEEN) ")
-_FLAG = r'(^|\(|AND |OR |NOT )t\."[^"]*"($|\)| AND| OR)'
-_SELECTIVE = re.compile(rf"(?<![<>])=|~| (IN|LIKE|IS)\b|\w(?<!CAST)\(|{_FLAG}")
-"""Anything in a filter but ranges, `<>` and `IS NOT NULL`, which are taken to keep many rows."""
+_RANGES = "<", "<=", ">", ">=", BETWEEN
+_ARITHMETIC = "+", "-", "*", "/", "//", "%"
+_PLAIN_KINDS = "name", "field", "literal", "cast", "try_cast"
 RANGE_KEEPS = 0.5
 UNIQUE_BYTES = 7.5
 """Integers that take more hardly repeat within a row group, so other groups have other values."""
@@ -39,7 +38,9 @@ LEAST_IDS, ID_BYTES = 100_000, 0.5
 """Integers are taken for serial ids if they span so many values, and each row stores so much."""
 
 
-def has_bulky_result(stage_plan: StagePlan, tables: Sequence[Table], lookup_bytes: int) -> bool:
+def has_bulky_result(
+    engine: Engine, stage_plan: StagePlan, tables: Sequence[Table], lookup_bytes: int
+) -> bool:
     """Whether some stage is likely to hand on millions of groups, for no early answer.
 
     There is none either if a later stage needs those groups, and they cannot fit in a lookup, or
@@ -57,8 +58,8 @@ def has_bulky_result(stage_plan: StagePlan, tables: Sequence[Table], lookup_byte
         if plan is not last or rest is not None or last.outer is not None:
             # With nothing to lose, a filter is not trusted to keep few rows.
             judged = plan if is_early or is_listed or plan.steps[1:] else replace(plan, filter=None)
-            size = _key_bytes(judged, table := by_name[plan.table], lookup_bytes)
-            is_sure = size and not (is_listed or _RANGE.search(plan.filter or ""))
+            size = _key_bytes(engine, judged, table := by_name[plan.table], lookup_bytes)
+            is_sure = size and not (is_listed or _ranges_in(_filter_of(engine, plan)))
             is_most = is_sure and _is_most_of_the_work(table, size, by_name[last.table])
             is_in_the_way = stage.name in needed and (size > lookup_bytes or is_most)
             if size and (not (is_early or is_listed) or is_in_the_way):
@@ -86,8 +87,8 @@ def is_copied_by_fragments(stage_plan: StagePlan) -> bool:
     return is_plain or any(each.most is None or each.most > MOST_PASSED_ROWS for each in listings)
 
 
-def has_many_groups(plan: Plan, table: Table) -> bool:
-    return _key_bytes(plan, table, 0) > 0
+def has_many_groups(engine: Engine, plan: Plan, table: Table) -> bool:
+    return _key_bytes(engine, plan, table, 0) > 0
 
 
 def can_be_graph(engine: Engine, question: Question) -> bool:
@@ -100,15 +101,36 @@ def can_be_graph(engine: Engine, question: Question) -> bool:
     return False
 
 
-def _key_bytes(plan: Plan, table: Table, lookup_bytes: int) -> float:
+def _filter_of(engine: Engine, plan: Plan) -> Expr:
+    return read_expressions(engine, [plan.filter])[0] if plan.filter else TRUE
+
+
+def _ranges_in(condition: Expr) -> int:
+    return sum(p.kind in ("operator", "form") and p.text in _RANGES for p in condition.walk())
+
+
+def _keeps_many(condition: Expr) -> bool:
+    """Only ranges, `<>` and `IS NOT NULL` are taken to, and only of columns and their sums."""
+    match condition.kind, condition.text, condition.args:
+        case "operator", "NOT", (test,) if test.text == "IS NULL":
+            return test.args[0].is_column()
+        case "operator", "AND" | "OR" | "NOT", parts:
+            return all(map(_keeps_many, parts))
+        case "operator" | "form", symbol, sides if symbol in (*_RANGES, "<>"):
+            values = (part for side in sides for part in side.walk())
+            return all(p.kind in _PLAIN_KINDS or p.text in _ARITHMETIC for p in values)
+    return condition.kind == "literal"
+
+
+def _key_bytes(engine: Engine, plan: Plan, table: Table, lookup_bytes: int) -> float:
     """At least what the values of a key take, if the plan keeps many. Otherwise 0."""
     if plan.having or plan.qualify or plan.is_cut or plan.joins:
         return 0
-    condition = _NOT_NULL.sub("", plan.filter or "")
+    condition = _filter_of(engine, plan)
     known, keys = Summaries(table.layout, table.summaries), {key.sql for key in plan.keys}
     rows = known.rows.sum()
-    kept = rows * RANGE_KEEPS ** len(_RANGE.findall(condition))
-    if _SELECTIVE.search(condition) or not kept >= LEAST_IDS:
+    kept = rows * RANGE_KEEPS ** _ranges_in(condition)
+    if not (_keeps_many(condition) and kept >= LEAST_IDS):
         return 0
     names = [name for name in known.types if f"t.{quote(name)}" in keys]
     if plan.steps[1:]:  # Its groups stay on workers, and the scan's kernel is quicker for numbers.

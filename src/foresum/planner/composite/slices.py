@@ -19,6 +19,7 @@ import pyarrow.compute as pc
 from msgspec import DecodeError, Struct
 
 from foresum.compiler.slicing import Core
+from foresum.engine import Engine
 from foresum.estimate.shards.slices import Outlook, Totals, estimate_slices
 from foresum.estimate.terms import aggregates_in
 from foresum.model.codec import ChunkSet, decode
@@ -34,11 +35,13 @@ from foresum.planner.composite.slicing import SlicePlan
 from foresum.scheduler import Dispatcher, Execution, Host
 from foresum.scheduler.fragments import ShardedChunks, TableScan
 from foresum.scheduler.machines import Machine
+from foresum.sql import read_expressions
 
 ROW_CPU, QUICK_SCANS = 4e-7, 10
 """A join or a window is taken to cost so many seconds a row. A job is sliced if it should take as
 long as so many of `quick_scan`."""
 SOME_CORES = 8
+_COUNTS = {"count", "count_distinct"}
 FIRST_SECONDS, MOST_FIRST_SHARE = 0.4, 1 / 32
 """The first slice should take the pool so long, which is about what its own steps take anyway."""
 MOST_WAVES = 4
@@ -122,7 +125,7 @@ def is_worth_slicing(dispatcher: Dispatcher, scans: Mapping[int, TableScan]) -> 
     return _seconds(dispatcher, scans) > QUICK_SCANS * dispatcher.tuning.planner.quick_scan
 
 
-def is_never_early(plan: Plan) -> bool:
+def is_never_early(engine: Engine, plan: Plan) -> bool:
     """Whether a stage aggregates its groups again, or counts ids by the dates of a lookup.
 
     Or it counts repeats, as rows less ids. The stage would take those from unrelated samples.
@@ -130,7 +133,8 @@ def is_never_early(plan: Plan) -> bool:
 
     def has_repeats(sql: str) -> bool:
         own = {plan.aggregates[i].function for i in aggregates_in(sql, len(plan.aggregates))}
-        return " - " in sql and own == {"count", "count_distinct"}
+        parts = read_expressions(engine, [sql])[0].walk() if own == _COUNTS else ()
+        return any((p.kind, p.text, len(p.args)) == ("operator", "-", 2) for p in parts)
 
     is_dated = bool(plan.joins and plan.is_series and plan.counts_distinct)
     return plan.outer is not None or is_dated or any(has_repeats(x.sql) for x in plan.outputs)

@@ -19,7 +19,7 @@ from foresum.compiler import compile_query
 from foresum.engine import Engine
 from foresum.estimate import Estimate, Estimator, Ranking
 from foresum.model import costs
-from foresum.model.codec import ChunkSet, decode
+from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
 from foresum.model.job import STAGE_MARK, ColumnsByTable, Job, Request
 from foresum.model.messages.tasks import Probe, Read
@@ -136,13 +136,25 @@ def prepare(
 
     With `kept`, which may be empty, the job takes what it can of that, and will keep its own runs.
     """
-    earlier = decode(kept, partials.Kept) if kept else None
-    plan, table = partials.plan_in(source, earlier) or plan_of(engine, source), source.table
+    earlier = partials.read(kept)
+    plan = partials.plan_in(source, earlier) or plan_of(engine, source)
+    return prepare_plan(engine, source, plan, earlier, scanned, quick)
+
+
+def prepare_plan(
+    engine: Engine,
+    source: Source,
+    plan: Plan,
+    kept: partials.Kept | None,
+    scanned: ChunkSet,
+    quick: Quick,
+) -> Prepared:
+    table = source.table
     engine.use_time_zone(plan.time_zone)
     reads = reads_of(engine, source, plan)
     if plan.listing:
         return _prepare_listing(engine, source, plan)._replace(reads=reads)
-    if kept is None or (taken := partials.take(engine, source, plan, earlier)) is None:
+    if kept is None or (taken := partials.take(engine, source, plan, kept)) is None:
         prepared = _prepare(engine, source, plan, scanned, quick)
         paths = partials.sparing(source, prepared.paths, prepared.pruned, None)
         return prepared._replace(paths=paths, reads=reads)

@@ -23,6 +23,7 @@ from typing import Any
 
 from foresum.engine import Engine
 from foresum.executors import Call, Executors
+from foresum.executors.confinement import limiting_cpu
 from foresum.model.disks import Hindered, machine_fault
 from foresum.model.errors import Crashed, Error, OutOfMemory, QueryError, Unavailable
 from foresum.model.tuning import PlannerTuning
@@ -238,11 +239,8 @@ class CallQueue:
 
 def _within(engine: Engine, seconds: float, function: Callable[..., Any], *args: object) -> Any:
     """In the executor, which the kernel ends once the call has had so much CPU."""
-    signal.setitimer(signal.ITIMER_PROF, seconds)
-    try:
+    with limiting_cpu(seconds):
         return function(engine, *args)
-    finally:
-        signal.setitimer(signal.ITIMER_PROF, 0)
 
 
 def _read_meter(ticket: Ticket, call: Call[Any]) -> None:

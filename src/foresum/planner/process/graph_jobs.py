@@ -6,7 +6,6 @@ The planner hosts each one, and so keeps its budget, publishes its answer and fe
 import asyncio
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 from math import inf
 from typing import Protocol, TypeVar
@@ -18,20 +17,17 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from foresum.compiler.leaf.typer import repeats_much
 from foresum.model.caching import SizedCache
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.config import Config
 from foresum.model.digests import digested
-from foresum.model.errors import NeedsRows, NotFound, Overloaded, QueryError
-from foresum.model.job import STAGE_MARK, ColumnsByTable, Job
+from foresum.model.errors import NotFound, Overloaded, QueryError
+from foresum.model.job import STAGE_MARK, Job
 from foresum.model.messages.control import Conclude, Publish, Start, Story, access_column
 from foresum.model.messages.exchange import ShardRows
 from foresum.model.messages.tasks import fragment_spec
-from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, ChunkStates, Manifest
 from foresum.model.synopses.rollup import Demand
-from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import NO_TABLE, Table
 from foresum.planner import Inputs, Planner
 from foresum.planner.composite.graphs import (
@@ -39,17 +35,14 @@ from foresum.planner.composite.graphs import (
     PinnedTable,
     PreparedGraph,
     manifest_of,
-    prepare_graph,
 )
-from foresum.planner.composite.scripts import attempt
+from foresum.planner.composite.routes import Query, graph_of
 from foresum.planner.composite.slices import (
     Slice,
     SlicedExecution,
     are_edges_cheap,
     first_share_for,
-    is_never_early,
     is_worth_slicing,
-    may_be_sliced,
     slices_in,
     soonest_first,
 )
@@ -79,10 +72,6 @@ class Process(Protocol):
         args: tuple[object, ...],
         reused: tuple[object, ...] = (),
     ) -> T: ...
-
-    async def load(self, table: str, synopsis: str | None) -> tuple[Table, Synopsis | None]: ...
-
-    async def lookup(self, blob: str) -> pa.Table: ...
 
     def stop(self, job: str, epoch: int) -> None: ...
 
@@ -169,71 +158,26 @@ class GraphJobs:
         """Of each job's own table, by the job's id and the time of its submit."""
         self._reruns: dict[str, asyncio.Future[pa.Table]] = {}
 
-    async def tables(self, job: Job) -> list[PinnedTable]:
-        load = self._process.load
-        return [PinnedTable(pin.table, *await load(pin.table, pin.synopsis)) for pin in job.pins]
-
-    async def _lookups(self, job: Job) -> dict[str, pa.Table]:
-        return {name: await self._process.lookup(blob) for name, blob in job.lookups.items()}
-
-    async def prepare(
-        self, job: Job, tables: list[PinnedTable], floors: Floors, key: str = ""
-    ) -> PreparedGraph:
+    async def prepare(self, query: Query, key: str = "") -> PreparedGraph:
         """Raises `QueryError` if the query is refused."""
-        lookups = await self._lookups(job)
-        reused = *(part for each in tables for part in each.reused), *lookups.values()
-        args = prepare_graph, job, tables, lookups, floors
-        prepared: PreparedGraph | QueryError
-        prepared = await self._process.compile(key, job.user, attempt, args, reused)
-        if isinstance(prepared, QueryError):
-            may_need_rows = prepared.is_unsupported and job.whole is None
-            raise NeedsRows(str(prepared)) if may_need_rows else prepared
-        return prepared
+        return await self._process.compile(key, query.job.user, graph_of, (query,), query.reused)
 
-    async def instead_of(self, job: Job, plan: Plan, key: str = "") -> PreparedGraph | None:
-        """The fragments of a job that one stage could answer, if only they can be ready early, or
-        if they work out once what each of its scans would."""
-        is_repeating = repeats_much(plan, await self._lookups(job))
-        if STAGE_MARK in job.id or not (is_repeating or is_never_early(plan)):
-            return None
-        tables = await self.tables(job)
-        if is_repeating or may_be_sliced(plan, *tables[0][1:], self._process.config.tuning.planner):
-            with suppress(QueryError):
-                prepared = await self.prepare(job, tables, {}, key)
-                is_sound = not any(f.last_resort for f in prepared.graph.fragments)
-                if is_sound and (is_repeating or prepared.slices):
-                    return prepared
-        return None
-
-    async def start(
-        self,
-        order: Start,
-        require_wanted: Callable[[], None],
-        prepared: PreparedGraph | None = None,
-        measures: list[int] | None = None,
-    ) -> ColumnsByTable:
-        job, tables = order.job, await self.tables(order.job)
-        floors = order.last.by_table() if order.last else {}
-        if floors or not prepared:
-            prepared = await self.prepare(job, tables, floors, f"{job.id}/{order.epoch}")
-        prepared = prepared if measures is None else prepared.with_measures(measures)
-        question = job, tables, {} if prepared.only_writes else await self._lookups(job), floors
-        require_wanted()
+    def start(self, order: Start, query: Query, prepared: PreparedGraph) -> None:
         if order.retry_after and any(scan.wanted for scan in prepared.scans):
             raise Overloaded.of("the workers have more scans than they can do", order.retry_after)
-        self._host(order, question, prepared)
-        return prepared.reads
+        self._host(order, (order.job, query.tables, query.lookups, query.floors), prepared)
 
-    async def rerun(self, job: Job, tables: list[PinnedTable], basis: bytes) -> pa.Table:
+    async def rerun(self, query: Query, basis: bytes) -> pa.Table:
         """The answer's checksums, from a run over files that prunes and inherits nothing.
 
         Given an early snapshot's `basis`, it gives that snapshot's cells instead.
         """
+        job, tables = query.job, query.tables
         if job.unloads:
             raise QueryError("a COPY keeps no rows to verify. Run its query, and verify that")
         none = ChunkSet()
         floors = {each.version: ChunkStates(each.table.everything, none, none) for each in tables}
-        prepared = await self.prepare(job, tables, floors)
+        prepared = await self.prepare(query._replace(floors=floors))
         replay = (
             slices_in(basis, prepared.slices[0] if prepared.slices else None) if basis else None
         )
@@ -244,7 +188,7 @@ class GraphJobs:
 
         request = replace(job.request, deadline=None, max_cost=None)
         job = replace(job, id=f"{uuid4().hex}{STAGE_MARK}0", request=request)
-        question = job, tables, await self._lookups(job), floors
+        question = job, tables, query.lookups, floors
         self._reruns[job.id] = checksums = asyncio.Future[pa.Table]()
         try:
             self._host(Start(job, 1), question, prepared, checking, replay)

@@ -6,14 +6,13 @@ from foresum import fold
 from foresum.engine import Engine
 from foresum.model.messages.api import Outline
 from foresum.model.plan import Plan
-from foresum.planner import Source, plan_of
+from foresum.planner import Source
 
 
-def outline_of(engine: Engine, source: Source) -> tuple[Plan, Outline]:
+def outline_of(engine: Engine, source: Source, plan: Plan, _: object) -> Outline:
     """The types are those that finishing gives, so it is done for no rows."""
-    plan = plan_of(engine, source)
     bare = plan if plan.outer else replace(plan, limit=0)
     lookups = {name: rows[:0] for name, rows in source.lookups.items()}
     answer = fold.finish(engine, bare, fold.empty(engine, plan), source.job.request, lookups)
     measures = [place for place, output in enumerate(plan.outputs) if output.is_measure]
-    return plan, Outline([output.name for output in plan.outputs], measures, answer.cells[:0])
+    return Outline([output.name for output in plan.outputs], measures, answer.cells[:0])

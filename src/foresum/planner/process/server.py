@@ -10,6 +10,7 @@ import gc
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from functools import partial
 from typing import TypeVar, cast
 from weakref import WeakKeyDictionary
 
@@ -26,9 +27,9 @@ from foresum.model.catalog.versions import reusable
 from foresum.model.codec import ChunkSet
 from foresum.model.config import Config, Member
 from foresum.model.digests import Rerun
-from foresum.model.errors import Error, Fenced, NeedsRows, NotFound, Overloaded, QueryError
+from foresum.model.errors import Error, Fenced, NotFound, Overloaded
 from foresum.model.forecast import Predict
-from foresum.model.job import STAGE_MARK, ColumnsByTable, Job
+from foresum.model.job import STAGE_MARK, Job
 from foresum.model.messages.api import Compiled, Outline
 from foresum.model.messages.control import (
     Attach,
@@ -48,28 +49,32 @@ from foresum.model.messages.control import (
     Spelled,
     SpellOut,
     Start,
+    Started,
     Stop,
     Story,
 )
 from foresum.model.messages.errands import RunErrand
 from foresum.model.messages.service import Evaluate, Translate, Translation
-from foresum.model.plan import Plan
+from foresum.model.snapshot import Manifest
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.planner import (
     Computation,
     Inputs,
     Planner,
+    Prepared,
     Source,
     hold,
-    plan_of,
     prepare,
     resume_of,
     tables_named,
     warm,
 )
-from foresum.planner.composite.graphs import PreparedGraph
-from foresum.planner.composite.scripts import Question, attempt
+from foresum.planner.composite import routes, scripts
+from foresum.planner.composite.graphs import PinnedTable, PreparedGraph
+from foresum.planner.composite.routes import Graph, Leaf, OfLeaf, Query, Route, Stages, Whole
+from foresum.planner.composite.scripts import Question
+from foresum.planner.compute.computations import prepare_plan
 from foresum.planner.job import RunningJob
 from foresum.planner.outlet import WorkerOrder
 from foresum.planner.partials import Recorder, keep
@@ -80,7 +85,7 @@ from foresum.planner.process.forecasting import forecast
 from foresum.planner.process.graph_jobs import GraphJobs
 from foresum.planner.process.outlining import outline_of
 from foresum.planner.process.sending import publish, put_page
-from foresum.planner.process.staged_jobs import Bulky, StagedJobs
+from foresum.planner.process.staged_jobs import StagedJobs
 from foresum.planner.process.worker_links import Hub
 from foresum.sql.postgres.compared import compared_types
 from foresum.sql.postgres.views import spell_out_views, translate_over_views
@@ -219,76 +224,72 @@ class PlannerProcess:
                 return self._as_proved(listed, await self._versions.load(synopsis, Synopsis))
         return self._as_proved(listed, None)
 
-    async def _source(self, job: Job) -> Source:
-        table, synopsis = await self.load(job.table, job.synopsis)
+    async def _query(self, job: Job, last: Manifest | None = None) -> Query:
+        tables = [PinnedTable(p.table, *await self.load(p.table, p.synopsis)) for p in job.pins]
+        if [each.table.name for each in tables[1:]] != list(job.others):  # `Job.stage` goes by them
+            raise Error("internal error: a job's tables are not pinned under their own names")
         lookups = {name: await self.lookup(blob) for name, blob in job.lookups.items()}
-        return Source(job, table, synopsis, lookups)
+        config, floors = self.config, last.by_table() if last else {}
+        if last and last.scanned and not (job.route or last.stages):  # an earlier release began it
+            job = replace(job, route="leaf")
+        return Query(job, tables, lookups, config.limits.lookup_mb, config.tuning.planner, floors)
 
-    async def _start(self, _: Link, order: Start) -> ColumnsByTable:
-        if order.holders:
-            with self._compiling(f"{order.job.id}/{order.epoch}") as require_wanted:
-                await self._relocate(order.holders)
-                require_wanted()
-        is_alone = len(order.job.pins) == 1 and not order.job.unloads
-        outcome = await self._start_alone(order) if is_alone else None
-        if isinstance(outcome, dict):
-            return outcome
-        with self._compiling(f"{order.job.id}/{order.epoch}") as require_wanted:
-            try:
-                return await self._staged.start(order, outcome)
-            except Bulky:
-                pass
-            except NeedsRows:
-                if not order.job.pins or await self._may_run_whole(order):
-                    raise
+    async def _route(self, key: str, query: Query, of_leaf: OfLeaf[T]) -> Route[T]:
+        job = query.job
+        route: Route[T] | Whole
+        route = await self.compile(key, job.user, routes.choose, (query, of_leaf), query.reused)
+        if not isinstance(route, Whole):
+            return route
+        args = query, route, (rows := await self.lookup(job.whole or ""))
+        return await self.compile(key, job.user, routes.choose_over, args, (*query.reused, rows))
+
+    async def _start(self, _: Link, order: Start) -> Started:
+        job, key, began = order.job, f"{order.job.id}/{order.epoch}", time.monotonic()
+        with self._compiling(key) as require_wanted:
+            await self._relocate(order.holders)
+            query = await self._query(job, order.last)
+            query = query._replace(kept=_kept(order), may_ask_for_rows=True)
             require_wanted()
-        return await self.start_graph(order)
-
-    async def _may_run_whole(self, order: Start) -> bool:
-        """Whether its one table may yet prove to be a lookup, whose rows keep their order."""
-        if order.job.whole is not None or order.job.others:
-            return False
-        table = await self.table(order.job.table)
-        return bool(table.sizes.sum() <= self.config.limits.lookup_mb << 20)
+            of_leaf = partial(prepare_plan, scanned=_resumed(order), quick=self._planner.quick())
+            route = await self._route(key, query, of_leaf)
+            require_wanted()
+            if isinstance(route, Leaf):
+                self._start_leaf(order, query.source, route.made, began)
+                return Started(route.made.reads or {}, "leaf")
+            if isinstance(route, Graph):
+                self._graphs.start(order, query, route.prepared)
+                return Started(route.prepared.reads, "graph")
+            question, table = query.question, await self.table(job.table)
+            if route.is_whole:
+                question = question.over(await self.lookup(job.whole or ""))
+            require_wanted()
+            await self._staged.start(order, table, question, route.stage_plan)
+            return Started(route.reads, "stages")
 
     async def start_graph(
         self, order: Start, graph: PreparedGraph | None = None, measures: list[int] | None = None
-    ) -> ColumnsByTable:
-        with self._compiling(f"{order.job.id}/{order.epoch}") as require_wanted:
-            return await self._graphs.start(order, require_wanted, graph, measures)
-
-    async def graph_measures(self, job: Job, key: str) -> list[int]:
-        with suppress(QueryError):
-            tables = await self._graphs.tables(job)
-            return (await self._graphs.prepare(job, tables, {}, key)).outline.measures
-        return []
+    ) -> None:
+        """Of a job whose stages have ended, or turned out not to serve."""
+        job, key = order.job, f"{order.job.id}/{order.epoch}"
+        with self._compiling(key) as require_wanted:
+            query = await self._query(replace(job, lookups={}) if graph else job, order.last)
+            graph = graph or await self._graphs.prepare(query, key)
+            graph = graph if measures is None else graph.with_measures(measures)
+            require_wanted()
+            self._graphs.start(order, query, graph)
 
     async def start_stage(self, order: Start) -> None:
-        if isinstance(outcome := await self._start_alone(order), QueryError):
-            raise outcome
-
-    async def _start_alone(self, order: Start) -> ColumnsByTable | QueryError | None:
-        """Gives what it reads, if it has started as one stage."""
-        job, last, key = order.job, order.last, f"{order.job.id}/{order.epoch}"
-        began = time.monotonic()
+        job, key, began = order.job, f"{order.job.id}/{order.epoch}", time.monotonic()
         with self._compiling(key) as require_wanted:
-            source = await self._source(job)
+            source = (await self._query(job)).source
             require_wanted()
-            resumed = run.chunks if (run := resume_of(job, last)) else ChunkSet()
-            args = resumed, self._planner.quick(), order.kept.data if order.kept else None
-            prepared = await self._attempt(key, source, prepare, *args)
+            args = source, _resumed(order), self._planner.quick(), _kept(order)
+            prepared = await self.compile(key, job.user, prepare, args, source.reused)
             require_wanted()
-            if isinstance(prepared, QueryError):
-                return prepared
-            is_begun_alone = last and not last.stages and last.scanned  # by an earlier release
-            is_cut_up = not is_begun_alone and await self._staged.is_better(job, prepared.plan, key)
-            may_slice = not (is_cut_up or (last and not last.fragments))
-            graph = await self._graphs.instead_of(job, prepared.plan, key) if may_slice else None
-            require_wanted()
-        if is_cut_up:
-            return None
-        if graph:
-            return await self.start_graph(order, graph)
+            self._start_leaf(order, source, prepared, began)
+
+    def _start_leaf(self, order: Start, source: Source, prepared: Prepared, began: float) -> None:
+        job, last, key = order.job, order.last, f"{order.job.id}/{order.epoch}"
         spared = prepared.pruned | prepared.paths.rolled
         spared |= prepared.recorder.taken.chunks if prepared.recorder else ChunkSet()
         ask = self.config, self._planner, source, prepared, source.table.everything - spared
@@ -301,7 +302,6 @@ class PlannerProcess:
         if order.kept and prepared.recorder:
             self._recorders[self._planner.jobs[key]] = order.kept.hint, prepared.recorder
         self._stepper.wake()
-        return prepared.reads or {}
 
     @contextmanager
     def _compiling(self, key: str) -> Iterator[Callable[[], None]]:
@@ -321,54 +321,29 @@ class PlannerProcess:
                 self._starting.pop(key, None)
 
     async def _plan(self, _: Link, order: Compile) -> Compiled:
-        try:
-            if not isinstance(plan := await self._try_alone(order.job, plan_of), Plan):
-                return await self._staged.compiled(order.job, plan)
-            if await self._staged.is_better(order.job, plan):
-                return replace(await self._staged.compiled(order.job, None), plan=plan)
-            if sliced := await self._graphs.instead_of(order.job, plan):
-                return Compiled(order.job, plan, graph=sliced.graph)
-        except NeedsRows as refusal:
-            return Compiled(order.job, None, graph=(await self._graph(order.job, refusal)).graph)
-        return Compiled(order.job, plan)
+        job = order.job
+        route = await self._route("", await self._query(job), routes.nothing_more)
+        if isinstance(route, Leaf):
+            return Compiled(job, route.plan)
+        if isinstance(route, Graph):
+            return Compiled(job, route.alone, graph=route.prepared.graph)
+        return Compiled(job, route.alone, route.stage_plan.plans, route.stage_plan.script.rest)
 
-    async def _predict(self, link: Link, order: Predict) -> Outline:
-        compiled = await self._plan(link, Compile(order.job))
-        predicted = await forecast(self, self._graphs, self._planner, compiled)
-        return Outline([], [], pa.table({}), forecast=predicted)
+    async def _predict(self, _: Link, order: Predict) -> Outline:
+        route = await self._route("", query := await self._query(order.job), routes.nothing_more)
+        return Outline(
+            [], [], pa.table({}), forecast=await forecast(self, self._planner, query, route)
+        )
 
     async def _outline(self, _: Link, order: Sketch) -> Outline:
-        try:
-            if not isinstance(alone := await self._try_alone(order.job, outline_of), tuple):
-                return await self._staged.outline(order.job, alone)
-            plan, outline = alone
-            is_cut_up = await self._staged.is_better(order.job, plan)
-            if not is_cut_up and (sliced := await self._graphs.instead_of(order.job, plan)):
-                return sliced.outline
-            return await self._staged.outline(order.job, None) if is_cut_up else outline
-        except NeedsRows as refusal:
-            return (await self._graph(order.job, refusal)).outline
-
-    async def _graph(self, job: Job, refusal: NeedsRows) -> PreparedGraph:
-        if not job.pins:
-            raise refusal
-        return await self._graphs.prepare(job, await self._graphs.tables(job), {})
+        route = await self._route("", await self._query(order.job), outline_of)
+        if isinstance(route, Stages):
+            return await self.compile("", order.job.user, scripts.outline_of, (route.stage_plan,))
+        return route.made if isinstance(route, Leaf) else route.prepared.outline
 
     async def _rerun(self, _: Link, order: Rerun) -> pa.Table:
         await self._relocate(order.newest)
-        tables = await self._graphs.tables(order.job)
-        return await self._graphs.rerun(order.job, tables, order.basis)
-
-    async def _try_alone(self, job: Job, function: Callable[..., T]) -> T | QueryError | None:
-        if len(job.pins) != 1:
-            return None
-        return await self._attempt("", await self._source(job), function)
-
-    async def _attempt(
-        self, key: str, source: Source, function: Callable[..., T], *args: object
-    ) -> T | QueryError:
-        args = function, source, *args
-        return await self.compile(key, source.job.user, attempt, args, source.reused)
+        return await self._graphs.rerun(await self._query(order.job), order.basis)
 
     async def _spell_out(self, _: Link, order: SpellOut) -> Spelled:
         return await self.compile("", order.user, spell_out_views, (order,))
@@ -479,6 +454,14 @@ class PlannerProcess:
 
     async def lookup(self, blob: str) -> pa.Table:
         return await self._lookups.get(blob)
+
+
+def _kept(order: Start) -> bytes | None:
+    return order.kept.data if order.kept else None
+
+
+def _resumed(order: Start) -> ChunkSet:
+    return run.chunks if (run := resume_of(order.job, order.last)) else ChunkSet()
 
 
 async def run_planner(config: Config, member: Member, number: int, executors: Executors) -> None:

@@ -93,9 +93,6 @@ class Host(Protocol):
         self, order: Start, graph: PreparedGraph | None = None, measures: list[int] | None = None
     ) -> object: ...
 
-    async def graph_measures(self, job: Job, key: str) -> list[int]:
-        """Those that the job would have as fragments, and so has been described with."""
-
     def stop(self, job: str, epoch: int) -> None: ...
 
     async def table(self, version: str) -> Table: ...

@@ -10,6 +10,8 @@ A `Bundle` is one piece with all the rows of several small chunks.
 import re
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import closing, suppress
+from functools import cache, partial
+from itertools import accumulate
 from typing import NamedTuple, Protocol, TypeVar
 
 import numpy as np
@@ -29,6 +31,8 @@ from foresum.scan.source import ChunkSource
 MOST_CELLS, MOST_BYTES = 24_000_000, 128 << 20
 """The decoder takes a row group whole. One with more values or stored bytes is left to DuckDB."""
 STREAMED_ROWS, STREAMED_CELLS = 122_880, 4_000_000
+RowStarts = Callable[[], Sequence[int]]
+"""As `ChunkSource.row_starts`, which few readers need."""
 _CODE = pa.uint32()
 _AS_TEXT = re.compile(r"\b(INTERVAL|TIME WITH TIME ZONE|U?HUGEINT|BIT|BIGNUM)\b")
 """These types do not come back the same from Arrow and Parquet, so they are given as text."""
@@ -56,9 +60,10 @@ class Entries(NamedTuple):
 
 
 class Piece:
-    def __init__(self, start: int, count: int) -> None:
+    def __init__(self, start: int, count: int, row_starts: RowStarts) -> None:
         self.start, self.count = start, count
         """The place of its first row in the chunk, and the number of its rows."""
+        self._row_starts = row_starts
 
     def for_rows(self, chunk: Chunk, value: Callable[[Chunk], np.generic]) -> np.ndarray:
         """For each row, a value of its chunk. That is `chunk`, unless this is a bundle."""
@@ -72,6 +77,11 @@ class Piece:
     def places(self) -> np.ndarray:
         """Of each row in its chunk."""
         return np.arange(self.start, self.start + self.count, dtype=np.uint64)
+
+    def blocks(self, rows: np.ndarray) -> np.ndarray:
+        """The `_block` of each of those rows. In a bundle it is always 0."""
+        later = np.array(self._row_starts()[1:], np.int64)
+        return np.asarray(later.searchsorted(self.start + rows, "right"), np.uint32)
 
     def entries(self, name: str) -> Entries:
         raise NotImplementedError
@@ -160,7 +170,7 @@ class _Decoded(Piece):
         types: dict[str, pa.DataType],
         texts: Texts,
     ) -> None:
-        super().__init__(start, count)
+        super().__init__(start, count, lambda: [0, *accumulate(file.rows[:-1])])
         self._file, self._groups, self._types, self._texts = file, groups, types, texts
         self._vectors: dict[str, Vector] = {}
         self._entries: dict[str, Entries] = {}
@@ -211,9 +221,10 @@ def _streamed(
 ) -> Iterator[Piece]:
     select, as_text = _select(kinds, computed)
     length, start = min(STREAMED_ROWS, STREAMED_CELLS // max(len(kinds) + len(computed), 1)), 0
+    row_starts = cache(partial(source.row_starts, layout, chunk))
     with source.open(engine, layout, [chunk], list(kinds), checks_first=True) as rows:
         for table in engine.stream(f"SELECT {select} FROM {rows.sql} AS t", length, **rows.tables):
-            yield _Streamed(start, table, as_text)
+            yield _Streamed(start, table, as_text, row_starts)
             start += len(table)
 
 
@@ -226,8 +237,8 @@ def _select(kinds: dict[str, str], computed: Mapping[str, str]) -> tuple[str, se
 
 
 class _Streamed(Piece):
-    def __init__(self, start: int, table: pa.Table, as_text: set[str]) -> None:
-        super().__init__(start, len(table))
+    def __init__(self, start: int, table: pa.Table, as_text: set[str], starts: RowStarts) -> None:
+        super().__init__(start, len(table), starts)
         self._table, self._as_text = table, as_text
 
     def entries(self, name: str) -> Entries:
@@ -250,7 +261,7 @@ class Bundle(_Streamed):
     """It has `_chunk` as a column, which rises through it."""
 
     def __init__(self, chunks: Sequence[Chunk], table: pa.Table, as_text: set[str]) -> None:
-        super().__init__(0, table, as_text)
+        super().__init__(0, table, as_text, list)
         self.chunks, self.ids = chunks, np.array([chunk.id for chunk in chunks], np.uint32)
         self.counts = self.count_by_chunk(table["_chunk"])
         self.starts = np.cumsum(self.counts) - self.counts

@@ -122,7 +122,7 @@ class ChunkSource:
         """
         blocks = blocks and cache(blocks)
         if blocks:
-            chunks = [c for c in chunks if _has_row_groups(layout, c) or len(blocks(c, 1))]
+            chunks = [c for c in chunks if has_row_groups(layout, c) or len(blocks(c, 1))]
         with self._reach(layout, chunks, columns, blocks) as reached, ExitStack() as kept:
             parts: list[LocalChunk] = []
             wanted = {name.lower() for name in columns}
@@ -134,7 +134,7 @@ class ChunkSource:
                     each.require()
                 each.verify_pages()
                 with storage.blame(chunk.path, chunk.id):
-                    is_divisible = blocks is not None and _has_row_groups(layout, chunk)
+                    is_divisible = blocks is not None and has_row_groups(layout, chunk)
                     chosen = _blocks(path, partial(blocks, chunk), is_divisible) if blocks else None
                     if chosen == {}:
                         continue
@@ -164,6 +164,17 @@ class ChunkSource:
                     _find_unreadable(engine, layout, parts, columns)
                 raise
             _recheck(reached, is_whole=True)
+
+    def row_starts(self, layout: Layout, chunk: Chunk) -> list[int]:
+        """For each of the chunk's blocks, how many of its rows come before it."""
+        if not has_row_groups(layout, chunk):
+            return [0]
+        with self._reach(layout, [chunk], [], None) as reached, storage.blame(chunk.path, chunk.id):
+            starts = footers.row_starts(Path(reached[0].check.path))[:-1]
+            if layout.shapes[chunk.shape].has_deletes and chunk.logged:
+                deleted = positions(chunk.logged.deletes, chunk)
+                return [start - deleted.range_cardinality(0, start) for start in starts]
+        return starts
 
     @contextmanager
     def local(self, layout: Layout, chunk: Chunk, columns: Collection[str]) -> Iterator[str]:
@@ -200,7 +211,7 @@ class ChunkSource:
         numbers = cache(partial(_stored, layout))
 
         def wanted(chunk: Chunk, names: Collection[str] = columns) -> Wanted | None:
-            choose = partial(blocks, chunk) if blocks and _has_row_groups(layout, chunk) else None
+            choose = partial(blocks, chunk) if blocks and has_row_groups(layout, chunk) else None
             stored = numbers(chunk.shape, frozenset(names))
             return Wanted(stored, choose) if layout.format == "parquet" else None
 
@@ -280,7 +291,7 @@ def _stored(layout: Layout, shape: int, columns: Collection[str]) -> list[int]:
     return [i for i, c in enumerate(layout.shapes[shape].columns) if c.name.lower() in wanted]
 
 
-def _has_row_groups(layout: Layout, chunk: Chunk) -> bool:
+def has_row_groups(layout: Layout, chunk: Chunk) -> bool:
     return layout.format == "parquet" and not hides(layout.shapes[chunk.shape].columns, ROW_NUMBER)
 
 

@@ -29,10 +29,11 @@ from foresum.synopses import kinds
 from foresum.synopses.samples import candidates
 from foresum.synopses.samples.calls import BundleFindings, Reading
 from foresum.synopses.samples.draw import Sieve, refine
+from foresum.synopses.samples.packfile import UNDIVIDED_BYTES
 from foresum.synopses.samples.summary import fields_of, summarise_bundle
 from foresum.tables.stores import s3
 
-SMALL_BYTES, LEAST_SMALL = 1 << 20, 64
+SMALL_BYTES, LEAST_SMALL = UNDIVIDED_BYTES, 64
 """A chunk is bundled if it is no larger, and its table has so many such."""
 MOST_CHUNKS, MOST_BYTES, MOST_CELLS = 256, 12 << 20, 4_000_000
 """In a bundle."""

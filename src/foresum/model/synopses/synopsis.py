@@ -39,12 +39,15 @@ class Recipe(Struct, frozen=True):
     """The chunks whose summaries the weights were chosen from."""
     is_provisional: bool = False
     """Whether its samples are thin ones, which serve only until a long build ends."""
+    has_blocks: bool = False
+    """Whether all its packs have `_block`. Those of 0.5.0 have not."""
 
 
 class Pack(Struct, frozen=True, array_like=True):
     """One layer of a sample or a view, for some chunks.
 
-    A sample's has the columns that the table had when it was written, `_chunk` and `_weight`.
+    A sample's has the columns that the table had when it was written, `_chunk`, `_weight` and
+    `_block`.
     """
 
     id: str

@@ -23,7 +23,7 @@ from foresum.model.table import Chunk, Layout
 from foresum.native import Flags, Int64s, compiled
 from foresum.scan.pieces import Entries, Piece, read_pieces
 from foresum.scan.source import ChunkSource
-from foresum.synopses.samples.packfile import write_pack
+from foresum.synopses.samples.packfile import BLOCK, UNDIVIDED_BYTES, write_pack
 from foresum.synopses.samples.weights import STEP, Floats, round_up, weigh
 
 SAMPLES: tuple[Sample, ...] = get_args(Sample)
@@ -61,6 +61,9 @@ class Sieve:
         rows = np.flatnonzero(is_kept)
         table = piece.take(self.columns, rows)
         table = table.append_column("_chunk", pa.array(piece.owners(self._chunk, rows)))
+        is_divided = self._chunk.size > UNDIVIDED_BYTES
+        blocks = piece.blocks(rows) if is_divided else np.zeros(len(rows), np.uint32)
+        table = table.append_column(BLOCK, pa.array(blocks))
         for sample in SAMPLES:
             table = table.append_column(f"_{sample}", pa.array(mix(seeds[sample][rows]) * 2.0**-64))
         self._keep(table)
@@ -79,7 +82,7 @@ def _mark_kept(seeds: Int64s, weights: Floats, limit: Floats, is_kept: Flags) ->
 def refine(sieved: pa.Table, recipe: Recipe) -> pa.Table:
     """The rows that either sample keeps at its deepest rate.
 
-    They have `_chunk`, `_weight`, and their priorities as `_estimate` and `_rank`.
+    They have `_chunk`, `_block`, `_weight`, and their priorities as `_estimate` and `_rank`.
     """
     weights = round_up(weigh(recipe, len(sieved), lambda name: Entries(sieved[name])))
     columns = dict(zip(sieved.column_names, sieved.columns, strict=True))

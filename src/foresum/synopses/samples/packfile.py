@@ -27,6 +27,10 @@ HEADER = struct.Struct("<4sHI")
 MAGIC, VERSION, FILED = b"FSPK", 1, 2
 TYPES = b"foresum.types"
 OWN_TYPES = {"_chunk": "UINTEGER", "_weight": "DOUBLE"}
+BLOCK, BLOCK_TYPE = "_block", "UINTEGER"
+"""A row sample's packs also have each row's block, unless an earlier release wrote them."""
+UNDIVIDED_BYTES = 1 << 20
+"""A chunk that is no larger is one block to them, as it may be read in a bundle."""
 
 
 def write_pack(layout: Layout, rows: pa.Table) -> bytes:
@@ -35,7 +39,7 @@ def write_pack(layout: Layout, rows: pa.Table) -> bytes:
 
 
 def _sample_types(layout: Layout) -> dict[str, str]:
-    return {column.name: column.type for column in layout.columns} | OWN_TYPES
+    return {c.name: c.type for c in layout.columns} | OWN_TYPES | {BLOCK: BLOCK_TYPE}
 
 
 def encode_pack(types: dict[str, str], rows: pa.Table) -> bytes:
@@ -138,6 +142,7 @@ def conformed(engine: Engine, layout: Layout, data: bytes | memoryview) -> bytes
         return data
     rows = file.read(list(file.types), keep_dictionaries=False)
     columns = dict(zip(rows.column_names, rows.columns, strict=True))
+    columns.setdefault(BLOCK, pa.nulls(len(rows), pa.uint32()))
     for column in (c for c in layout.columns if file.types.get(c.name) != c.type):
         old = pa.table({"v": columns.get(column.name, pa.nulls(len(rows)))})
         value = cast_sql("v", file.types.get(column.name), column.type)

@@ -68,7 +68,7 @@ def choose_weights(
     crowding = max(1.0, len(scales) / MOST_COLUMNS)
     scales = {name: scale * crowding for name, scale in scales.items()}
     boosts = dict(list(boosts.items())[:MOST_COLUMNS])
-    return Recipe(seed, scales, {}, boosts, ChunkSet(summaries["id"].to_pylist()))
+    return Recipe(seed, scales, {}, boosts, ChunkSet(summaries["id"].to_pylist()), has_blocks=True)
 
 
 def is_stale(recipe: Recipe, layout: Layout, summaries: pa.Table) -> bool:
@@ -129,7 +129,7 @@ def loads(layout: Layout, summaries: pa.Table, recipe: Recipe) -> Floats:
     for i, column in enumerate(layout.columns):
         if column.name in recipe.scales:
             load = load + _floats(summaries, f"mass{i}") / recipe.scales[column.name]
-    return load
+    return load.astype(np.float32).astype(np.float64)  # as in `_scale`
 
 
 def as_floats(values: pa.Array | pa.ChunkedArray) -> Floats:

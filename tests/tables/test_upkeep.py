@@ -10,6 +10,7 @@ from foresum.blobs import Blobs, LocalBlobStore
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.synopses import upkeep
+from foresum.coordinator.synopses.store import SynopsisStore
 from foresum.coordinator.synopses.traffic import Traffic
 from foresum.ledger import MemoryLedger
 from foresum.model.catalog.entry import Entry
@@ -29,8 +30,9 @@ class Scene:
         self.entries = Entries(MemoryLedger(), Blobs(LocalBlobStore(folder / "blobs"), [], None))
         workers = Workers()
         workers.live["w"] = None
+        store = SynopsisStore(None, self.entries.ledger, {}, workers)
         self.first, self.second = (
-            upkeep.Upkeep(self.entries, workers, Traffic(RollupTuning())) for _ in range(2)
+            upkeep.Upkeep(self.entries, workers, Traffic(RollupTuning()), store) for _ in range(2)
         )
         self.views, self.wanted = {}, []
         self.builds: list[asyncio.Future[str]] = []

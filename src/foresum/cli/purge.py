@@ -48,8 +48,8 @@ def purge(address: Address, name: str, status: bool, yes: bool) -> None:
         say("Put each back, corrected, or give it up with `tables refresh`.")
         say("If no table has the file any more, purge again to delete its replicas.")
     if info.stray_folders:
-        say(f"Not clean: a COPY before a restore may have left {', '.join(info.stray_folders)}.")
-        say("Delete each .foresum folder there that no other cluster is writing.")
+        say(f"Not clean: old rows may be left in {', '.join(info.stray_folders)}.")
+        say("Delete each former synopsis store, or .foresum folder, that no other cluster uses.")
     if info.written_results:
         say(f"Not clean: a COPY may have left its old rows in {', '.join(info.written_results)}.")
         say("Delete each, or move it away if it may be kept.")

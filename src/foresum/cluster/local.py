@@ -99,6 +99,7 @@ class LocalCluster:
         audit: Audit | None = None,
         oidc: Oidc | None = None,
         outputs: Sequence[str | os.PathLike[str]] | None = None,
+        synopsis_store: str | os.PathLike[str] | None = None,
     ) -> None:
         workers = usable_cores() if workers is None else workers
         self._has_many = workers >= MANY_WORKERS
@@ -117,6 +118,7 @@ class LocalCluster:
                 "audit": audit,
                 "oidc": oidc,
                 "outputs": None if outputs is None else tuple(map(_place, map(str, outputs))),
+                "synopsis_store": synopsis_store and _place(str(synopsis_store)),
             }
             many = _gateways(len(members), workers)
             config = msgspec.structs.replace(

@@ -59,6 +59,7 @@ from foresum.coordinator.service.system import SystemTables
 from foresum.coordinator.service.tables import TableAnswers
 from foresum.coordinator.synopses.pack_repair import PackRepair
 from foresum.coordinator.synopses.shard_repair import ShardRepair
+from foresum.coordinator.synopses.store_repair import StoreRepair
 from foresum.coordinator.tables.health import Censuses
 from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.upgrade.records import upgrade_records
@@ -163,13 +164,15 @@ class Coordinator:
         self._outputs = config.outputs
         purging = frozenset(members), catalog.enrol, self._archive, config.outputs
         beginning = Beginning(shared[0], self.store, catalog.refresher, *purging)
-        cleaning = Inspector(*shared), self.planners, self._sweep, self._scrub, self._remask
+        inspector = Inspector(*shared, catalog.synopsis_store)
+        cleaning = inspector, self.planners, self._sweep, self._scrub, self._remask
         unlearning = Unlearning(*shared[:2], catalog.traffic, self.ownership)
         self._cleaner = Cleaner(name, folder, beginning, unlearning, *cleaning)
         self._repair = FileRepair(catalog, shared[0], self.mirror, self.workers, self._is_first_fit)
         repairing = shared[0], self.mirror, self.workers, self._is_first_fit
         self._pack_repair = PackRepair(*repairing)
         self._shard_repair = ShardRepair(*repairing, self._pinned_synopses)
+        self._store_repair = StoreRepair(*repairing, self._pinned_synopses, catalog.synopsis_store)
         self._tokens, self._recorder = Tokens(self.mirror), Recorder(self.mirror)
         self._door = Door(name, self.store, self.catalog, self._tokens, self._recorder)
         self._gateways = Gateways(config, self.member, folder / "blobs")
@@ -190,7 +193,7 @@ class Coordinator:
             await self._lone.scrub()
 
     async def _hand_over(self, worker: str) -> None:
-        repairs = self._pack_repair, self._shard_repair
+        repairs = self._pack_repair, self._shard_repair, self._store_repair
         await asyncio.gather(*(repair.hand_over(worker) for repair in repairs))
 
     def _is_busy(self) -> bool:
@@ -248,6 +251,8 @@ class Coordinator:
                 parts.create_task(self._repair.run())
                 parts.create_task(self._pack_repair.run())
                 parts.create_task(self._shard_repair.run())
+                parts.create_task(self._store_repair.run())
+                parts.create_task(self._store_repair.sweep())
                 parts.create_task(self._archive.run(self._is_first_fit))
                 names = [member.name for member in self.config.coordinators]
                 parts.create_task(keep_expiring(self.mirror, self._dates, self.member.name, names))

@@ -10,6 +10,7 @@ from foresum.coordinator.catalog.receipts import FLOOR, INTENTS, MARKS, RECEIPTS
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.copy_to import STAGINGS
 from foresum.coordinator.pool.workers import NAMES
+from foresum.coordinator.synopses.store import STORES
 from foresum.coordinator.synopses.upkeep import BEATS, CLAIMS
 from foresum.coordinator.tables.service import ROSTER, UPLOADS
 from foresum.model.catalog.entry import GRANTS, RETIRED, TABLES, TOMBSTONES
@@ -24,7 +25,7 @@ KEPT = (
 MERGED = (
     *(OPEN, SEALED),  # masked as they are written
     STAGINGS,  # a purge waits for their folders to go
-    *(TOKENS, PURGES, HISTORIES, ROSTER, NAMES, rules.DELETED),  # no values
+    *(TOKENS, PURGES, HISTORIES, ROSTER, NAMES, STORES, rules.DELETED),  # no values
 )
 """A cluster keeps its own beside the backup's. `backup` joins two that can differ under one key."""
 NEEDLESS = (

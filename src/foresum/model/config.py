@@ -95,3 +95,5 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True):
     oidc: Oidc | None = None
     outputs: tuple[Annotated[str, Meta(pattern="^(/|s3://[^/])")], ...] = ()
     """The folders and S3 prefixes under which `COPY ... TO` may write."""
+    synopsis_store: Annotated[str, Meta(pattern="^(/|s3://[^/])")] | None = None
+    """A folder that all workers share, or an S3 prefix, for a lasting copy of every synopsis."""

@@ -68,7 +68,7 @@ from foresum.worker.sources import files, replicas
 from foresum.worker.sources.leaving import Departure, LeftBehind
 from foresum.worker.sources.scrubbing import Scrubber
 from foresum.worker.sources.shelf import Shelf
-from foresum.worker.storage import inventory
+from foresum.worker.storage import inventory, synopsis_store
 from foresum.worker.storage.custody import Custody
 from foresum.worker.storage.lookups import WorkerLookups
 from foresum.worker.storage.pieces import WorkerPieces
@@ -190,6 +190,7 @@ class Worker:
             **building.handlers(self),
             **inventory.handlers(self._executors, self.pieces),
             **self.pieces.handlers,
+            **synopsis_store.handlers(self.packs),
             Drain: self._on_drain,
             SinceProgress: lambda *_: time.monotonic() - self._progressed_at,
             Adding: self._departure.note,

@@ -2,7 +2,8 @@
 
 A busy worker always has something that is about to go. So only what it had at the first look is
 waited for: each of those things must go, or turn out to be a live table's or a running job's.
-Packs are looked at after the builds, as a build may leave some as it ends.
+Packs are looked at after the builds, as a build may leave some as it ends. An old one may be on
+its way to or from the synopsis store, so that is swept both before and after.
 
 A worker that cannot change its disk is not waited for, or it would hold up every other's cleaning.
 """
@@ -17,8 +18,10 @@ from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.replicas.strays import remove_strays, take_stock
 from foresum.coordinator.synopses.pack_holders import Holdings, ask_all, mismatches
+from foresum.coordinator.synopses.store import SynopsisStore
 from foresum.model.catalog.purge import CheckDisk, DropDrafts, Inventory, TakeInventory
 from foresum.model.job import STAGE_MARK
+from foresum.model.messages.store import AwaitTransfers
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.synopses.samples import calls
 
@@ -36,6 +39,7 @@ class Inspector:
     entries: Entries
     store: JobStore
     workers: Workers
+    synopsis_store: SynopsisStore
     unable: dict[str, str] = field(default_factory=dict)
     """The workers that were last found unable to remove anything, and why."""
 
@@ -44,11 +48,20 @@ class Inspector:
         asked = set(names)
         names = await self._outlast(self._files, names, tell, "what its builds and tasks wrote")
         names = await self._outlast(self._replicas, names, tell, "its copies of removed files")
+        await self.synopsis_store.sweep(self._wanted, within=0.0)
+        names = await self._outlast_transfers(names)
         clean = await self._outlast(self._packs, names, tell, "its old packs")
         clean = set(await ask_all(self.workers, dict.fromkeys(clean, DropDrafts()), type(None)))
+        clean = await self._outlast_transfers(clean)
+        await self.synopsis_store.sweep(self._wanted, within=0.0)
         await self._able(asked - clean)
         self.unable = {name: why for name, why in self.unable.items() if name not in clean}
         return clean
+
+    async def _outlast_transfers(self, names: set[str]) -> set[str]:
+        if not self.synopsis_store.url:
+            return names
+        return set(await ask_all(self.workers, dict.fromkeys(names, AwaitTransfers()), type(None)))
 
     async def _able(self, names: set[str]) -> set[str]:
         faults = await ask_all(self.workers, dict.fromkeys(names, CheckDisk()), str)
@@ -86,11 +99,13 @@ class Inspector:
         while some := [waiting.pop() for _ in waiting[:WORKERS_AT_ONCE]]:
             asks = dict.fromkeys(some, calls.TakeStock())
             stocks |= await ask_all(self.workers, asks, calls.Stock)
+        removals, _ = await asyncio.to_thread(mismatches, stocks, await self._wanted())
+        return {name: removals[name].ids if name in removals else set() for name in stocks}
+
+    async def _wanted(self) -> Holdings:
         blobs = {entry.synopsis for entry in await self.entries.all()}
         blobs |= {pin.synopsis for job, _ in self.store.running.values() for pin in job.pins}
-        synopses = [await self.entries.load(blob, Synopsis) for blob in blobs if blob]
-        removals, _ = await asyncio.to_thread(mismatches, stocks, Holdings.of(synopses))
-        return {name: removals[name].ids if name in removals else set() for name in stocks}
+        return Holdings.of([await self.entries.load(blob, Synopsis) for blob in blobs if blob])
 
 
 def _id_of(job: str) -> str:

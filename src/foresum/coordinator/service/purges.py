@@ -53,6 +53,7 @@ class PurgeAnswers:
         tables = made.remaining(pool.store.mirror.records, purge)
         files = await self.cleaner.beginning.unseen_files(purge)
         strays = await stray_folders(pool.workers, pool.store.mirror.records, purge.strays)
+        strays += tuple(await self.cleaner.inspector.synopsis_store.former())
         left = tables, files, strays, tuple(sorted(purge.outputs))
         return PurgeInfo(*facts, working, absent, tuple(sorted(waits)), *left)
 

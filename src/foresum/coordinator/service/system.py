@@ -19,7 +19,7 @@ from foresum.coordinator.jobs.store import Status
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.service.outlook import OutlookAnswers
 from foresum.coordinator.service.pool import PoolAnswers
-from foresum.coordinator.tables.health import Censuses, build_state, freshness
+from foresum.coordinator.tables.health import Censuses, freshness
 from foresum.coordinator.tables.service import Catalog
 from foresum.model.catalog.access import NO_SOURCE, WITHHELD, Caller
 from foresum.model.catalog.entry import Entry
@@ -92,7 +92,8 @@ class SystemTables:
                 source, problem = source and NO_SOURCE, problem and WITHHELD
             about = entry.name, source or None, entry.guard.owner, entry.guard.private
             sizes = entry.chunks, entry.rows, entry.size
-            state = entry.pinned, freshness(entry), entry.checked, build_state(entry)
+            build = await self.catalog.build_state(entry)
+            state = entry.pinned, freshness(entry), entry.checked, build
             copies = *await self.catalog.count_short(entry), entry.absent
             short = await self.catalog.count_short_shards(entry)
             return *about, *sizes, *state, problem, *copies, short
@@ -106,13 +107,14 @@ class SystemTables:
         for entry in access.tables(caller):
             if entry.samples and access.columns(caller, entry) is None:
                 parts = dict.fromkeys(["summaries", "samples"], KindTotals(0, 0, 0))
+                state = await self.catalog.build_state(entry)
                 for kind, part in (parts | await self.censuses.of(entry)).items():
                     asked, served = (
                         jobs[entry.lineage],
                         hits[entry.lineage][CREDITED.get(kind, kind)],
                     )
                     progress = part.chunks / entry.chunks if entry.chunks else 1.0
-                    built = part.packs, part.size, build_state(entry), part.chunks, progress
+                    built = part.packs, part.size, state, part.chunks, progress
                     rows.append(
                         (entry.name, kind, *built, asked, served / asked if asked else None)
                     )

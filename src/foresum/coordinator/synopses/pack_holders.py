@@ -42,6 +42,13 @@ class Holdings(NamedTuple):
     def segments(self) -> set[str]:
         return set[str]().union(*(shards.segments for shards in self.generations))
 
+    def ids(self) -> set[str]:
+        return self.segments().union(pack.id for pack in self.packs)
+
+    def nowhere(self, stocks: Mapping[str, calls.Stock]) -> set[str]:
+        """Gives the pieces of which no worker has any copy."""
+        return self.ids().difference(*(s.on_disk | s.in_memory for s in stocks.values()))
+
     def lost(self, stocks: Mapping[str, calls.Stock]) -> set[str]:
         """Gives the packs that are not on their first holder's disk, and segments on no disk."""
         segments = self.segments().difference(*(stock.on_disk for stock in stocks.values()))

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.restoring import CLOSED
+from foresum.coordinator.synopses import upkeep
 from foresum.coordinator.synopses.build_tasks import speeds
 from foresum.coordinator.synopses.pack_holders import (
     known_stocks,
@@ -27,6 +28,7 @@ from foresum.model.catalog.entry import TABLES, Entry
 from foresum.model.codec import decode
 from foresum.model.errors import Error, NotFound, Unavailable
 from foresum.model.synopses.placement import Site, machine_of
+from foresum.model.synopses.shards import Shards
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.system import wait_for
@@ -114,6 +116,11 @@ class Rounds(ABC):
     def _awaited(self, absent: Collection[str], seconds: float = 0.0) -> dict[str, Site]:
         """Sites for those of the workers that may only be restarting."""
         return {name: Site(name, weight=0) for name in absent if not self._is_gone(name, seconds)}
+
+    def _awaited_holders(self, shards: Shards, sites: Collection[str]) -> dict[str, Site]:
+        absent = shards.held.keys() - set(sites)
+        is_outage = 2 * len(absent) > len(shards.held)  # the few that are back would get all
+        return self._awaited(absent, is_outage * upkeep.GRACE_SECONDS)
 
     def _news(self, entry: Entry) -> Facts | None:
         """Gives None if the table need not be looked at."""

@@ -16,7 +16,6 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.pool.workers import Worker, Workers
-from foresum.coordinator.synopses import upkeep
 from foresum.coordinator.synopses.build_workers import Crew, Troubles
 from foresum.coordinator.synopses.pack_holders import addresses, ask_all, known_stocks
 from foresum.coordinator.synopses.repair_loop import ROUND_SECONDS, Rounds
@@ -56,9 +55,8 @@ class ShardRepair(Rounds):
         busy, is_settled = set[str](), True
         table = await self._entries.load(entry.table, Table)
         for shards in (await self._entries.load(entry.synopsis, Synopsis)).generations:
-            stocks, absent = known_stocks(self._workers), shards.held.keys() - facts.sites.keys()
-            is_outage = 2 * len(absent) > len(shards.held)  # the few that are back would get all
-            awaited = self._awaited(absent, is_outage * upkeep.GRACE_SECONDS)
+            stocks = known_stocks(self._workers)
+            awaited = self._awaited_holders(shards, facts.sites)
             disks = {name: stock.on_disk for name, stock in stocks.items()}
             facing = facts.sites | awaited, disks, set(self._full), table.chunks
             due, name = await asyncio.to_thread(moves_for, shards, *facing), shards.sharding.name

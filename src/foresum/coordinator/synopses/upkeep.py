@@ -40,10 +40,11 @@ from foresum.coordinator.synopses.pack_holders import (
     sweep_packs,
 )
 from foresum.coordinator.synopses.sampling import build_synopsis
+from foresum.coordinator.synopses.store import SynopsisStore
 from foresum.coordinator.synopses.traffic import Traffic, settled_until
 from foresum.model.catalog.entry import Entry
 from foresum.model.catalog.purge import PURGE_CLEARED
-from foresum.model.errors import ChunkError, Error, Fenced, TableError, Unavailable
+from foresum.model.errors import ChunkError, Error, Fenced, NotFound, TableError, Unavailable
 from foresum.model.synopses.shards import Shards
 from foresum.model.synopses.synopsis import Pack, Synopsis
 from foresum.model.table import Table
@@ -204,7 +205,10 @@ def _noting_why(table: str) -> Iterator[None]:
 
 
 class Upkeep:
-    def __init__(self, entries: Entries, workers: Workers, traffic: Traffic) -> None:
+    def __init__(
+        self, entries: Entries, workers: Workers, traffic: Traffic, store: SynopsisStore
+    ) -> None:
+        self._store = store
         self._traffic, self._shared_ids = traffic, SharedIds(entries, traffic.tuning)
         self._entries, self._ledger, self._workers = entries, entries.ledger, workers
         self._watches: dict[str, _Watch] = {}
@@ -255,11 +259,19 @@ class Upkeep:
         return (await self._shared_ids.of(await self._entries.all())).get(entry.lineage, {})
 
     async def _is_stored(self, entry: Entry) -> bool:
-        """Whether the workers have all its packs. If not, its repair is due at once."""
+        """Whether the workers and the store have all its packs. A repair may be due at once."""
         held = (await self._contents(entry.synopsis)).holdings if entry.synopsis else Holdings([])
         if lost := await held.find_lost(self._workers):
             self._watches.setdefault(entry.lineage, _Watch()).lack.note(lost, since=-inf)
-        return not lost
+        return not lost and await self._store.has_all(held)
+
+    async def has_lost(self, entry: Entry) -> bool:
+        """Whether no worker has some piece of its synopses."""
+        with suppress(NotFound):  # one that is lost is about to be built again
+            held = (await self._contents(entry.synopsis)).holdings if entry.synopsis else None
+            if held and (ids := await asyncio.to_thread(held.nowhere, known_stocks(self._workers))):
+                return not ids.isdisjoint(await held.find_lost(self._workers))
+        return False
 
     def stop(self) -> None:
         for watch in self._watches.values():
@@ -338,6 +350,8 @@ class Upkeep:
     async def _build(
         self, due: Entry, fence: dict[str, int], watch: _Watch, troubles: Troubles
     ) -> None:
+        if self._store.url and (stored := await self._entries.synopsis_of(due)):
+            await self._store.await_restored(Holdings.of([stored]))
         name, began, cleared = due.name, time.monotonic(), self._traffic.cleared
         entry, _ = await self._entries.read(name)  # under the claim, so it has the last build
         if entry is None or not entry.wants_synopses or entry.lineage != due.lineage:

@@ -39,10 +39,11 @@ from foresum.coordinator.files.refresher import Refresher
 from foresum.coordinator.files.remedies import in_brief
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.synopses.pack_holders import known_stocks
+from foresum.coordinator.synopses.store import SynopsisStore
 from foresum.coordinator.synopses.traffic import Traffic
 from foresum.coordinator.synopses.upkeep import CLAIMS, Upkeep
 from foresum.coordinator.tables.definitions import Definitions
-from foresum.coordinator.tables.health import count_short_shards
+from foresum.coordinator.tables.health import build_state, count_short_shards
 from foresum.coordinator.upgrade.tables import Upgrades
 from foresum.ledger import Ledger, Mirror, Record
 from foresum.model.catalog.access import Caller, Grant, Grants
@@ -92,7 +93,8 @@ class Catalog:
         self.columns = Columns(blobs, self.access)
         self._entries = Entries(ledger, blobs, self.columns.errands)
         self.traffic = Traffic(config.tuning.rollups)
-        self._upkeep = Upkeep(self._entries, workers, self.traffic)
+        self.synopsis_store = SynopsisStore(config.synopsis_store, ledger, mirror.records, workers)
+        self._upkeep = Upkeep(self._entries, workers, self.traffic, self.synopsis_store)
         looker, lookups = Looker(workers), Lookups(self._entries, workers, config.limits.lookup_mb)
         self.refresher = Refresher(self._entries, looker, lookups)
         seats = seat, len(config.coordinators)
@@ -366,6 +368,10 @@ class Catalog:
         with suppress(Fenced):  # the version that a job would get, which may be yet to be made
             await self.following.for_job((await self._entries.require(name))[0], is_joined=False)
         return await self._upkeep.wait(name)
+
+    async def build_state(self, entry: Entry) -> str:
+        state = build_state(entry)
+        return "lost" if state == "stored" and await self._upkeep.has_lost(entry) else state
 
     async def run(self, pinned: Callable[[], Awaitable[set[str]]]) -> None:
         """Keep samples built, tables following their files, the roster complete and receipts few.

@@ -163,7 +163,8 @@ class PurgeInfo(Struct, frozen=True):
     Put each back, corrected, or give it up. If it lives on as a replica that no table has, purge
     the name again."""
     stray_folders: tuple[str, ...] = ()
-    """The hidden folders of COPYs that a restore has forgotten. Delete each."""
+    """The hidden folders of COPYs that a restore has forgotten, and former synopsis stores.
+    Delete each."""
     written_results: tuple[str, ...] = ()
     """The first few folders in which earlier COPYs of it still lie. Delete or move each."""
 

@@ -5,6 +5,7 @@ WORKDIR /source
 COPY pyproject.toml README.md ./
 COPY src src
 RUN python -m venv /opt/foresum && /opt/foresum/bin/pip install --no-cache-dir .
+RUN /opt/foresum/bin/python -P -m foresum.native.ship
 
 FROM docker.io/library/python:3.11-slim-bookworm
 RUN apt-get update \

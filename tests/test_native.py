@@ -128,3 +128,17 @@ def test_code_is_named_by_every_constant_and_by_its_compilers(monkeypatch):
         names.append(name())
     monkeypatch.setattr(library, "compilers", lambda: ("another",), raising=False)
     assert len({*names, name(), name()}) == len(names) + 1
+
+
+def test_shipped_code_runs_with_no_compiler_and_only_where_it_can(start, tmp_path):
+    place = (
+        f"import pathlib; native.library.SHIPPED = pathlib.Path({str(tmp_path / 'shipped')!r})\n"
+    )
+    shipping = f"import os; os.environ['PYTHONPATH'] = {str(tmp_path)!r}\n"
+    shipping += "from foresum.native.ship import ship; ship(['loops'], native.library.SHIPPED)"
+    assert said(start(place + shipping)) == ""
+    if library._levels():
+        assert said(start(f"{place}print(native.is_ready()); {USE}")) == "True\n10 0 False"
+    older = "native.library.processor = lambda: ('x86-64', '+sse2')\n"
+    found = "print(native.library.libraries['loops']._cached_code())"
+    assert said(start(place + older + found)) == "None"

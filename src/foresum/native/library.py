@@ -2,7 +2,7 @@
 
 The file is named by a hash of the module's source, its constants, the processor and the compilers,
 so it is never stale. Whoever takes its lock starts the compiler, which inherits the lock and writes
-its complaints into it.
+its complaints into it. An installation may have files for any processor of a level: see `ship`.
 """
 
 import ctypes
@@ -19,6 +19,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import cache, cached_property, wraps
 from importlib.metadata import version
+from itertools import chain
 from pathlib import Path
 from types import ModuleType
 from typing import Any, TypeVar, cast, get_args
@@ -45,6 +46,12 @@ runpy.run_module("foresum.native.build", run_name="__main__")
 """A compiler takes over 200 MB, so a machine runs one for each core, and the others wait small."""
 DIGEST_BYTES = 32
 SHARED_SOURCES = ("build.py", "intrinsics.py", "memory.py", "words.py")
+SHIPPED = Path(__file__).with_name("shipped")
+_V3 = "+avx,+avx2,+bmi,+bmi2,+cx16,+f16c,+fma,+lzcnt,+movbe,+popcnt,+sse4.2,+xsave"
+LEVELS = {"x86-64-v4": f"{_V3},+avx512bw,+avx512cd,+avx512dq,+avx512f,+avx512vl", "x86-64-v3": _V3}
+"""The features of each, the best first."""
+LEVEL = "FORESUM_PROCESSOR_LEVEL"
+"""This variable has code compiled for that level, in place of this machine's processor."""
 
 log = logging.getLogger(__name__)
 _loading = threading.Lock()
@@ -78,6 +85,9 @@ class Library:
 
     @cached_property
     def _name(self) -> str:
+        return self._name_for(processor())
+
+    def _name_for(self, target: tuple[str, str]) -> str:
         sources = [
             Path(inspect.getfile(self.functions[0])),
             *(Path(inspect.getfile(module)) for module in self.included),
@@ -86,7 +96,7 @@ class Library:
         scope = self.functions[0].__globals__  # what it has imported is compiled in too
         scopes = scope, *map(vars, self.included)
         constants = [f"{k}={_spelt(v)}" for each in scopes for k, v in each.items() if k.isupper()]
-        texts = *constants, *processor(), *compilers()
+        texts = *constants, *target, *compilers()
         parts = [*map(Path.read_bytes, sources), *map(str.encode, texts)]
         return f"{self.module}-{hashlib.sha256(b''.join(parts)).hexdigest()[:16]}"
 
@@ -97,9 +107,11 @@ class Library:
         return bool(self.entries)
 
     def _cached_code(self) -> bytes | None:
-        for folder in _folders():
+        own = (folder / f"{self._name}.o" for folder in _folders())
+        shipped = (SHIPPED / f"{self._name_for(level)}.o" for level in (processor(), *_levels()))
+        for path in chain(own, shipped if SHIPPED.exists() else ()):
             with suppress(OSError):
-                stored = (folder / f"{self._name}.o").read_bytes()
+                stored = path.read_bytes()
                 digest, code = stored[:DIGEST_BYTES], stored[DIGEST_BYTES:]
                 if digest == hashlib.sha256(code).digest():
                     return code
@@ -270,7 +282,15 @@ def processor() -> tuple[str, str]:
 
     llvm.initialize_native_target()
     llvm.initialize_native_asmprinter()
+    if level := os.environ.get(LEVEL):
+        return level, LEVELS[level]
     return llvm.get_host_cpu_name(), llvm.get_host_cpu_features().flatten()
+
+
+def _levels() -> list[tuple[str, str]]:
+    """Those whose code this processor can run."""
+    features = set(processor()[1].split(","))
+    return [level for level in LEVELS.items() if features.issuperset(level[1].split(","))]
 
 
 def target_machine(is_wide: bool = False) -> Any:

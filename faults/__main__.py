@@ -12,7 +12,19 @@ from pathlib import Path
 
 import click
 
-from faults import bills, builds, changes, commits, overload, peak, phases, sandbox, slow, timing
+from faults import (
+    answers,
+    bills,
+    builds,
+    changes,
+    commits,
+    overload,
+    peak,
+    phases,
+    sandbox,
+    slow,
+    timing,
+)
 from faults.backups import Backups
 from faults.beside import PATIENCE, beside
 from faults.cluster import TABLES, Cluster, wait_until
@@ -270,10 +282,8 @@ def at_each_step(
     data: Path, out: Path, only: tuple[str, ...], rounds: int, plant: str | None, seed: int
 ) -> None:
     """Strike transactions and COPY at each step of a commit, and check what clients were told."""
-    sandboxed, wanted = sandbox.enter(), list(only or commits.BLOWS)
-    kinds = [kind for kind in wanted if sandboxed or not commits.BLOWS[kind].needs_root]
-    if left_out := [kind for kind in wanted if kind not in kinds]:
-        click.echo(f"Left out, for want of root or nft: {', '.join(left_out)}.", err=True)
+    sandboxed = sandbox.enter()
+    kinds = _possible_blows(sandboxed, only or list(commits.BLOWS))
     settings = f"{commits.SETTINGS}outputs = ['{out}/copies', 's3://{commits.BUCKET}']"
     with commits.relayed_s3(out, sandboxed) as (store, relay):
         environment = relay.environment | _planting(plant)
@@ -289,6 +299,36 @@ def at_each_step(
             for kind in kinds * rounds:
                 played.play(db, kind)
             played.judge(db)
+    judge(out, data)
+
+
+@main.command("answers")
+@data_option
+@out_option
+@click.option("--only", type=click.Choice(answers.KINDS), multiple=True, help="Just these.")
+@click.option("--rounds", default=1, show_default=True, help="Of each fault.")
+@click.option("--plant", type=click.Choice(["early_reply"]), help="A bug, to see it caught.")
+@seed_option
+def in_one_commit(
+    data: Path, out: Path, only: tuple[str, ...], rounds: int, plant: str | None, seed: int
+) -> None:
+    """Strike jobs that end at once, at each step of their commit, and check their answers."""
+    sandboxed = sandbox.enter()
+    kinds = _possible_blows(sandboxed, only or answers.KINDS)
+    environment = _planting(plant) | {"FORESUM_WAYPOINTS": str(out / "waypoints")}
+    settings = "planners = 1\ngateways = 1"
+    cluster = Cluster(
+        out, 3, ["fast"], sandboxed=sandboxed, settings=settings, environment=environment
+    )
+    record = Record(out)
+    record.begin()
+    played = answers.Rounds(cluster, record, seed)
+    with cluster.running(record), cluster.access.connect() as db:
+        db.add_table(answers.TABLE, str(data), samples=False).wait()
+        db.upload(answers.UPLOAD, {"n": [0]}, private=False)
+        for kind in kinds * rounds:
+            played.play(kind)
+        played.judge(db)
     judge(out, data)
 
 
@@ -382,6 +422,13 @@ def slow_coordinator(
 def check_again(out: Path, data: Path) -> None:
     """Check the record that an earlier command left in OUT."""
     judge(out, data)
+
+
+def _possible_blows(sandboxed: bool, wanted: Sequence[str]) -> list[str]:
+    kinds = [kind for kind in wanted if sandboxed or not commits.BLOWS[kind].needs_root]
+    if left_out := [kind for kind in wanted if kind not in kinds]:
+        click.echo(f"Left out, for want of root or nft: {', '.join(left_out)}.", err=True)
+    return kinds
 
 
 def _planting(plant: str | None) -> dict[str, str]:

@@ -26,6 +26,7 @@ def main() -> None:
 @click.option("--processes", default=1)
 @click.option("--grouped", is_flag=True, help="On pools that have cells.")
 @click.option("--sharded", is_flag=True, help="On tables that have shards.")
+@click.option("--held", is_flag=True, help="Of jobs that are recorded with their answers.")
 @click.option("--repairs", is_flag=True, help="Of the repair of shards, in place of jobs.")
 def run(seeds: int, first: int, processes: int, repairs: bool, **kinds: bool) -> None:
     """Play schedules, and list those that break an invariant."""
@@ -51,11 +52,11 @@ def run(seeds: int, first: int, processes: int, repairs: bool, **kinds: bool) ->
 @click.argument("seed", type=int)
 @click.option("--grouped", is_flag=True)
 @click.option("--sharded", is_flag=True)
+@click.option("--held", is_flag=True)
 @click.option("--repairs", is_flag=True)
-def trace(seed: int, grouped: bool, sharded: bool, repairs: bool) -> None:
+def trace(seed: int, repairs: bool, **kinds: bool) -> None:
     """Print every message and fault of one schedule."""
-    jobs = partial(play, grouped=grouped, sharded=sharded)
-    outcome = (play_repairs if repairs else jobs)(seed, traced=True)
+    outcome = play_repairs(seed, traced=True) if repairs else play(seed, traced=True, **kinds)
     click.echo("\n".join([*outcome.trace, outcome.problem or "No invariant was broken."]))
 
 

@@ -132,6 +132,9 @@ class Checker:
             if key.startswith(rules.SNAPSHOT):
                 self._add(blobs[decode(record.value, rules.Stored).manifest])
 
+    def submitted(self, job: str) -> None:
+        require(self.jobs[job].progress is not None, "{} is not in the ledger", job)
+
     def acknowledged(self, job: str, version: int) -> None:
         require(version in self.jobs[job].snapshots, "{} v{} is not in the ledger", job, version)
 
@@ -164,6 +167,8 @@ class Checker:
         old, history.progress = history.progress, new
         bills = dict(new.bills)
         require(not bills or new.cost == sum(bills.values()), "{} costs other than its bills", id)
+        if old is None and new.version:
+            self._world.note("a job was recorded with its answer", id)
         if old is not None:
             require(all(bills.get(e, 0) >= cost for e, cost in old.bills), "a bill of {} fell", id)
             require((old.cost or 0) <= (new.cost or 0), "the cost of {} fell", id)

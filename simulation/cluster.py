@@ -44,6 +44,8 @@ class Cluster:
     planner_kind: Callable[..., PlannerNode] = PlannerNode
     checker_kind = Checker
     shrink = 32
+    hold_seconds = 0.0
+    """For which a job's record waits for its answer."""
 
     def __init__(
         self,
@@ -121,5 +123,6 @@ class Cluster:
         """A client that has no answer tries again, at any coordinator."""
         if history.progress is None:
             coordinator = self.any_coordinator()
-            coordinator.later(self.world.latency(), coordinator.submit, history.job)
+            submit = partial(coordinator.submit, seconds=self.hold_seconds)
+            coordinator.later(self.world.latency(), submit, history.job)
             self.world.after(RESUBMIT, None, self._try_to_submit, history)

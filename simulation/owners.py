@@ -13,12 +13,14 @@ from typing import Any, cast
 
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.failure_detector import BEAT, FailureDetector
+from foresum.coordinator.jobs.holds import Hold
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.store import COMMIT_SECONDS, JobStore
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.pool.cells import CellMap
 from foresum.coordinator.pool.workers import Workers
 from foresum.ledger import Change, MemoryLedger, Mirror, Update
+from foresum.model.catalog.entry import FENCE
 from foresum.model.config import Config, Member
 from foresum.model.errors import Error, Unavailable
 from foresum.model.job import Job
@@ -126,6 +128,9 @@ class Manifests:
 
     async def put(self, manifest: Manifest) -> tuple[str, bytes]:
         await asyncio.sleep(3 * self._world.latency())
+        return self.inline(manifest)
+
+    def inline(self, manifest: Manifest) -> tuple[str, bytes]:
         blob = f"blob-{next(self._world.numbers)}"
         self._quorum.blobs[blob] = control.Publish(self.orders[id(manifest.answer)].epoch, manifest)
         return blob, b""
@@ -148,14 +153,18 @@ class Coordinator(Process):
         self.spawn, self._config, self._me, self._quorum = spawn, config, me, quorum
         self.within(self._boot)
 
-    def submit(self, job: Job) -> None:
-        async def fence() -> int:
-            return 0
+    def submit(self, job: Job, seconds: float = 0.0) -> None:
+        """Its record waits so long for its answer."""
+
+        async def fence(_: bool) -> dict[str, int]:
+            return {FENCE: 0}
 
         async def submit() -> None:
             await self._planners.all_attached.wait()
             if job.id not in self._ownership.owned_jobs and job.id not in self._store.jobs:
-                await self._ownership.begin(job, None, fence)
+                hold = Hold(seconds, lambda _: {}, is_brief=True) if seconds else None
+                await self._ownership.begin(job, None, fence, hold=hold)
+                self.world.check(self._quorum.checker.submitted, job.id)
 
         self._attempt(submit())
 

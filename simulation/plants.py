@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.jobs import rules
+from foresum.coordinator.jobs.ownership import Ownership
 from foresum.pieces.leases import JobLeases
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.publisher import Publisher
@@ -94,3 +95,15 @@ PLANTS = {
     ),
     "an old owner is not fenced": Plant(rules, "_held", "progress.epoch != epoch", "False"),
 }
+HOLD_PLANTS = {
+    "a submit is answered before its commit": Plant(
+        Ownership,
+        "begin",
+        "await (settle or self._store.settle)(rule)",
+        "await asyncio.wait([asyncio.ensure_future(self._store.settle(rule))], timeout=1e-5)",
+    ),
+    "an answer is acknowledged before its commit": Plant(
+        Ownership, "publish", "async with owned.turn:", "if not owned.is_held:"
+    ),
+}
+"""These need jobs whose records wait for their answers."""

@@ -65,11 +65,13 @@ def play(
     grouped: bool = False,
     cheap: bool = False,
     sharded: bool = False,
+    held: bool = False,
 ) -> Outcome:
     """If `covered`, each job has chunks that it can prune only after its first read.
 
     If `grouped`, the pool has groups and merge trees, and the faults are also aimed at those.
     If `cheap`, jobs defer their deeper reads. If `sharded`, most chunks are counted from shards.
+    If `held`, jobs give no early answers, and their records wait for their exact ones.
     """
     world, problem = World(seed), None
     world.trace = [] if traced else None
@@ -86,6 +88,10 @@ def play(
     if cheap and isinstance(load, Counting):
         for sql, query in load.queries.items():
             load.queries[sql] = dataclasses.replace(query, depth=1, is_cheap=True)
+    if held and isinstance(load, Counting):
+        for sql, query in load.queries.items():
+            load.queries[sql] = dataclasses.replace(query, cpu=query.cpu / 10, needs=None)
+        load.synopsis = None
     lap, turn = divmod(seed, len(FEW_HOLDERS))
     state = StateTuning(
         least_partitions=PARTITIONS,
@@ -114,6 +120,8 @@ def play(
             cluster = Cluster(
                 world, load, machines, *chance.choice([(1, 1), (1, 2), (2, 1), (3, 1)])
             )
+            if held:
+                cluster.hold_seconds = chance.choice([0.2, 1.0, 3.0])
             if grouped:
                 world.run(1.0)
             for sql in queries:

@@ -170,11 +170,29 @@ def late_commit():
     Outcomes.commit, rules._is_decided = stoppably, lambda view, job: False
 
 
+def early_reply():
+    """A job that ends at once is answered while its commit is still on its way."""
+    import asyncio
+
+    from foresum.ledger import Mirror, Record
+
+    commit, sent = Mirror.commit, []
+
+    async def hopefully(self, change):
+        if not {"job", "snapshot"} <= {key.partition("/")[0] for key in change.put}:
+            return await commit(self, change)
+        sent.append(asyncio.ensure_future(commit(self, change)))
+        self._apply(self.revision, {k: Record(v, self.revision) for k, v in change.put.items()})
+        return True
+
+    Mirror.commit = hopefully
+
+
 if os.environ.get("FORESUM_WAYPOINTS"):
     import waypoints
 
     waypoints.install()
 if name := os.environ.get("FORESUM_PLANT"):
     plants = double_count, stale_read, early_ack, late_write, departed_rows, blind, early_deletion
-    plants += dropped_rows, split_keys, undead_rows, late_commit
+    plants += dropped_rows, split_keys, undead_rows, late_commit, early_reply
     {plant.__name__: plant for plant in plants}[name]()

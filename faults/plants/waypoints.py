@@ -74,6 +74,7 @@ def in_ledger(mirror, change):
 
 def install():
     from foresum.coordinator.catalog.entries import Entries
+    from foresum.coordinator.jobs.ownership import Ownership
     from foresum.ledger import Mirror
     from foresum.model.unload import OpenStaging, PlaceFiles, PrepareFiles
     from foresum.tables.stores import s3
@@ -85,6 +86,7 @@ def install():
 
     orders = {OpenStaging: "open", PrepareFiles: "prepare", PlaceFiles: "place"}
     around(Mirror, "commit", in_ledger)
+    around(Ownership, "_await_answer", lambda _, owned, *__: (owned.job.request.sql, "hold"))
     around(Entries, "write", lambda _, entry, *__: (entry.name, "store"))
     around(Entries, "remove", lambda _, name, *__: (name, "store"))
     around(Link, "call", on_worker)

@@ -34,7 +34,7 @@ async def test_a_write_is_denied_only_before_it_is_done(ask, was_unheard):
     mirror = SimpleNamespace(
         records={}, sync=AsyncMock(side_effect=revoke if was_unheard else None)
     )
-    door = Door("c", SimpleNamespace(mirror=mirror), Mock(), tokens, Mock())
+    door = Door("c", SimpleNamespace(mirror=mirror), Mock(), tokens, Mock(), Mock())
     door.is_open, door._record_refusal, is_denied = True, AsyncMock(), False
     try:
         await door.handlers({type(ask): answer})[type(ask)](None, ask)

@@ -45,7 +45,7 @@ def test_a_process_fetches_a_tables_paths_once_for_all_its_threads(scripted, man
     server = scripted(lambda _: time.sleep(0.2) or listed)
     with connect(server) as db, ThreadPoolExecutor(8) as threads:
         crowds.note(db._transport.url)
-        found = list(threads.map(db._store.paths, [manifest()] * 8))
+        found = list(threads.map(lambda each: db._store.listings.of(each).get(), [manifest()] * 8))
     assert found == [{"t": {"": {0: "a", 1: "b", 2: "c"}}}] * 8
     assert len(server.calls) == 1
 
@@ -55,5 +55,5 @@ def test_users_share_paths_only_if_both_may_know_them(scripted, manifest, pieces
     server = scripted(lambda _: (200, msgspec.json.encode(ChunkList([0], ["a"], pieces))))
     for user in "ann", "bob":
         with foresum.connect(f"http://{server.address}", user) as db:
-            db._store.paths(manifest(table=f"{pieces} {is_whole}"), is_whole=is_whole)
+            db._store.listings.of(manifest(table=f"{pieces} {is_whole}"), is_whole=is_whole)
     assert len(server.calls) == (1 if pieces and is_whole else 2)

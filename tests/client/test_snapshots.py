@@ -5,6 +5,7 @@ import pyarrow as pa
 import pytest
 
 import foresum
+from foresum.client import paths
 from foresum.model.codec import ChunkSet, encode, table_to_bytes
 from foresum.model.job import Progress, Request
 from foresum.model.messages.api import ChunkList, JobInfo, Update
@@ -136,6 +137,20 @@ def test_a_notebook_shows_each_snapshot_in_one_place(job_sent, manifest, monkeyp
     estimate, last = (output.data["text/html"] for output in shown.outputs[1:])
     assert "± 1.5%" in estimate
     assert "<b>exact</b>" in last
+
+
+@pytest.mark.parametrize("occasion", ["asked for", "closed", "deleted"])
+def test_a_large_tables_paths_wait_until_they_are_needed(job_sent, manifest, monkeypatch, occasion):
+    def fetches():
+        return sum("/chunks?" in path for path, _ in job_sent.server.calls)
+
+    monkeypatch.setattr(paths, "FEW_CHUNKS", 1)
+    snapshot = (job := job_sent(manifest(table=occasion))).snapshot()
+    assert len(snapshot.values) == 2 and fetches() == 0
+    occasions = {"closed": job_sent.db.close, "deleted": job.delete}
+    occasions.get(occasion, lambda: snapshot.chunks)()
+    assert fetches() == 1
+    assert snapshot.chunks.scanned == ["w"] and fetches() == 1
 
 
 def test_chunk_lists_outlive_the_connection_and_are_fetched_once(job_sent, manifest):

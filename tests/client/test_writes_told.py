@@ -184,7 +184,7 @@ async def test_a_cancel_that_is_held_up_spares_the_next_statement():
         outcomes.is_cancelled = False
         with pytest.raises(SqlError):
             async with outcomes.stoppable():
-                await outcomes.answer(SimpleNamespace(front=front, submit=submit), None)
+                await outcomes.answer(SimpleNamespace(front=front, run=submit), None)
     (prefix,) = jobs.cancel_all.call_args_list[0].args
     assert [id.startswith(prefix) for id in ids] == [True, False]
 

@@ -92,6 +92,7 @@ class PlannerLink:
         self.starts: list[Start] = []
         self.stops: list[Stop] = []
         self.send = self.stops.append
+        self.is_brief = False
 
     async def call(self, order: NameTables, *_):
         return table_names(order.sql)
@@ -102,7 +103,7 @@ class PlannerLink:
             reply.set_exception(QueryError("there is no column nonsense"))
         else:
             self.starts.append(start)
-            reply.set_result(Started({}, "leaf"))
+            reply.set_result(Started({}, None, self.is_brief))
         return reply
 
 

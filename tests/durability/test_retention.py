@@ -11,7 +11,7 @@ from foresum.model.codec import encode
 from foresum.model.errors import Fenced, NotFound, Refused
 from foresum.model.job import Request
 from foresum.model.messages.backup import LoadRecords
-from foresum.model.messages.control import PutPage
+from foresum.model.messages.control import PutPage, Started
 from tests.durability.rig import ANN, COUNT, until
 
 
@@ -49,7 +49,7 @@ async def test_a_sweep_that_spares_its_version_does_not_have_a_submit_compiled_a
     await until(lambda: node.planner.starts)
     await asyncio.sleep(0.01)
     await node.retention._raise_fence()
-    compiled.set_result(None)
+    compiled.set_result(Started({}, None))
     await submit
     assert len(node.planner.starts) == 1
 

@@ -10,7 +10,7 @@ from foresum.planner import Inputs
 from simulation import schedule
 from simulation.counting import Counting
 from simulation.faults import FAULTS, GROUP_FAULTS
-from simulation.plants import PLANTS
+from simulation.plants import HOLD_PLANTS, PLANTS
 from simulation.schedule import REAL_EVERY, play
 
 COUNTING_SEEDS = [seed for seed in range(5000) if seed % REAL_EVERY]
@@ -79,6 +79,19 @@ def test_no_schedule_breaks_an_invariant_when_chunks_are_counted_from_shards():
     wanted = "a shard was lacking", "an answer came from files instead", "a reduce lacked a run"
     assert [what for what in wanted if not seen[what]] == []
     assert seen["an answer came from shards"] > 150
+
+
+def test_no_schedule_breaks_an_invariant_when_records_wait_for_answers():
+    outcomes = [play(seed, held=True) for seed in COUNTING_SEEDS[:60]]
+    assert {o.seed: o.problem for o in outcomes if o.problem} == {}
+    assert sum(o.seen["a job was recorded with its answer"] for o in outcomes) > 15
+
+
+@pytest.mark.parametrize("bug", HOLD_PLANTS)
+def test_a_planted_bug_in_a_job_that_is_held_is_caught(bug):
+    with HOLD_PLANTS[bug].planted():
+        seed = next(seed for seed in COUNTING_SEEDS if play(seed, held=True).problem)
+    assert play(seed, held=True).problem is None
 
 
 def test_real_snapshots_match_duckdb_under_faults():

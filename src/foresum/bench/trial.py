@@ -39,7 +39,7 @@ def run_trial(db: Any, sql: str, due: float, patience: Any = None, **options: ob
     """
     trial, job, ready = Trial(), None, None
     try:
-        job = db.submit(sql, reuse=False, **options)
+        job = db.submit(sql, reuse=False, prefetch=True, **options)
         trial.id, trial.submit = job.id, time.monotonic() - due
         for snapshot in job.snapshots(timeout=patience and max(1, patience - trial.submit)):
             if trial.first and not (snapshot.exact or (snapshot.ready and ready is None)):

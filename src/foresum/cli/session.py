@@ -80,7 +80,7 @@ class Session:
             if self._is_embedded:
                 sql = self._told_apart(sql)
                 self._add_files(sql)
-            return self.db.submit(sql, **options)
+            return self.db.submit(sql, prefetch=True, **options)
 
     def _visit_cache(self) -> str | None:
         tables, workers, folder, most_mb = self._embedded

@@ -154,6 +154,7 @@ class Connection:
 
     def close(self) -> None:
         """Jobs carry on without it."""
+        self._store.listings.fetch_rest()
         self._transport.close()
 
     def add_table(
@@ -300,6 +301,7 @@ class Connection:
         deadline: float | None = None,
         max_cost: float | None = None,
         allow_stale: bool = False,
+        prefetch: bool = False,
     ) -> Job:
         """Start a job, and return once it is durable. See docs/reference/python.md."""
         request = _checked(
@@ -323,7 +325,7 @@ class Connection:
             max_cost=max_cost,
             allow_stale=allow_stale,
         )
-        return Job.submit(self._store, request)
+        return Job.submit(self._store, request, prefetch)
 
     def query(self, sql: str, params: Params | None = None, **options: Any) -> Snapshot:
         """Run a job and return its last snapshot. `options` are `submit`'s.
@@ -331,7 +333,8 @@ class Connection:
         Unless told `stop_when_ready=False`, it stops at the first ready one that has bounds.
         Unless told `allow_stale=True`, it raises `Stale` for a stale one.
         """
-        job = self.submit(sql, params=params, **{"stop_when_ready": True, **options})
+        options = {"stop_when_ready": True, "prefetch": True, **options}
+        job = self.submit(sql, params=params, **options)
         with ending_at_interrupt(job):
             is_early = job.request.stop_when_ready and not is_change(sql)
             last = job.wait_ready() if is_early else job.wait_exact()

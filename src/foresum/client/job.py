@@ -23,7 +23,7 @@ from foresum.client.transport import Reply, noting_interrupts, route
 from foresum.model.codec import decode
 from foresum.model.errors import Error, JobStopped, QueryError, Stale, Unavailable
 from foresum.model.job import Progress, Request
-from foresum.model.messages.api import Compiled, JobInfo, Update
+from foresum.model.messages.api import STORED, Answered, Compiled, JobInfo, Update
 from foresum.model.messages.control import Event
 from foresum.model.messages.outlook import Outlook
 from foresum.model.plan import Plan
@@ -90,19 +90,27 @@ class Job:
         """How the job stood when last heard of. `refresh()` asks again."""
         self._store, self._transport, self._near = store, store.transport, near
         self._newest: Manifest | None = None
+        self._prefetched: Update | None = None
+        """The answer that came with its submit, until that is read or the job is asked after."""
         self._lock = threading.Lock()
 
     @classmethod
-    def submit(cls, store: Store, request: Request) -> Self:
+    def submit(cls, store: Store, request: Request, prefetch: bool = False) -> Self:
         """The id is chosen here, so that however often the call is repeated it makes one job."""
-        path = route("jobs", secrets.token_hex(8))
+        path = route("jobs", id := secrets.token_hex(8))
         if is_change(request.sql):
             reply = store.transport.write("PUT", path, request)
         elif opens_a_write(request.sql):
             with noting_interrupts(path):
                 reply = store.transport.call("PUT", path, request, is_urgent=True, is_copy=True)
         else:
-            reply = store.transport.call("PUT", path, request, is_urgent=True)
+            headers = {"Accept": STORED} if prefetch else None
+            reply = store.transport.call("PUT", path, request, is_urgent=True, headers=headers)
+            if prefetch and not reply.body.startswith(b"{"):
+                answered = _decoded(reply.body, Answered, id)
+                job = cls(store, answered.job, reply.coordinator)
+                job._prefetched = answered.update
+                return job
         with noting_interrupts(path) if opens_a_write(request.sql) else nullcontext():
             return cls(store, reply.json(JobInfo), reply.coordinator)
 
@@ -129,6 +137,7 @@ class Job:
 
     def delete(self) -> None:
         """Stop the job and remove its snapshots."""
+        self._store.listings.fetch_rest(self.id)
         self._call("DELETE")
 
     def snapshots(
@@ -148,16 +157,14 @@ class Job:
         told, longest = "", MESSAGE_WAIT if on_wait else LONGEST_WAIT
         while True:
             wait = max(0.0, min(longest, deadline - time.monotonic()))
-            update = self._fetch(f"/next?after={after}&wait={wait:.3f}", Update, deadline)
+            update, self._prefetched = self._prefetched, None
+            update = update or self._fetch(f"/next?after={after}&wait={wait:.3f}", Update, deadline)
             self.progress = progress = update.progress
             if on_wait and progress.state == "running" and progress.message not in ("", told):
                 on_wait(told := progress.message)
             if update.manifest is not None and update.manifest.version > after:
                 after = update.manifest.version
-                if update.is_whole and update.manifest.job == self.id:
-                    with telling_outcome(self):
-                        self._store.paths(update.manifest, self._near, is_whole=True)
-                yield self._accept(update.manifest)
+                yield self._accept(update.manifest, update.is_whole)
                 if update.manifest.exact:
                     return
             if progress.state == "failed" and after >= progress.version:
@@ -260,19 +267,16 @@ class Job:
         return f"<Job {self.id}: {self.progress.state}>"
 
     def _call(self, method: str, tail: str = "", until: float = inf) -> Reply:
-        path = route("jobs", self.id) + tail
+        path, self._prefetched = route("jobs", self.id) + tail, None
         with telling_outcome(self):
             reply = self._transport.call(method, path, near=self._near, until=until)
         self._near = reply.coordinator
         return reply
 
     def _fetch(self, tail: str, kind: type[T], until: float = inf) -> T:
-        try:
-            return decode(self._call("GET", tail, until).body, kind)
-        except (msgspec.DecodeError, pa.ArrowException) as error:
-            raise Error(f"a snapshot of job {self.id} cannot be read: {error}") from error
+        return _decoded(self._call("GET", tail, until).body, kind, self.id)
 
-    def _accept(self, manifest: Manifest) -> Snapshot:
+    def _accept(self, manifest: Manifest, is_whole: bool = False) -> Snapshot:
         with self._lock:
             is_first, newest = self._newest is None, self._newest or manifest
             earlier, later = sorted([newest, manifest], key=lambda m: m.version)
@@ -285,17 +289,24 @@ class Job:
             # It names the job, as Python shows each text only once.
             warnings.warn(harmless(f"job {self.id}: {sentence}"), stacklevel=2)
         with telling_outcome(self):
-            self._store.paths(manifest, self._near)  # from a coordinator that has just answered
-        return self._view(manifest)
+            return self._view(manifest, is_whole)
 
-    def _view(self, manifest: Manifest) -> Snapshot:
-        return Snapshot(manifest, self._store, self.request.stop_when_ready)
+    def _view(self, manifest: Manifest, is_whole: bool = False) -> Snapshot:
+        paths = self._store.listings.of(manifest, self._near, is_whole)
+        return Snapshot(manifest, self._store, self.request.stop_when_ready, paths)
 
     def why_stopped(self) -> JobStopped:
         state, message = self.progress.state, self.progress.message
         what = "was cancelled" if state == "cancelled" else state
         why = "" if message in ("", state) else f": {message}"
         return JobStopped(f"job {self.id} {what}{why}")
+
+
+def _decoded(body: bytes, kind: type[T], job: str) -> T:
+    try:
+        return decode(body, kind)
+    except (msgspec.DecodeError, pa.ArrowException) as error:
+        raise Error(f"a snapshot of job {job} cannot be read: {error}") from error
 
 
 def _fault(job: str, manifest: Manifest) -> str | None:

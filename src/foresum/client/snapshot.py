@@ -1,28 +1,24 @@
 """One published answer, as an analyst sees it.
 
 A snapshot is a view of a manifest, and outlives its connection and its cluster. Only the rows of
-a large answer are left behind, to be fetched when first asked for.
+a large answer and the paths of a large table are left behind, to be fetched when first asked for.
 """
 
-import os
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property, partial
-from itertools import islice
-from threading import Event
 from typing import TYPE_CHECKING, NamedTuple
-from urllib.parse import urlencode
 
 import numpy as np
 import pyarrow as pa
 
 from foresum.client import present
 from foresum.client.converting import converting, for_polars
+from foresum.client.paths import Listing, Listings
 from foresum.client.transport import Transport, ahead, route
 from foresum.model.arrow.export import distinct
 from foresum.model.codec import table_from_bytes
 from foresum.model.errors import Error
-from foresum.model.messages.api import ChunkList
 from foresum.model.snapshot import Manifest, Page
 
 if TYPE_CHECKING:
@@ -30,83 +26,14 @@ if TYPE_CHECKING:
     import polars
 
 PAGES_IN_FLIGHT = 4
-VERSIONS_KEPT, VERSIONS_TOLD, CALLERS_KEPT = 16, 4, 256
 NOTEBOOK_ROWS = 50
-
-Paths = dict[str, dict[int, str]]
-"""By chunk id, in pieces that a table's versions share. Each piece is under its key."""
-_paths: dict[tuple[tuple[str, int], str], Paths] = {}
-"""By cluster, caller and version of a table. A version never changes, so connections share it."""
-_fetching: dict[tuple[int, str, str], Event] = {}
-"""By process, cluster and version. Other threads wait a while for the one that is fetching it."""
-FETCH_SECONDS = 5.0
-
-
-def _remember(who: tuple[str, int], table: str, paths: Paths) -> None:
-    """Callers who share a version's pieces count as one, up to `CALLERS_KEPT` of them."""
-    _paths[who, table] = paths
-    copies = {key: key if "" in each else key[1] for key, each in _paths.copy().items()}
-    kept = set(list(dict.fromkeys(reversed(copies.values())))[:VERSIONS_KEPT])
-    for place, (key, copy) in enumerate(reversed(copies.items())):
-        if copy not in kept or place >= CALLERS_KEPT:
-            _paths.pop(key, None)
 
 
 class Store:
     """Fetches what manifests only name, for all the jobs of one connection."""
 
     def __init__(self, transport: Transport) -> None:
-        self.transport = transport
-
-    def paths(
-        self, manifest: Manifest, near: int | None = None, is_whole: bool = False
-    ) -> dict[str, Paths]:
-        """By the version of each of its large tables.
-
-        If the reply said that it `is_whole`, another caller's copy will do.
-        """
-        versions = manifest.table_names
-        return {each: self._paths_of(manifest.job, each, near, is_whole) for each in versions}
-
-    def _paths_of(self, job: str, table: str, near: int | None, is_whole: bool) -> Paths:
-        if (paths := _paths.get((self.transport.identity, table))) is not None:
-            return paths
-        key, mine = (os.getpid(), self.transport.url, table), Event()
-        try:
-            if (fetched := _fetching.setdefault(key, mine)) is not mine:
-                fetched.wait(FETCH_SECONDS)
-            paths = (is_whole and self._borrowed(table)) or self._fetch_paths(job, table, near)
-            _remember(self.transport.identity, table, paths)
-            return paths
-        finally:
-            _fetching.pop(key, None)
-            mine.set()
-
-    def _borrowed(self, table: str) -> Paths | None:
-        """A list whose paths are withheld is in one piece, which has no key."""
-        for ((url, _), version), paths in _paths.copy().items():
-            if (url, version) == (self.transport.url, table) and "" not in paths:
-                return paths
-        return None
-
-    def _fetch_paths(self, job: str, table: str, near: int | None) -> Paths:
-        """Only the pieces that the last few versions lacked are fetched.
-
-        Another caller's pieces are used only if the reply names them, and so allows them.
-        """
-        version = self.transport.identity, table
-        if (paths := _paths.get(version)) is None:
-            recent = [p for (who, _), p in _paths.copy().items() if who[0] == self.transport.url][
-                -VERSIONS_TOLD:
-            ]
-            known = {key: piece for each in recent for key, piece in each.items() if key}
-            asked = urlencode({"version": table, "known": ",".join(known)}, safe=",")
-            path = f"{route('jobs', job, 'chunks')}?{asked}"
-            listed = self.transport.call("GET", path, near=near).json(ChunkList)
-            pairs = zip(listed.ids, listed.paths, strict=True)
-            lengths = listed.pieces or {"": len(listed.ids)}
-            paths = {key: known.get(key) or dict(islice(pairs, n)) for key, n in lengths.items()}
-        return paths
+        self.transport, self.listings = transport, Listings(transport)
 
     def pages(self, job: str, pages: list[Page]) -> Iterator[pa.Table]:
         return ahead(partial(self._page, job), pages, PAGES_IN_FLIGHT)
@@ -152,10 +79,16 @@ class Stage(NamedTuple):
 
 
 class Snapshot:
-    def __init__(self, manifest: Manifest, store: Store, stops_when_ready: bool = False) -> None:
+    def __init__(
+        self,
+        manifest: Manifest,
+        store: Store,
+        stops_when_ready: bool = False,
+        paths: Listing | None = None,
+    ) -> None:
         self.manifest, self._store = manifest, store
         self._with_bounds = partial(manifest.with_bounds, always=stops_when_ready)
-        self._paths = store.paths(manifest)
+        self._paths = paths or store.listings.of(manifest)
         answer = manifest.answer
         self.version = manifest.version
         self.table_version = manifest.table
@@ -238,7 +171,7 @@ class Snapshot:
     def _by_id(self) -> dict[str, dict[int, str]]:
         return {
             version: {id: path for piece in pieces.values() for id, path in piece.items()}
-            for version, pieces in self._paths.items()
+            for version, pieces in self._paths.get().items()
         }
 
     def head(self, rows: int) -> pa.Table:

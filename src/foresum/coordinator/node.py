@@ -174,7 +174,8 @@ class Coordinator:
         self._shard_repair = ShardRepair(*repairing, self._pinned_synopses)
         self._store_repair = StoreRepair(*repairing, self._pinned_synopses, catalog.synopsis_store)
         self._tokens, self._recorder = Tokens(self.mirror), Recorder(self.mirror)
-        self._door = Door(name, self.store, self.catalog, self._tokens, self._recorder)
+        checks = self._tokens, self._recorder, self.ownership.await_record
+        self._door = Door(name, self.store, self.catalog, *checks)
         self._gateways = Gateways(config, self.member, folder / "blobs")
 
     async def _sweep(self) -> None:
@@ -279,8 +280,9 @@ class Coordinator:
 
     async def _pinned_synopses(self) -> set[str]:
         await self.mirror.sync()
-        pins = (pin for job, _ in self.store.running.values() for pin in job.pins)
-        return {pin.synopsis for pin in pins if pin.synopsis}
+        jobs = [job for job, _ in self.store.running.values()]
+        jobs += (owned.job for owned in self.ownership.owned_jobs.values())
+        return {pin.synopsis for job in jobs for pin in job.pins if pin.synopsis}
 
     def _note_demands(self, changes: Mapping[str, Record | None]) -> None:
         for key, record in changes.items():

@@ -108,6 +108,7 @@ class Front:
 
 def _may_detour(ask: Ask[Any]) -> bool:
     """These asks are safe to repeat, and mean the same on any coordinator."""
+    ask = ask.submit if isinstance(ask, service.RunJob) else ask
     if isinstance(ask, service.Submit):
         return not opens_a_write(ask.request.sql)
     return isinstance(ask, (*READS, service.CancelByKey))

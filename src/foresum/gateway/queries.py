@@ -50,6 +50,14 @@ class QuerySession:
             ask = service.Submit(self.caller, id, _portable(request), ticket, sent)
             return await self.front.ask(ask)
 
+    async def run(
+        self, id: str, request: Request, sent: service.Sent
+    ) -> tuple[JobInfo, service.Stowed | None]:
+        """As `submit`, and with the exact answer if the job ends at once."""
+        with self.front.ticket(self._is_waiting) as ticket:
+            ask = service.Submit(self.caller, id, _portable(request), ticket, sent)
+            return await self.front.ask(service.RunJob(ask))
+
     async def commit(self, since: int | None) -> None:
         """Store the table that the caller's transaction holds."""
         with self.front.ticket(self._is_waiting) as ticket:

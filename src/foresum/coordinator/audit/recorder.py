@@ -28,8 +28,7 @@ class Recorder:
     @asynccontextmanager
     async def recording(self, record: AuditRecord) -> AsyncIterator[None]:
         """Unless the block raises, it ends with the record stored, or else in `Unavailable`."""
-        gist = sha256(encode(replace(record, id="", time=0.0))).digest()  # it may hold a long query
-        if gist in self._stored:
+        if (gist := _gist(record)) in self._stored:
             yield
             return
         ((key, value),) = records.as_put(record).items()
@@ -44,3 +43,12 @@ class Recorder:
     async def record(self, record: AuditRecord) -> None:
         async with self.recording(record):
             pass
+
+    def note(self, record: AuditRecord) -> None:
+        """Of one that another commit may have carried. If it did, that will do for a minute."""
+        if records.OPEN + record.id in self._mirror.records:
+            self._stored[_gist(record)] = None
+
+
+def _gist(record: AuditRecord) -> bytes:
+    return sha256(encode(replace(record, id="", time=0.0))).digest()  # it may hold a long query

@@ -45,12 +45,14 @@ class Manifests:
             data = await asyncio.to_thread(encode, manifest)
         else:
             data = encode(manifest)
-        room = (BUDGET // 2 if manifest.grade == "estimate" else BUDGET) - self._total
-        if len(data) <= WORTH_TRYING and room > 0:
-            inline = zlib.compress(data, 1)
-            if len(inline) <= min(INLINE_BYTES, room):
-                return blob_id(data, owner_for(manifest.job)), inline
+        if inline := self._inline(manifest, data):
+            return inline
         return await self._blobs.put(data, owner_for(manifest.job)), b""
+
+    def inline(self, manifest: Manifest) -> tuple[str, bytes] | None:
+        """As `put`, or None if it needs a blob. One would be swept until its job is recorded."""
+        is_small = manifest.answer.cells.nbytes <= WORTH_TRYING
+        return self._inline(manifest, encode(manifest)) if is_small else None
 
     def stowed(self, job: str, version: int) -> Stowed:
         stored = self._store.stored(job, version)
@@ -59,6 +61,14 @@ class Manifests:
     async def get(self, job: str, version: int) -> bytes:
         """An encoded `Manifest`."""
         return await self.stowed(job, version).read(self._blobs.get)
+
+    def _inline(self, manifest: Manifest, data: bytes) -> tuple[str, bytes] | None:
+        room = (BUDGET // 2 if manifest.grade == "estimate" else BUDGET) - self._total
+        if len(data) <= WORTH_TRYING and room > 0:
+            inline = zlib.compress(data, 1)
+            if len(inline) <= min(INLINE_BYTES, room):
+                return blob_id(data, owner_for(manifest.job)), inline
+        return None
 
     def _follow(self, changes: Mapping[str, Record | None]) -> None:
         for key, record in changes.items():

@@ -24,6 +24,7 @@ from foresum.coordinator.jobs.client_liveness import while_wanted
 from foresum.coordinator.jobs.copy_to import Unloads
 from foresum.coordinator.jobs.ddl import Changes, Check, Settle, assume_waiting
 from foresum.coordinator.jobs.failure_detector import FAILOVER_SECONDS, FailureDetector
+from foresum.coordinator.jobs.holds import Answer, Hold, Offer
 from foresum.coordinator.jobs.kept_partials import Keeping
 from foresum.coordinator.jobs.manifests import Manifests
 from foresum.coordinator.jobs.repinning import Told
@@ -31,6 +32,7 @@ from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.jobs.version_moves import Moves, resumable
 from foresum.coordinator.planners.supervisor import Planner, Planners
 from foresum.ledger import Change, View
+from foresum.model.catalog.entry import FENCE
 from foresum.model.causes import cause_of
 from foresum.model.codec import decode, encode
 from foresum.model.config import Config, Member
@@ -94,6 +96,21 @@ class OwnedJob:
     followed: asyncio.Event = field(default_factory=asyncio.Event)
     """Set once a client has waited here for its snapshots."""
     dropped: asyncio.Future[None] = field(default_factory=asyncio.Future)
+    offer: asyncio.Future[Offer | None] = field(default_factory=asyncio.Future)
+    """Done once its record is to wait no longer."""
+    is_held: bool = False
+    """Whether it has begun, and its record waits for its answer or is on its way."""
+    is_answered: bool = False
+    """Whether it was recorded with its answer."""
+
+    def end_hold(self, offer: Offer | None = None) -> None:
+        if not self.offer.done():
+            self.offer.set_result(offer)
+
+    def stamped(self, manifest: Manifest) -> Manifest:
+        job = self.job
+        manifest = replace(manifest, stale=job.stale, checked=job.checked, absent=job.absent)
+        return replace(manifest, moves=len(job.left), rehomed=job.rehomed)
 
 
 StandIn = Callable[[OwnedJob], Awaitable[None]]
@@ -142,22 +159,25 @@ class Ownership:
         self,
         job: Job,
         stand_in: StandIn | None,
-        check: Callable[[], Awaitable[int]],
+        check: Callable[[bool], Awaitable[dict[str, int]]],
         retry_after: float = 0.0,
         kept: KeepPartials | None = None,
         beside: Callable[[Job], dict[str, bytes]] = lambda _: {},
         settle: Settle | None = None,
         require_caller: Check = assume_waiting,
+        hold: Hold | None = None,
     ) -> None:
         """Start a new job and record it, while its planner works. Bad SQL leaves no record.
 
         Nor does a job that would scan, if there is a time to `retry_after`, or a `check` that
-        raises. That is made between the two, and gives the fence for `rules.create`.
+        raises. That is made between the two. It is told whether the job is to be recorded with its
+        answer, and gives the revisions for the commit to expect, among them the fence's.
         Raises `Fenced` if it must be tried again from the start. What `beside` makes of the
         compiled job is written in the same commit, which a statement makes through its `settle`.
         """
         owned = self._open(job, 0)
         epoch, owned.kept = owned.epoch, kept
+        is_brief = bool(hold and hold.is_brief)
         try:
             async with owned.turn:
                 if stand_in is None:
@@ -165,30 +185,42 @@ class Ownership:
                         started = await self._start(owned, None, retry_after)
                     reads = started.reads if len(encode(started.reads)) <= MOST_READS_BYTES else {}
                     job = owned.job = replace(job, reads=reads, route=started.route)
-                fence, more = await check(), beside(job)
-                await (settle or self._store.settle)(
-                    lambda view: rules.create(view, job, self._me, epoch, fence, more)
-                )
+                    is_brief |= started.is_brief
+                elif is_brief:
+                    self._background.start(self._stand_in(owned, stand_in))
+                answer = await self._await_answer(owned, hold) if hold and is_brief else None
+                premises, more = await check(bool(answer)), beside(job)
+                more = more | hold.shown(job) if hold and answer else more
+                rule = partial(self._creation, owned, premises, more, answer)
+                await (settle or self._store.settle)(rule)
+                owned.is_answered = bool(answer and self._has(owned, answer))
         except BaseException as error:
             if not isinstance(error, QueryError):
                 self._spent = max(self._spent, epoch)
             self._drop(owned)
             raise
         self._confirm(owned)
-        if owned.dropped.done():  # another try at the same submit came first
+        if owned.dropped.done() and not owned.is_answered:  # another try at it came first
             self._spent = max(self._spent, epoch)
-        elif stand_in is not None:
+        elif stand_in is not None and not is_brief:
             self._background.start(self._stand_in(owned, stand_in))
+
+    async def await_record(self, id: str) -> None:
+        """If that job is held here, it is recorded now."""
+        if (owned := self.owned_jobs.get(id)) and not owned.is_recorded:
+            owned.end_hold()
+            async with owned.turn if owned.is_held else nullcontext():
+                pass
 
     async def publish(self, order: Publish, source: str | None = None) -> None:
         """`source` is the key of the snapshot that this one copies."""
         owned = self._owned(order.manifest.job, order.epoch)
+        owned.end_hold(Offer(order.manifest, source))
         async with owned.turn:
+            if owned.is_answered:
+                return
             job, epoch = owned.job, owned.epoch  # only now is it sure to say what it reads
-            manifest = replace(order.manifest, stale=job.stale, checked=job.checked)
-            manifest = replace(
-                manifest, moves=len(job.left), rehomed=job.rehomed, absent=job.absent
-            )
+            manifest = owned.stamped(order.manifest)
             is_decided = rules.decision(self._store.mirror.records, job)
             if self.moves and manifest.version == 1 and not is_decided:
                 await self._move(owned, self.moves.before_first(job, epoch, owned.began, manifest))
@@ -213,6 +245,7 @@ class Ownership:
     async def conclude(self, order: Conclude) -> None:
         with suppress(Fenced):
             owned = self._owned(order.job, order.epoch)
+            owned.end_hold()
             async with owned.turn:
                 state, message, cause = order.state, order.message, order.cause
                 if self.moves and order.loss:
@@ -264,6 +297,39 @@ class Ownership:
                             self._begin_adoption(status)
         finally:
             self._background.cancel()
+
+    async def _await_answer(self, owned: OwnedJob, hold: Hold) -> Answer | None:
+        """Its first snapshot, if that comes so soon, is exact, and needs no other step."""
+        owned.is_held = True
+        timer = asyncio.get_running_loop().call_later(hold.seconds, owned.end_hold)
+        offer = await asyncio.shield(owned.offer)
+        timer.cancel()
+        if not (offer and offer.manifest.exact) or owned.dropped.done():
+            return None
+        if self.moves and self.moves.may_move(owned.job, owned.began):
+            return None
+        stowed = self._manifests.inline(manifest := owned.stamped(offer.manifest))
+        return Answer(manifest, offer.source, *stowed) if stowed else None
+
+    def _creation(
+        self,
+        owned: OwnedJob,
+        premises: dict[str, int],
+        beside: dict[str, bytes],
+        answer: Answer | None,
+        view: View,
+    ) -> Change | None:
+        change = rules.create(view, owned.job, self._me, owned.epoch, premises[FENCE], beside)
+        if change is None or answer is None:
+            return change
+        facts = owned.epoch, answer.manifest, answer.blob, time.time(), answer.source, answer.inline
+        change = rules.resting_on(view, change, premises)
+        return rules.then(view, change, lambda after: rules.publish(after, *facts))
+
+    def _has(self, owned: OwnedJob, answer: Answer) -> bool:
+        """Another try at the same submit may have come first."""
+        stored = rules.stored(self._store.mirror.records, owned.job.id, answer.manifest.version)
+        return stored is not None and stored.manifest == answer.blob
 
     def _falls_to_me(self, status: Status, quick: list[str]) -> bool:
         owner, verdicts = status.progress.owner, self._detector.verdicts
@@ -453,7 +519,7 @@ class Ownership:
             raise Fenced(f"{self._me} no longer runs job {owned.job.id}")
 
     def _confirm(self, owned: OwnedJob) -> None:
-        owned.is_recorded, owned.recorded_at = True, time.monotonic()
+        owned.is_recorded, owned.is_held, owned.recorded_at = True, False, time.monotonic()
         self._check(owned.job.id)
 
     def _check(self, id: str) -> None:
@@ -469,6 +535,7 @@ class Ownership:
         if owned.dropped.done():
             return
         owned.dropped.set_result(None)
+        owned.end_hold()
         del self.owned_jobs[owned.job.id]
         if planner := owned.planner:
             planner.jobs.discard(owned.job.id)

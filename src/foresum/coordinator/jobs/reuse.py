@@ -51,6 +51,17 @@ class Reuse:
         useful = [id for id, state in states.items() if state in PREFERENCE]
         return min(useful, key=lambda id: PREFERENCE[states[id]], default=None)
 
+    def is_answered(self, leader: str) -> bool:
+        return self._store.jobs[leader].progress.state == "exact"
+
+    async def await_held(self, job: Job) -> None:
+        """One that asks the same, and is held here, is about to be recorded and then may lead."""
+        for owned in self._ownership.owned_jobs.values() if job.request.reuse else ():
+            is_alike = owned.is_held and owned.job.request.sql == job.request.sql
+            if is_alike and (asked := question(job)) and asked == question(owned.job):
+                async with owned.turn:
+                    return
+
     async def copy(self, owned: OwnedJob, leader: str) -> None:
         """Returns when the job has ended, or must be run after all."""
         job, seen, version, said = owned.job, 0, 0, Note()

@@ -13,13 +13,15 @@ timed out is to catch up and apply the rule again.
 """
 
 import zlib
+from collections import ChainMap
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import cast
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.receipts import intent_key
-from foresum.ledger import Change, View, require_fit, revision_of
+from foresum.ledger import Change, Record, View, require_fit, revision_of
 from foresum.model.catalog.entry import FENCE
 from foresum.model.causes import Cause
 from foresum.model.codec import decode, encode
@@ -106,6 +108,20 @@ def create(
         expect,
         {JOB + job.id: record, PROGRESS + job.id: encode(Progress(owner, epoch)), **beside},
     )
+
+
+def resting_on(view: View, change: Change, premises: Mapping[str, int]) -> Change:
+    """The same change, if those keys are still at those revisions."""
+    if any(revision_of(view, key) != at for key, at in premises.items()):
+        raise Fenced("the mirror was behind")
+    return change._replace(expect={**change.expect, **premises})
+
+
+def then(view: View, change: Change, rule: Callable[[View], Change | None]) -> Change:
+    """In one commit: a change that only makes keys, and what the rule would do after it."""
+    made = {key: Record(value, 0) for key, value in change.put.items()}
+    after = rule(ChainMap(made, cast(dict[str, Record], view))) or Change({}, {})
+    return Change(after.expect | change.expect, change.put | after.put, after.delete)
 
 
 def publish(

@@ -17,6 +17,7 @@ from foresum.coordinator.audit.records import of_cancel_by_key
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.admission import Admission
 from foresum.coordinator.jobs.ddl import Changes, Check, assume_waiting, has_taken_effect
+from foresum.coordinator.jobs.holds import Shown
 from foresum.coordinator.jobs.manifests import Manifests, owner_for
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.pages import PageCount
@@ -86,11 +87,15 @@ class Jobs:
         request: Request,
         require_caller: Check = assume_waiting,
         sent: Sent | None = None,
+        shown: Shown | None = None,
     ) -> Status:
-        """Returns once the job is durable. If the id is taken, that job is returned."""
+        """Returns once the job is durable. If the id is taken, that job is returned.
+
+        With `shown`, a job that ends at once is recorded with its answer: see `holds`.
+        """
         sent = sent or Sent()
         sent = sent._replace(since=own_revision(self._store.mirror.records, sent.since))
-        return await self._submits.submit(id, caller, request, require_caller, sent)
+        return await self._submits.submit(id, caller, request, require_caller, sent, shown)
 
     async def commit(self, caller: Caller, since: int | None, require_caller: Check) -> None:
         since = own_revision(self._store.mirror.records, since)
@@ -115,6 +120,9 @@ class Jobs:
             with suppress(NotFound):
                 await self._await_record(id)
                 await self.cancel(id, beside=of_cancel_by_key(listed(self.known(id).job)))
+
+    def is_held(self, id: str) -> bool:
+        return id in (owned := self._ownership.owned_jobs) and owned[id].is_held
 
     def known(self, id: str) -> Status:
         """Without catching up."""
@@ -155,15 +163,17 @@ class Jobs:
     async def count_chunks(self, versions: list[str]) -> int:
         return sum([len((await self._blobs.versions.load(v, Table)).ids) for v in versions])
 
-    async def next(self, id: str, after: int, timeout: float) -> tuple[Stowed | None, Progress]:
+    async def next(
+        self, id: str, after: int, timeout: float, arrived: float | None = None
+    ) -> tuple[Stowed | None, Progress]:
         """The first ready snapshot if it is past `after`, or else the newest past it.
 
         It is None if time runs out, or if the job ends or has a new message with nothing newer.
         """
-        arrived = time.monotonic()
+        arrived = arrived or time.monotonic()
         deadline = arrived + timeout
         if not self._ownership.await_commit(id):  # which would itself catch up
-            await self._store.mirror.sync()
+            await self._store.mirror.sync(since=arrived)
         progress = self._store.status(id).progress
         said = progress.message
         while progress.version <= after and progress.state == "running":
@@ -223,6 +233,7 @@ class Jobs:
     async def _await_record(self, id: str) -> None:
         """Work begins before the job is recorded, and may outrun the record."""
         deadline = time.monotonic() + 5
+        await self._ownership.await_record(id)
         while id not in self._store.jobs and rules.DELETED + id not in self._store.mirror.records:
             if time.monotonic() > deadline:
                 raise Unavailable(f"job {id} is not recorded")

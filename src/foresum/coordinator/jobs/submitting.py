@@ -4,7 +4,7 @@ A job pins its tables as they stand after every write that was acknowledged befo
 know that takes a commit, but the mirror is nearly always up to date already. So the first try does
 not wait: it pins what the mirror shows, and the planner compiles while the mirror catches up. The
 job is recorded only if that changed nothing which it rests on. Otherwise, or if it is refused for
-any reason that may have passed, it starts again in the plain order.
+any reason that may have passed, it starts again in the plain order. See `premises`.
 
 Nor does the first try parse a text that mentions just one table of files. The planner parses it
 anyway, and refuses it unless it names that table and no other.
@@ -14,7 +14,7 @@ import asyncio
 import re
 import time
 from collections.abc import Callable, Container, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from functools import cache, partial
 from math import inf
 from typing import NamedTuple
@@ -24,6 +24,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.access.job_tables import listed
 from foresum.coordinator.access.rules import is_given
+from foresum.coordinator.access.tokens import REVOKED
 from foresum.coordinator.audit import records
 from foresum.coordinator.catalog.entries import key_of
 from foresum.coordinator.jobs import rules
@@ -32,18 +33,21 @@ from foresum.coordinator.jobs.client_liveness import while_wanted
 from foresum.coordinator.jobs.copy_to import outline_of_report
 from foresum.coordinator.jobs.ddl import Changes, Check, Settle, Statement, report
 from foresum.coordinator.jobs.forecasts import Forecaster
+from foresum.coordinator.jobs.holds import Hold, Shown
 from foresum.coordinator.jobs.overtaking import if_overtaken
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.pinning import large_of, pin
+from foresum.coordinator.jobs.premises import Premises, Stillness
 from foresum.coordinator.jobs.purged_jobs import origins_of
 from foresum.coordinator.jobs.reading import statement_of
 from foresum.coordinator.jobs.resolving import Resolved, Resolver
 from foresum.coordinator.jobs.reuse import Reuse
 from foresum.coordinator.jobs.store import JobStore, Status
+from foresum.coordinator.restoring import CLOSED
 from foresum.coordinator.tables.service import Catalog
 from foresum.ledger import revision_of
 from foresum.model.catalog.access import Caller, Guard
-from foresum.model.catalog.entry import FENCE, Entry, is_name
+from foresum.model.catalog.entry import FENCE, Entry, grants_key, is_name
 from foresum.model.catalog.purge import PURGE_BEGUN
 from foresum.model.config import Limits
 from foresum.model.errors import (
@@ -98,6 +102,8 @@ class Submission(NamedTuple):
     unread: tuple[str, ...] = ()
     """The tables that its text names, but that its job does not read."""
     unloads: Destination | None = None
+    shown: Shown | None = None
+    """If its caller waits for the answer, so that its record may too."""
 
 
 class Submits:
@@ -120,6 +126,7 @@ class Submits:
         self._resolver, self._changes = resolver, changes
         self._read = partial(statement_of, catalog.columns.errands)
         self._forecaster = Forecaster(store, ownership.planners)
+        self._stillness = Stillness(store.mirror)
         self._submitting, self._crowded_at = 0, -inf
         self._recent_users: TTLCache[str, None] = TTLCache(RUSH, RUSH_SECONDS)
         store.mirror.batcher.is_crowded = lambda: self.is_crowded or len(self._recent_users) >= RUSH
@@ -129,7 +136,13 @@ class Submits:
         return self._submitting >= CROWD or time.monotonic() - self._crowded_at < CROWD_SECONDS
 
     async def submit(
-        self, id: str, caller: Caller, request: Request, require_caller: Check, sent: Sent
+        self,
+        id: str,
+        caller: Caller,
+        request: Request,
+        require_caller: Check,
+        sent: Sent,
+        shown: Shown | None,
     ) -> Status:
         if not JOB_ID.fullmatch(id):
             raise Refused("a job's id is up to 64 letters, digits, hyphens and underscores")
@@ -153,7 +166,7 @@ class Submits:
             guess = self._only_table(request.sql)
             names, failure = guess or await parse(), None
             unread = await self._resolver.unread(caller, request.sql, names)
-            submission = submission._replace(unread=tuple(unread))
+            submission = submission._replace(unread=tuple(unread), shown=shown)
             try:
                 if await self._create_ahead(submission, names):
                     return self._store.status(id)
@@ -372,42 +385,33 @@ class Submits:
         if submission.unread or any(map(self._is_view, names)):  # other tables may be behind too
             return False
         keys = *tables, FENCE, rules.JOB + id, rules.DELETED + id
-        before = [revision_of(self._view, key) for key in keys]
-
-        async def was_current() -> bool:
-            await self._store.mirror.sync()
-            await submission.require_caller()
-            return before == [revision_of(self._view, key) for key in keys]
-
-        async def confirm() -> None:
-            if not await current:
-                raise Fenced("the mirror was behind")
-
-        current = asyncio.create_task(was_current())
-        try:
-            await self._create(submission, names, confirm)
-        except QueryError:
-            if await current:
+        if may_wait := bool(submission.shown) and not self.is_crowded and self._stillness.of(keys):
+            token = submission.caller.token  # the rest is what asking after its caller would check
+            keys += CLOSED, *map(grants_key, names), *([REVOKED + token.id] if token else ())
+        mirror = self._store.mirror
+        with closing(Premises(mirror, keys, submission.require_caller, may_wait)) as premises:
+            try:
+                await self._create(submission, names, premises)
+            except QueryError:
+                if await premises.are_true():
+                    raise
+            except (Unavailable, Overloaded):
                 raise
-        except (Unavailable, Overloaded):
-            raise
-        except Error:
-            pass
-        else:
-            return await current and id in self._store.jobs
-        finally:
-            if not (current.cancel() or current.cancelled()):
-                current.exception()
+            except Error:
+                pass
+            else:
+                await mirror.sync(since=premises.began)
+                return id in self._store.jobs
         return False
 
     async def _create(
         self,
         submission: Submission,
         names: list[str],
-        confirm: Check | None = None,
+        premises: Premises | None = None,
         with_rows: bool = False,
     ) -> None:
-        """With `confirm`, the mirror may be behind until that has returned."""
+        """With `premises`, the mirror may be behind until they are confirmed."""
         given = submission
         id, caller, request, require_caller, admit, *_ = submission
         fence, began = revision_of(self._view, FENCE), time.monotonic()
@@ -419,6 +423,7 @@ class Submits:
             admit()  # to refuse it before its files are checked
         request, entries = await self._refreshed(resolved, with_rows)
         job = await self._job_of(submission._replace(request=request), entries, with_rows)
+        await self._reuse.await_held(job)
         leader, may_reuse = self._reuse.leader(job), True
         kept = None if leader else await self._ownership.keeping.for_job(job)
         if leader or (kept and kept.data):
@@ -435,28 +440,30 @@ class Submits:
         if leader:
             job = replace(job, reads=self._store.jobs[leader].job.reads)
 
-        async def check() -> int:
+        async def check(is_answered: bool) -> dict[str, int]:
             """A sweep while it waited to be compiled need not undo that, if it took nothing."""
             is_intact = all(blob in self._named for blob in job.blobs)
             is_recent = time.monotonic() - began < self._limits.kept_seconds
             is_intact &= revision_of(self._view, PURGE_BEGUN) <= fence
             latest = revision_of(self._view, FENCE) if is_intact and is_recent else fence
-            if confirm:
-                await confirm()
-            if not confirm or latest != fence or time.monotonic() - began > RECHECK_SECONDS:
+            left = await premises.confirm(is_answered) if premises else {}
+            if not premises or latest != fence or time.monotonic() - began > RECHECK_SECONDS:
                 await require_caller()
-            self._admit(id, user)
-            if confirm and leader is None and may_reuse and self._reuse.leader(job):
-                raise Fenced("there is a job to share with after all")
-            return latest
+            if not is_answered:  # or else it never runs, and has no more need of another's work
+                self._admit(id, user)
+                if premises and leader is None and may_reuse and self._reuse.leader(job):
+                    raise Fenced("there is a job to share with after all")
+            return {FENCE: latest} | left
 
         retry_after = 0.0 if leader else admit()
         stand_in = None if leader is None else partial(self._reuse.copy, leader=leader)
         writes = lambda job: records.of_query(caller, listed(job)), submission.settle
+        is_brief = self._reuse.is_answered(leader) if leader else not job.pins
+        hold = Hold.of(given.shown, is_brief, self.is_crowded) if given.shown else None
         try:
             with self._resolver.discreetly(caller, entries, given.request.sql):
                 await self._ownership.begin(
-                    job, stand_in, check, retry_after, kept, *writes, require_caller
+                    job, stand_in, check, retry_after, kept, *writes, require_caller, hold
                 )
         except (Overloaded, QueryError) as error:
             self._admission.withdraw(id)
@@ -464,7 +471,7 @@ class Submits:
                 raise
             if with_rows or len(large_of(entries)) != 1:
                 raise QueryError(str(error)) from None
-            await self._create(given, names, confirm, with_rows=True)
+            await self._create(given, names, premises, with_rows=True)
 
     async def _with_rows(self, entries: dict[str, Entry], refusal: NeedsRows) -> dict[str, Entry]:
         """The one large table's are stored, if they fit. Otherwise the refusal stands."""
@@ -489,7 +496,7 @@ class Submits:
         self, submission: Submission, entries: dict[str, Entry], with_rows: bool
     ) -> Job:
         """A statement's job is private, as its text may tell of private tables."""
-        id, caller, request, _, _, written, change, makes, _, unread, unloads = submission
+        id, caller, request, _, _, written, change, makes, _, unread, unloads, *_ = submission
         job = await self._pinned(id, caller, request, entries, bool(makes))
         if with_rows and job.whole is None:
             job = replace(job, whole="")

@@ -87,6 +87,11 @@ class Moves:
         """Whether that epoch was ended only so that the job would learn of new holders."""
         return self._followed.get(job) == epoch
 
+    def may_move(self, job: Job, began: float) -> bool:
+        """Whether `before_first` could have anything to do for an exact answer."""
+        is_lost = (self._following.has_lost(pin.lineage, began, True) for pin in job.pins)
+        return bool(job.stale and not job.request.allow_stale) or any(is_lost)
+
     async def before_first(self, job: Job, epoch: int, began: float, first: Manifest) -> bool:
         if job.stale and not job.request.allow_stale and await self._freshen(job, epoch, began):
             return True

@@ -21,6 +21,7 @@ from foresum.coordinator.audit import records
 from foresum.coordinator.audit.recorder import Recorder
 from foresum.coordinator.audit.texts import Texts
 from foresum.coordinator.catalog.columns import censored
+from foresum.coordinator.jobs.holds import Shown
 from foresum.coordinator.jobs.overtaking import if_overtaken
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.restoring import require_open
@@ -28,6 +29,7 @@ from foresum.coordinator.tables.service import Catalog
 from foresum.model.catalog.audit import AuditRecord
 from foresum.model.errors import (
     Denied,
+    Error,
     NotFound,
     Overloaded,
     QueryError,
@@ -36,6 +38,8 @@ from foresum.model.errors import (
     Unavailable,
     Unwanted,
 )
+from foresum.model.job import Job
+from foresum.model.messages.api import JobInfo
 from foresum.model.messages.service import (
     AboutJob,
     AboutTable,
@@ -48,7 +52,9 @@ from foresum.model.messages.service import (
     GetPool,
     IsWaiting,
     NextSnapshot,
+    RunJob,
     RunRecount,
+    Stowed,
     Submit,
     TableWrite,
     UsersAsk,
@@ -72,6 +78,8 @@ class Visit(NamedTuple):
     arrived: float
     require_token: Callable[[], None]
     """It also raises while a restore has the cluster closed."""
+    shown: Shown | None = None
+    """Of a submit whose caller waits for the answer."""
 
     async def require_caller(self, ticket: int) -> None:
         if not await self.link.call(IsWaiting(ticket), bool, WHILE_ALIVE):
@@ -85,9 +93,16 @@ Answers = Mapping[type, Answer]
 
 class Door:
     def __init__(
-        self, name: str, store: JobStore, catalog: Catalog, tokens: Tokens, recorder: Recorder
+        self,
+        name: str,
+        store: JobStore,
+        catalog: Catalog,
+        tokens: Tokens,
+        recorder: Recorder,
+        await_record: Callable[[str], Awaitable[None]],
     ) -> None:
-        self._name, self._store = name, store
+        """`await_record` has a job recorded, if it is held here."""
+        self._name, self._store, self._await_record = name, store, await_record
         self._catalog, self._access = catalog, catalog.access
         self._tokens, self._recorder = tokens, recorder
         self._texts = Texts(catalog.access, catalog.columns.errands)
@@ -95,14 +110,41 @@ class Door:
         """Whether the coordinator has recovered, and serves clients."""
 
     def handlers(self, answers: Answers) -> Handlers:
-        return {kind: partial(self._answer, answer) for kind, answer in answers.items()}
+        handlers: Handlers = {kind: partial(self._answer, each) for kind, each in answers.items()}
+        return {**handlers, RunJob: partial(self._run, answers)}
 
-    async def _answer(self, answer: Answer, link: Link, ask: Ask[Any]) -> Any:
+    async def _run(
+        self, answers: Answers, link: Link, ask: RunJob
+    ) -> tuple[JobInfo, Stowed | None]:
+        """A submit and a read, each checked as if it came alone. One commit may do for both."""
+
+        def shown(job: Job) -> dict[str, bytes]:
+            reads.append(records.of_ask(read, listed(job)))
+            return records.as_put(reads[-1])
+
+        submit, arrived, reads = ask.submit, time.monotonic(), list[AuditRecord]()
+        read = NextSnapshot(submit.caller, submit.id, 0, 0.0)
+        job = await self._answer(answers[Submit], link, submit, arrived, shown)
+        if (job.progress.state, job.progress.version) == ("exact", 1) and not _is_write(submit):
+            for record in reads:
+                self._recorder.note(record)
+            with suppress(Error):  # the job stands, and its caller's own read will be told why
+                return job, (await self._answer(answers[NextSnapshot], link, read, arrived))[0]
+        return job, None
+
+    async def _answer(
+        self,
+        answer: Answer,
+        link: Link,
+        ask: Ask[Any],
+        arrived: float | None = None,
+        shown: Shown | None = None,
+    ) -> Any:
         if not isinstance(ask, UsersAsk):
             return await answer(Visit(link, time.monotonic(), lambda: None), ask)
         if not self.is_open:
             raise Unavailable(f"{self._name} is starting")
-        visit = Visit(link, time.monotonic(), partial(self._require_welcome, ask))
+        visit = Visit(link, arrived or time.monotonic(), partial(self._require_welcome, ask), shown)
         is_probe = isinstance(ask, DescribeQuery) and ask.is_probe
         try:
             return await self._serve(answer, ask, visit)
@@ -176,6 +218,8 @@ class Door:
 
     async def _admit(self, ask: AboutJob[Any], visit: Visit) -> None:
         """A mirror that may be behind can let a read begin, but not refuse one."""
+        if ask.id not in self._store.jobs:
+            await self._await_record(ask.id)
         if ask.action == "read" and not isinstance(ask, RunRecount):
             with suppress(Denied, NotFound):
                 return self._require(ask)

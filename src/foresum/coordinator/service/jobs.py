@@ -52,7 +52,7 @@ class JobAnswers:
 
     async def _submit(self, visit: Visit, ask: service.Submit) -> JobInfo:
         id, caller, waits = ask.id, ask.caller, partial(visit.require_caller, ask.ticket)
-        status = await self._jobs.submit(id, caller, ask.request, waits, ask.sent)
+        status = await self._jobs.submit(id, caller, ask.request, waits, ask.sent, visit.shown)
         recorded = status.job.written or status.job.request
         if status.job.user != caller.user or not _is_same(recorded, ask.request):
             raise Denied(f"another job has the id {id}")
@@ -102,9 +102,9 @@ class JobAnswers:
         return self._info(ask.caller, await self._jobs.status(ask.id))
 
     async def _next(
-        self, _: Visit, ask: service.NextSnapshot
+        self, visit: Visit, ask: service.NextSnapshot
     ) -> tuple[service.Stowed | None, Progress]:
-        stowed, progress = await self._jobs.next(ask.id, ask.after, ask.wait)
+        stowed, progress = await self._jobs.next(ask.id, ask.after, ask.wait, visit.arrived)
         job = self._jobs.known(ask.id).job
         shown = stowed and self._shown(ask.caller, job, stowed)
         return shown, self._progress(ask.caller, job, progress)

@@ -128,6 +128,8 @@ class Metrics:
         progress, age = status.progress, time.time() - status.job.submitted
         if progress.state == "running":
             self._watched[id] = progress
+        if before is None and progress.version and self._pool.jobs.is_held(id):
+            before = Progress(progress.owner)  # it was recorded with its answer
         if before is None:
             return
         if progress.first_ready and not before.first_ready:

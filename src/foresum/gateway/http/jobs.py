@@ -1,7 +1,6 @@
-"""The routes that describe, start, list and end jobs."""
+"""The routes that describe, list and end jobs."""
 
 import math
-import secrets
 from contextlib import suppress
 from typing import Annotated
 
@@ -16,13 +15,12 @@ from foresum.gateway.http.calls import (
     options_of,
     reply,
     session,
-    since_of,
     while_waited_for,
 )
 from foresum.model.errors import NotFound, Refused
 from foresum.model.job import Request
 from foresum.model.messages.outlook import GetOutlook
-from foresum.model.messages.service import GetJob, ListJobs, Sent
+from foresum.model.messages.service import GetJob, ListJobs
 
 JOB = "/v1/jobs/{id:[A-Za-z0-9_-]{1,64}}"
 routes = web.RouteTableDef()
@@ -39,21 +37,13 @@ class Listing(Struct):
 
 @routes.post("/v1/describe")
 async def describe(request: web.Request) -> web.Response:
-    outline = await while_waited_for(request, session(request).describe(await _query(request)))
+    outline = await while_waited_for(request, session(request).describe(await query_of(request)))
     return reply(
         [
             {"name": name, "type": str(kind), "measure": place in outline.measures}
             for place, (name, kind) in enumerate(zip(outline.names, outline.types, strict=True))
         ]
     )
-
-
-@routes.post("/v1/jobs")
-@routes.put(JOB)
-async def submit(request: web.Request) -> web.Response:
-    id = request.match_info.get("id") or secrets.token_hex(8)
-    sent = Sent(since_of(request))
-    return reply(await session(request).submit(id, await _query(request), sent))
 
 
 @routes.get("/v1/jobs")
@@ -86,7 +76,7 @@ async def delete(request: web.Request) -> web.Response:
     return web.Response(status=204)
 
 
-async def _query(request: web.Request) -> Request:
+async def query_of(request: web.Request) -> Request:
     if len(await request.read()) > (most := request.app[LIMITS].query_bytes):
         raise Refused(f"a query and its options may take {most} bytes at most")
     return await body_of(request, Request)

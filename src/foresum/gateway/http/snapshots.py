@@ -20,6 +20,7 @@ import pyarrow as pa
 from aiohttp import web
 from msgspec import Meta, Struct
 
+from foresum.gateway.front import Front
 from foresum.gateway.http.calls import (
     CALLER,
     FRONT,
@@ -49,9 +50,17 @@ from foresum.model.arrow.export import (
 from foresum.model.arrow.spelling import to_python
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Error, QueryError, Stale
+from foresum.model.job import Progress
 from foresum.model.messages.api import Failure
 from foresum.model.messages.outlook import counted_from
-from foresum.model.messages.service import GetJob, GetPlan, GetStory, NextSnapshot, RunRecount
+from foresum.model.messages.service import (
+    GetJob,
+    GetPlan,
+    GetStory,
+    NextSnapshot,
+    RunRecount,
+    Stowed,
+)
 from foresum.model.snapshot import Manifest
 from foresum.model.table import Table
 
@@ -89,9 +98,14 @@ async def next_manifest(request: web.Request) -> web.Response:
     stowed, progress = await ask(
         request, NextSnapshot(request[CALLER], id, asked.after, asked.wait)
     )
-    manifest = stowed and msgspec.Raw(await stowed.read(request.app[FRONT].blob))
+    return binary(encode(await stored_update(request.app[FRONT], stowed, progress)))
+
+
+async def stored_update(front: Front, stowed: Stowed | None, progress: Progress) -> dict[str, Any]:
+    """The fields of an `Update`."""
+    manifest = stowed and msgspec.Raw(await stowed.read(front.blob))
     is_whole = bool(stowed and not stowed.withholding)
-    return binary(encode({"progress": progress, "manifest": manifest, "is_whole": is_whole}))
+    return {"progress": progress, "manifest": manifest, "is_whole": is_whole}
 
 
 @routes.get(f"{JOB}/manifests/{VERSION}")
@@ -146,7 +160,7 @@ async def recount(request: web.Request) -> web.Response:
 @routes.get(f"{JOB}/snapshots/{VERSION}")
 async def get_snapshot(request: web.Request) -> web.Response:
     window = options_of(request, Window)
-    body = await _render(session(request), decode(await _stored(request), Manifest), window)
+    body = await render(session(request), decode(await _stored(request), Manifest), window)
     return web.Response(body=body, content_type="application/json")
 
 
@@ -259,7 +273,7 @@ async def _events(request: web.Request, after: int, window: Window) -> AsyncIter
     queries = session(request)
     async for manifest, progress in queries.follow(request.match_info["id"], after):
         if manifest is not None:
-            body = await _render(queries, manifest, window)
+            body = await render(queries, manifest, window)
             yield b"event: snapshot\nid: %d\ndata: %b\n\n" % (manifest.version, body)
         elif progress.state == "running":
             yield b"event: waiting\ndata: %b\n\n" % to_json(progress)
@@ -282,7 +296,7 @@ async def _prepared(pieces: AsyncIterator[pa.Table], exporter: Exporter) -> Asyn
         yield await coming.popleft()
 
 
-async def _render(queries: QuerySession, manifest: Manifest, window: Window) -> bytes:
+async def render(queries: QuerySession, manifest: Manifest, window: Window) -> bytes:
     end = window.offset + window.limit
     cells = pa.concat_tables([part async for part in queries.rows(manifest, window.offset, end)])
     tables = [await queries.front.versions.load(each, Table) for each in manifest.table_names]

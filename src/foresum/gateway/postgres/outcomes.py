@@ -17,6 +17,7 @@ from foresum.gateway.postgres.settings import SessionSettings
 from foresum.gateway.postgres.writes import Write
 from foresum.gateway.queries import QuerySession
 from foresum.model.causes import JobFailed
+from foresum.model.codec import decode
 from foresum.model.errors import Error, JobStopped, Unavailable, Unwanted
 from foresum.model.job import Request
 from foresum.model.messages.service import CancelByKey, Sent, label_of
@@ -75,9 +76,10 @@ class Outcomes:
         self, session: QuerySession, request: Request, since: int | None = None
     ) -> Manifest:
         """Of a job that changes nothing by itself."""
-        id = self._new_id()
+        id, sent = self._new_id(), Sent(since, series=self._label)
         try:
-            await patiently(lambda: session.submit(id, request, Sent(since, series=self._label)))
+            if answer := (await patiently(lambda: session.run(id, request, sent)))[1]:
+                return decode(await patiently(lambda: answer.read(session.front.blob)), Manifest)
             return await patiently(lambda: _answer(session, id, request.stop_when_ready))
         except (asyncio.CancelledError, Unavailable):
             self._tidying = self._chores.start(self._abandon(session, id))

@@ -23,6 +23,8 @@ CROWDED_HEADER = "Foresum-Crowded"
 USER_HEADER = "Foresum-User"
 KEY_HEADER = "Idempotency-Key"
 SINCE_HEADER = "Foresum-Since"
+STORED = "application/msgpack"
+"""A submit that accepts this is given `Answered` if its job ends at once."""
 TOKEN_BYTES = 32 << 10
 Copies = Annotated[int, Meta(ge=1, le=16)]
 
@@ -95,6 +97,11 @@ class Update(Struct, frozen=True):
     manifest: Manifest | None
     is_whole: bool = False
     """Whether nothing is withheld from the caller, who may then know the paths of the chunks."""
+
+
+class Answered(Struct, frozen=True):
+    job: JobInfo
+    update: Update
 
 
 class ChunkList(Struct, frozen=True):

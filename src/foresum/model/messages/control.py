@@ -72,10 +72,11 @@ class Start(Struct, frozen=True):
 
 
 class Started(Struct, frozen=True):
-    """These are as in `Job`."""
-
     reads: ColumnsByTable
     route: RouteKind
+    """These two are as in `Job`."""
+    is_brief: bool = False
+    """Whether it has nothing to scan, and so should end at once."""
 
 
 class Compile(Struct, frozen=True):

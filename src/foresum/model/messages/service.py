@@ -210,6 +210,12 @@ class Stowed(Struct, frozen=True):
         )
 
 
+class RunJob(Ask[tuple[JobInfo, Stowed | None]], frozen=True):
+    """A submit, and the exact answer too if the job ends at once. That counts as a read."""
+
+    submit: Submit
+
+
 class NextSnapshot(AboutJob[tuple[Stowed | None, Progress]], frozen=True):
     after: int
     wait: float

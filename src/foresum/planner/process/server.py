@@ -254,8 +254,8 @@ class PlannerProcess:
             route = await self._route(key, query, of_leaf)
             require_wanted()
             if isinstance(route, Leaf):
-                self._start_leaf(order, query.source, route.made, began)
-                return Started(route.made.reads or {}, "leaf")
+                to_scan = self._start_leaf(order, query.source, route.made, began)
+                return Started(route.made.reads or {}, "leaf", is_brief=not to_scan)
             if isinstance(route, Graph):
                 self._graphs.start(order, query, route.prepared)
                 return Started(route.prepared.reads, "graph")
@@ -288,11 +288,13 @@ class PlannerProcess:
             require_wanted()
             self._start_leaf(order, source, prepared, began)
 
-    def _start_leaf(self, order: Start, source: Source, prepared: Prepared, began: float) -> None:
+    def _start_leaf(self, order: Start, source: Source, prepared: Prepared, began: float) -> int:
+        """Gives the number of chunks that it must scan, or read from shards."""
         job, last, key = order.job, order.last, f"{order.job.id}/{order.epoch}"
         spared = prepared.pruned | prepared.paths.rolled
         spared |= prepared.recorder.taken.chunks if prepared.recorder else ChunkSet()
-        ask = self.config, self._planner, source, prepared, source.table.everything - spared
+        left = source.table.everything - spared
+        ask = self.config, self._planner, source, prepared, left
         if order.retry_after and not would_pass(*ask, time.monotonic()):
             raise Overloaded.of("the workers have more scans than they can do", order.retry_after)
         age = max(time.time() - job.submitted, last.elapsed if last else 0.0)
@@ -302,6 +304,7 @@ class PlannerProcess:
         if order.kept and prepared.recorder:
             self._recorders[self._planner.jobs[key]] = order.kept.hint, prepared.recorder
         self._stepper.wake()
+        return len(left)
 
     @contextmanager
     def _compiling(self, key: str) -> Iterator[Callable[[], None]]:

@@ -156,7 +156,7 @@ class Counting:
             patched(RunningStage, _adopt=self._checked(RunningStage._adopt)),
             patched(computations, compile_query=self.compile, Estimator=self.estimator),
             patched(computations, _prepare=partial(self._prepare, computations._prepare)),
-            patched(computations, columns_read=lambda _, __, tables: tables),
+            patched(computations, columns_read=lambda _, __, tables, ___: tables),
             patched(checkpoint, save=_copy_of_last, load=_copy_of_last),
             patched(scan, fuse_key=lambda plan: plan.table),
             patched(fold, empty=self.empty, merge=self.merge, split=self.split, select=self.select),

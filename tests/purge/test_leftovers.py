@@ -2,6 +2,7 @@
 
 import pandas as pd
 import polars as pl
+import psutil
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
@@ -254,3 +255,19 @@ def test_a_forgotten_worker_holds_up_no_purge_and_brings_back_no_file(cluster, d
         table.refresh()
     assert db.submit(count).result(allow_stale=True)[0][0].as_py() == len(OTHERS)
     assert table.refresh(accept_erased=True).info.rows == len(OTHERS) + 1
+
+
+def test_no_executor_outlasts_a_purge_with_the_plans_that_it_has_cached(db, cluster, tmp_path):
+    def executors():
+        family = psutil.Process(cluster.nodes[0].pids[0]).children(recursive=True)
+        planners = {p.pid for p in family if "foresum.coordinator.planners" in p.cmdline()}
+        return {p.pid for p in family if p.ppid() in planners and p.parent().ppid() in planners}
+
+    put(tmp_path / "a.parquet", OTHERS)
+    db.add_table("planned", tmp_path, samples=False)
+    db.submit(f"SELECT count(*) FROM planned WHERE lower(email) = '{ERASED}'").result(60)
+    before = executors()
+    assert before
+    purge(db, "planned")
+    eventually(lambda: not any(map(psutil.pid_exists, before)))
+    assert db.submit("SELECT count(*) FROM planned").result(60)[0].to_pylist() == [100]

@@ -84,3 +84,16 @@ def test_replaced_rollups_serve_until_the_new_ones_are_merged(tmp_path, monkeypa
     assert merged(old) and merged(new) and set(old.packs).isdisjoint(merged(new))
     assert any(new.views.keys() <= each.views.keys() for each in shown)
     assert all(set(merged(old)) <= set(each.packs) for each in shown)
+
+
+def test_a_kept_cover_is_the_one_that_would_be_found_afresh(rig):
+    chance, asked = random.Random(2), []
+    for _ in range(80):
+        where = " AND ".join(f"({f})" for f in chance.sample(FILTERS, chance.choice([1, 1, 2])))
+        items = ", ".join([*chance.sample(GROUPS, chance.choice([0, 1])), "count(*)"])
+        sql = f"SELECT {items} FROM t WHERE {where} GROUP BY ALL"
+        asked.append((sql, rig.paths(sql)[2].reads))
+    assert 10 < len(rig.synopsis.covers) < sum(len(reads) for _, reads in asked)
+    for sql, reads in asked:
+        rig.synopsis.covers.clear()
+        assert rig.paths(sql)[2].reads == reads, sql

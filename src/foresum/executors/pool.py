@@ -199,9 +199,12 @@ class Executors:
             if (owner := owners.get(folder.name)) is None:
                 shutil.rmtree(folder, ignore_errors=True)
             elif files_under(folder):
-                owner.is_last_call = True
-                if owner.call is None:
-                    owner.end()
+                owner.retire()
+
+    def retire(self) -> None:
+        """End every executor, once its call is over."""
+        for executor in list(self._all):
+            executor.retire()
 
     def close(self) -> None:
         """Kill every executor. A later call starts afresh."""
@@ -323,6 +326,11 @@ class _Executor:
         if call is self.call and is_paused != self.is_paused and not self._is_ended:
             self.is_paused = is_paused
             self._server.signal(self.number, signal.SIGSTOP if is_paused else signal.SIGCONT)
+
+    def retire(self) -> None:
+        self.is_last_call = True
+        if self.call is None:
+            self.end()
 
     def end(self, error: BaseException | None = None) -> None:
         call, self.call = self.call, None

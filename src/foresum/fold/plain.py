@@ -27,6 +27,11 @@ _EXACT_POWERS = 22
 _RATIO = re.compile(r"\((\w+) / (\w+)\)")
 
 
+Fields = dict[str, pa.Field]
+"""By what an engine is asked to recall."""
+_TOTALS = "count", "sum", "avg", "min", "max"
+
+
 class _NotPlain(Exception):
     pass
 
@@ -37,6 +42,19 @@ def plain_rows(engine: Engine, plan: Plan, groups: pa.Table, sizes: list[str]) -
         with suppress(_NotPlain, pa.ArrowInvalid):
             return _rows(engine, plan, groups, sizes)
     return None
+
+
+def fields_of(engine: Engine, plan: Plan) -> Fields:
+    """All that finishing the plan will ask an engine. None are given unless that is likely."""
+    types = group_types(plan) | {f"a{i}": each.type for i, each in enumerate(plan.aggregates)}
+    values = [output.sql for output in plan.outputs] + [term.sql for term in plan.order]
+    is_picked = all(sql in types or _RATIO.fullmatch(sql) for sql in values)
+    is_total = all(each.function in _TOTALS for each in plan.aggregates)
+    if types and is_picked and is_total and not (plan.listing or plan.grouping_sets):
+        with suppress(_NotPlain):
+            kinds = {*types.values(), "DOUBLE"} if PLAIN.applies_to(plan) else ()
+            return {_question(kind): _field(engine, kind) for kind in kinds}
+    return {}
 
 
 def _rows(engine: Engine, plan: Plan, groups: pa.Table, sizes: list[str]) -> pa.Table:
@@ -72,7 +90,11 @@ def _field(engine: Engine, kind: str) -> pa.Field:
     if not (kind in _TYPES or _OTHER_TYPES.fullmatch(kind)):
         raise _NotPlain
     sql = f"SELECT CAST(NULL AS {kind})"
-    return engine.recall([f"the field of {kind}"], lambda _: [engine.query(sql).field(0)])[0]
+    return engine.recall([_question(kind)], lambda _: [engine.query(sql).field(0)])[0]
+
+
+def _question(kind: str) -> str:
+    return f"the field of {kind}"
 
 
 def _doubles(column: pa.ChunkedArray) -> pa.ChunkedArray:

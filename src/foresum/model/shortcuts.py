@@ -31,11 +31,22 @@ class Shortcut(NamedTuple):
     name: str = ""
 
     def applies_to(self, value: Struct) -> bool:
-        return self.name not in _TURNED_OFF and self.safe.issuperset(features_of(value))
+        return self.name not in _TURNED_OFF and self.safe >= _features_in(value)
 
     def unclassified(self) -> set[str]:
         """The features that the subject may have, and that are in neither list."""
         return set(possible_features(self.subject)) - self.safe - self.unsafe
+
+
+_last: tuple[Struct | None, frozenset[str]] = None, frozenset()
+
+
+def _features_in(value: Struct) -> frozenset[str]:
+    """Several shortcuts ask about one plan in turn. Every subject is frozen."""
+    global _last
+    if (last := _last)[0] is not value:
+        last = _last = value, frozenset(features_of(value))
+    return last[1]
 
 
 def features(prefix: str, names: str) -> frozenset[str]:
@@ -163,6 +174,9 @@ SPARING = Shortcut(Plan, safe=_SPARED, unsafe=PRUNING.safe - _SPARED, name="spar
 _COMPUTED = features("Plan.", "having qualify outer has_windows window_keys")
 PLAIN = Shortcut(Plan, safe=PRUNING.safe - _COMPUTED, unsafe=_COMPUTED, name="plain")
 """A small answer is picked from its groups and sorted by Arrow, in DuckDB's place."""
+
+CACHED_PLANS = Shortcut(Plan, safe=PRUNING.safe - _JOINS, unsafe=_JOINS, name="cached_plans")
+"""A plan takes another filter. A safe field must not depend on that, or be set by `plan_cache`."""
 
 REUSE = Shortcut(
     Job,

@@ -24,6 +24,8 @@ class Computation:
     """The large immutable objects within `args`, which other jobs have too."""
     is_urgent: bool = True
     """Whether the job needs it to be ready."""
+    is_light: bool = False
+    """Whether it only finishes a little state, and so may need no executor."""
 
 
 class SnapshotOutlet(Protocol):

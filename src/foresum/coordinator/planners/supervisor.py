@@ -27,7 +27,7 @@ from msgspec import json
 
 from foresum.coordinator.planners import program
 from foresum.executors.fork_server import fork
-from foresum.model.catalog.purge import ClearScratch
+from foresum.model.catalog.purge import ClearScratch, ForgetQueries
 from foresum.model.config import Config, Member
 from foresum.model.digests import Rerun
 from foresum.model.errors import Unavailable
@@ -123,6 +123,10 @@ class Planners:
         if not (choices := self.answering):
             raise Unavailable(f"{self._member.name} has no planner running")
         return min(choices, key=lambda planner: len(planner.jobs))
+
+    def forget_queries(self) -> None:
+        for planner in self.answering:
+            planner.link.send(ForgetQueries())
 
     async def clear_scratch(self) -> None:
         """Each planner lets go of its files. Those of planners that are no more are removed."""

@@ -199,6 +199,7 @@ class Cleaner:
             tell(f"{self.name} is sweeping its blobs and rewriting its ledger's files")
             await self.sweep()
             await self.scrub(cleared)
+            self.planners.forget_queries()
             tell(f"{self.name} has a query whose temporary files are older than the purge")
             await self._outlast_spills()
             await self._outlast_stagings(tell)

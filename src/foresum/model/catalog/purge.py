@@ -229,5 +229,9 @@ class ClearScratch(Struct, frozen=True):
     """Have a planner's executors let go of their files."""
 
 
+class ForgetQueries(Struct, frozen=True):
+    """Have a planner replace its executors, whose caches of plans may spell a purged value."""
+
+
 class DropDrafts(Struct, frozen=True):
     """Remove the packs that are half written. A build that is writing one does it again."""

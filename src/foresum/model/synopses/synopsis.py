@@ -10,6 +10,7 @@ from functools import cached_property
 from typing import Literal, TypeAlias
 
 import pyarrow as pa
+from cachetools import LRUCache
 from msgspec import Struct, field, json
 from msgspec.structs import replace
 
@@ -43,6 +44,9 @@ class Recipe(Struct, frozen=True):
     """Whether all its packs have `_block`. Those of 0.5.0 have not."""
 
 
+MOST_COVERED = 50_000
+
+
 class Pack(Struct, frozen=True, array_like=True):
     """One layer of a sample or a view, for some chunks.
 
@@ -62,6 +66,11 @@ class Pack(Struct, frozen=True, array_like=True):
     """The first keeps it on disk. The others keep it in memory, fetching it when they must."""
     spans: tuple[ChunkSet, ...] = ()
     """If it is of a merged rollup, the sets of chunks whose rows are added together."""
+
+
+def _spans_in(packs: list[Pack]) -> int:
+    """A pack takes as much memory as about so many."""
+    return sum(20 + len(pack.spans) for pack in packs) + 20
 
 
 class Synopsis(Struct, frozen=True, dict=True, weakref=True):
@@ -111,6 +120,11 @@ class Synopsis(Struct, frozen=True, dict=True, weakref=True):
     def with_generations(self, change: Callable[[Shards], Shards]) -> "Synopsis":
         shards, coming = (each and change(each) for each in (self.shards, self.next_shards))
         return replace(self, shards=shards, next_shards=coming, thin=tuple(map(change, self.thin)))
+
+    @cached_property
+    def covers(self) -> LRUCache[bytes, list[Pack]]:
+        """Of its rollups, as `rollups.access` finds them. It is bounded by their spans."""
+        return LRUCache(MOST_COVERED, lambda packs: min(MOST_COVERED, _spans_in(packs)))
 
     def packs_of(self, part: str) -> list[Pack]:
         """All jobs share the list: never change it."""

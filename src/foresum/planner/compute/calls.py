@@ -40,12 +40,14 @@ class Compute:
         args: tuple[object, ...],
         then: Callable[[T], None],
         reused: tuple[object, ...] = (),
+        is_light: bool = False,
     ) -> None:
         """Run the module-level `function(engine, *args)`. If it fails, the job does."""
         inputs, args = self._inputs, (self._time_zone, function, *args)
         computation = Computation(
             inputs.key, inputs.job.user, purpose, in_time_zone, args, reused, self.is_urgent
         )
+        computation.is_light = is_light
         self.open[computation] = Awaited(then, self.trail.at(self._clock()))
         self._outlet.to_executor(computation)
 

@@ -7,24 +7,31 @@ answer takes `prepare` and `finish`.
 
 import zlib
 from collections.abc import Callable
+from hashlib import sha256
 from typing import NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
+from cachetools import LRUCache
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap
 
 from foresum import fold
 from foresum.compiler import compile_query
+from foresum.compiler.leaf.compiler import check_targets
+from foresum.compiler.leaf.parts import Parts, parts_of
+from foresum.compiler.leaf.plan_cache import PlanCache
 from foresum.engine import Engine
 from foresum.estimate import Estimate, Estimator, Ranking
+from foresum.fold.plain import Fields, fields_of
 from foresum.model import costs
-from foresum.model.codec import ChunkSet
+from foresum.model.codec import ChunkSet, encode
 from foresum.model.errors import QueryError
 from foresum.model.job import STAGE_MARK, ColumnsByTable, Job, Request
 from foresum.model.messages.tasks import Probe, Read
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Run
+from foresum.model.sql.lexing import SHORT
 from foresum.model.table import OPENING_BYTES, Chunk, Column, Layout, Table
 from foresum.planner import partials
 from foresum.planner.compute import checkpoint
@@ -33,10 +40,14 @@ from foresum.planner.inputs import Source
 from foresum.planner.partials import Recorder
 from foresum.planner.scans.lineup import Lineup, line_up
 from foresum.sql import table_names
+from foresum.sql.syntax.mistake import pointing_into
 from foresum.sql.syntax.reads import columns_read
 from foresum.synopses.access import Paths, access_paths, pruned_by_summaries
 
 T = TypeVar("T")
+PLANS = PlanCache()
+"""Each executor has its own."""
+_last_parts = LRUCache[tuple[bytes, str, str], Parts | None](1)
 
 
 class Progress(NamedTuple):
@@ -80,6 +91,8 @@ class Prepared(NamedTuple):
     reads: ColumnsByTable | None = None
     lineup: Lineup | None = None
     """Of a plan that lists rows."""
+    fields: Fields | None = None
+    """With any, the planner may finish a small answer by itself."""
 
 
 class Round(NamedTuple):
@@ -114,14 +127,36 @@ def plan_of(engine: Engine, source: Source) -> Plan:
     engine.use_time_zone("UTC")
     layout = job.narrow(table.name, table.layout)
     args, is_stage = (table.name, layout, source.lookups, job.submitted), STAGE_MARK in job.id
-    return replace(compile_query(engine, job.request, *args, is_stage), is_part=is_stage)
+    (basis, parts), names = _parts_of(source), [column.name for column in layout.columns]
+    if parts and (plan := PLANS.recall(basis, parts, names)):
+        with pointing_into(job.request.sql):
+            check_targets(job.request, [each.name for each in plan.outputs if each.is_measure])
+    else:
+        plan = compile_query(engine, job.request, *args, is_stage)
+        if parts:
+            PLANS.learn(basis, parts, names, plan)
+    return replace(plan, is_part=is_stage)
+
+
+def _parts_of(source: Source) -> tuple[bytes, Parts | None]:
+    """With a digest of all else that its plan depends on. A purge gives a table a new lineage."""
+    job, table, request = source.job, source.table, source.job.request
+    if source.lookups or len(request.sql) > SHORT:
+        return b"", None
+    columns = job.narrow(table.name, table.layout).columns
+    facts = table.name, job.lineage, columns, request.time_zone, STAGE_MARK in job.id
+    basis = sha256(encode(facts)).digest()
+    if (key := (basis, request.sql, repr(request.params))) not in _last_parts:
+        _last_parts[key] = parts_of(request.sql, request.params, {c.name: c.type for c in columns})
+    return basis, _last_parts[key]
 
 
 def reads_of(engine: Engine, source: Source, plan: Plan) -> ColumnsByTable:
     job, table, sql = source.job, source.table, source.job.request.sql
     lookups = {name: rows.column_names for name, rows in source.lookups.items()}
     own = [column.name for column in job.narrow(table.name, table.layout).columns]
-    reads, name = columns_read(engine, sql, lookups | {table.name: own}), table.name.lower()
+    (_, parts), name = _parts_of(source), table.name.lower()
+    reads = columns_read(engine, sql, lookups | {table.name: own}, parts and parts.frame)
     return reads | {name: tuple(sorted({*plan.columns, *reads[name]}))}
 
 
@@ -149,15 +184,26 @@ def prepare_plan(
     scanned: ChunkSet,
     quick: Quick,
 ) -> Prepared:
-    table = source.table
     engine.use_time_zone(plan.time_zone)
-    reads = reads_of(engine, source, plan)
+    prepared = _with_kept(engine, source, plan, kept, scanned, quick)
+    return prepared._replace(reads=reads_of(engine, source, plan), fields=fields_of(engine, plan))
+
+
+def _with_kept(
+    engine: Engine,
+    source: Source,
+    plan: Plan,
+    kept: partials.Kept | None,
+    scanned: ChunkSet,
+    quick: Quick,
+) -> Prepared:
+    table = source.table
     if plan.listing:
-        return _prepare_listing(engine, source, plan)._replace(reads=reads)
+        return _prepare_listing(engine, source, plan)
     if kept is None or (taken := partials.take(engine, source, plan, kept)) is None:
         prepared = _prepare(engine, source, plan, scanned, quick)
         paths = partials.sparing(source, prepared.paths, prepared.pruned, None)
-        return prepared._replace(paths=paths, reads=reads)
+        return prepared._replace(paths=paths)
     rest = table.everything - (counted := taken.chunks) - taken.empty
     if (counted or taken.empty) and is_quick(plan, table, rest, quick):
         pruned = taken.empty | partials.pruned_among(engine, source, plan, rest)
@@ -166,9 +212,7 @@ def prepare_plan(
         prepared = _prepare(engine, source, plan, counted, quick)
         paths = partials.sparing(source, prepared.paths, prepared.pruned, taken)
         prepared = prepared._replace(paths=paths)
-    return prepared._replace(
-        pruned=prepared.pruned - counted, recorder=Recorder(plan, taken), reads=reads
-    )
+    return prepared._replace(pruned=prepared.pruned - counted, recorder=Recorder(plan, taken))
 
 
 def _prepare(

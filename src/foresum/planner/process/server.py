@@ -22,7 +22,8 @@ from foresum.blobs.versions import KEPT_BYTES, Versions, size_of
 from foresum.executors import Executors
 from foresum.executors.errands import carry_out
 from foresum.executors.lookups import LookupCache
-from foresum.model.catalog.purge import ClearScratch
+from foresum.fold.plain import Fields
+from foresum.model.catalog.purge import ClearScratch, ForgetQueries
 from foresum.model.catalog.versions import reusable
 from foresum.model.codec import ChunkSet
 from foresum.model.config import Config, Member
@@ -84,6 +85,7 @@ from foresum.planner.process.executor_queue import COMPILING, CallQueue, Meter
 from foresum.planner.process.forecasting import forecast
 from foresum.planner.process.graph_jobs import GraphJobs
 from foresum.planner.process.outlining import outline_of
+from foresum.planner.process.plain_finish import finished_here
 from foresum.planner.process.sending import publish, put_page
 from foresum.planner.process.staged_jobs import StagedJobs
 from foresum.planner.process.worker_links import Hub
@@ -111,6 +113,7 @@ class PlannerProcess:
         """By a job's id and epoch, a mark for each of its compilations. They may overlap."""
         self._recorders = WeakKeyDictionary[RunningJob, tuple[bytes, Recorder]]()
         """For each job that is to keep its runs, with its hint."""
+        self._fields = WeakKeyDictionary[RunningJob, Fields | None]()
         self._versions, self._as_proved = Versions(self.fetch), AsProved()
         self._relocated = LRUCache[str, tuple[Table, int]](KEPT_BYTES, lambda kept: kept[1])
         """Versions of tables with their files' new holders, and the size of each."""
@@ -141,6 +144,7 @@ class PlannerProcess:
             Describe: self._describe,
             Census: self._census,
             ClearScratch: lambda *_: self._executors.clear_scratch(),
+            ForgetQueries: self._forget_queries,
         }
         client_tls = node_context(config.certificates, server=False)
         self._coordinator = await dial(member.address, orders, client_tls)
@@ -197,8 +201,16 @@ class PlannerProcess:
                 self._planner.computed(computation, None if error else done.result(), error)
                 self._stepper.wake()
 
-        seconds = self.config.limits.finish_seconds
-        self._calls.submit(computation, seconds).add_done_callback(settle)
+        job = self._planner.jobs.get(computation.job) if computation.is_light else None
+        if (
+            job
+            and (fields := self._fields.get(job))
+            and (own := finished_here(computation, fields))
+        ):
+            (result := asyncio.Future[object]()).set_result(own)
+        else:
+            result = self._calls.submit(computation, self.config.limits.finish_seconds)
+        result.add_done_callback(settle)
 
     def bill(self, bill: Bill) -> None:
         self._coordinator.send(bill)
@@ -210,6 +222,11 @@ class PlannerProcess:
         with suppress(Error):  # the first job will try again
             table, synopsis = await self.load(order.table, order.synopsis)
             await self._prime(hold, *reusable(table), *(reusable(synopsis) if synopsis else ()))
+
+    async def _forget_queries(self, _: Link, __: ForgetQueries) -> None:
+        self._executors.retire()
+        with suppress(Error):  # the next job will start another
+            await self._prime(warm)
 
     async def _prime(self, function: Callable[..., None], *reused: object) -> None:
         """Make a call in each of the executors that are always kept."""
@@ -301,6 +318,8 @@ class PlannerProcess:
         tables = source.table, source.synopsis, source.lookups
         inputs = Inputs(job, order.epoch, last, *tables, age, order.spent, time.monotonic() - began)
         self._planner.start(inputs, prepared)
+        if running := self._planner.jobs.get(key):
+            self._fields[running] = prepared.fields
         if order.kept and prepared.recorder:
             self._recorders[self._planner.jobs[key]] = order.kept.hint, prepared.recorder
         self._stepper.wake()

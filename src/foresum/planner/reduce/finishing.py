@@ -26,6 +26,9 @@ from foresum.planner.shards.reads import ShardReads
 from foresum.scheduler.machines import Machine
 from foresum.scheduler.placement import without
 
+LIGHT_ROWS, LIGHT_BYTES = 1500, 1 << 20
+"""To finish so much takes a planner about as long as to hand it to an executor and back."""
+
 
 class Finishing:
     def __init__(
@@ -107,7 +110,9 @@ class Finishing:
             return
         is_small = not accumulator.held and accumulator.rows <= self._tuning.planner_rows
         if is_small and not self.reduction.stages:
-            self._answer(computations.finish, list(accumulator.parts))
+            size = sum(run.state.nbytes for run in accumulator.parts)
+            is_light = accumulator.rows <= LIGHT_ROWS and size <= LIGHT_BYTES
+            self._answer(computations.finish, list(accumulator.parts), is_light=is_light)
         elif not (accumulator.merge() and self._is_split()):
             return
         elif (sketches := self.gathering.sketches()) is not None:
@@ -150,7 +155,9 @@ class Finishing:
         if self.spares.is_on:
             self._accumulator.move(self.spares.drop(is_gone))
 
-    def _answer(self, function: Callable[..., Answer], state: object, *more: object) -> None:
+    def _answer(
+        self, function: Callable[..., Answer], state: object, *more: object, is_light: bool = False
+    ) -> None:
         context, source, self._is_answering = self._context, self._context.source, True
         args = function, context.plan, state, source.job.request, source.lookups, *more
         context.compute.call(
@@ -159,6 +166,7 @@ class Finishing:
             (context.shared.limits.result_mb, *args),
             self._on_answer,
             tuple(source.lookups.values()),
+            is_light,
         )
 
     def _is_split(self) -> bool:

@@ -21,6 +21,9 @@ Node = dict[str, Any]
 
 GIVEN_SCHEMAS = ("information_schema", "system")
 _ASCII_LOWER = str.maketrans(ascii_uppercase, ascii_lowercase)
+MOST_KEPT_TEXT = 1 << 20
+_serialized: dict[str, str] = {}
+"""The last query's tree, as JSON. It is named, bound, and then searched for what it reads."""
 _GROUPING = "GROUPING_FUNCTION"
 _CLAUSES = ("DISTINCT", "ORDER", "LIMIT")
 OTHER_STATEMENTS = (
@@ -33,7 +36,12 @@ def parse(engine: Engine, sql: str) -> Node:
     """The one query in `sql`."""
     if "\0" in sql:
         raise Mistake("The query holds a NUL character.")
-    tree = msgspec.json.decode(engine.text(f"json_serialize_sql({literal(sql)})"))
+    if (text := _serialized.get(sql)) is None:
+        text = engine.text(f"json_serialize_sql({literal(sql)})")
+        _serialized.clear()
+        if len(text) <= MOST_KEPT_TEXT:
+            _serialized[sql] = text
+    tree = msgspec.json.decode(text)
     if tree["error"] and tree["error_type"] == "not implemented":
         raise unsupported("A statement other than SELECT", hint=OTHER_STATEMENTS)
     if tree["error"]:

@@ -24,9 +24,18 @@ def named_in(text: str, columns: Sequence[str]) -> set[str]:
     return {c for c in columns if c.lower() in (words if WORD.fullmatch(c.lower()) else text)}
 
 
-def columns_read(engine: Engine, sql: str, tables: Mapping[str, Sequence[str]]) -> ColumnsByTable:
-    """Of `tables`, which are given with their columns."""
-    by_names = _reached_by_names(parse(engine, sql)) if tables else set()
+def columns_read(
+    engine: Engine, sql: str, tables: Mapping[str, Sequence[str]], frame: str | None = None
+) -> ColumnsByTable:
+    """Of `tables`, which are given with their columns.
+
+    Queries that are given one `frame` must differ only in conditions that just name columns.
+    """
+
+    def ask(_: object) -> list[set[str]]:
+        return [_reached_by_names(parse(engine, sql)) if tables else set()]
+
+    (by_names,) = engine.recall([f"what is named in {frame}"], ask) if frame else ask(None)
     return {
         name.lower(): tuple(sorted(named_in(sql, columns) if name.lower() in by_names else columns))
         for name, columns in tables.items()

@@ -5,10 +5,11 @@ chunks may come from a rollup without buckets, and those at its edges from one b
 """
 
 from functools import partial
+from hashlib import sha256
 
 import numpy as np
 
-from foresum.model.codec import ChunkSet
+from foresum.model.codec import ChunkSet, encode
 from foresum.model.costs import ROLLUP_ROW_CPU
 from foresum.model.messages.tasks import RollupRead
 from foresum.model.synopses.rollup import UNITS, WHOLE, Demand, Derivation, Rollup
@@ -60,13 +61,26 @@ def _read(
     numbers: Numbers,
     chunks: ChunkSet,
 ) -> RollupRead:
+    """Many jobs have the same window, so a version keeps its latest covers."""
+    sets = inquiry.table.everything, chunks, inquiry.pruned
+    facts = encode((packs[0].part, [each.serialize() for each in sets], numbers.tobytes()))
+    covers, key = inquiry.synopsis.covers, sha256(facts).digest()
+    if key not in covers:
+        covers[key] = _cover(inquiry, packs, numbers, chunks)
+    return RollupRead(list(covers[key]), chunks, rollup, derivations)
+
+
+def _cover(inquiry: Inquiry, packs: list[Pack], numbers: Numbers, chunks: ChunkSet) -> list[Pack]:
     """From merged rows, wherever a span suits the buckets as a whole and is the shorter way."""
     rows_each = sum(pack.rows for pack in packs) / sum(len(pack.chunks) for pack in packs)
 
     is_uniform = numbers.min() == numbers.max()
 
+    def is_shorter(pack: Pack, count: int) -> bool:
+        return pack.rows / len(pack.spans) < rows_each * count
+
     def may_use(pack: Pack, span: ChunkSet) -> bool:
-        if pack.rows / len(pack.spans) >= rows_each * span.intersection_cardinality(chunks):
+        if not is_shorter(pack, span.intersection_cardinality(chunks)):
             return False
         if is_uniform:  # and so all suit, as `chunks` do
             return True
@@ -74,9 +88,9 @@ def _read(
         return bool(0 <= own.min() == own.max())
 
     merged = inquiry.synopsis.packs_of(merged_part(packs[0].part))
+    merged = [p for p in merged if not p.spans or is_shorter(p, max(map(len, p.spans)))]
     taken = cover(merged, chunks | inquiry.pruned, may_use)
-    taken += cover(packs, chunks - ChunkSet().union(*(pack.chunks for pack in taken)))
-    return RollupRead(taken, chunks, rollup, derivations)
+    return taken + cover(packs, chunks - ChunkSet().union(*(pack.chunks for pack in taken)))
 
 
 def smallest_first(synopsis: Synopsis) -> list[tuple[Rollup, list[Pack]]]:

@@ -30,6 +30,7 @@ from foresum.model.table import Column, Table
 from foresum.planner.composite.scripts import UNKNOWN_COLUMNS, Question, headline_of, reads_of
 from foresum.planner.composite.slicing import SlicePlan, plan_slices
 from foresum.sql.pruning.summary import Summaries
+from foresum.sql.syntax.mistake import pointing_into
 from foresum.sql.syntax.pivot import Values
 from foresum.synopses.access import pruned_by_summaries
 from foresum.synopses.shards import segments
@@ -107,7 +108,7 @@ def prepare_graph(
 ) -> PreparedGraph:
     """Plan the query, and prune each scan. Raises `QueryError` if the query is refused."""
     by_name = {each.table.name: each for each in tables}
-    tree = _bound(job, by_name, lookups, pivots)
+    tree, reads = _bound(engine, job, by_name, lookups, pivots)
     graph = plan_tree(job.request, tree, small_bytes, bool(job.unloads))
     graph = graph if small_bytes else as_last_resort(graph)
     if not tree.lists_values:
@@ -115,7 +116,6 @@ def prepare_graph(
     if job.unloads and not tree.lists_values:
         job.unloads.require_fit(graph.columns)
     engine.use_time_zone(graph.time_zone)
-    reads = reads_of(engine, Question.of(job, (each.table for each in tables), lookups))
     is_pivoted = tree.lists_values or pivots
     slices = (
         NoSlice("it has a PIVOT with no list")
@@ -187,7 +187,8 @@ def prepare_edges(
 ) -> PreparedGraph:
     """Plan the totals of a sliced series' periods that are outside the core."""
     by_name, zone = {each.table.name: each for each in tables}, job.request.time_zone
-    tree, own = _bound(job, by_name, lookups), {name: each[1:] for name, each in by_name.items()}
+    tree, _ = _bound(engine, job, by_name, lookups)
+    own = {name: each[1:] for name, each in by_name.items()}
     engine.use_time_zone(zone)
     totals, plan = plan_slices(tree, own, job.request, engine, lookups)
     assert plan.outer.period is not None
@@ -198,15 +199,19 @@ def prepare_edges(
 
 
 def _bound(
+    engine: Engine,
     job: Job,
     by_name: Mapping[str, PinnedTable],
     lookups: dict[str, pa.Table],
     pivots: Sequence[Values] = (),
-) -> Tree:
+) -> tuple[Tree, ColumnsByTable]:
+    """With the columns that it reads."""
+    with pointing_into(job.request.sql):
+        reads = reads_of(engine, Question.of(job, (e.table for e in by_name.values()), lookups))
     facts = {name: lookup_facts(rows) for name, rows in lookups.items()}
-    facts |= {name: _facts(job, each) for name, each in by_name.items()}
+    facts |= {name: _facts(job, each, reads[name.lower()]) for name, each in by_name.items()}
     binder = Binder(facts, job.request.time_zone, job.submitted)
-    return binder.bind(job.request.sql, job.request.params, pivots)
+    return binder.bind(job.request.sql, job.request.params, pivots), reads
 
 
 def _slices(
@@ -310,11 +315,11 @@ def _sql_of(read: TableRead) -> str:
     return f"SELECT {columns} FROM {quote(read.table)} AS t{where}"
 
 
-def _facts(job: Job, pinned: PinnedTable) -> TableFacts:
+def _facts(job: Job, pinned: PinnedTable, read: Sequence[str]) -> TableFacts:
     table = pinned.table
     columns = job.narrow(table.name, table.layout).columns
     known = Summaries(table.layout, (pinned.synopsis or table).summaries)
-    counts = {column.name: most_values(known, column.name) for column in columns}
+    counts = {name: most_values(known, name) for name in read}
     distinct = {name: count for name, count in counts.items() if count}
     rows = int(np.where(np.isnan(known.rows), table.sizes / TEXT_ROW_BYTES, known.rows).sum())
     return TableFacts(columns, rows, int(table.sizes.sum()), True, distinct)
@@ -322,6 +327,10 @@ def _facts(job: Job, pinned: PinnedTable) -> TableFacts:
 
 def most_values(known: Summaries, column: str) -> float | None:
     """The most distinct values that the column can have, if every chunk's summary limits them."""
+    return known.kept(("most values", column), lambda: _most_values(known, column))
+
+
+def _most_values(known: Summaries, column: str) -> float | None:
     summaries = known.table
     if known.is_complete("values", column):
         return float(len(pc.list_flatten(summaries[known.name("values", column)]).unique()))

@@ -18,13 +18,14 @@ from foresum.compiler.leaf.compiler import check_targets
 from foresum.compiler.stages.cutter import Script, Stage, blank, cut_up, plans_of
 from foresum.engine import Engine, is_unbound
 from foresum.estimate.composing import StageAnswer, Unbounded, compose, demands_of
+from foresum.estimate.composing.answers import Demands
 from foresum.fold.answer import MOST_HEADLINES
 from foresum.model.errors import QueryError
 from foresum.model.job import ColumnsByTable, Job, Request
 from foresum.model.messages.api import Outline
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer
-from foresum.model.table import Layout, Table
+from foresum.model.table import Column, Layout, Table
 from foresum.sql.syntax.reads import columns_read
 
 T = TypeVar("T")
@@ -125,28 +126,48 @@ def _joint(engine: Engine, stage_plan: StagePlan, question: Question) -> StagePl
     """Each stage gets an equal share of the misses and of the error that one value may have."""
     script, request = stage_plan.script, question.request
     needed = {name for stage in script.stages for name in stage.needs}
-    lookups, parts = dict(question.lookups), {}
-    for stage, plan in zip(script.stages, stage_plan.plans, strict=True):
-        rows, measures = blank(engine, stage.columns), _measures(plan)
-        if stage.name in needed:
-            lookups[stage.name] = rows
+    pairs = zip(script.stages, stage_plan.plans, strict=True)
+    results = [(s.name, s.columns, None if s.name in needed else _measures(p)) for s, p in pairs]
+
+    def ask(_: object) -> list[Demands | None]:
+        return [_demands(engine, script.rough, question.lookups, results)]
+
+    asked = f"the demands of {script.rough} on {results}"  # a stage's filters are in neither
+    (demands,) = ask(None) if question.lookups else engine.recall([asked], ask)
+    if not demands or not demands[0] or request.simultaneous:
+        return stage_plan._replace(measures=list(script.measures))
+    measures, count = demands
+    error = min([request.error, *(t.relative or 1 for t in request.targets.values())])
+    share = replace(
+        request,
+        error=error / (count + (count - 1) * error),
+        confidence=1 - (1 - request.confidence) / count,
+        targets={},
+        stop_when_ready=False,
+    )
+    early = {stage.name: share for stage in script.stages if stage.name not in needed}
+    return stage_plan._replace(measures=list(measures), early=early)
+
+
+def _demands(
+    engine: Engine,
+    sql: str,
+    lookups: dict[str, pa.Table],
+    results: list[tuple[str, list[Column], list[int] | None]],
+) -> Demands | None:
+    """Each result has its name, its columns, and its measures if it is estimated."""
+    lookups, parts = dict(lookups), {}
+    for name, columns, measures in results:
+        rows = blank(engine, columns)
+        if measures is None:
+            lookups[name] = rows
         else:
             ends = [(f"{end}{i}", rows[i]) for i in measures for end in ("lo", "hi")]
             cells = pa.table(dict([*zip(rows.column_names, rows.columns, strict=True), *ends]))
-            parts[stage.name] = StageAnswer(Answer(cells, [], True), measures)
+            parts[name] = StageAnswer(Answer(cells, [], True), measures)
     with suppress(Unbounded, QueryError):
-        measures, count = demands_of(engine, script.rough, lookups, parts)
-        if measures and not request.simultaneous:
-            error = min([request.error, *(t.relative or 1 for t in request.targets.values())])
-            asked = replace(
-                request,
-                error=error / (count + (count - 1) * error),
-                confidence=1 - (1 - request.confidence) / count,
-                targets={},
-                stop_when_ready=False,
-            )
-            return stage_plan._replace(measures=measures, early=dict.fromkeys(parts, asked))
-    return stage_plan._replace(measures=list(script.measures))
+        return demands_of(engine, sql, lookups, parts)
+    return None
 
 
 def _measures(plan: Plan) -> list[int]:

@@ -170,7 +170,9 @@ def test_a_text_table_whose_rows_are_not_counted_is_not_taken_for_small(tmp_path
     table = tables.survey_here(Engine(), "log", str(tmp_path))
     uncounted = table.summaries.drop_columns("rows").append_column("rows", pa.nulls(1, pa.int64()))
     table = replace(table, summaries=uncounted)
-    facts = _facts(SimpleNamespace(narrow=lambda _, layout: layout), PinnedTable("", table, None))
+    facts = _facts(
+        SimpleNamespace(narrow=lambda _, layout: layout), PinnedTable("", table, None), ()
+    )
     sql = "SELECT max(a.n - b.n) FROM log a JOIN log b USING (id)"
     graph = plan_query(Request(sql), {"log": facts}, 0.0)
     assert [each.output.kind for each in graph.fragments if each.scan] == ["hash", "hash"]

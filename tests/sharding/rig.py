@@ -6,8 +6,8 @@ import numpy as np
 import pyarrow as pa
 
 from foresum.model.synopses.excerpt import Use
-from foresum.model.synopses.rollup import Demand
-from foresum.model.synopses.shards import SPREAD, Footprint
+from foresum.model.synopses.rollup import Demand, Footprint
+from foresum.model.synopses.shards import SPREAD
 from foresum.model.tuning import RollupTuning
 from foresum.scan.pieces import Entries
 from foresum.scan.source import ChunkSource

@@ -370,6 +370,11 @@ class RollupTuning(Section, frozen=True):
     """If more workers than this deal rows to shards, they do so by way of relays."""
     least_sharded_rows: int = 2_000_000
     """A smaller table gets no shards, as it is scanned about as soon as they could be read."""
+    sharded_budget: float = 0.15
+    """The most that both copies of its sharded rollups may take, as a share of its bytes. They have
+    what the shards leave of the total budget, but at least a third of this."""
+    least_dense_rows: int = 8_000_000
+    """A smaller table gets none, as a read of its shards costs little more than their calls."""
     budget: float = 0.045
     """The most that a table's rollups may take, as a share of its bytes."""
     first_share: float = 0.4

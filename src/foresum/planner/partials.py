@@ -128,7 +128,7 @@ def take(engine: Engine, source: Source, plan: Plan, kept: Kept | None) -> Parti
 def sparing(source: Source, paths: Paths, pruned: ChunkSet, taken: Partials | None) -> Paths:
     """Lets the reads of shards spare rows, if they count all the chunks of a new query."""
     path, count = paths.shards, len(source.table.chunks) - len(pruned)
-    if path is None or len(path.chunks) < count or (taken and taken.is_repeat):
+    if path is None or path.read.totals or len(path.chunks) < count or (taken and taken.is_repeat):
         return paths
     return paths._replace(shards=path._replace(read=replace(path.read, may_spare=True)))
 

@@ -1,7 +1,8 @@
 """The one step that chooses what a job reads.
 
 Summaries prune first. Each kind of view then bids for the chunks that are left, and a chunk goes to
-the cheapest offer, or else to the shards, or else to a scan. While those are read, views that
+the cheapest offer, or else to the shards, or else to a scan. A sharded rollup
+then takes the blocks that it has, if that saves much. While those are read, views that
 cannot answer may still help an estimate: some give rows to estimate from, and others prune further
 or give known totals.
 """
@@ -16,14 +17,13 @@ from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.messages.tasks import RollupRead
 from foresum.model.plan import Plan
-from foresum.model.synopses.rollup import Demand
-from foresum.model.synopses.shards import Footprint
+from foresum.model.synopses.rollup import Demand, Footprint
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.model.units import chunk_set
 from foresum.sql import prune
 from foresum.sql.pruning.summary import Summaries
-from foresum.synopses.bids import Bid, Inquiry
+from foresum.synopses.bids import Bid, Inquiry, Offer
 from foresum.synopses.excerpts.needs import Excerpt, needs_of
 from foresum.synopses.kinds import KINDS
 from foresum.synopses.rollups.covers import Cover
@@ -70,12 +70,9 @@ def access_paths(
         return Paths()
     inquiry = Inquiry(engine, plan, table, synopsis, wanted, pruned)
     bids = [kind.answer(inquiry) for kind in KINDS.values() if kind.answer]
-    reads, served, left = [], Counter[str](), wanted
-    for offer in sorted((o for bid in bids for o in bid.offers), key=lambda offer: offer.cost):
-        if chunks := left & offer.chunks:
-            reads.append(offer.take(chunks))
-            served[offer.title] += len(chunks)
-            left -= chunks
+    offers = sorted((offer for bid in bids for offer in bid.offers), key=lambda offer: offer.cost)
+    reads, served, left = _share_out(offers, wanted)
+    fit = next((bid.fit for bid in bids if bid.fit), None)
     footprint, path, limits = shards.footprint(inquiry, left), None, []
     demand = _demand(inquiry, bids, footprint, 2 * len(left) > len(wanted))
     conditions = footprint.conditions if footprint else ()
@@ -87,15 +84,43 @@ def access_paths(
     if left:
         path, limit = shards.choose(inquiry, left, conditions)
         limits = [*(bid.limit for bid in bids), limit]
+    path = path and _with_program(inquiry, path)
+    if fit and left and (offer := shards.offer_of_totals(inquiry, fit, left)):
+        rest = _share_out(offers, wanted - offer.chunks)
+        edge = shards.edge(inquiry, rest[2], conditions)
+        whole = shards.with_totals(
+            inquiry, edge and _with_program(inquiry, edge), offer, conditions
+        )
+        if shards.is_better(inquiry, whole, rest[2], path, left):
+            (reads, served, left), path = rest, whole
+            served[offer.source.title] = len(offer.chunks & wanted)
+            limits = limits if left - path.chunks else []
     if path:
-        program = translate(engine, plan, table.layout)
-        program = with_zeros(program, plan, Summaries(table.layout, synopsis.summaries))
-        read = replace(path.read, program=program)
-        path = path._replace(read=read, cpu=path.cpu + decoding_cpu(read.program, read.rows))
-        served["the shards"], left = len(path.chunks), left - path.chunks
-    reasons = [f"{count:,} chunks come from {title}" for title, count in served.items()]
+        served["the shards"], left = len(path.chunks & left), left - path.chunks
+    reasons = [f"{count:,} chunks come from {title}" for title, count in served.items() if count]
     reasons += [f"{len(left):,} chunks are scanned"] if left else []
     return Paths(reads, demand, reasons=[*reasons, *filter(None, limits)], shards=path)
+
+
+def _share_out(
+    offers: list[Offer], wanted: ChunkSet
+) -> tuple[list[RollupRead], Counter[str], ChunkSet]:
+    """Gives each chunk to the first offer that has it: the reads, their sizes, and what is left."""
+    reads, served, left = [], Counter[str](), wanted
+    for offer in offers:
+        if chunks := left & offer.chunks:
+            reads.append(offer.take(chunks))
+            served[offer.title] += len(chunks)
+            left -= chunks
+    return reads, served, left
+
+
+def _with_program(inquiry: Inquiry, path: ShardPath) -> ShardPath:
+    engine, plan, table, synopsis, *_ = inquiry
+    program = translate(engine, plan, table.layout)
+    program = with_zeros(program, plan, Summaries(table.layout, synopsis.summaries))
+    read = replace(path.read, program=program)
+    return path._replace(read=read, cpu=path.cpu + decoding_cpu(program, read.rows))
 
 
 def excerpts_for(inquiry: Inquiry) -> list[Excerpt]:

@@ -10,6 +10,7 @@ from foresum.model.plan import Plan
 from foresum.model.synopses.rollup import Demand
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
+from foresum.synopses.rollups.needs import Fit
 
 
 class Inquiry(NamedTuple):
@@ -40,3 +41,5 @@ class Bid(NamedTuple):
     """Why the kind offers no more, for people."""
     demand: Demand | None = None
     """What it would need to serve the job."""
+    fit: Fit | None = None
+    """Rollups say here what any other of their kind must have, and which chunks would suit it."""

@@ -14,13 +14,14 @@ converted as it is read.
 """
 
 import re
+from collections.abc import Iterator
 
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.engine import Engine
-from foresum.model.synopses.shards import Shards
+from foresum.model.synopses.shards import ShardedRollup, Shards
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Column, Table
 from foresum.scan.pieces import is_given_as_text
@@ -69,7 +70,14 @@ def _fitted(shards: Shards, table: Table) -> Shards | None:
     design = replace(shards.design, columns=tuple(columns))
     if not (spans and design.columns) or (key and key not in present):
         return None
+    shards = replace(shards, rollups=tuple(_fitted_rollups(shards, table)))
     return replace(shards, spans=spans, design=design, refused=shards.refused & table.everything)
+
+
+def _fitted_rollups(shards: Shards, table: Table) -> Iterator[ShardedRollup]:
+    for each in shards.rollups:
+        spans = tuple(span for span in each.spans if span.chunks.intersect(table.everything))
+        yield replace(each, spans=spans, refused=each.refused & table.everything)
 
 
 def _with_new_columns(synopsis: Synopsis, before: Table, after: Table) -> Synopsis:
@@ -90,8 +98,13 @@ def _with_new_columns(synopsis: Synopsis, before: Table, after: Table) -> Synops
         summaries = _renumbered(synopsis.summaries, before.layout.columns, after, footers)
     else:
         summaries = footers.append_column("id", pa.nulls(len(footers), pa.uint32()))
+
+    def keeping_rollups(shards: Shards) -> Shards:
+        own = (r for r in shards.rollups if columns_of(before.layout, [r.rollup]) <= same)
+        return replace(shards, rollups=tuple(own))
+
     return replace(
-        synopsis,
+        synopsis.with_generations(keeping_rollups),
         summaries=summaries,
         recipe=synopsis.recipe if has_only_grown else None,
         packs=[pack for pack in synopsis.packs if pack.part in parts],

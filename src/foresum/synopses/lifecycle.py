@@ -9,6 +9,7 @@ only in what is found to be there already, so each costs only what is missing.
 4. Draw the samples from the candidates, by weights that come from all the summaries.
 5. Merge the rollups of neighbouring chunks.
 6. Meanwhile, bring the shards up to date. They are chosen from the samples.
+7. Bring the sharded rollups up to date. They are chosen for the jobs that the others miss.
 
 Each part is published as soon as it exists. A long first build leaves the views until the samples
 are stored, and derives them in the reading that deals the shards. A very long one does steps 2 and
@@ -50,6 +51,7 @@ from foresum.synopses.samples.summary import complete
 from foresum.synopses.samples.update import LEEWAY, compact
 from foresum.synopses.shards.building.thin import ThinShards
 from foresum.synopses.shards.building.upkeep import ShardExecutor, keep_shards
+from foresum.synopses.shards.rollups.upkeep import keep_rollups
 from foresum.tables.summaries import rows_at
 
 log = logging.getLogger(__name__)
@@ -189,8 +191,10 @@ class _Build:
                 self._executor.derive_while_dealing((), {})
 
         self._side_by_side(finish_views, partial(shard, self._now, self._choice(size)))
+        args = shards, table, self._whole(), self._choice(size), is_review, self._show_shards
+        self._sharded = keep_rollups(*args)
         taken = sum(pack.size for pack in self._now.packs)
-        taken += COPIES * sum(s.size for each in self._sharded.generations for s in each.spans)
+        taken += COPIES * sum(s.size for each in self._sharded.generations for s in each.all_spans)
         if self._sharded.shards and taken > self._wanted.tuning.total_budget * size:
             self._shard(shards, self._whole(), self._choice(size), False)  # the views proved larger
         return self._whole()
@@ -224,16 +228,17 @@ class _Build:
     def _shard(
         self, executor: ShardExecutor, now: Synopsis, choice: Choice, is_review: bool
     ) -> None:
-        def publish(sharded: Synopsis) -> None:
-            self._sharded = sharded
-            self._publish(at_once=True)
-
+        publish = self._show_shards
         jobs = [demand.footprint for demand in self._wanted.demands if demand.footprint]
         joined, self._joined = self._joined, None
         keys, seed = self._wanted.others_keys, self._wanted.thin_seed
         thin = ThinShards(executor, self._table, now, choice, joined, keys, seed)
         now = keep_shards(executor, self._table, now, thin.rest, jobs, is_review, publish)
         self._sharded = thin.keep(now, publish)
+
+    def _show_shards(self, sharded: Synopsis) -> None:
+        self._sharded = sharded
+        self._publish(at_once=True)
 
     def _keep(self, summaries: pa.Table) -> None:
         self._now, ids = replace(self._now, summaries=summaries), summaries["id"]

@@ -33,7 +33,7 @@ from foresum.model.job import Job
 from foresum.model.synopses.rollup import Rollup
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.synopses.rollups.forgetting import quoting, without
+from foresum.synopses.rollups.forgetting import quoting, trimmed, without
 from foresum.synopses.shards import forgetting as keys
 
 """In the message of a job, or of its stage, that can do nothing for now."""
@@ -84,7 +84,7 @@ class Unlearning:
         for blob, table in {p.synopsis: p.table for job in jobs for p in job.pins}.items():
             with suppress(NotFound):
                 if blob and (
-                    (head := await versions.head(blob, Synopsis)).has_rollups or head.thin
+                    (head := await versions.head(blob, Synopsis)).has_rollups or head.generations
                 ):
                     rollups = quoting(head, asked((await versions.head(table, Table)).name))
                     found |= {blob: rollups} if rollups or keys.dead_keys(head, live) else {}
@@ -129,7 +129,7 @@ class Unlearning:
     async def _copy(self, blob: str, rollups: dict[str, Rollup], live: Set[int]) -> str:
         versions, put = self.entries.versions, self.entries.blobs.put
         head = await versions.head(blob, Synopsis)
-        head = replace(head, views=head.views | rollups)
+        head = trimmed(head, rollups)
         head = keys.without_marks(head, keys.dead_keys(head, live))
         if not is_root(blob):
             return await put(encode(head), owner_of(blob))

@@ -35,6 +35,7 @@ SQL_CHARACTERS = 1000
 JOBS_AT_ONCE = 500
 """Between turns of the event loop."""
 CREDITED = {"merged rollups": "rollups", "excerpts": "samples", "shards": "layout"}
+CREDITED["sharded rollups"] = "layout"
 """A snapshot does not tell these kinds from those."""
 
 

@@ -176,9 +176,8 @@ class Exchange:
             is_bundle = len(some) > 1 and some[0] in bundler
             build, columns = self._crew.build, self.span.columns
             views = {} if is_bundle else crew.piggyback.views_for(some)
-            return calls.Deal(
-                build, table.layout, some, is_bundle, self._sharding, columns, shards, views
-            )
+            rest = self._sharding, columns, shards, views, self.span.rollup
+            return calls.Deal(build, table.layout, some, is_bundle, *rest)
 
         def collect(some: list[Chunk], worker: Worker, parcels: calls.Parcels) -> None:
             if not parcels.is_refused:

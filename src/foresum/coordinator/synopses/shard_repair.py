@@ -153,4 +153,4 @@ class ShardRepair(Rounds):
 
 
 def _spans(shards: Shards) -> set[str]:
-    return {span.name for span in shards.spans}
+    return {span.name for span in shards.all_spans}

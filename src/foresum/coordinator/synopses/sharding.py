@@ -23,12 +23,13 @@ from foresum.coordinator.synopses.shard_exchange import Exchange, Incomplete, la
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Crashed, DiskFull, Error, OutOfMemory, Unavailable
 from foresum.model.synopses.placement import Site, machine_of, place_shards
-from foresum.model.synopses.shards import Facts, Sharding, Shards, Span
+from foresum.model.synopses.shards import Facts, ShardedRollup, Sharding, Shards, Span
 from foresum.model.synopses.synopsis import Choice
 from foresum.model.table import Chunk, Table
 from foresum.synopses.samples.calls import KeepPacks
 from foresum.synopses.shards.building import calls
 from foresum.synopses.shards.building.upkeep import Stored
+from foresum.synopses.shards.rollups.choosing import neighbours
 
 T = TypeVar("T")
 
@@ -77,6 +78,16 @@ class PoolShards:
         (chosen,) = self._wait(crew.choose(chunks, choice, [ask], list[calls.Chosen]))
         return lesson.present if chosen is None else next(iter(chosen), None)
 
+    def choose_rollups(
+        self, chunks: list[Chunk], choice: Choice, lesson: calls.RollupLesson
+    ) -> list[ShardedRollup]:
+        def ask(own: Choice) -> calls.ChooseRollups:
+            return calls.ChooseRollups(self._crew.build, own, lesson)
+
+        work = self._crew.choose(chunks, choice, [ask], list[ShardedRollup], neighbours)
+        (chosen,) = self._wait(work)
+        return [each for each, *_ in lesson.present] if chosen is None else chosen
+
     def lost(self, shards: Shards) -> set[tuple[str, int]]:
         ids = self._wait(Holdings([], [shards]).find_lost(self._crew.workers))
         return {shards.segments[id] for id in ids}
@@ -97,7 +108,7 @@ class PoolShards:
             return Stored(ChunkSet(), exchange.refused, {}, ())
         finally:
             await exchange.release()
-        if (rows := sum(each.rows for each in facts.values())) != exchange.rows:
+        if (rows := sum(each.rows + each.merged for each in facts.values())) != exchange.rows:
             raise Unavailable(f"{exchange.rows} rows were dealt to shards, but {rows} were stored")
         return Stored(exchange.span.chunks, exchange.refused, facts, tuple(making.holders))
 

@@ -20,7 +20,7 @@ from foresum.model.synopses.excerpt import Hashing
 from foresum.model.synopses.rollup import Derivation, Rollup
 from foresum.model.synopses.shards import Sharding
 from foresum.model.synopses.synopsis import Pack
-from foresum.model.table import Chunk, Layout
+from foresum.model.table import Chunk, Column, Layout
 
 Lane = Literal["early", "sweep"]
 Stage = Literal["total", "finish", "window", "answer"]
@@ -178,6 +178,20 @@ class RollupRead(Struct, frozen=True, tag=True):
     """By pack, those of the chunks that any worker can check to be unchanged, with a `stat`."""
 
 
+class ShardedTotals(Struct, frozen=True):
+    """The rows of a sharded rollup that stand for some chunks."""
+
+    name: str
+    rollup: Rollup
+    derivations: list[Derivation]
+    columns: tuple[Column, ...]
+    """The job reads these of its segments."""
+    spans: tuple[str, ...]
+    chunks: ChunkSet
+    """These are whole blocks of the spans."""
+    program: bytes = b""
+
+
 class ShardRead(Struct, frozen=True, tag=True):
     """Count the rows of `chunks` that lie in these shards. Runs are labelled as in `units`."""
 
@@ -210,6 +224,9 @@ class ShardRead(Struct, frozen=True, tag=True):
     may_spare: bool = False
     """Whether runs with no digest serve only this job's exact answer. They may then leave out rows
     that add nothing to it."""
+    totals: ShardedTotals | None = None
+    """Each shard's part of these is counted too. A shard is then no sample of the table, and only
+    the merge of all of them means anything."""
 
 
 class ShardRecount(Struct, frozen=True, tag=True):

@@ -7,7 +7,7 @@ catalog lists shards and spans, never segments: their ids follow from the two.
 from array import array
 from collections.abc import Iterable, Sequence, Set
 from functools import cached_property
-from itertools import product
+from itertools import chain, product
 from math import inf
 
 import numpy as np
@@ -16,6 +16,7 @@ import pyarrow as pa
 from msgspec import Struct, field
 
 from foresum.model.codec import ChunkSet
+from foresum.model.synopses.rollup import Rollup
 from foresum.model.table import Column
 
 PREFIX = "shard"
@@ -93,6 +94,10 @@ class Span(Struct, frozen=True):
     census: "Facts | None" = None
     """Thin shards keep here what one light key has at most in the span's chunks, whether they hold
     that key or not."""
+    rollup: Rollup | None = None
+    """If this is set, it has the rollup's rows, and `shed` names the columns that are all zero."""
+    blocks: tuple[ChunkSet, ...] = ()
+    """A rollup's rows are added up in each of these sets. Their `_chunk` is the set's least."""
 
 
 class Design(Struct, frozen=True):
@@ -110,18 +115,36 @@ class Design(Struct, frozen=True):
         return tuple(column for column in self.columns if column.name not in shed)
 
 
-class Footprint(Struct, frozen=True, array_like=True):
-    """What a job asks of a table's shards. Designs are chosen from those of recent jobs."""
+class ShardedRollup(Struct, frozen=True, dict=True):
+    """A rollup of whole days or hours, whose rows are dealt among the shards by their keys' hash.
 
-    columns: tuple[str, ...]
-    precise: tuple[str, ...]
-    """This is no longer used. It keeps its place for the jobs that earlier releases stored."""
-    conditions: tuple[tuple[str, str], ...]
-    """The parts of its filter that read one column and cannot fail, each after that column."""
-    share: float
-    """This share of the table's chunks was not pruned."""
-    unrolled: float = 1.0
-    """No rollup served this share of those."""
+    Its segments lie beside those of the table's own rows. See `synopses.shards.rollups`.
+    """
+
+    name: str
+    rollup: Rollup
+    columns: tuple[Column, ...]
+    """These are its segments' columns: the keys, and then the state."""
+    dealt: float = 1.0
+    """Chunks that are rolled up alone are expected to keep this share of their rows."""
+    spans: tuple[Span, ...] = ()
+    refused: ChunkSet = field(default_factory=ChunkSet)
+    """These chunks have a total that its columns cannot hold."""
+
+    @property
+    def title(self) -> str:
+        return self.rollup.title.replace("rollup", "sharded rollup", 1)
+
+    @property
+    def size(self) -> int:
+        return sum(span.size for span in self.spans)
+
+    @cached_property
+    def members(self) -> tuple[npt.NDArray[np.uint32], npt.NDArray[np.intp]]:
+        """The chunks of all its spans' blocks in turn, and the place at which each block begins."""
+        blocks = [block for span in self.spans for block in span.blocks]
+        ids = np.fromiter(chain.from_iterable(blocks), np.uint32)
+        return ids, np.cumsum([0, *map(len, blocks)])[:-1]
 
 
 class Extent(Struct, frozen=True, array_like=True):
@@ -146,6 +169,8 @@ class Facts(Struct, frozen=True, array_like=True):
     """A segment that has just been written gives its part of `Span.peaks`."""
     outsize: "dict[int, Facts]" = {}
     """A census leaves these few keys out of its bounds. It gives each one's own, by its mark."""
+    merged: int = 0
+    """A rollup's segment was dealt so many rows more than it has."""
 
     def __add__(self, other: "Facts") -> "Facts":
         """Gives the facts of two segments of one shard together."""
@@ -187,6 +212,13 @@ class Shards(Struct, frozen=True, dict=True):
     """These chunks have a value that no segment can hold."""
     segment_rows: float = inf
     """Segments are kept below this, as writing a larger one has run out of memory."""
+    rollups: tuple[ShardedRollup, ...] = ()
+    """The most useful comes first."""
+
+    @property
+    def all_spans(self) -> list[Span]:
+        """These are its own and its rollups'. Each has a segment on every shard's holders."""
+        return [*self.spans, *(span for each in self.rollups for span in each.spans)]
 
     @cached_property
     def chunks(self) -> ChunkSet:
@@ -238,5 +270,5 @@ class Shards(Struct, frozen=True, dict=True):
     @cached_property
     def segments(self) -> dict[str, tuple[str, int]]:
         """By the id of each segment, its span's name and its shard."""
-        pairs = product((span.name for span in self.spans), range(self.sharding.count))
+        pairs = product((span.name for span in self.all_spans), range(self.sharding.count))
         return {self.sharding.segment_id(*pair): pair for pair in pairs}

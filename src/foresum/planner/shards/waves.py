@@ -128,7 +128,9 @@ class ShardWaves:
             self._estimate(now)
 
     def _begin(self, now: float) -> None:
-        if self._shards.total < LEAST_GAIN * FIRST_WAVE:
+        if self._shards.path.read.totals:
+            self._route = Route("exact", "their totals are no sample of the rows")
+        elif self._shards.total < LEAST_GAIN * FIRST_WAVE:
             self._route = Route("exact", QUICK)
         elif not (self._shards.done or self._context.source.job.is_input):
             self._route = self._routes.choose(now, self._can_estimate, self._least)

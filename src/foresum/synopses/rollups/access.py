@@ -12,7 +12,7 @@ import numpy as np
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.costs import ROLLUP_ROW_CPU
 from foresum.model.messages.tasks import RollupRead
-from foresum.model.synopses.rollup import UNITS, WHOLE, Demand, Derivation, Rollup
+from foresum.model.synopses.rollup import BLOCK_WIDTHS, UNITS, WHOLE, Demand, Derivation, Rollup
 from foresum.model.synopses.synopsis import Pack, Synopsis
 from foresum.model.table import Table
 from foresum.model.units import chunk_set, places_of
@@ -20,11 +20,8 @@ from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.bids import Bid, Inquiry, Offer
 from foresum.synopses.rollups.buckets import Numbers, stretches
 from foresum.synopses.rollups.layout import demand_key
-from foresum.synopses.rollups.needs import Needs, needs_of
+from foresum.synopses.rollups.needs import Fit, needs_of
 from foresum.synopses.rollups.spans import cover, merged_part
-
-Stretches = dict[str, dict[int, Numbers]]
-"""By ranged column, as `stretches` gives them."""
 
 
 def bid(inquiry: Inquiry) -> Bid:
@@ -38,11 +35,11 @@ def bid(inquiry: Inquiry) -> Bid:
         name: stretches(engine, known, name, terms, plan.time_zone)
         for name, terms in needs.terms.items()
     }
-    offers, left = [], wanted
+    offers, left, fit = [], wanted, Fit(needs, found, len(table.ids))
     limit = f"no rollup has its measures by {', '.join(sorted(needs.keys)) or 'chunk'}"
     for rollup, packs in smallest_first(synopsis):
         if left and (derivations := needs.derivations(plan, rollup)) is not None:
-            numbers = _numbers(found, rollup.bucketed, rollup.width, len(table.ids))
+            numbers = fit.numbers(rollup.bucketed, rollup.width)
             chunks = left - chunk_set(table.ids[numbers < 0])
             chunks &= ChunkSet().union(*(pack.chunks for pack in packs))
             cost = ROLLUP_ROW_CPU * sum(pack.rows for pack in packs) / len(table.chunks)
@@ -50,7 +47,7 @@ def bid(inquiry: Inquiry) -> Bid:
             offers.append(Offer(rollup.title, chunks, cost, take))
             left -= chunks
             limit = "its times cut the rollups' buckets, or some chunks are not rolled up yet"
-    return Bid(offers, limit, _demand(table, needs, found, wanted))
+    return Bid(offers, limit, _demand(table, fit, wanted), fit)
 
 
 def _read(
@@ -99,27 +96,18 @@ def smallest_first(synopsis: Synopsis) -> list[tuple[Rollup, list[Pack]]]:
     return sorted(found, key=lambda pair: sum(pack.rows for pack in pair[1]))
 
 
-def _numbers(found: Stretches, bucketed: str, width: int, count: int) -> Numbers:
-    """As `stretches`, for all the columns together."""
-    columns = [each[width if name == bucketed else WHOLE] for name, each in found.items()]
-    numbers, *others = columns or [np.zeros(count, np.int32)]
-    for own in others:
-        pairs = numbers.astype(np.int64) * (own.max() + 1) + own
-        pairs = np.unique(pairs, return_inverse=True)[1] if numbers.any() else pairs
-        numbers = np.where((numbers < 0) | (own < 0), -1, pairs).astype(np.int32)
-    return numbers
-
-
-def _demand(table: Table, needs: Needs, found: Stretches, wanted: ChunkSet) -> Demand:
-    at = places_of(table.ids, wanted)
-    count, buckets = len(table.ids), [("", WHOLE), *((n, width) for n in found for width in UNITS)]
-    left = [
-        (*b, float(np.count_nonzero(_numbers(found, *b, count)[at] < 0)) / count) for b in buckets
-    ]
+def _demand(table: Table, fit: Fit, wanted: ChunkSet) -> Demand:
+    (needs, found, count), at = fit, places_of(table.ids, wanted)
+    buckets = [("", WHOLE), *((name, width) for name in found for width in UNITS)]
+    left = [(*b, float(np.count_nonzero(fit.numbers(*b)[at] < 0)) / count) for b in buckets]
     return Demand(
         demand_key(table.name, table.layout),
         tuple(sorted(needs.keys)),
         tuple(tuple(option.way for option in options) for options in needs.options),
         len(wanted) / count,
         (left[0], *(each for each in left if each[2] < left[0][2])),
+        bins=tuple(needs.bins.values()),
+        cuts=tuple(
+            (name, w, int(own[w].max())) for name, own in found.items() for w in BLOCK_WIDTHS
+        ),
     )

@@ -21,6 +21,7 @@ from foresum.scan.kernel import Kernel
 from foresum.scan.kernel.program import programs_of
 from foresum.scan.pieces import Bundle, Piece
 from foresum.scan.source import ChunkSource
+from foresum.synopses.rollups.bins import key_sql
 from foresum.synopses.rollups.cube import Cube
 from foresum.synopses.rollups.ordering import sort_keys
 
@@ -157,7 +158,7 @@ def _tables(
 
 
 def _keys(rollup: Rollup) -> tuple[Key, ...]:
-    keys = [Key(f"t.{quote(column.name)}", column.type) for column in rollup.keys]
+    keys = [Key(key_sql(column, rollup.bins), column.type) for column in rollup.keys]
     buckets = [bucket_key(c, rollup.width) for c in rollup.ranged if c.name == rollup.bucketed]
     return (*keys, *buckets)
 

@@ -9,12 +9,15 @@ ones are clearly better, as every change costs a pass over the table.
 from collections import Counter
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from foresum.engine import Engine, quote
 from foresum.model.synopses.rollup import UNITS, WHOLE, Demand, Measure, Rollup
 from foresum.model.synopses.synopsis import Choice
 from foresum.model.table import Column
 from foresum.scan.source import ChunkSource
 from foresum.synopses.rollups import forecast
+from foresum.synopses.rollups.bins import without_bins
 from foresum.synopses.rollups.building import arrange, bucket_key, roll_up
 from foresum.synopses.rollups.greedy import Chooser, Measures, Prices, Shape
 from foresum.synopses.rollups.layout import can_be_key, is_time
@@ -39,12 +42,13 @@ other in time divides their rows by n to this power."""
 
 def choose(engine: Engine, source: ChunkSource, choice: Choice, budget: float) -> list[Rollup]:
     """The most useful first. `budget` is in bytes."""
+    choice = replace(choice, demands=list(filter(None, map(without_bins, choice.demands))))
     if choice.ranged is None or budget < 2 * PACK_OVERHEAD:
         return []
     tuning = choice.tuning
     present = [view for view, _ in choice.views if isinstance(view, Rollup)]
     ranged = tuple(c for c in choice.layout.columns if c.name in choice.ranged)
-    keys = _possible_keys(choice)
+    keys = possible_keys(choice)
     sql = {c.name: f"t.{quote(c.name)}" for c in keys}
     buckets = {(c.name, w): bucket_key(c, w).sql for c in ranged if is_time(c.type) for w in UNITS}
     asked = {each[:2] for demand in choice.demands for each in demand.left}
@@ -76,18 +80,18 @@ def choose(engine: Engine, source: ChunkSource, choice: Choice, budget: float) -
 
     weights: dict[Demand, float] = dict(forecast.recombine(choice.demands, labels))
     weights |= forecast.guess(choice.layout.columns, keys, labels, choice.ranged)
-    old = {_shape(r): frozenset(map(Measure.of, r.measures)) for r in present}
+    old = {shape_of(r): frozenset(map(Measure.of, r.measures)) for r in present}
     old = {shape: measures for shape, measures in old.items() if shape.keys <= sql.keys()}
-    free = _free_keys(survey, {column.name: sql[column.name] for column in keys})
-    shapes = _shapes(weights, {c.name: c for c in keys}, labels, set(buckets), free)
+    free = free_keys(survey, {column.name: sql[column.name] for column in keys})
+    shapes = shapes_for(weights, {c.name: c for c in keys}, labels, set(buckets), free)
     sized = {s: r for s, r in ratios([*shapes, *old]).items() if r <= tuning.most_ratio or s in old}
-    usable = survey.measures(_measures(weights, choice.demands, old))
+    usable = survey.measures(measures_for(weights, choice.demands, old))
     old = {shape: frozenset(usable).intersection(each) for shape, each in old.items()}
     costs = {measure: found[1:] for measure, found in usable.items()}
     chooser = Chooser(weights, sized, costs, PACK_OVERHEAD / choice.rows, _prices(choice, sized))
 
     def defined(picks: dict[Shape, Measures]) -> list[Rollup]:
-        kept = {_shape(rollup): rollup for rollup in present if rollup.ranged == ranged}
+        kept = {shape_of(rollup): rollup for rollup in present if rollup.ranged == ranged}
         return [
             kept[shape]
             if shape in kept and old[shape] == wanted
@@ -139,11 +143,11 @@ def _trial_size(
     return size / chunk.size * choice.size + PACK_OVERHEAD * len(rollups)
 
 
-def _shape(rollup: Rollup) -> Shape:
+def shape_of(rollup: Rollup) -> Shape:
     return Shape(frozenset(column.name for column in rollup.keys), rollup.bucketed, rollup.width)
 
 
-def _possible_keys(choice: Choice) -> list[Column]:
+def possible_keys(choice: Choice) -> list[Column]:
     """Of a wide table, those that jobs have used, and then the first."""
     uses = Counter(key for demand in choice.demands for key in demand.keys)
     able = [
@@ -152,7 +156,7 @@ def _possible_keys(choice: Choice) -> list[Column]:
     return sorted(able, key=lambda column: -uses[column.name])[:MOST_KEYS]
 
 
-def _free_keys(survey: Survey, keys: dict[str, str]) -> dict[str | None, set[str]]:
+def free_keys(survey: Survey, keys: dict[str, str]) -> dict[str | None, set[str]]:
     """Those that add no rows beside a key, as a shop's town; under None, beside any.
 
     `keys` gives the SQL of each, from the fewest values to the most.
@@ -164,7 +168,7 @@ def _free_keys(survey: Survey, keys: dict[str, str]) -> dict[str | None, set[str
     return free
 
 
-def _shapes(
+def shapes_for(
     weights: Mapping[Demand, float],
     keys: dict[str, Column],
     labels: list[str],
@@ -187,7 +191,7 @@ def _shapes(
     return sorted(found, key=lambda shape: -found[shape])[:MOST_SHAPES]
 
 
-def _measures(
+def measures_for(
     weights: Mapping[Demand, float], demands: list[Demand], old: dict[Shape, Measures]
 ) -> set[Measure]:
     """One that few jobs have named is most likely one analyst's, with a constant of their own."""

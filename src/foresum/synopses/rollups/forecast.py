@@ -36,7 +36,7 @@ def recombine(demands: list[Demand], labels: Collection[str]) -> Counter[Demand]
         ids, labelled, measured, timed = chance.choices(demands, k=4)
         keys = [key for key in ids.keys if key not in labels]
         keys += [key for key in labelled.keys if key in labels]
-        dealt = replace(timed, keys=tuple(sorted(keys)), aggregates=measured.aggregates)
+        dealt = replace(timed, keys=tuple(sorted(keys)), aggregates=measured.aggregates, bins=())
         weights[dealt] += 0.5 * len(demands) / DEALT  # type: ignore[assignment]
     return weights
 

@@ -7,7 +7,7 @@ A move adds a rollup, or measures to one that has been picked, and the best move
 budget is spent. A rollup that later picks have made nearly useless then gives its bytes back.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -171,8 +171,15 @@ class Chooser:
         return _Candidate(jobs, np.sqrt(work), need, needs, sizes, base)
 
 
+def left_by(demand: Demand, shape: Shape, measures: Measures) -> float:
+    """The share of the table that a job must read elsewhere, beside such a rollup."""
+    has_keys = shape.keys.issuperset(demand.keys)
+    is_able = has_keys and _need(demand.aggregates, shape.keys, measures) is not None
+    return _left(demand, *shape[1:]) if is_able else demand.share
+
+
 def _need(
-    aggregates: tuple[tuple[Way, ...], ...], keys: frozenset[str], sizes: dict[Measure, float]
+    aggregates: tuple[tuple[Way, ...], ...], keys: frozenset[str], sizes: Collection[Measure]
 ) -> Measures | None:
     """The measures with which a rollup by these keys would serve. Shared ones are preferred."""
     need = set()

@@ -16,6 +16,8 @@ from foresum.sql.pruning.summary import Summaries
 
 STATE = "_state "
 """Comes before the name of a state's column, where a query reads it beside the table's own."""
+SHORT = "short"
+"""A state may have `short{i}`, which is `n{i}` less `_rows`, as that is zero if nothing is null."""
 MOST_RANGED = 4
 LEAST_COUNTER_SPAN, MOST_COUNTER_SHARE = 10_000, 0.25
 """An integer column counts up, as an epoch time does, if a chunk spans so many values, and no more

@@ -4,6 +4,8 @@ Every column that the filter, the joins or the keys read must be a key of the ro
 is a ranged column, of which a rollup keeps one value a bucket: the plan may read it only through
 *terms* that `buckets` can prove constant there.
 
+A float may be a key through `bins`, if the plan only compares it with round numbers.
+
 An aggregate has up to three ways. It is a stored measure; or a stored measure under a condition on
 keys, from its FILTER or a CASE; or a function of keys, repeated for each row that a key stands for.
 Columns are found in the plan's text, which may find too many but never too few.
@@ -12,18 +14,21 @@ Columns are found in the plan's text, which may find too many but never too few.
 from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
+import numpy as np
+
 from foresum.engine import Engine, quote
 from foresum.model.plan import Aggregate, Plan
 from foresum.model.shortcuts import ROLLUPS
-from foresum.model.sql.types import INTEGERS, decimal_scale
-from foresum.model.synopses.rollup import Derivation, Measure, Rollup, Way
+from foresum.model.sql.types import FLOATS, INTEGERS, decimal_scale
+from foresum.model.synopses.rollup import WHOLE, Bins, Derivation, Measure, Rollup, Way
 from foresum.model.table import Layout
 from foresum.scan.columns import counts_every_row, is_inexact, value_types
 from foresum.sql import Expr, read_expressions
 from foresum.sql.expressions.expression import NULL
 from foresum.sql.expressions.read import Reader
 from foresum.sql.syntax.parse import parse
-from foresum.synopses.rollups.buckets import Term, terms_of
+from foresum.synopses.rollups.bins import bins_of
+from foresum.synopses.rollups.buckets import Numbers, Term, terms_of
 from foresum.synopses.rollups.layout import can_be_key, can_measure
 
 _CHEAP_OPERATORS = "+ - * / // % = <> < <= > >= AND OR NOT IN CASE"
@@ -48,10 +53,12 @@ class Needs(NamedTuple):
     """By ranged column."""
     options: list[list[Option]]
     """By aggregate, the quickest to read first."""
+    bins: dict[str, Bins]
 
     def derivations(self, plan: Plan, rollup: Rollup) -> list[Derivation] | None:
         """How each aggregate comes from this rollup, if all do."""
         keys = {column.name for column in rollup.keys}
+        keys -= {b.column for b in rollup.bins if not b.serves(self.bins.get(b.column, b))}
         if not (self.keys <= keys and self.terms.keys() <= {c.name for c in rollup.ranged}):
             return None
         found = [
@@ -59,6 +66,26 @@ class Needs(NamedTuple):
             for aggregate, options in zip(plan.aggregates, self.options, strict=True)
         ]
         return None if None in found else [each for each in found if each]
+
+
+class Fit(NamedTuple):
+    """What a plan needs of a rollup, and which of a table's chunks suit which buckets."""
+
+    needs: Needs
+    stretches: dict[str, dict[int, Numbers]]
+    """By ranged column, as `buckets.stretches` gives them."""
+    chunks: int
+
+    def numbers(self, bucketed: str, width: int) -> Numbers:
+        """As `stretches`, for all the columns together."""
+        found = self.stretches.items()
+        columns = [each[width if name == bucketed else WHOLE] for name, each in found]
+        numbers, *others = columns or [np.zeros(self.chunks, np.int32)]
+        for own in others:
+            pairs = numbers.astype(np.int64) * (own.max() + 1) + own
+            pairs = np.unique(pairs, return_inverse=True)[1] if numbers.any() else pairs
+            numbers = np.where((numbers < 0) | (own < 0), -1, pairs).astype(np.int32)
+        return numbers
 
 
 def _derivations(
@@ -91,7 +118,7 @@ def needs_of(engine: Engine, plan: Plan, layout: Layout, ranged: Collection[str]
     options = [list(finder.options(aggregate)) for aggregate in plan.aggregates]
     if keys is None or not all(options):
         return None
-    return Needs(frozenset(keys), finder.terms, options)
+    return Needs(frozenset(keys), finder.terms, options, finder.bins)
 
 
 class _Finder:
@@ -100,8 +127,11 @@ class _Finder:
         self._columns = {c.name: c for c in layout.columns if c.name in plan.columns}
         self._written = {name: f"t.{quote(name)}" for name in self._columns}
         self.terms: dict[str, list[Term]] = {}
+        self.bins: dict[str, Bins] = {}
+        self._floats = {name for name, column in self._columns.items() if column.type in FLOATS}
         self.row_texts = [plan.filter, plan.joins, *(key.sql for key in plan.keys)]
-        parsed = [t for t in self.row_texts if t and t != plan.joins and self._reads_ranged(t)]
+        inexact = self._floats.union(ranged)
+        parsed = [t for t in self.row_texts if t and t != plan.joins and self._read_by(t) & inexact]
         parsed += [
             text
             for aggregate in plan.aggregates
@@ -117,19 +147,37 @@ class _Finder:
         """The keys that these need, if keys will do. Their terms are noted."""
         names = {name for text in texts for name in self._read_by(text)}
         keys = tuple(sorted(names.difference(self._ranged)))
-        if not all(can_be_key(self._columns[name]) for name in keys):
+        if not all(can_be_key(self._columns[name]) for name in set(keys) - self._floats):
             return None
-        return keys if self._note_terms(texts) else None
+        return keys if self._note_bins(texts) and self._note_terms(texts) else None
+
+    def _note_bins(self, texts: list[str | None]) -> bool:
+        """False if these read a float in a way that no bins serve."""
+        found: list[Bins] = []
+        for text in filter(None, texts):
+            for name in self._read_by(text) & self._floats:
+                trees = self._trees_reading(text, name)
+                if not (bins := trees and bins_of(trees, name)):
+                    return False
+                found.append(bins)
+        for bins in found:
+            self.bins[bins.column] = bins | self.bins.get(bins.column, bins)
+        return True
+
+    def _trees_reading(self, text: str, name: str) -> list[Expr]:
+        """The text's trees, unless it also reads the column outside them, as in a subquery."""
+        trees = self._trees.get(text, [])
+        reads = sum(list(tree.columns()).count(name) for tree in trees)
+        return trees if reads == text.count(self._written[name]) else []
 
     def _note_terms(self, texts: list[str | None]) -> bool:
         """False if these read a ranged column in some other way."""
         found: list[tuple[str, list[Term]]] = []
         for text in filter(None, texts):
             for name in self._read_by(text).intersection(self._ranged):
-                trees, column = self._trees.get(text, []), self._columns[name]
+                trees, column = self._trees_reading(text, name), self._columns[name]
                 terms = terms_of(self._engine, trees, column, self._plan.time_zone)
-                reads = sum(list(tree.columns()).count(name) for tree in trees)
-                if terms is None or reads != text.count(self._written[name]):  # as in a subquery
+                if terms is None or not trees:
                     return False
                 found.append((name, terms))
         for name, terms in found:

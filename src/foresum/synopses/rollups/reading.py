@@ -22,10 +22,10 @@ from foresum.model.messages.tasks import RollupRead
 from foresum.model.plan import Aggregate, Key, Plan
 from foresum.model.snapshot import Run
 from foresum.model.sql.types import decimal_scale
-from foresum.model.synopses.rollup import Derivation
+from foresum.model.synopses.rollup import Derivation, Rollup
 from foresum.model.synopses.synopsis import Pack
 from foresum.scan.columns import QUANTILES, counts_every_row, filtered, value_numbers
-from foresum.synopses.rollups.layout import STATE
+from foresum.synopses.rollups.layout import SHORT, STATE
 from foresum.synopses.samples.loan import PackLoan
 
 BY_CHUNK = Key(f"t.{quote(STATE + '_chunk')}", "UINTEGER")
@@ -42,7 +42,7 @@ def columns_of(plan: Plan, task: RollupRead) -> list[str]:
         for stem in _STEMS.get(aggregate.function, _SUM_STEMS)
         if derivation.measure is not None
     ]
-    return [*_key_names(plan, task), "_chunk", "_rows", *states]
+    return [*key_names(plan, task.rollup, task.derivations), "_chunk", "_rows", *states]
 
 
 def read(
@@ -52,13 +52,13 @@ def read(
     return fold.merge(engine, plan, runs)
 
 
-def _key_names(plan: Plan, task: RollupRead) -> dict[str, str]:
+def key_names(plan: Plan, rollup: Rollup, derivations: list[Derivation]) -> dict[str, str]:
     """The table's name for each of the pack's keys that the job reads."""
     texts = [plan.filter, plan.joins, *(key.sql for key in plan.keys)]
-    for aggregate, each in zip(plan.aggregates, task.derivations, strict=True):
+    for aggregate, each in zip(plan.aggregates, derivations, strict=True):
         texts += [each.condition, each.padding]
         texts += [aggregate.argument, aggregate.filter] if each.measure is None else []
-    text, columns = " ".join(filter(None, texts)), (*task.rollup.keys, *task.rollup.ranged)
+    text, columns = " ".join(filter(None, texts)), (*rollup.keys, *rollup.ranged)
     return {f"k{i}": c.name for i, c in enumerate(columns) if f"t.{quote(c.name)}" in text}
 
 
@@ -70,12 +70,15 @@ def _read_pack(
     loan: PackLoan,
     lookups: dict[str, pa.Table],
 ) -> Run:
-    names, keys = loan.names(pack.id, columns_of(plan, task)), _key_names(plan, task)
+    names, keys = (
+        loan.names(pack.id, columns_of(plan, task)),
+        key_names(plan, task.rollup, task.derivations),
+    )
     rows = pa.table(loan.columns(pack.id, names), names)
     chunks = pack.chunks & task.chunks
     rows = _rows_of(rows, ChunkSet(span.min() for span in pack.spans) or chunks)
     rows = rows if BY_CHUNK in plan.keys else rows.drop_columns("_chunk")
-    query = _Query(plan, task.derivations, rows.column_names)
+    query = Rewrite(plan, task.derivations, rows.column_names)
     rows = rows.rename_columns([keys.get(name, STATE + name) for name in rows.column_names])
     derived = query.plan(tuple(rows.column_names))
     raw = scan.aggregate_table(engine, derived, rows, lookups)
@@ -94,7 +97,7 @@ def _column(name: str) -> str:
     return f"t.{quote(STATE + name)}"
 
 
-class _Query:
+class Rewrite:
     """The aggregates to ask of a pack that has these columns, and how they make the job's state."""
 
     def __init__(self, plan: Plan, derivations: list[Derivation], stored: Collection[str]) -> None:
@@ -116,6 +119,11 @@ class _Query:
         values = (Key(filtered(a.argument, a.filter), a.argument_type) for a in valued)
         keys = (*plan.keys, *values)
         return replace(plan, columns=columns, keys=keys, aggregates=tuple(self._asked))
+
+    @property
+    def text(self) -> str:
+        """It names each column of the state that is used."""
+        return " ".join(aggregate.argument for aggregate in self._asked)
 
     def state(self, found: pa.Table) -> pa.Table:
         plan, count = self._plan, len(self._plan.keys)
@@ -140,6 +148,8 @@ class _Query:
             self._extremes[f"{function}{i}"] = self._ask(asked)
             return
         self._counts[f"n{i}"] = [self._total(f"n{j}" if f"n{j}" in self._stored else "_rows", only)]
+        if f"{SHORT}{j}" in self._stored:
+            self._counts[f"n{i}"].append(self._total(f"{SHORT}{j}", only))
         if derivation.padding:
             self._counts[f"n{i}"].append(self._total("_rows", derivation.padding))
         for name in self._stored if function != "count" else ():

@@ -5,7 +5,7 @@ are counted among the rows whose sum is small. That takes about a nanosecond a r
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 import numpy.typing as npt
@@ -28,6 +28,8 @@ Measured = tuple[Aggregate, float, float]
 MOST_CELLS, MEASURED_ROWS = 48_000_000, 65_536
 """The hashes that are kept of all chunks together, and the rows that a measure is tried on."""
 THINNING, COMPARED_ROWS, MEASURED_AT_ONCE = 8, 30_000, 64
+FEW_GROUPS = 64
+"""If thinning leaves fewer, all are counted."""
 ROW_BYTES, KEY_BYTES, COUNT_BYTES = 1.0, 0.15, 0.6
 """What a stored row takes for its count and place, for each key, and for one more count."""
 
@@ -55,9 +57,31 @@ class Survey:
     def ratios(self, sets: Iterable[frozenset[str]]) -> dict[frozenset[str], float]:
         """For each set of keys, its groups as a share of the rows."""
         sets = list(sets)
-        new = set(sets) - self._known.keys()
-        uses = {key: sum(key in each for each in new) for key in self._hashes[0]}
-        lists = sorted(tuple(sorted(each, key=lambda k: (-uses[k], k))) for each in new)
+        for keys, hashes in self._sums(set(sets) - self._known.keys()):
+            self._known[keys] = self._known.get(keys, 0) + (_count(hashes) if keys else 1)
+        return {each: min(1.0, self._known[each] / self.rows) for each in sets}
+
+    def pool(self) -> None:
+        """From now on the chunks are taken as one."""
+        parts, self._known = self._hashes, {}
+        self._hashes = [{k: np.concatenate([own.pop(k) for own in parts]) for k in [*parts[0]]}]
+
+    def projected(
+        self, sets: Iterable[frozenset[str]], counts: list[float]
+    ) -> dict[frozenset[str], list[float]]:
+        """As `ratios` of a pooled survey, if it had each of these numbers of rows."""
+        return {
+            keys: [min(1.0, groups / max(count, 1)) for groups, count in pairs]
+            for keys, hashes in self._sums(set(sets))
+            for pairs in [
+                zip(_projected(hashes, np.divide(counts, self.rows)), counts, strict=True)
+            ]
+        }
+
+    def _sums(self, sets: set[frozenset[str]]) -> Iterator[tuple[frozenset[str], Hashes]]:
+        """Each set's hashes, for each chunk."""
+        uses = {key: sum(key in each for each in sets) for key in self._hashes[0]}
+        lists = sorted(tuple(sorted(each, key=lambda k: (-uses[k], k))) for each in sets)
         for hashes in self._hashes:
             sums: dict[tuple[str, ...], Hashes] = {}  # of the last list's beginnings
             for keys in lists:
@@ -67,9 +91,7 @@ class Survey:
                 for n in range(len(sums), len(keys)):
                     total = hashes[keys[n]]
                     sums[keys[: n + 1]] = total + sums[keys[:n]] if n else total
-                groups = _count(sums[keys]) if keys else 1
-                self._known[frozenset(keys)] = self._known.get(frozenset(keys), 0) + groups
-        return {each: min(1.0, self._known[each] / self.rows) for each in sets}
+                yield frozenset(keys), sums[keys] if keys else np.zeros(1, np.uint32)
 
     def follows(self, key: str, other: str | None) -> bool:
         """Whether `key` seems to have one value for each of `other`, or for each chunk."""
@@ -143,6 +165,23 @@ class Survey:
 
 def _count(hashes: Hashes) -> float:
     return THINNING * _distinct(np.compress(hashes < 2**32 // THINNING, hashes))
+
+
+def _projected(hashes: Hashes, growths: np.ndarray) -> list[float]:
+    """The groups that so many times the rows would have.
+
+    New ones come at the rate of those that were met once. That number grows as a power of the rows,
+    which those that were met twice reveal. The power in fact falls, so this errs on the high side.
+    """
+    thin, factor = np.compress(hashes < 2**32 // THINNING, hashes), THINNING
+    if len(sizes := np.unique(thin, return_counts=True)[1]) < FEW_GROUPS:
+        sizes, factor = np.unique(hashes, return_counts=True)[1], 1
+    once, twice = (int(np.count_nonzero(sizes == times)) for times in (1, 2))
+    power = max(1 - 2 * twice / (once + 1), -1.0) or 1e-9
+    more = len(sizes) + once * (np.maximum(growths, 1) ** power - 1) / power
+    times, groups = np.unique(sizes, return_counts=True)
+    fewer = (1 - (1 - np.minimum(growths, 1)[:, None]) ** times) @ groups
+    return list(map(float, factor * np.where(growths > 1, more, fewer)))
 
 
 def _distinct(hashes: Hashes) -> int:

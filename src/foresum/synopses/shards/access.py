@@ -7,6 +7,8 @@ a window's edges, are read from their files.
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from foresum.engine import Engine
 from foresum.fold import floor_of, race_of
 from foresum.model import costs
@@ -15,7 +17,8 @@ from foresum.model.messages.tasks import RollupRead, ShardRead
 from foresum.model.plan import Plan
 from foresum.model.shortcuts import PRUNING
 from foresum.model.sql.types import FLOATS
-from foresum.model.synopses.shards import Footprint, Shards, Span
+from foresum.model.synopses.rollup import Footprint
+from foresum.model.synopses.shards import Shards, Span
 from foresum.model.table import BYTE_SECONDS, OPENING_BYTES, Layout
 from foresum.model.units import places_of
 from foresum.sql import Expr, read_expressions
@@ -24,7 +27,9 @@ from foresum.sql.expressions.expression import column, conjuncts
 from foresum.sql.expressions.fallible import partition
 from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.bids import Inquiry
+from foresum.synopses.rollups.needs import Fit
 from foresum.synopses.shards.effort import decoding_cpu, effort_of, share_met
+from foresum.synopses.shards.rollups import access as sharded
 from foresum.synopses.shards.segments import serves, translate
 
 SHARDS = PRUNING._replace(name="shards")
@@ -37,6 +42,8 @@ WARM_ROWS, COLD_ROW_CPU = 5_000_000, 1e-7
 """Rows of a rollup beyond so many seldom stay decoded, and to decode one takes so long."""
 BYTE_CPU = 6e-9
 """Most classes of machine read a byte in the time that they compute for so long."""
+LEAST_SAVING = 1.5
+"""A sharded rollup is read if the other ways would cost so many times as much."""
 WHOLE_CALL_CPU = costs.SHARD_CALL_CPU + costs.QUERY_CPU
 Conditions = Sequence[tuple[str, str]]
 
@@ -84,17 +91,83 @@ def choose(
         limit = f"the shards lack {', '.join(sorted(lacking))}{some}" if lacking else limit
     if not chunks:
         return None, limit
-    named = {name for name, sql in conditions if " = " in sql or " IN (" in sql}
+    named = _named(conditions)
     shares = (share_met(span, shards.sharding.count, named) for span in spans)
     if plan.listing and _needs_few_files(inquiry, min(shares)):
         return None, "the query lists rows that a few files should have"
-    path = _path(inquiry, shards, spans, chunks, named)
-    calls = max(0, min(len(shards.held), shards.sharding.count) - len(chunks))
-    table = inquiry.table
-    size = table.sizes[places_of(table.ids, chunks)].sum() * table.layout.share(plan.columns)
-    if calls * costs.SHARD_CALL_CPU > path.files_cpu and calls * WHOLE_CALL_CPU > size * BYTE_CPU:
+    if _are_files_cheaper(inquiry, shards, chunks):
         return None, f"{len(chunks):,} files cost less than a call to every holder of shards"
-    return path, limit
+    return _path(inquiry, shards, spans, chunks, named), limit
+
+
+def offer_of_totals(inquiry: Inquiry, fit: Fit, left: ChunkSet) -> sharded.Offer | None:
+    """Gives the best of the sharded rollups, if these chunks are worth a call to every holder."""
+    shards = inquiry.synopsis.shards
+    if not (shards and shards.rollups and SHARDS.applies_to(inquiry.plan)):
+        return None
+    is_few = _are_files_cheaper(inquiry, shards, left)
+    return None if is_few else sharded.best_offer(inquiry, shards, fit)
+
+
+def edge(inquiry: Inquiry, wanted: ChunkSet, conditions: Conditions) -> ShardPath | None:
+    """As `choose`, for a job that calls every holder anyway. It lists no pruned chunk."""
+    shards = inquiry.synopsis.shards
+    assert shards
+    spans = [s for s in shards.serving(inquiry.plan.columns) if s.chunks.intersect(wanted)]
+    if not spans:
+        return None
+    chunks = wanted & ChunkSet().union(*(span.chunks for span in spans))
+    path = _path(inquiry, shards, spans, chunks, _named(conditions))
+    return path._replace(read=replace(path.read, chunks=chunks, sole_key=""))
+
+
+def with_totals(
+    inquiry: Inquiry, edge: ShardPath | None, offer: sharded.Offer, conditions: Conditions
+) -> ShardPath:
+    """Gives the path that counts the offer's chunks, and those of the `edge` from their rows."""
+    shards = inquiry.synopsis.shards
+    assert shards
+    totals, (rows, size, cpu) = sharded.take(inquiry, shards, offer, _named(conditions))
+    read = edge.read if edge else ShardRead(shards.sharding.name, (), ChunkSet())
+    read = replace(read, totals=totals, size=read.size + int(size), rows=read.rows + int(rows))
+    chunks = offer.chunks & inquiry.wanted | read.chunks
+    return ShardPath(chunks, read, cpu + (edge.cpu if edge else 0.0), _files_cpu(inquiry, chunks))
+
+
+def is_better(
+    inquiry: Inquiry, path: ShardPath, rest: ChunkSet, usual: ShardPath | None, left: ChunkSet
+) -> bool:
+    """Says whether totals save enough to give up the early answers that rows may give.
+
+    Each path comes with the chunks that the other rollups leave beside it.
+    """
+
+    def seconds(own: ShardPath | None, chunks: ChunkSet) -> float:
+        files = _files_cpu(inquiry, chunks - own.chunks if own else chunks)
+        return files + (count * max(own.cpu, own.read.size * BYTE_CPU) if own else 0.0)
+
+    assert inquiry.synopsis.shards
+    count = inquiry.synopsis.shards.sharding.count
+    return LEAST_SAVING * seconds(path, rest) <= seconds(usual, left)
+
+
+def _named(conditions: Conditions) -> set[str]:
+    return {name for name, sql in conditions if " = " in sql or " IN (" in sql}
+
+
+def _are_files_cheaper(inquiry: Inquiry, shards: Shards, chunks: ChunkSet) -> bool:
+    calls, table = max(0, min(len(shards.held), shards.sharding.count) - len(chunks)), inquiry.table
+    size = table.sizes[places_of(table.ids, chunks)].sum() * table.layout.share(
+        inquiry.plan.columns
+    )
+    is_quicker = calls * costs.SHARD_CALL_CPU > _files_cpu(inquiry, chunks)
+    return bool(is_quicker and calls * WHOLE_CALL_CPU > size * BYTE_CPU)
+
+
+def _files_cpu(inquiry: Inquiry, chunks: ChunkSet) -> float:
+    sizes = inquiry.table.sizes[places_of(inquiry.table.ids, chunks)]
+    files = (float(sizes.sum()) + len(chunks) * OPENING_BYTES) * BYTE_SECONDS
+    return files * (costs.DISTINCT_SCANS if inquiry.plan.counts_distinct else 1)
 
 
 def undercut(
@@ -155,10 +228,7 @@ def _path(
         size=int(size),
         rows=int(rows),
     )
-    sizes = table.sizes[places_of(table.ids, chunks)]
-    files = (float(sizes.sum()) + len(chunks) * OPENING_BYTES) * BYTE_SECONDS
-    files *= costs.DISTINCT_SCANS if plan.counts_distinct else 1
-    return ShardPath(chunks, read, cpu, files)
+    return ShardPath(chunks, read, cpu, _files_cpu(inquiry, chunks))
 
 
 def _conditions_of(engine: Engine, plan: Plan, layout: Layout) -> list[tuple[str, str]]:

@@ -25,7 +25,7 @@ from foresum.model.pieces import (
     PiecesMissing,
     Replicate,
 )
-from foresum.model.synopses.shards import Facts
+from foresum.model.synopses.shards import Facts, ShardedRollup
 from foresum.pieces import LeasedPieces, LocalPiece
 from foresum.pieces.fetching import Caller, Wanted
 from foresum.pieces.sinks import Spool
@@ -34,6 +34,7 @@ from foresum.synopses.kinds import Layers, columns_of
 from foresum.synopses.samples.staging import Staging
 from foresum.synopses.shards import peaks
 from foresum.synopses.shards.building import calls, choosing, dealer, records, writer
+from foresum.synopses.shards.rollups.choosing import choose_rollups
 from foresum.synopses.shards.segments import Damaged
 from foresum.wire import Handlers, Link
 from foresum.worker.builds.registry import Builds, storing
@@ -98,9 +99,9 @@ def _write(
 ) -> list[Facts]:
     facts = []
     for path, own in shards.items():
-        rows = writer.from_parts(engine, call.span.columns, (data for _, data in own.parts()))
+        parts = (data for _, data in own.parts())
         with storing(staging, call.build, "shards"):
-            facts.append(writer.write(path, call.sharding, call.span, rows))
+            facts.append(writer.write_parts(engine, path, call.sharding, call.span, parts))
     return facts
 
 
@@ -135,6 +136,7 @@ class ShardBuilder:
         turn, as it is short and other workers wait for it."""
         self.handlers: Handlers = {
             calls.Choose: self._choose,
+            calls.ChooseRollups: self._choose_rollups,
             calls.Deal: builds.pressing(self._deal),
             calls.Relay: self._relay,
             calls.Write: self._write,
@@ -154,10 +156,16 @@ class ShardBuilder:
         staging = self._builds.staging
         return await host.background(_choose, host.source, staging, call, packs, path, reads=size)
 
+    async def _choose_rollups(self, link: Link, call: calls.ChooseRollups) -> list[ShardedRollup]:
+        self._builds.join(link, call.build)
+        host, size = self._host, sum(chunk.size for chunk in call.choice.chunks)
+        args = host.source, call.choice, call.lesson
+        return await host.background(choose_rollups, *args, reads=size)
+
     async def _deal(self, link: Link, call: calls.Deal) -> calls.Parcels:
         self._builds.join(link, call.build)
         host, names = self._host, {column.name for column in call.columns}
-        names |= columns_of(call.layout, call.views.values())
+        names |= columns_of(call.layout, filter(None, [*call.views.values(), call.rollup]))
         size = sum(host.source.stored_bytes(call.layout, chunk, names) for chunk in call.chunks)
         writer.require_spare(host.folder, size)
         parcels, staging, first = self._parcels(call.build), self._builds.staging, call.chunks[0]

@@ -15,6 +15,7 @@ from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
 from foresum.model.units import units_of
 from foresum.synopses.shards import segments
+from foresum.synopses.shards.rollups.reading import TotalsScan
 from foresum.synopses.shards.scouting import scout
 from foresum.worker.kinds.base import Context, Kind, Order, send_or_hold, shuffle_of
 from foresum.worker.work import Job, Product, ShardRuns
@@ -72,7 +73,11 @@ def _read(
                 blank = Run(units_of(left), fold.empty(engine, spec.plan).state)
                 return ShardRuns([blank], [], [Run(blank.chunks, report)])
             states = len(left) if task.is_apart else 1
-            scan = segments.ShardScan(engine, shelf, query, left, meter, states)
+            scan = (
+                TotalsScan(engine, context.folder / "packs", room, task, query, left, meter)
+                if task.totals
+                else segments.ShardScan(engine, shelf, query, left, meter, states)
+            )
             while left:
                 shards = left[:1] if task.is_apart else left
                 _count(engine, context, order, scan, shards, made)
@@ -88,7 +93,7 @@ def _count(
     engine: Engine,
     context: Context,
     order: Order[ShardRead],
-    scan: segments.ShardScan,
+    scan: segments.ShardScan | TotalsScan,
     shards: list[int],
     made: ShardRuns,
 ) -> None:

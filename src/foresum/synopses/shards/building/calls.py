@@ -4,7 +4,8 @@ import pyarrow as pa
 from msgspec import Struct
 
 from foresum.model.pieces import Parts
-from foresum.model.synopses.shards import Design, Facts, Footprint, Sharding, Span
+from foresum.model.synopses.rollup import Footprint, Rollup
+from foresum.model.synopses.shards import Design, Facts, ShardedRollup, Sharding, Span
 from foresum.model.synopses.synopsis import Choice, Pack, View
 from foresum.model.table import Chunk, Column, Layout
 
@@ -33,6 +34,27 @@ class Lesson(Struct, frozen=True):
     """If it names any columns, the choice is of thin shards by those."""
 
 
+class RollupLesson(Struct, frozen=True):
+    """What a table's sharded rollups are chosen from, beside a `Choice`."""
+
+    time: Column | None
+    block_rows: dict[int, float]
+    """By width of bucket, the rows that are added up in one."""
+    present: list[tuple[ShardedRollup, float, float]]
+    """Each comes without its spans, but with its rows and its bytes for each row of the table."""
+    room: float
+    """One copy of them all may take so many bytes."""
+    shards: int
+
+
+class ChooseRollups(Struct, frozen=True):
+    """Reply: a list of `ShardedRollup` with no spans, the most useful first."""
+
+    build: str
+    choice: Choice
+    lesson: RollupLesson
+
+
 class Choose(Struct, frozen=True):
     """Reply: a list of one `Chosen`, or of none if no shards are worth their room."""
 
@@ -58,6 +80,8 @@ class Deal(Struct, frozen=True):
     """The shard of each part, as uint16. The rows of any other shard are left out."""
     views: dict[str, View] = {}
     """These are derived from the same reading and staged, as by `ReadChunk`."""
+    rollup: Rollup | None = None
+    """If this is set, each chunk's rows of it are dealt in place of the chunk's own."""
 
 
 class Parcels(Struct, frozen=True):

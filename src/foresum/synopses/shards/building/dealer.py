@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 import numpy as np
+import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.engine import Engine
@@ -17,6 +18,7 @@ from foresum.synopses.kinds import Layers, Views
 from foresum.synopses.shards.building import records
 from foresum.synopses.shards.building.calls import Deal, Parcels
 from foresum.synopses.shards.dealing import deal_piece
+from foresum.synopses.shards.rollups.building import rolled_up
 
 PARCEL_ROWS, PARCEL_CELLS, PARCEL_TEXT_BYTES = 1_200_000, 20_000_000, 32 << 20
 """A parcel ends once it has so many rows, values or bytes of text."""
@@ -37,6 +39,10 @@ def deal(
 
     dealer, counts = _Dealer(call, put), {}
     try:
+        if call.rollup:
+            for totals in rolled_up(engine, source, call):
+                dealer.add_totals(*totals)
+            return dealer.flush()
         if call.is_bundle:
             dealer.add(read_bundle(engine, source, call.layout, call.chunks, dealer.columns))
         for place, chunk in enumerate(() if call.is_bundle else call.chunks):
@@ -89,6 +95,17 @@ class _Dealer:
         else:
             vectors = [piece.batch(texts).column(name) for name, texts in named]
             vectors += [self._owners(piece), records.of_flags(is_spread)]
+        self._append(shards, vectors)
+
+    def add_totals(self, shards: np.ndarray, rows: pa.Table) -> None:
+        """The rows have the call's columns, and `_chunk`."""
+        if len(rows):
+            named = zip(self.columns, self._texts, strict=True)
+            vectors = [from_arrow(rows[name], texts) for name, texts in named]
+            flags = records.of_flags(np.zeros(len(rows), bool))
+            self._append(shards, [*vectors, _by_row(rows["_chunk"].to_numpy()), flags])
+
+    def _append(self, shards: np.ndarray, vectors: list[Vector]) -> None:
         self._pieces += ((self._slots.take(shards), vectors),)
         rows = sum(len(slots) for slots, _ in self._pieces)
         text = rows * sum(texts.size / len(texts) for texts in self._texts if len(texts) > 256)

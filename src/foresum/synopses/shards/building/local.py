@@ -10,15 +10,16 @@ from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
-from foresum.model.synopses.shards import Facts, Shards, Span
+from foresum.model.synopses.shards import Facts, ShardedRollup, Shards, Span
 from foresum.model.synopses.synopsis import Choice
 from foresum.model.table import Chunk, Table
 from foresum.scan.source import ChunkSource
 from foresum.synopses.samples.executor import spread_few
 from foresum.synopses.samples.store import PackStore
 from foresum.synopses.shards.building import choosing, dealer, records, writer
-from foresum.synopses.shards.building.calls import Chosen, Deal, Lesson
+from foresum.synopses.shards.building.calls import Chosen, Deal, Lesson, RollupLesson
 from foresum.synopses.shards.building.upkeep import Stored
+from foresum.synopses.shards.rollups.choosing import choose_rollups, neighbours
 
 
 class LocalShards:
@@ -37,6 +38,12 @@ class LocalShards:
         choice, path = replace(choice, chunks=spread_few(chunks)), self._scratch / "trial"
         return choosing.choose(self._engine, self._source, choice, lesson, packs, path)
 
+    def choose_rollups(
+        self, chunks: list[Chunk], choice: Choice, lesson: RollupLesson
+    ) -> list[ShardedRollup]:
+        choice = replace(choice, chunks=neighbours(chunks))
+        return choose_rollups(self._engine, self._source, choice, lesson)
+
     def lost(self, shards: Shards) -> set[tuple[str, int]]:
         return {shards.segments[id] for id in shards.segments.keys() - self._store.on_disk()}
 
@@ -51,8 +58,9 @@ class LocalShards:
         span = replace(span, chunks=ChunkSet() if only and refused else span.chunks - refused)
         facts = {}
         for shard in wanted if span.chunks else ():
-            rows = writer.from_parts(self._engine, span.columns, parts.pop(shard, []))
-            facts[shard] = self._write(shards, span, shard, rows)
+            path, own = self._path(shards, span, shard), parts.pop(shard, [])
+            facts[shard] = writer.write_parts(self._engine, path, shards.sharding, span, own)
+            self._store.register(path.stem)
         return Stored(span.chunks, refused, facts, (("here",),) * shards.sharding.count)
 
     def _deal_chunk(
@@ -67,7 +75,7 @@ class LocalShards:
         call = Deal(
             "", table.layout, [table.by_id[id]], False, shards.sharding, span.columns, slots
         )
-        made = dealer.deal(self._engine, self._source, call, put)
+        made = dealer.deal(self._engine, self._source, replace(call, rollup=span.rollup), put)
         return None if made.is_refused else [part for n in made.sizes for part in parcels[int(n)]]
 
     def merge(self, shards: Shards, span: Span, parts: Sequence[Span]) -> dict[int, Facts] | None:

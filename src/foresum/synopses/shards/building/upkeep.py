@@ -25,13 +25,14 @@ from msgspec.structs import replace
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import DiskFull, OutOfMemory
 from foresum.model.synopses.placement import COPIES
-from foresum.model.synopses.shards import Facts, Footprint, Shards, Span, tabulate
+from foresum.model.synopses.rollup import Footprint
+from foresum.model.synopses.shards import Facts, ShardedRollup, Shards, Span, tabulate
 from foresum.model.synopses.synopsis import Choice, Pack, Synopsis
 from foresum.model.table import Chunk, Table
 from foresum.synopses.samples.draw import SAMPLES
 from foresum.synopses.shards import peaks
 from foresum.synopses.shards.building import spans
-from foresum.synopses.shards.building.calls import Chosen, Lesson
+from foresum.synopses.shards.building.calls import Chosen, Lesson, RollupLesson
 
 T = TypeVar("T")
 
@@ -69,6 +70,11 @@ class ShardExecutor(Protocol):
     def choose(self, chunks: list[Chunk], choice: Choice, lesson: Lesson) -> Chosen | None:
         """Makes the choice on a few of these chunks."""
 
+    def choose_rollups(
+        self, chunks: list[Chunk], choice: Choice, lesson: RollupLesson
+    ) -> list[ShardedRollup]:
+        """Makes the choice on a few neighbours among these chunks."""
+
     def lost(self, shards: Shards) -> set[tuple[str, int]]:
         """Gives the span's name and the shard of each segment that no worker has."""
 
@@ -95,12 +101,8 @@ def keep_shards(
     publish: Callable[[Synopsis], object],
 ) -> Synopsis:
     """`now` has its samples, but its views may be unfinished."""
-    tuning = choice.tuning
-    sampled = sum(pack.size for pack in now.packs if pack.part in SAMPLES)
-    views = (1 + MERGED_SHARE) * sum(pack.size for pack in now.packs if pack.part in now.views)
-    taken = sampled + max(views, min(tuning.budget, VIEWS_SHARE) * choice.size)
-    taken = max(taken, sum(pack.size for pack in now.packs))
-    room = (tuning.total_budget * choice.size - taken) / COPIES
+    tuning, rollups = choice.tuning, now.shards.rollups if now.shards else ()
+    room = room_for_segments(now, choice) - sum(each.size for each in rollups)
     if now.ranged is None or room <= 0 or choice.rows < max(tuning.least_sharded_rows, 1):
         return replace(now, shards=None, next_shards=None)
     keeper = Keeper(executor, table.everything, now, room, publish)
@@ -124,6 +126,16 @@ def keep_shards(
         if spans.row_bytes(shards := keeper.run(shards, limit)) <= limit:
             break
     return keeper.now
+
+
+def room_for_segments(now: Synopsis, choice: Choice) -> float:
+    """Gives the bytes that packs leave of the budget, for each copy."""
+    tuning = choice.tuning
+    sampled = sum(pack.size for pack in now.packs if pack.part in SAMPLES)
+    views = (1 + MERGED_SHARE) * sum(pack.size for pack in now.packs if pack.part in now.views)
+    taken = sampled + max(views, min(tuning.budget, VIEWS_SHARE) * choice.size)
+    taken = max(taken, sum(pack.size for pack in now.packs))
+    return (tuning.total_budget * choice.size - taken) / COPIES
 
 
 def lesson_sample(now: Synopsis) -> tuple[list[Pack], float]:

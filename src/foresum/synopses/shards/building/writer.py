@@ -20,6 +20,7 @@ from foresum.scan.decode.arrow import values_to_arrow
 from foresum.scan.decode.vector import counting
 from foresum.synopses.shards import census, segments
 from foresum.synopses.shards.building import records
+from foresum.synopses.shards.rollups.building import added_up
 
 SPARE_SHARE, MOST_SPARE = 0.1, 4 << 30
 """The lesser of these stays free on a disk, for the sake of jobs and of the other synopses."""
@@ -31,6 +32,18 @@ def require_spare(folder: Path, size: float) -> None:
     disk = shutil.disk_usage(folder)
     if disk.free - size < min(SPARE_SHARE * disk.total, MOST_SPARE):
         raise DiskFull(f"a worker's disk has no room for shards, at {folder}")
+
+
+def write_parts(
+    engine: Engine, path: Path, sharding: Sharding, span: Span, parts: Iterable[memoryview]
+) -> Facts:
+    """Writes a segment from one shard's parts of parcels."""
+    rows = from_parts(engine, span.columns, parts)
+    if span.rollup is None:
+        return write(path, sharding, span, rows)
+    totals = added_up(engine, span, rows)
+    facts = segments.write(path, totals, span.chunks, span.columns, None, span.order, span.ranged)
+    return replace(facts, merged=len(rows) - len(totals), peaks=None)
 
 
 def write(path: Path, sharding: Sharding, span: Span, rows: pa.Table) -> Facts:

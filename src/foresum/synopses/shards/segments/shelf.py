@@ -294,14 +294,16 @@ def _identity(path: Path | str) -> tuple[int, int]:
 _shelves: WeakKeyDictionary[Engine, dict[tuple[Path, str], Shelf]] = WeakKeyDictionary()
 
 
-def shelf_of(engine: Engine, folder: Path, generation: str, room: int = USUAL_ROOM) -> Shelf:
-    """Gives the shelf for the segments in a store of packs.
+def shelf_of(
+    engine: Engine, folder: Path, generation: str, room: int = USUAL_ROOM, rollup: str = ""
+) -> Shelf:
+    """Gives the shelf for the segments in a store of packs. Each sharded `rollup` has its own.
 
     The engine's shelves are first brought within `room` bytes, by dropping the least lately used.
     """
-    shelves = _shelves.setdefault(engine, {})
-    if own := shelves.pop((folder, generation), None):
-        shelves[folder, generation] = own
+    shelves, key = _shelves.setdefault(engine, {}), (folder, f"{generation} {rollup}")
+    if own := shelves.pop(key, None):
+        shelves[key] = own
     _refresh([shelves])
     for shelf in shelves.values():
         if shelf.table_bytes + shelf.texts.size > room // 8 // len(shelves):
@@ -309,10 +311,10 @@ def shelf_of(engine: Engine, folder: Path, generation: str, room: int = USUAL_RO
     for name in list(shelves):
         if sum(each.size for each in shelves.values()) > room:
             del shelves[name]
-    if (folder, generation) not in shelves:
-        shelves[folder, generation] = Shelf(engine, folder, generation)
-    shelves[folder, generation].room = room
-    return shelves[folder, generation]
+    if key not in shelves:
+        shelves[key] = Shelf(engine, folder, generation)
+    shelves[key].room = room
+    return shelves[key]
 
 
 def _refresh(all_shelves: Iterable[dict[tuple[Path, str], Shelf]]) -> None:

@@ -1,0 +1,80 @@
+"""A sharded rollup's rows: each chunk's, as they are dealt, and each shard's, once added up."""
+
+from collections.abc import Iterator
+
+import numpy as np
+import pyarrow as pa
+
+from foresum.engine import Engine
+from foresum.model.errors import QueryError
+from foresum.model.synopses.rollup import Rollup
+from foresum.model.synopses.shards import SPREAD, Span
+from foresum.scan.decode import Unsupported
+from foresum.scan.decode.arrow import stored_numbers
+from foresum.scan.pieces import read_bundle
+from foresum.scan.source import ChunkSource
+from foresum.synopses.rollups import building
+from foresum.synopses.rollups.merging import merge_rows
+from foresum.synopses.samples.draw import mix
+from foresum.synopses.shards import dealing
+from foresum.synopses.shards.building.calls import Deal
+from foresum.synopses.shards.rollups.layout import in_columns, state_names
+
+
+def rolled_up(
+    engine: Engine, source: ChunkSource, call: Deal
+) -> Iterator[tuple[np.ndarray, pa.Table]]:
+    """Gives the chunks' rows in the call's columns, after their shards. Raises `Unsupported`."""
+    rollup = call.rollup
+    assert rollup
+    engine.use_time_zone("UTC")
+    for state in _states(engine, source, call, rollup):
+        if state is None:
+            raise Unsupported("a chunk that cannot be rolled up")
+        rows, hashed = in_columns(rollup, call.columns, state), np.zeros(len(state), np.uint64)
+        for key in rollup.keys:  # without the time, so that a job's groups are in fewer shards
+            hashed = mix(hashed + _hashes(rows[key.name].combine_chunks()))
+        yield dealing.homes(call.sharding, hashed), rows
+
+
+def _states(
+    engine: Engine, source: ChunkSource, call: Deal, rollup: Rollup
+) -> Iterator[pa.Table | None]:
+    if call.is_bundle:
+        names = building.columns_of(call.layout, rollup)
+        bundle = read_bundle(engine, source, call.layout, call.chunks, names)
+        try:
+            yield from building.of_bundle(engine, source, call.layout, bundle, [rollup])[0] or [
+                None
+            ]
+        except QueryError:
+            yield None
+    for place, chunk in enumerate(() if call.is_bundle else call.chunks):
+        with source.reading([chunk], call.chunks[place + 1 :]) as own:
+            yield from building.roll_up(engine, own, call.layout, chunk, [rollup])
+
+
+def _hashes(keys: pa.Array) -> np.ndarray:
+    """They follow from the values alone, as a chunk that is dealt again must be dealt alike."""
+    keys = keys.dictionary_decode() if pa.types.is_dictionary(keys.type) else keys
+    is_valid = keys.is_valid().to_numpy(zero_copy_only=False)
+    if pa.types.is_floating(keys.type):
+        keys = pa.array((keys.fill_null(0).to_numpy().astype(np.float64) + 0.0).view(np.int64))
+    elif not (pa.types.is_string(keys.type) or pa.types.is_large_string(keys.type)):
+        keys = pa.array(stored_numbers(keys, is_valid).astype(np.int64))
+    hashed: np.ndarray = dealing.hashes(keys) * is_valid
+    return hashed
+
+
+def added_up(engine: Engine, span: Span, dealt: pa.Table) -> pa.Table:
+    """Gives one shard's rows, with one for each combination of a block and its keys."""
+    rollup = span.rollup
+    assert rollup
+    if not len(dealt):
+        return dealt
+    names = state_names(rollup, span.columns)
+    state = dealt.drop_columns(SPREAD).rename_columns(names)
+    idle = [name for name in names.values() if ":" in name and not state[name].to_numpy().any()]
+    blocks = tuple(filter(None, (block & span.chunks for block in span.blocks)))
+    rows = in_columns(rollup, span.columns, merge_rows(engine, rollup, [state.drop(idle)], blocks))
+    return rows.append_column(SPREAD, [np.zeros(len(rows), bool)]).combine_chunks()

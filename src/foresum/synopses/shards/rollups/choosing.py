@@ -1,0 +1,215 @@
+"""Which sharded rollups a table should have. No operator declares one.
+
+They are for the jobs that the chunks' own rollups miss, which would otherwise read the shards. The
+forecast, the candidates and the greedy choice are those of `rollups.choosing`, with other prices. A
+candidate is sized on a few neighbouring chunks, by how fast it still finds new groups there.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from functools import reduce
+from operator import or_
+
+from msgspec.structs import replace
+
+from foresum.engine import Engine
+from foresum.fold.state import read_limbs
+from foresum.model.synopses.rollup import WHOLE, Bins, Demand, Measure, Rollup
+from foresum.model.synopses.shards import ShardedRollup
+from foresum.model.synopses.synopsis import Choice
+from foresum.model.table import Chunk
+from foresum.scan.columns import is_inexact
+from foresum.scan.source import ChunkSource
+from foresum.synopses.rollups import choosing, forecast
+from foresum.synopses.rollups.bins import key_sql, without_bins
+from foresum.synopses.rollups.building import roll_up
+from foresum.synopses.rollups.greedy import Chooser, Measures, Prices, Shape, left_by
+from foresum.synopses.rollups.survey import Measured, Survey
+from foresum.synopses.shards.building.calls import RollupLesson
+from foresum.synopses.shards.building.spans import new_name
+from foresum.synopses.shards.rollups.access import ROW_WORK
+from foresum.synopses.shards.rollups.layout import columns_for
+from foresum.synopses.shards.segments import can_store
+
+NEIGHBOURS, MOST_COUNT, MOST_LIMBS = 8, 8, 8
+"""Each rollup costs a build one more pass over the table."""
+MOST_RATIO = 1 / 6
+CALL_ROWS, MOST_FIXED = 100_000, 0.02
+"""Reading a shard at all costs as much as so many rows, but at most this share of a small one's."""
+BINNED_SHARE, BINNED_JOBS = 0.95, 3
+"""A float's bins serve this share of the jobs that compare it, if there are so many."""
+SEGMENT_BYTES = 4000
+"""A segment takes so many for its dictionaries and its footer."""
+WIDENING = 1.3
+"""A row takes so many times the bytes that it would in a pack, until some have been measured."""
+
+
+def neighbours(chunks: list[Chunk]) -> list[Chunk]:
+    """Gives a few to size candidates on, which stay the same while a table grows a little."""
+    usual = sorted(chunk.size for chunk in chunks)[len(chunks) // 2]
+    able = [chunk for chunk in chunks if 2 * chunk.size >= usual]
+    end = 1 << len(able).bit_length() - 1
+    return able[:end][-NEIGHBOURS:] if end >= NEIGHBOURS else able
+
+
+def choose_rollups(
+    engine: Engine, source: ChunkSource, choice: Choice, lesson: RollupLesson
+) -> list[ShardedRollup]:
+    """Gives the most useful first. To keep one, it gives it back unchanged."""
+    engine.use_time_zone("UTC")
+    with source.reading(choice.chunks) as source:
+        return _Choice(engine, source, choice, lesson).run()
+
+
+class _Choice:
+    def __init__(
+        self, engine: Engine, source: ChunkSource, choice: Choice, lesson: RollupLesson
+    ) -> None:
+        self._engine, self._source, self._choice, self._lesson = engine, source, choice, lesson
+        self._time = lesson.time.name if lesson.time else ""
+        self._bins = _bins(choice.demands, [b for r, *_ in lesson.present for b in r.rollup.bins])
+        self._demands = list(filter(None, (without_bins(d, self._bins) for d in choice.demands)))
+        binned = [c for c in choice.layout.columns if any(b.column == c.name for b in self._bins)]
+        keys = [c for c in choosing.possible_keys(choice) if can_store(c.type)] + binned
+        self._sql = {column.name: key_sql(column, self._bins) for column in keys}
+        self._survey = Survey(engine, source, choice.layout, choice.chunks, [*self._sql.values()])
+        self._survey.pool()
+        rows = self._survey.rows
+        self._values = {c.name: rows * self._ratios([[c.name]], [rows])[0][0] for c in keys}
+        self._keys = sorted(keys, key=lambda column: self._values[column.name])
+
+    def _ratios(self, sets: list[Iterable[str]], rows: list[float]) -> list[list[float]]:
+        named = [frozenset(map(self._sql.__getitem__, names)) for names in sets]
+        found = self._survey.projected(named, rows)
+        return [found[each] for each in named]
+
+    def run(self) -> list[ShardedRollup]:
+        lesson, rows, labels = self._lesson, self._choice.rows, self._labels()
+        weights = self._misses(forecast.recombine(self._demands, labels))
+        present = {
+            choosing.shape_of(each.rollup): (each, ratio, size)
+            for each, ratio, size in lesson.present
+            if self._is_current(each.rollup)
+        }
+        old = {s: frozenset(map(Measure.of, r.rollup.measures)) for s, (r, _, _) in present.items()}
+        ratios, dealt = self._sized(weights, labels)
+        ratios |= {shape: ratio for shape, (_, ratio, _) in present.items()}
+        if not (weights and ratios):
+            return []
+        usable, places = self._measures(choosing.measures_for(weights, self._demands, old))
+        old = {shape: frozenset(usable).intersection(each) for shape, each in old.items()}
+        fixed = min(CALL_ROWS * lesson.shards / rows, MOST_FIXED)
+        prices = Prices(fixed, 1.0, {shape: ROW_WORK * ratio for shape, ratio in ratios.items()})
+        costs = {measure: found[1:] for measure, found in usable.items()}
+        chooser = Chooser(weights, ratios, costs, SEGMENT_BYTES * lesson.shards / rows, prices)
+        widening = (
+            sum(size for _, _, size in present.values()) / chooser.size(old) if old else WIDENING
+        )
+        picks = chooser.choose(lesson.room / rows / widening, MOST_COUNT)
+        if old and chooser.cost(picks) > (1 - choosing.LEAST_IMPROVEMENT) * chooser.cost(old):
+            return [each for each, _, _ in present.values()]
+
+        def defined(shape: Shape, wanted: Measures) -> ShardedRollup:
+            if shape in old and wanted == old[shape]:
+                return present[shape][0]
+            measures = sorted(wanted, key=repr)
+            rollup = Rollup(
+                tuple(column for column in reversed(self._keys) if column.name in shape.keys),
+                tuple(filter(None, [lesson.time])),
+                *shape[1:],
+                tuple(usable[measure][0] for measure in measures),
+                tuple(bins for bins in self._bins if bins.column in shape.keys),
+            )
+            limbs = {j: places[each] for j, each in enumerate(measures) if each in places}
+            return ShardedRollup(
+                new_name(), rollup, columns_for(rollup, limbs), dealt.get(shape, 1)
+            )
+
+        return [defined(*pick) for pick in picks.items()]
+
+    def _is_current(self, rollup: Rollup) -> bool:
+        has_keys = all(column.name in self._sql for column in rollup.keys)
+        return has_keys and rollup.bucketed == self._time and set(rollup.bins) <= set(self._bins)
+
+    def _labels(self) -> list[str]:
+        """Gives the keys that have few values, and few groups together."""
+        labels, rows = list[str](), max(self._lesson.block_rows.values())
+        for name in (column.name for column in self._keys):
+            is_binned = any(bins.column == name for bins in self._bins)
+            if self._values[name] <= choosing.LABEL_VALUES and not is_binned:
+                ratio = self._ratios([[*labels, name]], [rows])[0][0]
+                labels += [name] * (ratio <= choosing.LABELS_RATIO)
+        return labels
+
+    def _misses(self, weights: Counter[Demand]) -> dict[Demand, float]:
+        """Gives those that the chunks' rollups miss, with the shares that blocks would leave."""
+        rollups = [view for view, _ in self._choice.views if isinstance(view, Rollup)]
+        served = [(choosing.shape_of(r), frozenset(map(Measure.of, r.measures))) for r in rollups]
+        misses = defaultdict[Demand, float](float)
+        for demand, weight in weights.items():
+            if all(2 * left_by(demand, *each) > demand.share for each in served):
+                left = ("", WHOLE, demand.share), *self._left(demand)
+                misses[replace(demand, left=left, cuts=())] += weight
+        return misses
+
+    def _left(self, demand: Demand) -> Iterator[tuple[str, int, float]]:
+        cuts = {(name, width): count for name, width, count in demand.cuts}
+        if any(name != self._time for name, _ in cuts):
+            return
+        for width, rows in self._lesson.block_rows.items():
+            count = cuts.get((self._time, width), 0)
+            edges = count * rows / 2 / self._choice.rows if 0 <= count <= 2 else demand.share
+            yield self._time, width, min(edges, demand.share)
+
+    def _sized(
+        self, weights: dict[Demand, float], labels: list[str]
+    ) -> tuple[dict[Shape, float], dict[Shape, float]]:
+        """Gives the candidates' rows as a share of the table's, and the same for single chunks."""
+        sizes, sql = self._lesson.block_rows, {c.name: self._sql[c.name] for c in self._keys}
+        keys, buckets = {c.name: c for c in self._keys}, {(self._time, width) for width in sizes}
+        shapes = choosing.shapes_for(
+            weights, keys, labels, buckets, choosing.free_keys(self._survey, sql)
+        )
+        shapes = [shape for shape in shapes if shape[1:] in buckets]
+        chunk = self._choice.rows * self._choice.chunks[0].size / self._choice.size
+        rows = [*sizes.values(), *(min(chunk, each) for each in sizes.values())]
+        ratios, dealt = {}, {}
+        for shape, found in zip(shapes, self._ratios([s.keys for s in shapes], rows), strict=True):
+            if (ratio := found[place := list(sizes).index(shape.width)]) <= MOST_RATIO:
+                ratios[shape], dealt[shape] = ratio, found[len(sizes) + place]
+        return ratios, dealt
+
+    def _measures(
+        self, wanted: set[Measure]
+    ) -> tuple[dict[Measure, Measured], dict[Measure, list[int]]]:
+        """Gives those that segments can hold, and the places of the limbs of each sum of floats."""
+        usable, places = self._survey.measures(wanted), {}
+        for measure, (aggregate, *_) in list(usable.items()):
+            if measure.function == "avg" and is_inexact(aggregate):
+                places[measure] = self._limbs(Rollup((), (), "", WHOLE, (aggregate,)))
+            is_held = measure.function not in ("min", "max") or can_store(aggregate.type)
+            if not is_held or len(places.get(measure, ())) > MOST_LIMBS:
+                del usable[measure]
+        return usable, places
+
+    def _limbs(self, total: Rollup) -> list[int]:
+        seen, choice = {0}, self._choice
+        for chunk in choice.chunks[:: max(len(choice.chunks) - 1, 1)]:
+            for rows in filter(
+                None, roll_up(self._engine, self._source, choice.layout, chunk, [total])
+            ):
+                seen.update(p for p, limb in read_limbs(rows, "sum0").items() if limb.any())
+        return list(range(min(seen) - 1, max(seen) + 2))
+
+
+def _bins(demands: list[Demand], present: list[Bins]) -> list[Bins]:
+    """Gives bins for each float that jobs compare. The present ones stay if they serve as many."""
+    asked, chosen = defaultdict[str, list[Bins]](list), []
+    for bins in (bins for demand in demands for bins in demand.bins):
+        asked[bins.column].append(bins)
+    for own in (own for own in asked.values() if len(own) >= BINNED_JOBS):
+        counts, least = Counter(own), BINNED_SHARE * len(own)
+        common = [bins for bins, _ in counts.most_common()]
+        widening = (reduce(or_, common[: end + 1]) for end in range(len(common)))
+        chosen += [next(b for b in (*present, *widening) if sum(map(b.serves, own)) >= least)]
+    return chosen

@@ -1,0 +1,68 @@
+"""Counting shards for a job that takes some chunks from a sharded rollup, and others from rows."""
+
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import pyarrow as pa
+
+from foresum import fold
+from foresum.engine import Engine
+from foresum.fold.runs import combined, state_of
+from foresum.fold.sections import padded
+from foresum.model.messages.tasks import ShardedTotals, ShardRead
+from foresum.model.plan import Plan
+from foresum.model.table import Layout
+from foresum.synopses.rollups.layout import STATE
+from foresum.synopses.rollups.reading import Rewrite
+from foresum.synopses.shards.segments import Meter, Query, ShardScan, shelf_of
+
+
+def rewritten(plan: Plan, totals: ShardedTotals) -> tuple[Rewrite, Plan, Layout]:
+    """Gives how the plan's state comes from the rollup, and what to ask of its segments."""
+    names = tuple(column.name for column in totals.columns)
+    stored = [name.removeprefix(STATE) for name in names if name.startswith(STATE)]
+    rewrite = Rewrite(plan, totals.derivations, stored)
+    return rewrite, rewrite.plan(names), Layout("parquet", totals.columns)
+
+
+class TotalsScan:
+    """It is used as a `ShardScan` is, and gives the same state as one of all the rows would."""
+
+    def __init__(
+        self,
+        engine: Engine,
+        folder: Path,
+        room: int,
+        task: ShardRead,
+        query: Query,
+        shards: Sequence[int],
+        meter: Meter,
+    ) -> None:
+        """`query` is for the task's own spans, which have the rows at a window's edges."""
+        totals = task.totals
+        assert totals
+        self._engine, self._plan = engine, query.plan
+        self._shelves = [shelf_of(engine, folder, task.generation, room, totals.name)]
+        self._shelves += [shelf_of(engine, folder, task.generation, room)] if query.spans else []
+        self._rewrite, self._asked, layout = rewritten(query.plan, totals)
+        own = Query(self._asked, layout, totals.spans, totals.chunks, totals.program, query.lookups)
+        pairs = zip(self._shelves, (own, query), strict=False)
+        self._scans = [ShardScan(engine, shelf, each, shards, meter) for shelf, each in pairs]
+
+    @property
+    def is_compiled(self) -> bool:
+        return all(scan.is_compiled for scan in self._scans)
+
+    def pieces(self, shards: Sequence[int]) -> Iterator[pa.Table]:
+        totals, *edges = self._scans
+        for piece in filter(len, totals.pieces(shards)):
+            yield self._rewrite.state(state_of(self._asked, piece))
+        for scan in edges:
+            yield from (scan.gather([piece]) for piece in filter(len, scan.pieces(shards)))
+
+    def gather(self, pieces: list[pa.Table]) -> pa.Table:
+        blank = fold.empty(self._engine, self._plan).state
+        if len(pieces) == 1 and len(self._scans) == 1 and self.is_compiled:
+            return pieces[0]
+        states = [padded(piece, blank) for piece in pieces]
+        return combined(self._engine, self._plan, states) if states else blank

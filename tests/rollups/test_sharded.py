@@ -1,0 +1,161 @@
+"""A sharded rollup gives the bits that a scan gives, as its table changes and its segments go.
+
+A chunk spans seven and a half hours, the first from 21:10 on 22 October. So the days' blocks are
+chunks 0, 1 to 3, 4 to 6, 7 to 9, and 10 to 11.
+"""
+
+import random
+from itertools import product
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from msgspec.structs import replace
+
+from foresum.engine import Engine
+from foresum.model.synopses.rollup import WHOLE, Bins
+from foresum.model.table import Column
+from foresum.sql import read_expressions
+from foresum.synopses.census import census
+from foresum.synopses.rollups.bins import bins_of, key_sql
+from foresum.synopses.rollups.forgetting import quoting, trimmed, without
+from tests.rollups.rig import COLUMNS, ROWS
+from tests.rollups.sharded_rig import TUNING, ShardedRig
+from tests.rollups.test_answers import ALL, FILTERS, GROUPS, KEYS, OUTPUTS
+
+FLOATS = ["score > 2", "score * 4 <= 37", "score BETWEEN -1.5 AND 0", "score = 0", "score > 0.1"]
+RAGGED = ["ts >= '2026-10-23 09:41'", "ts < '2026-10-25 23:07:01'"]
+SPEND = "SELECT colour, sum(price), avg(score), count(micros) FROM t GROUP BY 1"
+
+
+@pytest.fixture
+def rig(tmp_path, monkeypatch):
+    return ShardedRig(tmp_path, monkeypatch)
+
+
+def test_random_queries_keep_their_bits(rig):
+    rig.store_sharded(
+        rig.sharded(KEYS),
+        rig.sharded(KEYS, "zoned", 3600),
+        rig.sharded("colour paid", "", WHOLE),
+        rig.sharded(f"{KEYS} score", "ts", 3600),
+    )
+    chance, served = random.Random(1), []
+    for _ in range(200):
+        conditions = chance.sample(FILTERS + FLOATS + RAGGED, chance.randrange(3))
+        where = " AND ".join(f"({each})" for each in conditions) or "true"
+        outputs = chance.choice([*OUTPUTS, "count_if(score >= 8), sum(price) FILTER (score < -3)"])
+        items = ", ".join([*chance.sample(GROUPS, chance.randrange(3)), outputs])
+        zone = chance.choice(["UTC", "UTC", "Europe/London", "Asia/Kolkata"])
+        sql = f"SELECT {items} FROM t WHERE {where} GROUP BY ALL"
+        served.append(len(rig.check_totals(sql, zone)))
+    assert served.count(12) > 60
+    assert sum(0 < count < 12 for count in served) > 30
+
+
+def test_what_is_served(rig):
+    rig.store_sharded(rig.sharded(f"{KEYS} score"))
+    for outputs in OUTPUTS:
+        assert rig.check_totals(f"SELECT paid, {outputs} FROM t GROUP BY ROLLUP (paid)") == ALL
+    joined = "SELECT town, avg(score) FROM t JOIN shops ON shops.shop = t.shop GROUP BY 1"
+    assert rig.check_totals(joined) == ALL
+    for where, chunks in {
+        "ts >= '2026-10-24'": range(3, 12),
+        "ts >= '2026-10-24 09:41'": range(7, 12),
+        "ts >= '2026-10-23 09:41' AND ts < '2026-10-26 03:00'": range(4, 10),
+        "score * 4 > 37": ALL,
+        "score > 17": (),
+        "score > 0.1": (),
+        "score + 1 > 2": (),
+        "hour(ts) = 3": (),
+    }.items():
+        assert rig.check_totals(f"SELECT sum(price) FROM t WHERE {where}") == set(chunks), where
+
+
+def test_it_follows_new_rewritten_and_removed_files(rig):
+    rig.store_sharded(rig.sharded("colour paid"))
+    rig.write(12, COLUMNS, ROWS)
+    (rig.data / "002.parquet").unlink()
+    rig.write(5, COLUMNS.replace("- 200", "- 300"), ROWS + 1)
+    rig.follow()
+    assert rig.check_totals(SPEND) == {0, 7, 8, 9, 10, 11}
+    (kept,) = rig.keep()
+    assert rig.check_totals(SPEND) == set(rig.table.everything)
+    assert sum(len(span.chunks) for span in kept.spans) == len(rig.table.chunks)
+
+
+def test_small_spans_become_one(rig):
+    rig.store_sharded(rig.sharded("colour paid"))
+    counts = []
+    for number in range(12, 22):
+        rig.write(number, COLUMNS, ROWS)
+        counts.append(len(rig.keep()[0].spans))
+    assert min(counts[1:]) < counts[0] < max(counts) <= 10
+    assert len(rig.check_totals(SPEND)) == 22
+
+
+def test_a_lost_segment_is_made_again(rig):
+    (first,) = rig.store_sharded(rig.sharded("colour paid"))
+    rig.store.remove(rig.synopsis.shards.sharding.segment_id(first.spans[0].name, 2))
+    (second,) = rig.keep()
+    assert first.spans[0] not in second.spans and first.spans[1] in second.spans
+    assert rig.check_totals(SPEND) == ALL
+    assert census(rig.synopsis)["sharded rollups"] == (4 * len(second.spans), second.size, 12)
+
+
+def test_a_chunk_whose_totals_do_not_fit_is_left_to_the_shards(rig):
+    rig.write(8, COLUMNS.replace("WHEN 77 THEN 'inf'::DOUBLE", f"WHEN {8 * ROWS} THEN 1e200"), ROWS)
+    (kept,) = rig.store_sharded(rig.sharded("colour paid"))
+    assert len(kept.refused) == 1
+    assert rig.check_totals(SPEND) == set(rig.table.everything - kept.refused)
+
+
+def test_one_that_proves_too_large_gives_way_to_the_next(rig):
+    large, small = rig.sharded(f"{KEYS} score", "ts", 3600), rig.sharded("paid")
+    sizes = [each.size for each in rig.store_sharded(large, small)]
+    budget = 2 * (sizes[1] + sizes[0] / 2) / rig.table.sizes.sum()
+    assert [each.name for each in rig.keep(replace(TUNING, sharded_budget=budget))] == [small.name]
+    assert rig.keep(replace(TUNING, sharded_budget=0)) == ()
+
+
+def test_a_changed_column_ends_those_that_use_it(rig):
+    _, other = rig.store_sharded(rig.sharded("discount"), rig.sharded("colour"))
+    rig.write(12, COLUMNS.replace("DECIMAL(4, 2)", "DECIMAL(9, 3)"), ROWS)
+    rig.follow()
+    assert rig.synopsis.shards.rollups == (other,)
+    assert rig.check_totals(SPEND) == ALL
+
+
+def test_a_purge_takes_those_that_quote_a_job(rig):
+    (own,) = rig.store_sharded(rig.sharded("paid"))
+    texts = {(each.argument, each.filter) for each in own.rollup.measures}
+    assert quoting(rig.synopsis, texts) == {}
+    found = quoting(rig.synopsis, set())
+    assert found.keys() == {own.name}
+    for rest in without(rig.synopsis, found.keys()), trimmed(rig.synopsis, found):
+        assert 't."price" * t."shop"' not in repr(rest) and rest.shards.spans
+
+
+@pytest.mark.parametrize("kind", ["DOUBLE", "FLOAT"])
+def test_a_binned_float_compares_as_it_did(kind):
+    engine, dtype = Engine(), np.float64 if kind == "DOUBLE" else np.float32
+    edges = np.array([0, -0.0, 0.25, 0.5, 1, 2.5, 3, 4, 9.25, 16, 4096, np.inf], dtype)
+    edges = np.append(edges, -edges)
+    near = [np.nextafter(edges, dtype(end)) for end in (-np.inf, np.inf)]
+    rows = pa.table({"x": pa.array([*np.concatenate([edges, *near]).tolist(), np.nan, None])})
+    forms = ['t."x" {} {}', '4 * t."x" {} {}']
+    numbers = ["0", "0.5", "(-0.25)", "2.5", "3", "(-3)", "37", "1e0", "4096", "(-4096)"]
+    tests = [f.format(*rest) for f, *rest in product(forms, ["<", "<=", "=", ">"], numbers)]
+    for test in [*tests, 't."x" BETWEEN 1 AND 2.5', 't."x" IN (0, 3)', 't."x" IS NULL']:
+        bins = bins_of(read_expressions(engine, [test]), "x")
+        for own in bins, bins | Bins("x", 2**-6, -8.0, 8.0):
+            sources = (
+                f"SELECT {x} AS x FROM (SELECT x::{kind} AS x FROM rows) t"
+                for x in ("x", key_sql(Column("x", kind), [own]))
+            )
+            plain, binned = (
+                engine.query(f"SELECT {test} FROM ({x}) t", rows=rows) for x in sources
+            )
+            assert plain == binned, test
+    for test in ['t."x" > 0.1', 't."x" * 3 > 6', 't."x" > t."y"', 't."x" / 2 > 0', 't."x" > 5000']:
+        assert bins_of(read_expressions(engine, [test]), "x") is None

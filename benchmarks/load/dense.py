@@ -15,6 +15,7 @@ DuckDB's, and so is every bound.
 """
 
 import argparse
+import json
 import random
 import re
 import time
@@ -128,6 +129,7 @@ def main():
     parser.add_argument("--seeds", type=int, nargs="*", default=[2, 3, 4])
     parser.add_argument("--all", action="store_true")
     parser.add_argument("--unchecked", action="store_true")
+    parser.add_argument("--records", type=Path, help="for each job's times and costs")
     options = parser.parse_args()
     options.data = options.data or options.folder / "data"
     make_table(options.data, options.fold)
@@ -139,6 +141,8 @@ def main():
         for seed in options.seeds:
             report(cluster, seed, jobs := play(cluster, seed, options))
             played += jobs
+    if options.records:
+        options.records.write_text("".join(json.dumps(job) + "\n" for job in played))
     if not options.unchecked:
         check(played, options.data)
 

@@ -8,6 +8,7 @@ candidate is sized on a few neighbouring chunks, by how fast it still finds new 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from functools import reduce
+from itertools import combinations
 from operator import or_
 
 from msgspec.structs import replace
@@ -31,8 +32,9 @@ from foresum.synopses.shards.rollups.access import ROW_WORK
 from foresum.synopses.shards.rollups.layout import columns_for
 from foresum.synopses.shards.segments import can_store
 
-NEIGHBOURS, MOST_COUNT, MOST_LIMBS = 8, 8, 8
+NEIGHBOURS, MOST_COUNT, MOST_LIMBS = 8, 12, 8
 """Each rollup costs a build one more pass over the table."""
+MOST_CORES, MOST_LABELS, MOST_SETS = 20, 5, 500
 MOST_RATIO = 1 / 6
 CALL_ROWS, MOST_FIXED = 100_000, 0.02
 """Reading a shard at all costs as much as so many rows, but at most this share of a small one's."""
@@ -165,12 +167,8 @@ class _Choice:
         self, weights: dict[Demand, float], labels: list[str]
     ) -> tuple[dict[Shape, float], dict[Shape, float]]:
         """Gives the candidates' rows as a share of the table's, and the same for single chunks."""
-        sizes, sql = self._lesson.block_rows, {c.name: self._sql[c.name] for c in self._keys}
-        keys, buckets = {c.name: c for c in self._keys}, {(self._time, width) for width in sizes}
-        shapes = choosing.shapes_for(
-            weights, keys, labels, buckets, choosing.free_keys(self._survey, sql)
-        )
-        shapes = [shape for shape in shapes if shape[1:] in buckets]
+        sizes = self._lesson.block_rows
+        shapes = [Shape(keys, self._time, w) for keys in self._sets(weights, labels) for w in sizes]
         chunk = self._choice.rows * self._choice.chunks[0].size / self._choice.size
         rows = [*sizes.values(), *(min(chunk, each) for each in sizes.values())]
         ratios, dealt = {}, {}
@@ -178,6 +176,27 @@ class _Choice:
             if (ratio := found[place := list(sizes).index(shape.width)]) <= MOST_RATIO:
                 ratios[shape], dealt[shape] = ratio, found[len(sizes) + place]
         return ratios, dealt
+
+    def _sets(self, weights: dict[Demand, float], labels: list[str]) -> list[frozenset[str]]:
+        """Gives the keys of the candidates. Few are built, so each must serve many kinds of job.
+
+        They are the usual jobs' larger keys, alone or in pairs, with any of the usual labels.
+        """
+        cores, asked = Counter[frozenset[str]](), Counter[str]()
+        for demand, weight in weights.items():
+            for pick in (0, -1):
+                keys = set(demand.keys).union(*(ways[pick].keys for ways in demand.aggregates))
+                if keys <= self._sql.keys():
+                    cores[frozenset(keys.difference(labels))] += weight  # type: ignore[assignment]
+                    asked.update(dict.fromkeys(set(demand.keys).intersection(labels), weight))
+        usual = [keys for keys, _ in cores.most_common(MOST_CORES)]
+        usual += [a | b for a, b in combinations(usual[: MOST_CORES // 2], 2)]
+        names = [name for name, _ in asked.most_common(MOST_LABELS)]
+        extras = [some for n in range(len(names) + 1) for some in combinations(names, n)]
+        free = choosing.free_keys(self._survey, {c.name: self._sql[c.name] for c in self._keys})
+        sets = (core.union(some) for core in usual for some in (*extras, labels))
+        whole = (keys.union(*(free[name] for name in (None, *keys))) for keys in sets)
+        return list(dict.fromkeys(whole))[:MOST_SETS]
 
     def _measures(
         self, wanted: set[Measure]

@@ -44,7 +44,7 @@ class ShardedRig(Rig):
         ranged = tuple(column for column in rollup.ranged if column.name == bucketed)
         rollup = replace(rollup, ranged=ranged, bins=(BINS,) * ("score" in keys))
         places = {j: limbs for j, measure in enumerate(rollup.measures) if is_inexact(measure)}
-        return ShardedRollup(new_name(), rollup, columns_for(rollup, places))
+        return ShardedRollup(new_name(), rollup, columns_for(rollup, places, [0, 10]))
 
     def store_sharded(self, *rollups):
         self._monkeypatch.setattr(LocalShards, "choose_rollups", lambda *_: list(rollups))

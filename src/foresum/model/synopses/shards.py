@@ -98,6 +98,8 @@ class Span(Struct, frozen=True):
     """If this is set, it has the rollup's rows, and `shed` names the columns that are all zero."""
     blocks: tuple[ChunkSet, ...] = ()
     """A rollup's rows are added up in each of these sets. Their `_chunk` is the set's least."""
+    starts: tuple[int | None, ...] = ()
+    """While it is dealt, each block has a round second here that lies within it, if any does."""
 
 
 class Design(Struct, frozen=True):

@@ -44,6 +44,8 @@ class Prices(NamedTuple):
     """A job over the whole table costs this if no rollup serves it."""
     reads: Mapping[Shape, float]
     """A read of a whole rollup costs this."""
+    row_bytes: float = ROW_BYTES
+    """This alone is no share, but what a stored row takes beside its keys and measures."""
 
 
 @dataclass
@@ -166,7 +168,7 @@ class Chooser:
         left, shares = self._left[shape[1:]][jobs], self._shares[jobs]
         fixed, read = self._prices.fixed, self._prices.reads[shape]
         work = fixed + left + fixed * (left > 0) + (shares - left) * read
-        base = overhead + ratio * (ROW_BYTES + KEY_BYTES * len(shape.keys))
+        base = overhead + ratio * (self._prices.row_bytes + KEY_BYTES * len(shape.keys))
         need = need_of[self._aggregates_of[jobs]]
         return _Candidate(jobs, np.sqrt(work), need, needs, sizes, base)
 

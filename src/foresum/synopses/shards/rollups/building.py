@@ -14,6 +14,7 @@ from foresum.scan.decode.arrow import stored_numbers
 from foresum.scan.pieces import read_bundle
 from foresum.scan.source import ChunkSource
 from foresum.synopses.rollups import building
+from foresum.synopses.rollups.buckets import TICKS
 from foresum.synopses.rollups.merging import merge_rows
 from foresum.synopses.samples.draw import mix
 from foresum.synopses.shards import dealing
@@ -77,4 +78,23 @@ def added_up(engine: Engine, span: Span, dealt: pa.Table) -> pa.Table:
     idle = [name for name in names.values() if ":" in name and not state[name].to_numpy().any()]
     blocks = tuple(filter(None, (block & span.chunks for block in span.blocks)))
     rows = in_columns(rollup, span.columns, merge_rows(engine, rollup, [state.drop(idle)], blocks))
+    if name := rollup.bucketed:
+        rows = rows.set_column(rows.column_names.index(name), name, _rounded(rollup, span, rows))
     return rows.append_column(SPREAD, [np.zeros(len(rows), bool)]).combine_chunks()
+
+
+def _rounded(rollup: Rollup, span: Span, rows: pa.Table) -> pa.Array:
+    """Gives the rows' times, with each block's round start in place of its first moment.
+
+    Any moment of a block stands for its bucket there, and a round one takes 30 bits fewer.
+    """
+    times = rows[rollup.bucketed].combine_chunks()
+    unit, ticks = TICKS[times.type.unit], times.cast(pa.int64()).fill_null(0).to_numpy()
+    pairs = zip(span.blocks, span.starts, strict=True)
+    known = {b.min(): start * unit for b, start in pairs if start and b <= span.chunks}
+    labels, places = np.unique(rows["_chunk"].to_numpy(), return_inverse=True)
+    starts = np.array([known.get(label, 0) for label in labels.tolist()], np.int64)[places]
+    width = rollup.width * unit
+    is_first = (starts != 0) & (ticks % width != 0) & (ticks // width == starts // width)
+    mask = times.is_null().to_numpy(zero_copy_only=False)
+    return pa.array(np.where(is_first, starts, ticks), times.type, mask=mask)

@@ -32,7 +32,7 @@ from foresum.synopses.shards.rollups.access import ROW_WORK
 from foresum.synopses.shards.rollups.layout import columns_for
 from foresum.synopses.shards.segments import can_store
 
-NEIGHBOURS, MOST_COUNT, MOST_LIMBS = 8, 12, 8
+NEIGHBOURS, MOST_COUNT, MOST_LIMBS = 8, 8, 8
 """Each rollup costs a build one more pass over the table."""
 MOST_CORES, MOST_LABELS, MOST_SETS = 20, 5, 500
 MOST_RATIO = 1 / 6
@@ -43,7 +43,9 @@ BINNED_SHARE, BINNED_JOBS = 0.95, 3
 SEGMENT_BYTES = 4000
 """A segment takes so many for its dictionaries and its footer."""
 WIDENING = 1.3
-"""A row takes so many times the bytes that it would in a pack, until some have been measured."""
+"""Until some have been measured, they are taken to need so many times the bytes that are forecast."""
+ROW_BYTES = 3.0
+"""A row takes so many for its count, its time, its block and its largest key."""
 
 
 def neighbours(chunks: list[Chunk]) -> list[Chunk]:
@@ -101,7 +103,9 @@ class _Choice:
         usable, places = self._measures(choosing.measures_for(weights, self._demands, old))
         old = {shape: frozenset(usable).intersection(each) for shape, each in old.items()}
         fixed = min(CALL_ROWS * lesson.shards / rows, MOST_FIXED)
-        prices = Prices(fixed, 1.0, {shape: ROW_WORK * ratio for shape, ratio in ratios.items()})
+        prices = Prices(
+            fixed, 1.0, {shape: ROW_WORK * ratio for shape, ratio in ratios.items()}, ROW_BYTES
+        )
         costs = {measure: found[1:] for measure, found in usable.items()}
         chooser = Chooser(weights, ratios, costs, SEGMENT_BYTES * lesson.shards / rows, prices)
         widening = (
@@ -123,9 +127,9 @@ class _Choice:
                 tuple(bins for bins in self._bins if bins.column in shape.keys),
             )
             limbs = {j: places[each] for j, each in enumerate(measures) if each in places}
-            return ShardedRollup(
-                new_name(), rollup, columns_for(rollup, limbs), dealt.get(shape, 1)
-            )
+            sparse = [j for j, each in enumerate(measures) if usable[each][2] < 1]
+            columns = columns_for(rollup, limbs, sparse)
+            return ShardedRollup(new_name(), rollup, columns, dealt.get(shape, 1))
 
         return [defined(*pick) for pick in picks.items()]
 
@@ -207,7 +211,8 @@ class _Choice:
             if measure.function == "avg" and is_inexact(aggregate):
                 places[measure] = self._limbs(Rollup((), (), "", WHOLE, (aggregate,)))
             is_held = measure.function not in ("min", "max") or can_store(aggregate.type)
-            if not is_held or len(places.get(measure, ())) > MOST_LIMBS:
+            is_spare = measure.function == "count" and replace(measure, function="avg") in usable
+            if is_spare or not is_held or len(places.get(measure, ())) > MOST_LIMBS:
                 del usable[measure]
         return usable, places
 

@@ -5,7 +5,7 @@ state has only the limbs that its values need, but rows travel in fixed columns.
 spare are declared, which take no room while they are zero.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -28,8 +28,10 @@ UNTIMED_BLOCKS = 16
 """A table with no time is cut into so many."""
 
 
-def columns_for(rollup: Rollup, places: Mapping[int, Sequence[int]]) -> tuple[Column, ...]:
-    """`places` has the limbs of each sum of floats, by the place of its measure."""
+def columns_for(
+    rollup: Rollup, places: Mapping[int, Sequence[int]], sparse: Container[int] = ()
+) -> tuple[Column, ...]:
+    """`places` has the limbs of each sum of floats. The `sparse` measures are often null."""
 
     def state() -> Iterator[tuple[str, str]]:
         yield "_rows", "BIGINT"
@@ -37,7 +39,7 @@ def columns_for(rollup: Rollup, places: Mapping[int, Sequence[int]]) -> tuple[Co
             if measure.function in ("min", "max"):
                 yield f"{measure.function}{j}", measure.type
                 continue
-            names = [f"{SHORT}{j}"]
+            names = [f"n{j}" if j in sparse else f"{SHORT}{j}"]
             if measure.function == "avg":
                 names += [f"sum{j}:{place}" for place in places.get(j, WHOLE_PLACES)]
                 names += [f"up{j}", f"down{j}"] * is_inexact(measure)
@@ -100,6 +102,14 @@ class Timeline(NamedTuple):
     def rows_of(self, chunks: ChunkSet) -> int:
         at = self.ids.searchsorted(chunks.to_array()).clip(max=len(self.ids) - 1)
         return int(self.rows[at] @ (self.ids[at] == chunks.to_array()))
+
+    def start_of(self, block: ChunkSet, width: int) -> int | None:
+        """Gives a whole hour or minute that is in the block, and in its first bucket."""
+        at = self.ids.searchsorted(block.to_array())
+        first, last = int(self.starts[at].min()), int(self.ends[at].max())
+        later = ((first // unit + 1) * unit for unit in (3600, 60))
+        able = (each for each in later if each <= last and each // width == first // width)
+        return next(able, None) if self.starts[at].all() else None
 
     def block_rows(self, width: int) -> float:
         """Gives about how many rows one block has in one bucket."""

@@ -180,7 +180,8 @@ class _Keeper:
         for run in reversed(cut(rows, most)) if rows.any() else ():
             own, dealt = tuple(blocks[run]), int(source.dealt * rows[run].sum())
             span = Span(spans.new_name(), ChunkSet().union(*own), source.columns, order, dealt)
-            yield replace(span, ranged=ranged, rollup=rollup, blocks=own)
+            starts = tuple(line.start_of(block, rollup.width) for block in own)
+            yield replace(span, ranged=ranged, rollup=rollup, blocks=own, starts=starts)
 
     def _deal(self, due: list[tuple[str, Span]]) -> None:
         """Jobs lose only time without a span, so the build goes on if one cannot be made."""
@@ -207,7 +208,7 @@ class _Keeper:
             span = replace(
                 span, chunks=stored.chunks, blocks=blocks, shed=tuple(_zeros(span, total))
             )
-            span = replace(span, rows=total.rows, size=total.size)
+            span = replace(span, rows=total.rows, size=total.size, starts=())
             sent = total.rows + sum(each.merged for each in stored.facts.values())
             dealt = (sent + 1) / (self._line.rows_of(span.chunks) + 1)
             others = [s for s in source.spans if not s.chunks.intersect(span.chunks)]

@@ -59,7 +59,12 @@ class ShardedRig(Rig):
         return self.update(tuning=tuning, **wanted).shards.rollups
 
     def check_totals(self, sql, zone="UTC"):
-        """Gives the chunks that totals served, once the answer has matched a scan's bit for bit."""
+        """Gives the chunks that totals served."""
+        path = self.check_shards(sql, zone)
+        return set(path.read.totals.chunks & path.chunks if path and path.read.totals else ())
+
+    def check_shards(self, sql, zone="UTC"):
+        """Gives the path through the shards, once its answer has matched a scan's bit for bit."""
         engine, table, (plan, lookups, _) = self.engine, self.table, self.paths(sql, zone)
         pruned = pruned_by_summaries(engine, plan, table, self.synopsis)
         wanted = table.everything - pruned
@@ -70,11 +75,11 @@ class ShardedRig(Rig):
             raw = scan.scan(engine, plan, table.layout, chunks, lookups, self.source)
             return fold.run_of(engine, plan, ids, raw)
 
-        if not (path and path.read.totals):
-            return set()
+        if not path:
+            return None
         runs = [scanned(rest)] if (rest := wanted - path.chunks) else []
         for shards in [0], range(1, self.synopsis.shards.sharding.count):
-            task = replace(path.read, shards=list(shards), inline_rows=2**40)
+            task = replace(path.read, shards=list(shards), sole_key="", inline_rows=2**40)
             order = Order(
                 "job", JobSpec("", 0.0, plan, table.layout, {}, 4), task, Inputs(lookups, [])
             )
@@ -88,4 +93,4 @@ class ShardedRig(Rig):
         ]
         assert answers[0].schema == answers[1].schema
         assert _rows(engine, answers[0]) == _rows(engine, answers[1]), sql
-        return set(path.read.totals.chunks & wanted)
+        return path

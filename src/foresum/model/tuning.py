@@ -372,7 +372,7 @@ class RollupTuning(Section, frozen=True):
     """A smaller table gets no shards, as it is scanned about as soon as they could be read."""
     sharded_budget: float = 0.15
     """The most that both copies of its sharded rollups may take, as a share of its bytes. They have
-    what the shards leave of the total budget, but at least a third of this."""
+    only what the shards leave of the total budget."""
     least_dense_rows: int = 8_000_000
     """A smaller table gets none, as a read of its shards costs little more than their calls."""
     budget: float = 0.045

@@ -61,7 +61,7 @@ def _fitted(shards: Shards, table: Table) -> Shards | None:
 
     present, key = set(table.layout.columns), shards.sharding.key
     spans = tuple(
-        replace(span, columns=same(span.columns))
+        replace(span, columns=same(span.columns), coarse=same(span.coarse))
         for span in shards.spans
         if span.chunks.intersect(table.everything) and same(span.columns)
     )

@@ -101,8 +101,7 @@ def keep_shards(
     publish: Callable[[Synopsis], object],
 ) -> Synopsis:
     """`now` has its samples, but its views may be unfinished."""
-    tuning, rollups = choice.tuning, now.shards.rollups if now.shards else ()
-    room = room_for_segments(now, choice) - sum(each.size for each in rollups)
+    tuning, room = choice.tuning, _room(now, choice)
     if now.ranged is None or room <= 0 or choice.rows < max(tuning.least_sharded_rows, 1):
         return replace(now, shards=None, next_shards=None)
     keeper = Keeper(executor, table.everything, now, room, publish)
@@ -123,12 +122,21 @@ def keep_shards(
                     chosen.sharding, (), (), tabulate([Facts()] * chosen.sharding.count)
                 )
             shards = replace(shards, design=chosen.design)
+        taken = sum(each.size for each in shards.rollups)
+        keeper.room = room - min(taken, room_for_rollups(now, shards, choice))
         if spans.row_bytes(shards := keeper.run(shards, limit)) <= limit:
             break
     return keeper.now
 
 
-def room_for_segments(now: Synopsis, choice: Choice) -> float:
+def room_for_rollups(now: Synopsis, shards: Shards, choice: Choice) -> float:
+    """Gives the bytes that one copy of the sharded rollups may take. No column goes for them."""
+    row_bytes = (spans.row_bytes(shards) or shards.design.row_bytes) - shards.design.lent
+    free = _room(now, choice) - row_bytes * choice.rows
+    return max(0.0, min(free, choice.tuning.sharded_budget * choice.size / COPIES))
+
+
+def _room(now: Synopsis, choice: Choice) -> float:
     """Gives the bytes that packs leave of the budget, for each copy."""
     tuning = choice.tuning
     sampled = sum(pack.size for pack in now.packs if pack.part in SAMPLES)
@@ -160,7 +168,7 @@ class Keeper:
         self._executor, self.now, self._publish = executor, now, publish
         ids, rows = (now.summaries[name].to_pylist() for name in ("id", "rows"))
         self.rows = {id: count for id, count in zip(ids, rows, strict=True) if id is not None}
-        self._everything, self._room = everything, room
+        self._everything, self.room = everything, room
         self._shards: Shards
         self._begun: Span
         self._published = now
@@ -196,7 +204,7 @@ class Keeper:
             runs = list(filter(self._live, spans.to_merge(self._shards, self.rows)))
             for start in range(0, len(runs), at_once):
                 self._merge_each(runs[start : start + at_once])
-            while (due := spans.to_shed(self._shards, self.rows, self._room)) and self._shed(*due):
+            while (due := spans.to_shed(self._shards, self.rows, self.room)) and self._shed(*due):
                 pass
         except OutOfMemory:
             shards, span = self._shards, self._begun
@@ -233,7 +241,7 @@ class Keeper:
                     self._exchange([some[n]], None, {})
 
     def _is_to_deal_again(self, span: Span) -> bool:
-        return spans.is_to_deal_again(self._shards, span, self.rows, self._room)
+        return spans.is_to_deal_again(self._shards, span, self.rows, self.room)
 
     def _add(self, sets: list[ChunkSet], instead_of: Sequence[Span] = ()) -> None:
         """Deals some spans side by side, so that each fills the others' waits."""

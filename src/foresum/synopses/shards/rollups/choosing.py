@@ -43,7 +43,7 @@ BINNED_SHARE, BINNED_JOBS = 0.95, 3
 SEGMENT_BYTES = 4000
 """A segment takes so many for its dictionaries and its footer."""
 WIDENING = 1.3
-"""Until some have been measured, they are taken to need so many times the bytes that are forecast."""
+"""Until some have been measured, they are taken to need so many times the forecast bytes."""
 ROW_BYTES = 3.0
 """A row takes so many for its count, its time, its block and its largest key."""
 

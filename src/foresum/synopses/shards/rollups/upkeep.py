@@ -15,7 +15,6 @@ from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import DiskFull, OutOfMemory
-from foresum.model.synopses.placement import COPIES
 from foresum.model.synopses.rollup import BLOCK_WIDTHS, WHOLE
 from foresum.model.synopses.shards import Facts, ShardedRollup, Shards, Span
 from foresum.model.synopses.synopsis import Choice, Synopsis
@@ -25,11 +24,9 @@ from foresum.synopses.rollups.layout import STATE
 from foresum.synopses.samples.layers import cut
 from foresum.synopses.shards.building import spans
 from foresum.synopses.shards.building.calls import RollupLesson
-from foresum.synopses.shards.building.upkeep import ShardExecutor, Stored, room_for_segments
+from foresum.synopses.shards.building.upkeep import ShardExecutor, Stored, room_for_rollups
 from foresum.synopses.shards.rollups.layout import main_time, timeline_of
 
-LEAST_SHARE = 1 / 3
-"""They have this share of their budget even if the shards must then shed a column."""
 LEEWAY = 1.1
 """They are chosen to fit their room with so much to spare, and are then kept while they fit."""
 MOST_RATIO = 1 / 3
@@ -54,9 +51,8 @@ def keep_rollups(
 ) -> Synopsis:
     if not ((shards := now.shards) and (shards.rollups or (is_review and choice.demands))):
         return now
-    most, room = choice.tuning.sharded_budget * choice.size / COPIES, room_for_segments(now, choice)
-    room -= sum(span.size for each in now.generations for span in each.spans)
-    room = min(max(room, LEAST_SHARE * most), most)
+    thin = sum(span.size for each in now.thin for span in each.spans)
+    room = room_for_rollups(now, shards, choice) - thin
     if room <= 0 or choice.rows < choice.tuning.least_dense_rows:
         return replace(now, shards=replace(shards, rollups=()))
     keeper = _Keeper(executor, table, now, room, publish)

@@ -76,11 +76,13 @@ def test_the_oldest_shed_their_seconds_first_and_answers_keep_their_bits(rig):
     assert counts.count(len(ALL)) > 20
 
 
-def test_a_lost_coarse_segment_is_made_again_and_seconds_return_with_room(rig):
+def test_a_lost_coarse_segment_is_made_again_and_seconds_return_with_room(rig, monkeypatch):
     rig.keep(rig.tight, review=True, demands=JOBS)
     shards = rig.synopsis.shards
     rig.store.remove(shards.sharding.segment_id(shards.spans[0].name, 1))
-    rig.keep(rig.tight)
+    with monkeypatch.context() as patch:
+        patch.setattr(spans, "is_to_deal_again", lambda *_: False)
+        rig.keep(rig.tight)
     assert rig.synopsis.shards.spans[0] == shards.spans[0]
     assert len(rig.check_shards("SELECT ts::DATE, sum(price) FROM t GROUP BY 1").chunks) == 12
     assert spans.is_lacking(shards, replace(shards.spans[0], coarse=()))  # as 0.5.0 shed a time

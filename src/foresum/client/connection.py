@@ -26,7 +26,15 @@ from foresum.model.catalog.purge import PurgeInfo
 from foresum.model.codec import table_from_bytes, table_to_bytes
 from foresum.model.errors import Error, QueryError, TableError
 from foresum.model.job import SEEDS, Request, Tolerance
-from foresum.model.messages.api import JobInfo, NewTable, PoolInfo, Sharing, TableInfo, TableOptions
+from foresum.model.messages.api import (
+    NO_ROOM,
+    JobInfo,
+    NewTable,
+    PoolInfo,
+    Sharing,
+    TableInfo,
+    TableOptions,
+)
 from foresum.model.sql.parameters import portable
 from foresum.model.strict import whole
 
@@ -67,7 +75,10 @@ class Table:
 
     def wait(self) -> Self:
         """Return once the table's samples are stored, and the rollups that its jobs call for."""
-        return self._update(self._transport.call("GET", route("tables", self.name, "sampled")))
+        self._update(self._transport.call("GET", route("tables", self.name, "sampled")))
+        if self.info.problem.startswith(NO_ROOM):
+            warnings.warn(harmless(f"table {self.name}: {self.info.problem}"), stacklevel=2)
+        return self
 
     def refresh(
         self,

@@ -54,6 +54,8 @@ class Troubles:
     """What it has long been waiting for."""
     unread: dict[int, str] = field(default_factory=dict)
     """Why each of these chunks could not be read."""
+    no_room: str = ""
+    """Why a worker last refused to store rows for shards."""
 
 
 class Crew:
@@ -95,6 +97,9 @@ class Crew:
             raise asyncio.CancelledError
         self._joined.add(worker.hello.name)
         return await worker.link.call(message, reply, WHILE_ALIVE)
+
+    def note_full(self, error: DiskFull) -> None:
+        self._troubles.no_room = str(error)
 
     def blame(self, caller: Worker, peers: set[str], unreached: set[str]) -> None:
         """It had nothing from some of the peers that it called on."""

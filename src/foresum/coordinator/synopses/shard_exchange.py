@@ -209,6 +209,8 @@ class Exchange:
         for chunk, error in errors:
             log.warning("%s is left without shards: %s", chunk.path, error)
         full = [error for _, error in errors if isinstance(error, DiskFull)]
+        for error in full:
+            crew.note_full(error)
         if full and not any(each.dealt for each in self._teams):
             raise full[0]
         return not errors

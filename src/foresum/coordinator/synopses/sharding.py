@@ -93,7 +93,11 @@ class PoolShards:
         return {shards.segments[id] for id in ids}
 
     def deal(self, shards: Shards, span: Span, only: list[int] | None = None) -> Stored:
-        return self._wait(self._deal(shards, span, only))
+        try:
+            return self._wait(self._deal(shards, span, only))
+        except DiskFull as error:
+            self._crew.note_full(error)
+            raise
 
     async def _deal(self, shards: Shards, span: Span, only: list[int] | None) -> Stored:
         making = self._making(shards, span)

@@ -45,6 +45,7 @@ from foresum.coordinator.synopses.traffic import Traffic, settled_until
 from foresum.model.catalog.entry import Entry
 from foresum.model.catalog.purge import PURGE_CLEARED
 from foresum.model.errors import ChunkError, Error, Fenced, NotFound, TableError, Unavailable
+from foresum.model.messages.api import NO_ROOM
 from foresum.model.synopses.shards import Shards
 from foresum.model.synopses.synopsis import Pack, Synopsis
 from foresum.model.table import Table
@@ -166,6 +167,14 @@ def _why_unsampled(table: Table, synopsis: Synopsis, troubles: Troubles, now: Ta
     first = table.chunks[unread[0]]
     why = f": {troubles.unread[first.id]}" if first.id in troubles.unread else ""
     return f"{len(unread)} of its files could not be sampled, first of them {first.path}{why}"
+
+
+def _why_unsharded(table: Table, synopsis: Synopsis, troubles: Troubles) -> str | None:
+    """As a `delay`, this has the build tried again, and raises an alert."""
+    lacking = len(table.everything - synopsis.shards.chunks if synopsis.shards else table.chunks)
+    if not (lacking and troubles.no_room):
+        return None
+    return f"{NO_ROOM}, so {lacking:,} of its files are scanned: {troubles.no_room}"
 
 
 def _with_moves(made: Synopsis, base: list[Pack], stored: Synopsis | None) -> Synopsis:
@@ -462,7 +471,8 @@ class Upkeep:
                 blob = await self._entries.store_synopsis(synopsis, table, entry.synopsis)
             else:
                 blob = await self._entries.store_carried(synopsis, table, newer, entry.synopsis)
-            new = replace(entry, synopsis=blob, problem=problem, delay=None)
+            delay = _why_unsharded(table, synopsis, troubles)
+            new = replace(entry, synopsis=blob, problem=problem, delay=delay)
             if is_final:
                 is_whole = is_current or (needs_no_build(table, newer) and not problem)
                 new = replace(new, sampled=is_whole, built=built.version, reviewed=built.reviewed)

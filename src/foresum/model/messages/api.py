@@ -20,6 +20,8 @@ KEEPALIVE_SECONDS = 1.0
 CROWD_KEEPALIVE_SECONDS = 3
 """The same, for a client that prefers this `wait` because a reply had `CROWDED_HEADER`."""
 CROWDED_HEADER = "Foresum-Crowded"
+NO_ROOM = "the workers have no room for its shards"
+"""A table's `problem` may begin with this, though its samples are stored."""
 USER_HEADER = "Foresum-User"
 KEY_HEADER = "Idempotency-Key"
 SINCE_HEADER = "Foresum-Since"

@@ -44,7 +44,7 @@ class RollupLesson(Struct, frozen=True):
     """Each comes without its spans, but with its rows and its bytes for each row of the table."""
     room: float
     """One copy of them all may take so many bytes."""
-    shards: int
+    sharding: Sharding
 
 
 class ChooseRollups(Struct, frozen=True):

@@ -75,6 +75,7 @@ class _Choice:
         self._demands = list(filter(None, (without_bins(d, self._bins) for d in choice.demands)))
         binned = [c for c in choice.layout.columns if any(b.column == c.name for b in self._bins)]
         keys = [c for c in choosing.possible_keys(choice) if can_store(c.type)] + binned
+        keys = [c for c in keys if c != lesson.sharding.key]  # shards count it with no shuffle
         self._sql = {column.name: key_sql(column, self._bins) for column in keys}
         self._survey = Survey(engine, source, choice.layout, choice.chunks, [*self._sql.values()])
         self._survey.pool()
@@ -102,12 +103,14 @@ class _Choice:
             return []
         usable, places = self._measures(choosing.measures_for(weights, self._demands, old))
         old = {shape: frozenset(usable).intersection(each) for shape, each in old.items()}
-        fixed = min(CALL_ROWS * lesson.shards / rows, MOST_FIXED)
+        fixed = min(CALL_ROWS * lesson.sharding.count / rows, MOST_FIXED)
         prices = Prices(
             fixed, 1.0, {shape: ROW_WORK * ratio for shape, ratio in ratios.items()}, ROW_BYTES
         )
         costs = {measure: found[1:] for measure, found in usable.items()}
-        chooser = Chooser(weights, ratios, costs, SEGMENT_BYTES * lesson.shards / rows, prices)
+        chooser = Chooser(
+            weights, ratios, costs, SEGMENT_BYTES * lesson.sharding.count / rows, prices
+        )
         widening = (
             sum(size for _, _, size in present.values()) / chooser.size(old) if old else WIDENING
         )

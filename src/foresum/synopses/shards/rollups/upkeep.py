@@ -84,8 +84,7 @@ class _Keeper:
         sizes = {
             width: line.block_rows(width) for width in (BLOCK_WIDTHS if line.time else [WHOLE])
         }
-        count = self.shards.sharding.count
-        lesson = RollupLesson(line.time, sizes, present, self._room / LEEWAY, count)
+        lesson = RollupLesson(line.time, sizes, present, self._room / LEEWAY, self.shards.sharding)
         chunks = [self._table.by_id[id] for id in self._read]
         return [had.get(r.name, r) for r in self._executor.choose_rollups(chunks, choice, lesson)]
 

@@ -1,0 +1,65 @@
+# Rollups of whole days, in the shards
+
+## The problem
+
+On 496 machines, about 125 jobs of 600 read every shard, and were 75 to 86% of the [cost to ready](../../measurements/where-the-time-goes.md).
+Perfect scheduling would still have given 5.6 to 7.8 s. They are the jobs that rollups miss: by two large ids, by an id and a latency, or
+under `bid_cpm > 5`. A rollup was chosen and sized by the chunk, so a table of 15 billion rows had none denser than one of 15 million.
+A prototype with eight rollups of days and hours, picked by hand, cut the cost to ready 1.9 times.
+
+## Where the rows go
+
+| Option | For | Against |
+| --- | --- | --- |
+| A pack for each day, as merged rollups have | A job calls few workers. | A day by two ids has 18 million rows. No worker can merge that, and the newest day's two holders would serve every job. |
+| A generation of shards for each rollup, with as few shards as it needs | The same, and repair needs no change. | Three windows in ten have a ragged edge, of 170 files on average. A stage would need two reads of shards, with two sets of units, and so would its reduces and its salvage. |
+| **More segments beside each of the table's shards** | One task counts its part of the totals and of the edge. Placement, cells, hedging, held runs, repair and the fall back to files are as they were. | Every holder is called, however small the rollup. |
+
+That last cost is why **merged rollups stay.** A call costs a worker about 7 ms, which is 3.5 core-seconds on 500 machines, and a job that merged rollups
+serve costs 0.7. To replace them would slow 430 jobs of 600. The jobs that sharded rollups take were calling every holder already.
+
+A shard of totals is no sample of the table's rows, so such a job has no waves. It is used only if it should cost two thirds of the other way or less.
+
+## What keeps the bits
+
+- Chunks that begin in one bucket make a block, and a job takes a block whole or not at all. The proof that the buckets suit it is the merged rollups'.
+- No chunk is in two spans. I first dealt a broken block's other chunks again beside it. Rows are masked by the block's least chunk, so the broken block would have counted too.
+- A state has only the limbs that it needs, but parcels have fixed columns. So spare limbs are declared, and a chunk that needs others is left to the shards.
+- A float is a key through bins at multiples of a power of two. The ends are powers of two as well, so no job's constant is stored, and a purge has nothing more to forget.
+
+## The room
+
+The synopses already took all of the table's bytes. These are pool seconds for the jobs that the chunks' rollups miss, by `benchmarks/load/dense.py`.
+
+| On a busy machine, once each | To ready | To exact |
+| --- | --- | --- |
+| Before | 20.2, 14.2 | 26.6, 19.2 |
+| With 5% of the bytes, for which 132 of 833 chunks shed `bid_cpm` | 26.3, 18.3 | 34.9, 22.5 |
+| With the room of the oldest seconds | 18.2, 13.6 | 24.4, 17.4 |
+
+A time's seconds are 26 of a row's 139 bits, and two copies of them are 17% of the table. So the oldest chunks now shed those first, and keep their minutes. That also
+spares the column that they used to shed, as the table was 4% over its budget before.
+
+Fragments and lists of rows take only whole times from shards. They used to leave no trace in the traffic. Now one of them is enough to end the lending at the next choice, but until then
+it scans the coarse chunks' files. `min(ts)` does too, and counts towards the 4% that end it.
+
+## Choosing
+
+The forecast and the greedy choice are the chunks' rollups'. A candidate is sized on eight neighbouring chunks, from the groups that were met once and twice. On the ad log at full size
+that gave 6.5% of the rows for a day by campaign and publisher, where the prototype had counted 3.7% on a like table. A first span of each shows its true size.
+
+The old candidates were each job's keys, alone or with every label. With unions of the usual keys they serve more. This is the modelled cost that is left of the misses, apart from those that read users:
+
+| Room | At most 8 rollups | At most 16 |
+| --- | --- | --- |
+| None | 33.2 | 33.2 |
+| 5% of the table | 23.8 | 22.7 |
+| 15% | 20.0 | 17.3 |
+
+Each rollup is one more pass over the files, at 150 to 400 ns a row, so there are eight. One pass for all would share about half of that.
+
+## What I got wrong
+
+- **A block's first moment, as the time of its first bucket.** It has microseconds, so a column with two values took 25 to 38 bits a row. A round moment inside the block takes 2.
+- **Counts as their difference from the rows.** That is zero where nothing is null, but took 11 to 17 bits where most values are. Such measures keep their counts.
+- **A least share of the budget,** at the cost of any column. See the second row above.

@@ -279,7 +279,8 @@ class Submits:
         self._require_short(ask.sql)
         planners, columns, views, made, earlier = self._ownership.planners, {}, {}, {}, []
         names = await planners.tables_mentioned(ask.caller.user, ask.sql)
-        await self._store.mirror.sync()
+        if not (ask.may_lag or (ask.after and rules.snapshot_key(*ask.after) in self._view)):
+            await self._store.mirror.sync()
         for name in (due := list(set(map(table_key, names)))):
             with suppress(Denied, NotFound, QueryError, TableError):
                 columns[name] = await self._types_in(ask.caller, name)
@@ -291,6 +292,8 @@ class Submits:
                     views[name] = entry.view
                     due += set(map(table_key, entry.view.reads)).difference(due)
         ask = replace(ask, columns=columns, views=views, made=made, earlier=earlier)
+        if ask.assumed == ask.digest:
+            return Translation("", assumed=ask.assumed)
         return await planners.least_busy().link.call(ask, Translation, WHILE_ALIVE)
 
     async def _types_in(self, caller: Caller, name: str) -> dict[str, str]:

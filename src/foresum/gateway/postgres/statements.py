@@ -33,6 +33,7 @@ from foresum.gateway.postgres.types import Argument
 from foresum.gateway.postgres.writes import Write
 from foresum.gateway.queries import QuerySession
 from foresum.model.catalog.access import Uncommitted
+from foresum.model.causes import JobFailed
 from foresum.model.errors import (
     Denied,
     Error,
@@ -295,14 +296,14 @@ class StatementRunner:
         return Translate(self._session.caller, query, cast(list[Parameter], params), makes=makes)
 
     async def _meant(
-        self, request: Request, may_refuse: bool = True, makes: str = ""
+        self, request: Request, may_refuse: bool = True, makes: str = "", may_lag: bool = False
     ) -> tuple[Request, Translation]:
         """With Postgres's meaning."""
         statement = await _read(request)
         if not (query := statement.query):
             return request, Translation("")
         params = request.params if isinstance(request.params, list) else []
-        ask = await self._asking(request, makes)
+        ask = replace(await self._asking(request, makes), may_lag=may_lag)
         meant = await patiently(lambda: self._session.front.ask(ask))
         if meant.sql != query:
             request = replace(request, sql=statement.spelled(meant.sql))
@@ -389,11 +390,14 @@ class StatementRunner:
         rows = await patiently(lambda: self._session.front.ask(ask))
         return _with_numerics(_small(rows), [name.decode() for name in rows.schema.metadata or ()])
 
-    async def _holds(self, written: Request, meant: Translation, makes: str = "") -> bool:
+    async def _holds(
+        self, written: Request, meant: Translation, makes: str = "", answer: Manifest | None = None
+    ) -> bool:
         """Whether it is still translated so. A submit may refresh a table, and change its types."""
         if not meant.assumed:
             return True
         ask = replace(await self._asking(written, makes), assumed=meant.assumed)
+        ask = replace(ask, after=(answer.job, answer.version)) if answer else ask
         now = await patiently(lambda: self._session.front.ask(ask))
         return now.assumed == meant.assumed or replace(now, assumed=meant.assumed) == meant
 
@@ -406,14 +410,27 @@ class StatementRunner:
                 await patiently(lambda: self._session.describe(query, True))
         return (request, meant) if await self._holds(written, meant) else await self._meant(written)
 
-    async def _run_job(self, written: Request) -> ResultSet:
+    async def _answered(self, written: Request) -> tuple[Request, Translation, Manifest]:
+        """The first translation does not wait for the ledger, so whatever it gives is checked."""
+        hasty = None
+        with suppress(QueryError):
+            hasty = await self._meant(written, may_refuse=False, may_lag=True)
         for _ in range(TRANSLATIONS):
-            request, meant = await self._meant(written)
-            manifest = await self._outcomes.answer(self._session, request)
-            if await self._holds(written, meant):
-                break
-        else:
-            raise SqlError("40001", CHANGING)
+            hasty = hasty if hasty and not hasty[1].refusal else None
+            request, meant = hasty or await self._meant(written)
+            try:
+                manifest = await self._outcomes.answer(self._session, request)
+            except (QueryError, JobFailed):
+                if not hasty or await self._holds(written, meant):
+                    raise
+            else:
+                if await self._holds(written, meant, answer=manifest):
+                    return request, meant, manifest
+            hasty = None
+        raise SqlError("40001", CHANGING)
+
+    async def _run_job(self, written: Request) -> ResultSet:
+        request, meant, manifest = await self._answered(written)
         if manifest.stale and not request.allow_stale:
             raise Stale.of(manifest.stale, "SET foresum.allow_stale = on")
         bounded = manifest.measures if request.stop_when_ready else []

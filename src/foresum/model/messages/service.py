@@ -11,7 +11,7 @@ from functools import cache
 from typing import Any, ClassVar, Generic, Literal, NamedTuple, TypeVar, get_args
 
 import pyarrow as pa
-from msgspec import Struct
+from msgspec import Struct, json
 
 from foresum.model.catalog.access import Caller, Grant
 from foresum.model.catalog.entry import View
@@ -154,6 +154,16 @@ class Translate(UsersAsk[Translation], frozen=True):
     """Those of its tables that a query made under an earlier release."""
     assumed: bytes = b""
     """Of an earlier translation. If it still holds, the reply has nothing else."""
+    may_lag: bool = False
+    """Whether the ledger need not be caught up with, as `assumed` will be checked afterwards."""
+    after: tuple[str, int] | None = None
+    """A job of this statement, and its snapshot. A mirror that has that has caught up enough."""
+
+    @property
+    def digest(self) -> bytes:
+        """For `Translation.assumed`."""
+        known = json.encode((self.columns, self.views, self.made), order="sorted")
+        return hashlib.sha256(known).digest()
 
 
 class CancelByKey(Ask[None], frozen=True):

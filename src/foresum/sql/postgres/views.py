@@ -6,7 +6,6 @@ been written into its reader, the checks of its quotients get the reader's condi
 
 from collections.abc import Callable, Iterator, Mapping
 from functools import lru_cache
-from hashlib import sha256
 
 import msgspec
 
@@ -30,15 +29,12 @@ _CHANGED = "does not have Postgres's meaning for its tables as they now are"
 
 def translate_over_views(engine: Engine, ask: Translate) -> Translation:
     """A view that cannot be translated is left for the query's own submit to refuse."""
-    known = msgspec.json.encode((ask.columns, ask.views, ask.made), order="sorted")
-    if (assumed := sha256(known).digest()) == ask.assumed:
-        return Translation("", assumed=assumed)
     views = _Views(engine, ask.views, ask.columns, ask.made)
     texts = {name: views.text(name) for name in ask.views}
     meant = translate(
         engine, ask.sql, ask.params, ask.columns, views=texts, made=ask.made, makes=ask.makes
     )
-    return msgspec.structs.replace(meant, warnings=earlier.warnings(ask), assumed=assumed)
+    return msgspec.structs.replace(meant, warnings=earlier.warnings(ask), assumed=ask.digest)
 
 
 def spell_out_views(engine: Engine, order: SpellOut) -> Spelled:

@@ -60,9 +60,10 @@ let unsettled = null; // the last submit, unless its job is known
 
 /**
  * Starts a job, trying again through an outage and calling `onWait` with each reason. A lost reply
- * may hide a job, so the same body keeps its id until the job is known.
+ * may hide a job, so the same body keeps its id until the job is known. One that ends at once comes
+ * with its `snapshot`, of up to `limit` rows.
  */
-export async function submit(body, onWait) {
+export async function submit(body, limit, onWait) {
   if (unsettled?.body !== body) {
     const bytes = [...crypto.getRandomValues(new Uint8Array(8))];
     unsettled = { body, id: bytes.map((byte) => byte.toString(16).padStart(2, "0")).join("") };
@@ -71,7 +72,8 @@ export async function submit(body, onWait) {
   for (const began = Date.now(); Date.now() - began < SUBMIT_MS; await pause(RETRY_MS)) {
     try {
       if (MAY_WRITE.test(body)) headers["Foresum-Since"] ??= await get("revision", {}, String);
-      const job = await get(`jobs/${unsettled.id}`, { method: "PUT", body, headers }, parseJob);
+      const path = `jobs/${unsettled.id}?snapshot=true&limit=${limit}`;
+      const job = await get(path, { method: "PUT", body, headers }, parseJob);
       unsettled = null;
       return job;
     } catch (error) {
@@ -91,7 +93,9 @@ export function parseJob(json) {
     name.slice(1),
     JSON.stringify(value).replace(STRING_OR_NUMBER, untag),
   ]);
-  return { ...JSON.parse(json), texts: Object.fromEntries(texts) };
+  const job = { ...JSON.parse(json), texts: Object.fromEntries(texts) };
+  if (job.snapshot) job.snapshot = parseSnapshot(json, (reply) => reply.snapshot);
+  return job;
 }
 
 /**
@@ -108,10 +112,10 @@ export async function getFile(path) {
 export const getSnapshot = (path, signal) => get(path, { signal }, parseSnapshot);
 
 /** JavaScript rounds long numbers, so each column also gets `texts`: its values as written. */
-function parseSnapshot(json) {
-  const snapshot = JSON.parse(json);
+function parseSnapshot(json, within = (reply) => reply) {
+  const snapshot = within(JSON.parse(json));
   const quoted = json.replace(STRING_OR_NUMBER, (word) => (word[0] === '"' ? word : `"${word}"`));
-  JSON.parse(quoted).columns.forEach(({ type, values }, at) => {
+  within(JSON.parse(quoted)).columns.forEach(({ type, values }, at) => {
     snapshot.columns[at].texts = /^decimal/.test(type) ? values.map(plainDigits) : values;
   });
   return snapshot;
@@ -128,7 +132,11 @@ function plainDigits(text) {
  * version because another page, or this one before a reload, may have shown that already.
  * `on` has the callbacks `snapshot`, `progress` and `broken`.
  */
-export async function follow({ id, progress }, limit, signal, on) {
+export async function follow({ id, progress, snapshot: answer }, limit, signal, on) {
+  if (answer) {
+    on.snapshot(answer);
+    return on.progress(progress);
+  }
   let after = Math.max(0, progress.version - 1);
   for (;;) {
     try {

@@ -10,6 +10,7 @@ import { $, report, reporting } from "./dom.js";
 import { offer, showMistake } from "./editor.js";
 import { OpenJob } from "./job.js";
 import { submission } from "./options.js";
+import { BLOCK } from "./pages.js";
 import "./system.js";
 
 const DOUBLE_CLICK_MS = 500;
@@ -47,7 +48,8 @@ $("query").addEventListener("submit", async (event) => {
   last = { body, at };
   $("run").disabled = true;
   try {
-    const job = await submit(body, ({ message }) => showMistake(`Trying again: ${message}`));
+    const onWait = ({ message }) => showMistake(`Trying again: ${message}`);
+    const job = await submit(body, BLOCK, onWait);
     history.pushState(null, "", `#${job.id}`);
     show(job);
   } catch (error) {

@@ -72,7 +72,7 @@ def take(engine, tmp_path, monkeypatch):
         refresher.histories.last_purge = AsyncMock(return_value=None)
         refresher.table = AsyncMock(return_value=table)
         refresher.places = AsyncMock(return_value=SourceState())
-        refresher._commit = AsyncMock(side_effect=lambda _, found, __: found)
+        refresher.commit = AsyncMock(side_effect=lambda _, found, __: found)
         entry = Entry(name="t", source=str(tmp_path))
         return await refresher.take(entry, looks, [SHARED], may_wait, busy)
 

@@ -33,9 +33,8 @@ def tables(found: list[Table]) -> None:
         ]
         for i in (table.info for table in found)
         for absent in [f"absent: {', '.join(i.absent)}" * bool(i.absent)]
-        for note in [
-            ". ".join(filter(None, ["private" * i.private, "pinned" * i.pinned, i.problem, absent]))
-        ]
+        for kind in ["pinned" * i.pinned + "announced" * (i.follow == "announced")]
+        for note in [". ".join(filter(None, ["private" * i.private, kind, i.problem, absent]))]
     ]
     listing(["name", "chunks", "size", "samples", "source", ""], rows)
 

@@ -79,6 +79,7 @@ def coordinator(config: Config, name: str | None, folder: Path) -> None:
 )
 @click.option("--listen", default="127.0.0.1:0", show_default=True, help="For other workers.")
 @click.option("--host", default="", help="The machine under its container.  [default: of --listen]")
+@click.option("--zone", default="", help="The rack or zone that it shares its failures with.")
 @with_config
 def worker(
     config: Config,
@@ -88,6 +89,7 @@ def worker(
     machine: str,
     listen: str,
     host: str,
+    zone: str,
 ) -> None:
     """Run a worker. It uses one core, so run one for each."""
     from foresum.cluster.launch import run_worker
@@ -97,7 +99,9 @@ def worker(
     listen = listen if ":" in listen else f"{listen}:0"
     if is_loopback(listen.rpartition(":")[0]) and not is_loopback(config.coordinators[0].host):
         click.echo("Warning: workers elsewhere cannot reach this one. See --listen.", err=True)
-    run_worker(config, name or default, folder, CLASSES[machine], listen, data, not name, host)
+    run_worker(
+        config, name or default, folder, CLASSES[machine], listen, data, not name, host, zone
+    )
 
 
 @click.group()

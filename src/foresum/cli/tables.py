@@ -8,6 +8,7 @@ from foresum.cli.options import POSITIVE, Address, with_address
 from foresum.cli.purge import purge
 
 Words = tuple[str, ...]
+FOLLOW = click.Choice(["watched", "announced"])
 
 
 @click.group()
@@ -30,6 +31,7 @@ def tables() -> None:
 @click.option("--copies", type=int, metavar="N", help="Of each file on the workers' own disks.")
 @click.option("--retention", type=POSITIVE, metavar="SECONDS", help="The age at which files go.")
 @click.option("--accept", default="", metavar="GLOB", help="Count files that are in dispute.")
+@click.option("--follow", type=FOLLOW, default="watched", help="Whether calls name its files.")
 @click.option("--wait", is_flag=True, help="Return only once samples and rollups are stored.")
 @click.option("--format", metavar="parquet|csv|jsonl", help="Of files whose names do not tell.")
 @click.option("--type", "types", multiple=True, metavar="COLUMN=TYPE", help="State a type.")
@@ -73,6 +75,7 @@ def add(address: Address, name: str, source: str, wait: bool, **options: Any) ->
 @click.option("--refresh-every", type=float, metavar="SECONDS", help="0 stops the timer.")
 @click.option("--copies", type=int, metavar="N", help="Of each file on the workers' own disks.")
 @click.option("--retention", type=float, metavar="SECONDS", help="The age at which files go, or 0.")
+@click.option("--follow", type=FOLLOW, help="Whether calls name its files.")
 @with_address
 def alter(address: Address, name: str, **options: Any) -> None:
     """Change a table's options, and keep what is built."""
@@ -114,6 +117,22 @@ def refresh(address: Address, name: str, **options: Any) -> None:
     from foresum.cli import listings
 
     listings.tables([address.connect().table(name).refresh(**options)])
+
+
+@tables.command()
+@click.argument("name")
+@click.argument("paths", nargs=-1)
+@click.option("--remove", multiple=True, metavar="GLOB", help="Files that stop counting.")
+@click.option("--accept-erased", is_flag=True, help="Count files though a purge erased them.")
+@with_address
+def announce(address: Address, name: str, paths: Words, **options: Any) -> None:
+    """Have files on the workers' disks count, and wait for their copies.
+
+    Each path is from its worker's data folder.
+    """
+    from foresum.cli import listings
+
+    listings.tables([address.connect().table(name).announce(paths, **options)])
 
 
 @tables.command()

@@ -5,7 +5,7 @@ import json
 import os
 import time
 import warnings
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from datetime import datetime
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
@@ -22,12 +22,14 @@ from foresum.client.transport import Reply, Transport, route
 from foresum.client.uploading import rows_of
 from foresum.model.arrow.export import MEDIA_TYPES
 from foresum.model.catalog.access import Token
+from foresum.model.catalog.entry import Follow
 from foresum.model.catalog.purge import PurgeInfo
 from foresum.model.codec import table_from_bytes, table_to_bytes
 from foresum.model.errors import Error, QueryError, TableError
 from foresum.model.job import SEEDS, Request, Tolerance
 from foresum.model.messages.api import (
     NO_ROOM,
+    Announcement,
     JobInfo,
     NewTable,
     PoolInfo,
@@ -39,6 +41,7 @@ from foresum.model.sql.parameters import portable
 from foresum.model.strict import whole
 
 T = TypeVar("T")
+Paths = str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
 Params = Sequence[Any] | Mapping[str, Any]
 
 PURGE_QUIET_SECONDS = 20.0
@@ -106,6 +109,19 @@ class Table:
         path = f"{route('tables', self.name, 'refresh')}?{urlencode(options)}"
         return _warned(self._update(self._transport.write("POST", path)))
 
+    def announce(
+        self, paths: Paths = (), *, remove: Paths = (), accept_erased: bool = False
+    ) -> "Table":
+        """Have these files of an announced table count, and return once they have their copies.
+
+        Each path is from its worker's data folder. The paths or globs in `remove` stop counting at
+        the same moment. To replace a file, name it in both.
+        """
+        lists = {"paths": _listed(paths), "remove": _listed(remove)}
+        files = _checked(Announcement, **lists, accept_erased=accept_erased)
+        path = route("tables", self.name, "files")
+        return _warned(self._update(self._transport.write("POST", path, files)))
+
     def alter(
         self,
         *,
@@ -116,6 +132,7 @@ class Table:
         refresh_every: float | None = None,
         copies: int | None = None,
         retention: float | None = None,
+        follow: Follow | None = None,
     ) -> Self:
         """Change these options, and keep all that is built and still wanted.
 
@@ -130,6 +147,7 @@ class Table:
             refresh_every=refresh_every,
             copies=copies,
             retention=retention,
+            follow=follow,
         )
         return self._update(self._transport.write("PATCH", route("tables", self.name), options))
 
@@ -185,6 +203,7 @@ class Connection:
         accept_erased: bool = False,
         retention: float | None = None,
         accept: str = "",
+        follow: Follow = "watched",
         **reader: Any,
     ) -> Table:
         """Make a table of a file, folder, glob or URL. It can be queried when this returns.
@@ -192,7 +211,8 @@ class Connection:
         A `private` table is read only by its owner, operators and those granted it.
         It follows its source, unless it is `pinned` to its files as of each refresh.
         For a `workers:` source, the pool keeps so many live `copies` of each file, and you may
-        state the `retention`: the age in seconds from which you delete files.
+        state the `retention`: the age in seconds from which you delete files. With
+        `follow="announced"`, it has the files that are there now, and only `announce` changes that.
         `reader` states what the files leave in doubt: `format`, `types`, `date_format`, `nulls`,
         `accept_duplicates`; for JSON, `quoted_numbers`; and for CSV, `header`, `columns`, `skip`,
         `separator`, `quoting`, `decimal`, `encoding`, `all_rows` and `accept_unterminated`.
@@ -219,6 +239,7 @@ class Connection:
             accept_erased=accept_erased,
             retention=retention,
             accept=accept,
+            follow=follow,
             reader=reader,
         )
         return _warned(self._table(self._transport.write("PUT", route("tables", name), table)))
@@ -436,6 +457,15 @@ def _warned(table: Table) -> Table:
     for warning in table.info.warnings:
         warnings.warn(harmless(f"table {table.name}: {warning}"), stacklevel=3)
     return table
+
+
+def _listed(paths: Paths) -> list[object]:
+    each = (
+        [paths]
+        if isinstance(paths, str | os.PathLike) or not isinstance(paths, Iterable)
+        else paths
+    )
+    return [os.fspath(path) if isinstance(path, os.PathLike) else path for path in each]
 
 
 def _folded(seed: int | None) -> int | None:

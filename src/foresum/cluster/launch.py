@@ -25,11 +25,12 @@ def run_worker(
     data: Path | None = None,
     is_default_name: bool = False,
     host: str = "",
+    zone: str = "",
 ) -> None:
     _prepare(name)
     from foresum.worker.node import serve_worker
 
-    serve_worker(config, name, folder, machine, listen, data, is_default_name, host)
+    serve_worker(config, name, folder, machine, listen, data, is_default_name, host, zone)
 
 
 def _prepare(name: str) -> None:

@@ -46,5 +46,7 @@ class Hello(Struct, frozen=True, omit_defaults=True):
     """Only coordinators are told. They answer `Refused` if the name is another's."""
     host: str = ""
     """The machine that it shares with other workers, if its address does not say, as in a pod."""
+    zone: str = ""
+    """The rack or zone that it shares its failures with."""
     stint: int = 0
     """How often its process has been cut off from every coordinator. Only they are told."""

@@ -1,7 +1,8 @@
 """The one test of whether a file is safe. Repairs, drains and the counts of short files all use it.
 
-A file is safe if it has as many sound copies as it should, on as many hosts as the pool allows.
-Workers that see one and the same file, as in a data folder that they share, have one copy together.
+A file is safe if it has as many sound copies as it should, in as many zones and on as many hosts
+as the pool allows. Workers that see one and the same file, as in a data folder that they share,
+have one copy together.
 """
 
 from collections.abc import Collection, Iterable, Mapping
@@ -23,6 +24,9 @@ class Safety:
         """`stated` is the table's `copies`. The originals of `failing` workers are in doubt."""
         self._hosts = {name: site.host for name, site in sites.items() if not site.is_leaving}
         self._most_hosts = len(set(self._hosts.values()))
+        has_zones = any(sites[name].zone for name in self._hosts)
+        self._zones = {name: sites[name].domain for name in self._hosts if has_zones}
+        self._most_zones = len(set(self._zones.values()))
         self._stated, self._failing = stated, failing
         self._changed = {(h, path) for h, paths in places.pending.items() for path in paths}
         self._rotten = {(h, id) for h, ids in places.rotten.items() for id in ids}
@@ -45,7 +49,15 @@ class Safety:
         """How far from safe sound copies on these workers would leave the file. 0 is safe."""
         names, goal, own = self.counted(holders), wanted(chunk, self._stated), disks(chunk)
         copies, hosts = {own.get(n, n) for n in names}, {self._hosts[n] for n in names}
-        return max(goal - len(copies), 0) + max(min(goal, self._most_hosts) - len(hosts), 0)
+        lack = max(goal - len(copies), 0) + max(min(goal, self._most_hosts) - len(hosts), 0)
+        if self._zones:
+            lack += max(min(goal, self._most_zones) - len({self._zones[n] for n in names}), 0)
+        return lack
+
+    def can_be_mended(self, chunk: Chunk) -> bool:
+        """Whether there is a copy to make more from, and another worker that would help."""
+        sound = self.counted(self.sound(chunk))
+        return bool(sound) and any(self.would_help(chunk, sound, name) for name in self._hosts)
 
     def would_help(self, chunk: Chunk, holders: Collection[str], name: str) -> bool:
         """Whether a copy on that worker would make the file safer than these do."""

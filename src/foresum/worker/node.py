@@ -113,6 +113,7 @@ def serve_worker(
     data: Path | None = None,
     is_default_name: bool = False,
     host: str = "",
+    zone: str = "",
 ) -> None:
     """Run a worker until it is stopped. `data` is the folder of its own chunks."""
 
@@ -122,7 +123,7 @@ def serve_worker(
         loop = asyncio.get_running_loop()
         loop.add_signal_handler(signal.SIGTERM, worker.drain)
         loop.add_signal_handler(signal.SIGINT, worker.stop)
-        await worker.run(listen, tenancy, host)
+        await worker.run(listen, tenancy, host, zone)
 
     pa.set_memory_pool(pa.system_memory_pool())  # the default pool keeps what it frees
     chunks = data or folder / "chunks"
@@ -179,7 +180,9 @@ class Worker:
         self._draining = self._is_leaving = False
         self._stopped = asyncio.Event()
 
-    async def run(self, address: str, tenancy: Tenancy | None = None, machine: str = "") -> None:
+    async def run(
+        self, address: str, tenancy: Tenancy | None = None, machine: str = "", zone: str = ""
+    ) -> None:
         """Raises `Refused` if its name is another worker's, and `Error` if a drain left files."""
         host = address.rpartition(":")[0]
         for named in (host, *(member.host for member in self._config.coordinators)):
@@ -200,7 +203,7 @@ class Worker:
         server = await listen(address, {**calls, **self._relay.handlers}, tls)
         bound, port = server.sockets[0].getsockname()[:2]
         host = socket.getfqdn() if ipaddress.ip_address(bound).is_unspecified else host
-        hello = Hello(self.name, f"{host}:{port}", self._machine, tenancy, machine)
+        hello = Hello(self.name, f"{host}:{port}", self._machine, tenancy, machine, zone)
         orders: Handlers = {**dict.fromkeys(get_args(Order), self._receive), **self.pieces.handlers}
         orders = {**orders, **dict.fromkeys(get_args(CustodyOrder), self._take_custody)}
         orders = {**orders, Prefetch: self._prefetch}

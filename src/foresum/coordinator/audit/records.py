@@ -264,6 +264,9 @@ def _detail(ask: service.UsersAsk[Any]) -> str:
             }
             if not said:
                 return ""
+        case service.AnnounceFiles(files=files):  # a path may spell a value that is purged
+            said = {"paths": len(files.paths), "remove": len(files.remove)}
+            said = said | {"accept_erased": True} if files.accept_erased else said
         case service.AlterTable(options=options):
             said = options
         case service.UploadTable(rows=rows, private=private):

@@ -49,6 +49,13 @@ class Attempt:
         mark = receipts.mark_key(self._call.table)
         return self._call.id, revision_of(self._mirror.records, mark)
 
+    async def current(self) -> Entry | None:
+        """The table as it now stands, for a call that waits on. Raises if its client has left."""
+        await self._mirror.sync()
+        await self._require_caller()
+        record = self._mirror.records.get(key_of(self._call.table))
+        return record and decode(record.value, Entry)
+
     async def run(self, step: Callable[[], Awaitable[None]]) -> Entry | None:
         """Repeat a step, which ends in `commit`, until the call is settled. Gives its outcome."""
         try:

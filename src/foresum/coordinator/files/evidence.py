@@ -34,7 +34,7 @@ from foresum.coordinator.pool.workers import Workers
 from foresum.model.catalog.entry import UNWITNESSED, SourceState
 from foresum.model.messages.api import NO_WAIVER, Waiver
 from foresum.model.table import POOL, Chunk, Table
-from foresum.tables import SHARED, Listed
+from foresum.tables import SHARED, Findings, Listed
 from foresum.tables.erased import Identify, Screen, matching
 from foresum.tables.replicas import BeginsWith, FindWitnessed, copying_seconds
 from foresum.tables.sources.listing import as_listed
@@ -60,6 +60,8 @@ class Terms:
     """Whether footers are to be held to their rows now, as no sample will."""
     removed: Set[str] = frozenset()
     """Paths that are to end, as if the waiver removed them."""
+    findings: dict[bytes, Findings] | None = None
+    """If given, it keeps what inspections find, by worker and order, for another try."""
 
     @property
     def applied_screen(self) -> Screen:

@@ -136,6 +136,15 @@ class Follower:
         self._is_hurried = self._is_running = self._lacked_workers = False
         self._wake, self._ended = asyncio.Event(), asyncio.Event()
         self._missed = alru_cache(1)(self._find_missed)
+        self._begin()
+
+    def _begin(self) -> None:
+        """For a subclass's own state."""
+
+    def stop(self) -> None:
+        """Nobody may wait any longer for its rounds, which have been cancelled."""
+        self.tried = inf
+        self._ended.set()
 
     @property
     def is_suspect(self) -> bool:
@@ -382,7 +391,8 @@ class Follower:
         elif missed and not looks.failed:
             self.unchecked = self._absence = (
                 f"new files may be on {in_brief(missed)} alone, which is not connected (if it is "
-                "gone for good, refresh with forget_absent)"
+                "gone for good, refresh with forget_absent. No absence makes a table stale that "
+                "has follow='announced')"
             )
         elif self._unfinished and not (looks.failed or self.entry.refresh_problem):
             self.unchecked = f"{in_brief(self._unfinished)} is still being written"
@@ -413,7 +423,8 @@ class Follower:
         """
         outrun: list[tuple[Table, Looks]] = []
         while True:
-            entry = self.entry
+            if (entry := self.entry).is_announced:
+                raise NotFound(f"{entry.name} is no longer watched")
             places = await self._refresher.places(entry)
             if (ended := await self._departures.settle(entry, self._as_of)) is None:
                 await self._is_newest(entry)

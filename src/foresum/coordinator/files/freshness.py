@@ -22,6 +22,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.files import content_hashes
+from foresum.coordinator.files.announced_follower import AnnouncedFollower
 from foresum.coordinator.files.follower import Follower
 from foresum.coordinator.files.listings import UNKNOWN_LISTING, Differences, Looker, differences
 from foresum.coordinator.files.lookups import Lookups
@@ -84,7 +85,7 @@ class Following:
     def look_after(self, entries: list[Entry]) -> None:
         followed = {entry.lineage: entry for entry in entries if entry.source}
         for lineage in self._followers.keys() - followed.keys():
-            del self._followers[lineage]
+            self._followers.pop(lineage).stop()
             self._proved.pop(lineage, None)
             self._tasks.pop(lineage).cancel()
             if reading := self._hashing.pop(lineage, None):
@@ -111,6 +112,8 @@ class Following:
     def stop(self) -> None:
         self._scrubs.look_after({})
         self._background.cancel()
+        for follower in self._followers.values():
+            follower.stop()
 
     def hear(self, notice: Stirred) -> None:
         for follower in self._followers.values():
@@ -122,9 +125,11 @@ class Following:
 
         A job's 30 s are counted from when it was `asked`, however long it has waited since.
         """
-        if (follower := self._followers.get(entry.lineage)) is None:
+        if entry.lineage not in self._followers:
             return entry
-        follower.learn(entry)
+        if (follower := self._follower(entry)).entry.is_announced:
+            damage = in_brief(self._scrubs.doubts(entry := follower.entry), "; ")
+            return replace(entry, absent=follower.absent, refresh_problem=damage or None)
         entry, clock, now = follower.entry, time.time(), time.monotonic()  # a pause adds to age
         drift = entry.drift[1] if entry.drift[0] == entry.surveys else ""
         doubts = {*(follower.firm_doubts or [drift])} - {"", entry.refresh_problem}
@@ -179,6 +184,8 @@ class Following:
             entry = await self._pin_with_rows(follower, asked)
         else:
             entry = self._pin(follower, entry, asked)
+        if entry.is_announced:  # it lacks nothing that absent workers have
+            return replace(entry, absent=())
         if self._has_drifted(entry):  # so that a job reads each file that it needs, or fails by it
             entry = replace(entry, synopsis=None)
         if not entry.refresh_problem and (late := await self._unlisted(follower)):
@@ -274,6 +281,10 @@ class Following:
             return set()
         return {name for name, at in times.items() if follower.has_checked([name], at)}
 
+    def has_aside(self, lineage: str) -> bool:
+        follower = self._followers.get(lineage)
+        return bool(follower and (follower.aside or follower.unclaimed))
+
     def failing(self, lineage: str) -> set[str]:
         """The holders whose files are in doubt, as when their disks cannot be read."""
         follower = self._followers.get(lineage)
@@ -321,7 +332,7 @@ class Following:
     async def list_whole(self, entry: Entry, chunk: Chunk) -> None:
         """So that the next round proves it checked. A watched source is seldom listed whole."""
         places, holders = await self._refresher.places(entry), chunk.holders or (SHARED,)
-        if set(holders).issubset(self._looker.holders(entry.source)):
+        if not entry.is_announced and set(holders).issubset(self._looker.holders(entry.source)):
             await self._looker.look(entry.source, places, holders, is_thorough=True)
 
     def _has_drifted(self, entry: Entry) -> bool:
@@ -332,11 +343,17 @@ class Following:
         return zlib.crc32(entry.lineage.encode()) % self._seat[1] == self._seat[0]
 
     def _follower(self, entry: Entry) -> Follower:
-        if (follower := self._followers.get(entry.lineage)) is None:
-            follower = Follower(entry, self._leads(entry), *self._parts)
+        if follower := self._followers.get(entry.lineage):
+            follower.learn(entry)
+            if (entry := follower.entry).is_announced != isinstance(follower, AnnouncedFollower):
+                self._tasks.pop(entry.lineage).cancel()
+                follower.stop()
+                follower = None
+        if follower is None:
+            kind = AnnouncedFollower if entry.is_announced else Follower
+            follower = kind(entry, self._leads(entry), *self._parts)
             self._followers[entry.lineage] = follower
             self._tasks[entry.lineage] = self._background.start(self._follow(follower))
-        follower.learn(entry)
         return follower
 
     async def _follow(self, follower: Follower) -> None:
@@ -348,7 +365,7 @@ class Following:
 
         So too those whose files were struck off by a coordinator that cannot reach them.
         """
-        if not follower.entry.source.startswith(ON_WORKERS):
+        if follower.entry.is_announced or not follower.entry.source.startswith(ON_WORKERS):
             return set()
         places, live = await self._refresher.places(follower.entry), self._looker.workers.live
         digests = {} if follower.entry.pinned else places.digests
@@ -399,6 +416,8 @@ class Following:
 
     async def _verify_lookup(self, follower: Follower) -> None:
         """Every holder is looked at. A join never uses the old rows of a rewritten one."""
+        if follower.entry.is_announced:
+            return
         for is_last in (False, False, True):
             entry = follower.entry
             holders = list(self._looker.holders(entry.source))

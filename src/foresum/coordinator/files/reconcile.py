@@ -39,6 +39,7 @@ from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.synopses.pack_holders import ask_all
 from foresum.engine import Engine, quote
 from foresum.model.catalog.entry import SourceState
+from foresum.model.codec import encode
 from foresum.model.errors import Error, TableError, Unavailable
 from foresum.model.table import NO_TABLE, Chunk, ReaderOptions, Table
 from foresum.tables import (
@@ -47,6 +48,7 @@ from foresum.tables import (
     Findings,
     Hashed,
     HashWhole,
+    Inspect,
     Listed,
     ReadWhole,
     Survey,
@@ -147,21 +149,13 @@ async def resurvey(
     outcome = await _judge(evidence := Evidence(workers, previous, places, looks, terms, forgotten))
 
     struck = await asyncio.to_thread(outcome.without_struck)
-    for basis in await asyncio.to_thread(amending.extract, struck, evidence.fates), struck:
-        begin = partial(
-            Survey, basis.name, previous=basis, source=source, declared=_declared(seen), busy=busy
-        )
-        listings = await asyncio.to_thread(outcome.listings, basis)
-        try:
-            found, after, denied = await _inspect(workers, begin, listings, terms, is_hasty)
-        except TableError as error:
-            if left_out := outcome.told_refused()[0]:
-                raise TableError("; ".join([str(error), in_brief(left_out, "; ")])) from error
-            raise
-        after = await asyncio.to_thread(replicas.carried_over, basis, after)
-        if table := await asyncio.to_thread(amending.splice, struck, basis, after):
-            break
-    assert table is not None
+    facts = evidence.fates, outcome.listings, terms, is_hasty, _declared(seen), busy
+    try:
+        table, basis, after, found, denied = await changed(workers, source, struck, *facts)
+    except TableError as error:
+        if left_out := outcome.told_refused()[0]:
+            raise TableError("; ".join([str(error), in_brief(left_out, "; ")])) from error
+        raise
     table = await asyncio.to_thread(outcome.with_untaken, table)
     table = await asyncio.to_thread(remembering, previous, table)
     await ask_all(workers, await asyncio.to_thread(outcome.outlived, table), type(None))
@@ -184,6 +178,40 @@ async def resurvey(
         is_overtaken=found.is_overtaken,
         witnesses=outcome.witnesses,
     )
+
+
+class Change(NamedTuple):
+    table: Table
+    basis: Table
+    after: Table
+    """These two are the part of it that was surveyed, as it was and as it is."""
+    survey: Survey
+    denied: list[str]
+
+
+async def changed(
+    workers: Workers,
+    source: str,
+    previous: Table,
+    paths: Collection[str],
+    listings: Callable[[Table], Listings],
+    terms: Terms,
+    is_hasty: bool = False,
+    declared: Declared | None = None,
+    busy: Collection[str] = (),
+) -> Change:
+    """At these paths. `listings` gives the copies that are to count in place of a table's."""
+    for basis in await asyncio.to_thread(amending.extract, previous, paths), previous:
+        begin = partial(
+            Survey, basis.name, previous=basis, source=source, declared=declared, busy=busy
+        )
+        now = await asyncio.to_thread(listings, basis)
+        found, after, denied = await _inspect(workers, begin, now, terms, is_hasty)
+        after = await asyncio.to_thread(replicas.carried_over, basis, after)
+        if table := await asyncio.to_thread(amending.splice, previous, basis, after):
+            break
+    assert table is not None
+    return Change(table, basis, after, found, denied)
 
 
 async def _judge(evidence: Evidence) -> Outcome:
@@ -259,7 +287,7 @@ async def _inspect(
             )
             orders.append((order.timed(batch), _only(holder), CALL_SECONDS + reading))
     senders = [only[0] if only else SHARED for _, only, _ in orders]
-    findings = list(zip(senders, await ask_each(workers, orders, Findings), strict=True))
+    findings = list(zip(senders, await _findings(workers, orders, terms), strict=True))
     findings, denied = await screened(workers, screen, findings)
     if denied:
         listings = {h: [f for f in listings[h] if (h, f.path) not in denied] for h in listings}
@@ -283,6 +311,17 @@ async def _inspect(
     for (holder, _), hashed in zip(doubted, await ask_each(workers, hashing, Hashed), strict=True):
         found.receive_hash(holder, hashed)
     return found, await asyncio.to_thread(assemble, found), remedies.for_denied(denied)
+
+
+async def _findings(
+    workers: Workers, orders: list[tuple[Inspect, list[str], float]], terms: Terms
+) -> list[Findings]:
+    if (kept := terms.findings) is None:
+        return await ask_each(workers, orders, Findings)
+    keys = [encode(each[:2]) for each in orders]
+    due = {key: each for key, each in zip(keys, orders, strict=True) if key not in kept}
+    kept.update(zip(due, await ask_each(workers, list(due.values()), Findings), strict=True))
+    return [kept[key] for key in keys]
 
 
 async def _try_to_hash(workers: Workers, found: Survey, copies: list[tuple[str, Listed]]) -> None:

@@ -21,6 +21,7 @@ from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.renames import with_renames
 from foresum.coordinator.files import (
+    announcements,
     forgetting,
     losses,
     orphan_replicas,
@@ -112,17 +113,19 @@ class Refresher:
             if entry.is_lookup:
                 return await attempt.commit(entry, revision) if attempt else None
             try:
-                if await self._commit(entry, await self._noting(entry, waiver), attempt):
+                if await self.commit(entry, await self._noting(entry, waiver), attempt):
                     return None
             except NotFound:  # a version's blobs are swept soon after another has taken its place
                 if (await self._entries.require(name))[0].survey == entry.survey:
                     raise
 
     async def _noting(self, entry: Entry, waiver: Waiver) -> Surveyed:
+        if entry.is_announced:
+            facts = await self.table(entry), await self.places(entry)
+            terms = await self.terms(entry, waiver)
+            return await announcements.refreshed(self._workers, entry, *facts, terms)
         try:
-            screen = await self.histories.screen(entry.name, entry.source, await self.table(entry))
-            terms = await self._terms(entry, screen, waiver, [entry.name])
-            return await self._resurvey(entry, terms)
+            return await self._resurvey(entry, await self.terms(entry, waiver))
         except TableError as error:
             await self._note(entry, str(error))
             raise TableError(str(error)) from error
@@ -146,9 +149,7 @@ class Refresher:
         if looks.is_torn and may_wait:
             raise Unsettled("its files are being moved")
         before, places = await self.table(entry), await self.places(entry)
-        screen = await self.histories.screen(entry.name, entry.source, before)
-        terms = await self._terms(entry, screen, NO_WAIVER, [entry.name])
-        terms = dataclasses.replace(terms, removed=deleted)
+        terms = dataclasses.replace(await self.terms(entry, NO_WAIVER), removed=deleted)
         found = await reconcile.resurvey(
             self._workers, entry.source, before, places, looks, listed, terms, True, busy
         )
@@ -160,7 +161,11 @@ class Refresher:
         is_news = (found.places, found.problem) != (places, entry.refresh_problem)
         if _is_same(before, found.table) and not is_news:
             return entry
-        return await self._commit(entry, found, None)
+        return await self.commit(entry, found, None)
+
+    async def terms(self, entry: Entry, waiver: Waiver) -> Terms:
+        screen = await self.histories.screen(entry.name, entry.source, await self.table(entry))
+        return await self._terms(entry, screen, waiver, [entry.name])
 
     async def _terms(
         self, entry: Entry, screen: Screen, waiver: Waiver, names: Collection[str]
@@ -206,7 +211,7 @@ class Refresher:
         problems = filter(None, [entry.refresh_problem, *unsure])
         places = places or await self.places(entry)
         places = await asyncio.to_thread(renumbered, places, await self.table(entry), table)
-        return await self._commit(entry, Surveyed(table, places, [], list(problems)), None)
+        return await self.commit(entry, Surveyed(table, places, [], list(problems)), None)
 
     async def strike_lost(self, entry: Entry, looks: Looks) -> bool:
         """Of a pinned table, as holders are no part of what it keeps to. Says if any were lost."""
@@ -245,7 +250,7 @@ class Refresher:
             if newest.survey != entry.survey:
                 entry = newest
                 continue
-            if entry.pinned or not found.wanted:
+            if entry.pinned or entry.is_announced or not found.wanted:
                 return entry, found, _told(entry, found, {a.label.path for a in found.wanted})
             found = await orphan_replicas.search(*facts, self._workers.live, entry.source, table)
             screen = await self.histories.screen(entry.name, entry.source, table)
@@ -254,7 +259,7 @@ class Refresher:
             )
             told = [*filter(None, [entry.refresh_problem]), *remedies.for_doubted(after, places)]
             taken = Surveyed(after, places, [], list(set(told)))
-            if new := entry if _is_same(table, after) else await self._commit(entry, taken, None):
+            if new := entry if _is_same(table, after) else await self.commit(entry, taken, None):
                 return new, found, _told(entry, found, lacking)
 
     async def _with_reclaimed(
@@ -462,7 +467,7 @@ class Refresher:
                 if await self._entries.write(replace(now, refresh_problem=problem), revision):
                     return
 
-    async def _commit(
+    async def commit(
         self, surveyed: Entry, found: Surveyed, attempt: Attempt | None
     ) -> Entry | None:
         """None if the survey is spoilt. Samples that were stored meanwhile do not spoil it."""

@@ -35,7 +35,7 @@ def pin(
     lookups = {name: e.lookup for name, e in entries.items() if e.lookup and e is not main}
     guards = {e.name: replace(e.guard, is_made=e.is_made) for e in entries.values()}
     pinned = main.table or "", main.synopsis, lookups
-    times = [entry.checked or 0.0 for entry in entries.values() if entry.source]
+    times = [e.checked or 0.0 for e in entries.values() if e.source and not e.is_announced]
     return replace(
         Job(id, user, time.time(), request, *pinned, ANSWERS_EDITION, stale=stale, guards=guards),
         lineage=main.lineage,

@@ -1,11 +1,11 @@
 """Chooses which copies to make next, and on which workers. It does no input or output.
 
-Whatever has the fewest live copies goes first. A copy goes to a host that has none, if there is
-one. Among those, rendezvous hashing picks the worker, so a retry picks the same, and each worker
+Whatever has the fewest live copies goes first. A copy goes to a zone that has none, or else to such
+a host. Among those, rendezvous hashing picks the worker, so a retry picks the same, and each worker
 gets a share that follows its weight.
 """
 
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from hashlib import blake2b
 from itertools import chain
 from typing import NamedTuple
@@ -25,6 +25,8 @@ class Need(NamedTuple):
     """The workers that rank last for a copy."""
     admits: Callable[[str, list[str]], bool] | None = None
     """Whether a worker may be given a copy, besides those that these have, if not just any may."""
+    preferred: Sequence[str] = ()
+    """The workers that rank first for a copy."""
 
 
 class Copy(NamedTuple):
@@ -47,6 +49,16 @@ def plan(needs: Iterable[Need], pool: Mapping[str, Site]) -> Iterator[Copy]:
     names = [name for name, site in pool.items() if site.weight and not site.is_leaving]
     seeds = np.array([_hash(name) for name in names], np.uint64)
     weights = np.array([pool[name].weight for name in names])
+    takers, has_zones = set(names), any(site.zone for site in pool.values())
+
+    def rank(need: Need) -> Iterator[str]:
+        yield from (name for name in need.preferred if name in takers and name not in need.shunned)
+        mixed = (seeds ^ np.uint64(_hash(need.key))) * np.uint64(0x9E3779B97F4A7C15)
+        mixed = (mixed ^ mixed >> np.uint64(32)) * np.uint64(0xD6E8FEB86659FD93)
+        ranked = np.argsort(-np.log((mixed + 0.5) / 2.0**64) / weights)
+        yield from (names[n] for n in ranked if names[n] not in need.shunned)
+        yield from (names[n] for n in ranked if names[n] in need.shunned)
+
     short = [(need, staying(need.holders, pool)) for need in needs]
     for count in range(max((need.wanted for need, _ in short), default=0)):
         for need, held in short:
@@ -54,15 +66,14 @@ def plan(needs: Iterable[Need], pool: Mapping[str, Site]) -> Iterator[Copy]:
                 continue
             if not (sources := tuple(name for name in need.holders if name in pool)):
                 continue
-            mixed = (seeds ^ np.uint64(_hash(need.key))) * np.uint64(0x9E3779B97F4A7C15)
-            mixed = (mixed ^ mixed >> np.uint64(32)) * np.uint64(0xD6E8FEB86659FD93)
-            ranked = np.argsort(-np.log((mixed + 0.5) / 2.0**64) / weights)
-            if need.shunned:
-                is_shunned = [names[n] in need.shunned for n in ranked]
-                ranked = ranked[np.argsort(is_shunned, kind="stable")]
-            hosts = {pool[name].host for name in held}
-            apart = (names[n] for n in ranked if pool[names[n]].host not in hosts)
-            others = (names[n] for n in ranked if names[n] not in held)
+            zones, hosts = {pool[n].domain for n in held}, {pool[n].host for n in held}
+            apart = chain(
+                (name for name in rank(need) if pool[name].domain not in zones)
+                if has_zones
+                else (),
+                (name for name in rank(need) if pool[name].host not in hosts),
+            )
+            others = (name for name in rank(need) if name not in held)
             able = (n for n in chain(apart, others) if not need.admits or need.admits(n, held))
             if target := next(able, None):
                 held.append(target)

@@ -13,6 +13,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from foresum.coordinator.pool.placement import Copy, staying
+from foresum.coordinator.replicas.groups import Groups
 from foresum.coordinator.replicas.shares import Shares
 from foresum.model.catalog.entry import Entry, SourceState
 from foresum.model.synopses.placement import Site
@@ -21,6 +22,7 @@ from foresum.tables.replicas import (
     Replica,
     family_of,
     piece_of,
+    wanted,
     with_chunks,
     with_holders,
     with_piece,
@@ -59,6 +61,10 @@ class Short(NamedTuple):
     places: SourceState
     aside: Replica | None = None
     """One of its replicas, if no table has it."""
+    is_awaited: bool = False
+    """Whether a writer may be waiting for its copies."""
+    group: tuple[str, ...] = ()
+    """The workers to give them to. After a loss any will do, so that all share in the repair."""
 
     @property
     def extant(self) -> list[str]:
@@ -90,6 +96,8 @@ class Reckoning:
     """By the id of each of those, its chunk, and the holders whose copies make it spare."""
     rotten: dict[str, list[str]] = field(default_factory=dict)
     """As `SourceState.rotten` should be."""
+    is_awaited: bool = False
+    """Whether a writer may be waiting for some of the changes."""
 
     def is_urgent(self, table: Table, pool: Pool) -> bool:
         """Whether a job or a draining worker may be waiting for these changes."""
@@ -118,7 +126,7 @@ def reckon(
         table = with_chunks(table, found.changed)
     family, named = family_of(entry.name), {chunk.piece: chunk for chunk in table.chunks}
     has_unnamed = any(id.startswith(family) and id not in named for id in pool.keepers)
-    shares, plain = Shares(table, pool.speeds), []
+    shares, groups, plain = Shares(table, pool.speeds), Groups(table, pool.sites, pool.speeds), []
     for id in sorted(named.keys() & {*pool.rotten, *pool.spoilt}):
         unsound = {*pool.rotten.get(id, ())}.difference(h for h, _, _ in named[id].copies)
         for name in sorted(unsound.union(pool.spoilt.get(id, ()))):
@@ -141,8 +149,12 @@ def reckon(
                 chunk = with_holders(chunk, [name])
                 found.regained[name].add(old.path)
             new = with_holders(chunk, missing, unnamed.difference(chunk.holders))
+            is_new = len(live) == len(old.holders)
+            is_awaited = is_new and entry.is_announced
+            found.is_awaited |= is_awaited and new.holders != old.holders
             if safety.lack(new, sound := safety.sound(new)):
-                found.short.append(Short(new, sound, safety, places))
+                group = groups.of(old, wanted(old, entry.copies)) if is_new else ()
+                found.short.append(Short(new, sound, safety, places, None, is_awaited, group))
         else:
             able = sorted(unnamed.difference(chunk.holders, rotten).union(set(live) & {*replicas}))
             needy = [name for name in able if shares.needs(name, old)]

@@ -72,7 +72,7 @@ def unsafe(short: Iterable[Short], pool: Pool, has_silent: bool) -> dict[str, Le
 async def untaken(catalog: Catalog, name: str, tables: Iterable[Entry]) -> Left:
     """The files on that worker's disk now that these versions lack, and the deletions."""
     left, refresher = Left([], []), catalog.refresher
-    for entry in tables:
+    for entry in (entry for entry in tables if not entry.is_announced):
         facts = entry.source, (places := await refresher.places(entry)), [name]
         looks = await refresher.looker.look(*facts, timeout=HOLDER_SECONDS, is_thorough=True)
         if (seen := looks.seen.get(name)) is None or seen.doubt:

@@ -44,7 +44,7 @@ from foresum.model.catalog.access import Caller
 from foresum.model.catalog.entry import TABLES, Entry, SourceState
 from foresum.model.catalog.purge import HISTORIES
 from foresum.model.errors import ChunkError, DiskFull, Error, NotFound, Unavailable
-from foresum.model.synopses.placement import Site, machine_of
+from foresum.model.synopses.placement import site_of
 from foresum.model.table import Chunk
 from foresum.system import Background, wait_for
 from foresum.tables import ON_WORKERS
@@ -75,6 +75,8 @@ PUT_OFF_SECONDS = 20.0
 GATHER_SECONDS_EACH = 3e-3
 """A commit waits for the copies that are still to come, for up to so long for each of the table's
 chunks. Every planner must load the new version before its next job."""
+WRITERS_SECONDS = 2.0
+"""But no longer, if a writer may be waiting."""
 QUEUED_BYTES, QUEUED_FILES = 256 << 20, 64
 """A worker is given no more to copy while it has so much still to receive."""
 MOST_NAMED = 20
@@ -265,7 +267,7 @@ class FileRepair:
         members, rotted = self._members.items(), defaultdict[str, set[str]](set)
         is_draining = any(member.is_leaving for _, member in members)
         sites = {
-            name: Site(machine_of(m.worker.hello), m.is_leaving, float(is_able))
+            name: site_of(m.worker.hello, m.is_leaving, float(is_able))
             for name, m in members
             for is_able in [m.stock is not None and m.rests_until < now]
             if m.is_leaving or not is_draining or (m.stock is not None and m.worker.is_answering)
@@ -307,7 +309,10 @@ class FileRepair:
             return True
         now = time.monotonic()
         waited = now - self._put_off.setdefault(entry.lineage, now)
-        may_gather = is_copying and waited < GATHER_SECONDS_EACH * entry.chunks
+        most = GATHER_SECONDS_EACH * entry.chunks
+        may_gather = is_copying and waited < (
+            min(most, WRITERS_SECONDS) if found.is_awaited else most
+        )
         if (may_gather and not found.is_urgent(table, pool)) or (
             refresher.is_surveying(entry.name) and waited <= PUT_OFF_SECONDS
         ):
@@ -350,7 +355,8 @@ class FileRepair:
         most = len(file.safety.counted(sound)) + file.safety.lack(chunk, sound)
         most *= bool(self._sources(chunk.piece, sound, ""))
         shunned = set(chunk.holders).difference(sound).union(suspects)
-        return Need(chunk.piece, chunk.size, sound, most, shunned, partial(self._admits, file))
+        admits = partial(self._admits, file)
+        return Need(chunk.piece, chunk.size, sound, most, shunned, admits, file.group)
 
     def _begin_copies(self, short: list[Short], pool: Pool) -> None:
         """Whichever end fails a copy, the worker at fault is the one that fails the most."""
@@ -363,13 +369,15 @@ class FileRepair:
         needs = [
             self._need(file, suspects)
             for id, file in files.items()
-            if self._short_since[id] < now - GRACE_SECONDS or not leaving.isdisjoint(file.sound)
+            if self._short_since[id] < now - GRACE_SECONDS
+            or file.is_awaited
+            or not leaving.isdisjoint(file.sound)
             if id not in queued
         ]
         needs.sort(
             key=lambda need: (set(need.holders) <= {*suspects}, not leaving & {*need.holders})
         )
-        for copy in islice(plan(needs, pool.sites), 4 * QUEUED_FILES):
+        for copy in islice(plan(needs, pool.sites), 4 * max(QUEUED_FILES, len(members))):
             target, file = members.get(copy.target), files[copy.key]
             sizes = target.queued_from(copy.sources) if target else [QUEUED_BYTES]
             if target and len(sizes) < QUEUED_FILES and sum(sizes) < QUEUED_BYTES:

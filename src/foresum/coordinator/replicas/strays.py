@@ -65,6 +65,8 @@ Owner = tuple[Entry, Table, dict[str, Chunk]]
 """A table, with its chunks by the ids of their replicas."""
 MOST_LABELS = 256
 """A worker is given so many at a time, as it syncs each."""
+UNANNOUNCED_SECONDS = 3600.0
+"""An announced file is copied before its table has it."""
 log = logging.getLogger(__name__)
 
 
@@ -118,6 +120,7 @@ class Sweeper:
         for name, replica in rest:
             patience = seconds if replica.family in owners else dropped_seconds
             fate, owner = fates.get(replica.id, "unknown"), owners.get(replica.family)
+            patience = UNANNOUNCED_SECONDS if owner and owner[0].is_announced else patience
             is_spare = is_settled(fate, replica.label, owner[1] if owner else None)
             if not (is_spare or _has_twin(replica, owners, held)):
                 aside[name].append(replica)

@@ -39,6 +39,7 @@ class TableAnswers:
             service.AddTable: self._add,
             service.AlterTable: self._alter,
             service.RefreshTable: self._refresh,
+            service.AnnounceFiles: self._announce,
             service.UploadTable: self._upload,
             service.DropTable: self._drop,
             service.ShareTable: self._share,
@@ -80,16 +81,31 @@ class TableAnswers:
 
     async def _refresh(self, visit: Visit, ask: service.RefreshTable) -> TableInfo | None:
         await self._mirror.sync()
-        if RECEIPTS + ask.call not in self._mirror.records:
-            old = self._access.table(ask.caller, ask.name)
-            self._access.require_table(ask.caller, old, "refresh")
+        old = self._require_refresher(ask)
         waiver = Waiver(*(getattr(ask, name) for name in Waiver.__struct_fields__))
         entry = await self._catalog.refresh(self.attempt(visit, ask), ask.name, waiver)
         if entry:
             with suppress(Denied):  # it may have been closed meanwhile, but the refresh is done
                 self._access.require_table(ask.caller, entry, "read")
-                return self._info(ask.caller, entry)
+                info = self._info(ask.caller, entry)
+                idle = await self._catalog.idle_globs(old, entry, waiver) if old else []
+                return replace(info, warnings=(*info.warnings, *idle))
         return None
+
+    async def _announce(self, visit: Visit, ask: service.AnnounceFiles) -> TableInfo | None:
+        await self._mirror.sync()
+        self._require_refresher(ask)
+        attempt = self.attempt(visit, ask)
+        entry = await self._catalog.announcer.announce(attempt, ask.name, ask.files)
+        return self._info(ask.caller, entry) if entry else None
+
+    def _require_refresher(self, ask: service.TableWrite[Any]) -> Entry | None:
+        """Gives the table, unless the call has been settled."""
+        if RECEIPTS + ask.call in self._mirror.records:
+            return None
+        old = self._access.table(ask.caller, ask.name)
+        self._access.require_table(ask.caller, old, "refresh")
+        return old
 
     async def _upload(self, visit: Visit, ask: service.UploadTable) -> TableInfo | None:
         rows = await self._catalog.read_upload(ask.caller.user, ask.name, memoryview(ask.stream))
@@ -106,15 +122,22 @@ class TableAnswers:
         await self._catalog.share(attempt, ask.name, ask.grant, ask.is_granted, ask.caller)
 
     def attempt(self, visit: Visit, ask: service.TableWrite[Any]) -> Attempt:
-        is_ordering = not isinstance(ask, service.RefreshTable)
+        """Calls that only add files undo only a removal, so they need not shut out each other."""
+        only_adds = isinstance(ask, service.AnnounceFiles) and not ask.files.remove
+        is_ordering = not (only_adds or isinstance(ask, service.RefreshTable))
+        is_ordering |= isinstance(ask, service.RefreshTable) and self._removes_announced(ask)
         record = tuple(records.as_put(records.of_write(ask, self._access.entry(ask.name))).items())
         since = own_revision(self._mirror.records, ask.since)
-        may_undo = is_ordering and not isinstance(ask, PurgeTable)
+        may_undo = (is_ordering or only_adds) and not isinstance(ask, PurgeTable)
         if (is_undated := may_undo and since is None) and (old := self._access.entry(ask.name)):
             self._access.require_table(ask.caller, old, "read")  # before it is asked for a revision
         call = Call(ask.call, ask.name, since, is_ordering, is_undated, record, "", ask.caller)
         call = call._replace(heeds_refreshes=may_undo)
         return self._catalog.attempt(call, partial(visit.require_caller, ask.ticket))
+
+    def _removes_announced(self, ask: service.RefreshTable) -> bool:
+        entry = self._access.entry(ask.name)
+        return bool(entry and entry.is_announced and (ask.remove or ask.forget_absent))
 
     def _info(self, caller: Caller, entry: Entry) -> TableInfo:
         entry, grants = self._catalog.following.describe(entry), self._access.grants(caller, entry)
@@ -142,4 +165,7 @@ class TableAnswers:
             readers=tuple(sorted(grant.user for grant in grants if grant.user)),
             grants=tuple(grants),
             absent=entry.absent,
+            follow=entry.follow,
+            copies=entry.copies,
+            retention=entry.retention,
         )

@@ -16,7 +16,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from foresum.coordinator.pool.placement import Need, plan, staying
-from foresum.model.synopses.placement import Site
+from foresum.model.synopses.placement import Site, domains_of
 from foresum.model.synopses.synopsis import Pack
 from foresum.synopses.samples import holders
 from foresum.synopses.samples.calls import Stock
@@ -87,11 +87,12 @@ def _restore(
     speeds: Mapping[str, float],
     copies: Mapping[str, list[str]],
 ) -> list[Pack]:
-    """A pack that lies all on one host gets one more holder, if the pool has another host."""
-    needs, names, hosts = [], dict[str, list[str]](), {sites[name].host for name in speeds}
+    """A pack that lies all in one zone or on one host gets one more holder, if there is another."""
+    needs, names, domains = [], dict[str, list[str]](), domains_of(sites)
+    is_spread = len({(sites[name].zone, sites[name].host) for name in speeds}) > 1
     for pack in packs:
         names[pack.id] = held = staying(pack.holders, sites) or staying(copies[pack.id], sites)[:1]
-        is_crowded = len(hosts) > 1 and len({sites[name].host for name in held}) == 1
+        is_crowded = is_spread and len({domains[name] for name in held}) == 1
         if len(held) < (wanted := max(holders.least_copies(pack), len(held) + is_crowded)):
             needs.append(Need(pack.id, pack.size, tuple(held or copies[pack.id]), wanted))
     for copy in plan(needs, sites):

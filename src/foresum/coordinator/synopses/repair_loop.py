@@ -27,7 +27,7 @@ from foresum.ledger import Mirror
 from foresum.model.catalog.entry import TABLES, Entry
 from foresum.model.codec import decode
 from foresum.model.errors import Error, NotFound, Unavailable
-from foresum.model.synopses.placement import Site, machine_of
+from foresum.model.synopses.placement import Site, site_of
 from foresum.model.synopses.shards import Shards
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
@@ -103,8 +103,7 @@ class Rounds(ABC):
         for name, speed in speeds(self._workers.live).items():
             worker = self._workers.live[name]
             is_able = worker.stock is not None and worker.is_answering and name not in self._full
-            host = machine_of(worker.hello)
-            sites[name] = Site(host, name in self._leaving, speed * is_able)
+            sites[name] = site_of(worker.hello, name in self._leaving, speed * is_able)
         return sites
 
     def _is_gone(self, name: str, seconds: float) -> bool:

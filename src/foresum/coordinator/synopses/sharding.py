@@ -22,7 +22,7 @@ from foresum.coordinator.synopses.pack_holders import Holdings, addresses, ask_a
 from foresum.coordinator.synopses.shard_exchange import Exchange, Incomplete, lane_for
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Crashed, DiskFull, Error, OutOfMemory, Unavailable
-from foresum.model.synopses.placement import Site, machine_of, place_shards
+from foresum.model.synopses.placement import place_shards, site_of
 from foresum.model.synopses.shards import Facts, ShardedRollup, Sharding, Shards, Span
 from foresum.model.synopses.synopsis import Choice
 from foresum.model.table import Chunk, Table
@@ -219,7 +219,7 @@ class _Making:
         usable = live if self._homes.has_spans else live - self._full
         if homeless := {shard for shard in wanted if usable.isdisjoint(self.holders[shard])}:
             pool = {
-                name: Site(machine_of(each.hello), False, speed(each) * is_able)
+                name: site_of(each.hello, False, speed(each) * is_able)
                 for name, each in self._live.items()
                 for is_able in [each.is_answering and name not in self._full]
             }

@@ -10,10 +10,12 @@ workers' own disks is about to be listed without some of them.
 """
 
 import asyncio
+import fnmatch
 import secrets
 import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Set
 from contextlib import suppress
+from functools import partial
 
 from cachetools import TTLCache
 from msgspec.structs import asdict
@@ -29,8 +31,8 @@ from foresum.coordinator.catalog.columns import Columns
 from foresum.coordinator.catalog.entries import OWNER, TABLES, Entries
 from foresum.coordinator.catalog.renames import with_renames
 from foresum.coordinator.catalog.uploads.errands import StoredRows, uploaded
-from foresum.coordinator.files import reconcile, refresh_lock
-from foresum.coordinator.files.add_notices import announcing
+from foresum.coordinator.files import inventory, reconcile, refresh_lock
+from foresum.coordinator.files.add_notices import noticing
 from foresum.coordinator.files.freshness import Following
 from foresum.coordinator.files.history import may_share_files
 from foresum.coordinator.files.listings import Looker
@@ -42,7 +44,9 @@ from foresum.coordinator.synopses.pack_holders import known_stocks
 from foresum.coordinator.synopses.store import SynopsisStore
 from foresum.coordinator.synopses.traffic import Traffic
 from foresum.coordinator.synopses.upkeep import CLAIMS, Upkeep
+from foresum.coordinator.tables.announcing import Announcer
 from foresum.coordinator.tables.definitions import Definitions
+from foresum.coordinator.tables.first_surveys import FirstSurveys
 from foresum.coordinator.tables.health import build_state, count_short_shards
 from foresum.coordinator.upgrade.tables import Upgrades
 from foresum.ledger import Ledger, Mirror, Record
@@ -54,7 +58,7 @@ from foresum.model.config import Config
 from foresum.model.errors import Fenced, NotFound, Refused, TableError, Unavailable
 from foresum.model.job import Job
 from foresum.model.messages.api import NewTable, TableOptions, Waiver
-from foresum.model.synopses.placement import Site, machine_of
+from foresum.model.synopses.placement import site_of
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.system import vital, wait_for
@@ -103,6 +107,8 @@ class Catalog:
             self._entries, looker, self.refresher, lookups, seats, self.upgrades
         )
         self.definitions = Definitions(self._entries, self.access, self._admit_upload)
+        self.announcer = Announcer(self._entries, self.refresher, self._safety)
+        self._first_surveys = FirstSurveys[Entry](ledger)
         self._roster: set[str] = set()
         self._fenced: TTLCache[tuple[str, int], Surveyed] = TTLCache(*KEPT_SURVEYS)
         """For the next attempt at each add, or frequent refreshes would starve a slow one."""
@@ -143,6 +149,7 @@ class Catalog:
             lineage=secrets.token_hex(8),
             copies=asked.copies,
             retention=asked.retention,
+            follow=asked.follow,
         )
         _require_own_disks(blank)
         entry, surveyed_after, took = blank, None, 0.0
@@ -166,10 +173,12 @@ class Catalog:
             last = purge.began if (purge := await histories.last_purge(name)) else 0.0
             if is_first := entry is blank or last != purged:
                 await self._muster(blank.source, asked.forget_absent)
-            announce()
+            tell()
             screen = await histories.screen(name, blank.source, before)
             if is_first:
-                entry = await self.refresher.first_version(blank, screen, waiver)
+                survey = partial(self.refresher.first_version, blank, screen, waiver)
+                call, mark = attempt.place
+                entry = await self._first_surveys.run(name, call, (mark, rival, last), survey)
                 surveyed_after, purged, took = rival, last, time.monotonic() - began
             elif rival != surveyed_after:  # it may have seen newer files
                 if old and rival:
@@ -186,6 +195,7 @@ class Catalog:
             left = await histories.after_end(old, self._workers.live) if old else {}
             left |= await self.refresher.ends_before(old, entry)
             new = changed(entry, version=version, guard=guard)
+            new = await self._as_announced(new) if new.is_announced else new
             if before:
                 after = await self.refresher.table(entry)
                 new, grants = await with_renames(self._entries, new, before, after)
@@ -193,19 +203,23 @@ class Catalog:
             return await attempt.commit(new, revision, beside=left)
 
         try:
-            with announcing(self._workers, blank) as announce:
-                return await attempt.run(step)
-        except Fenced:
+            with noticing(self._workers, blank.lineage, blank.source) as tell:
+                added = await attempt.run(step)
+        except (Fenced, Unavailable):
             if place and entry is not blank:
                 self._fenced[place] = entry, surveyed_after, purged, took
             raise
+        self._first_surveys.forget(attempt.place[0])
+        return added
 
     async def alter(
         self, attempt: Attempt, name: str, asked: TableOptions, caller: Caller
     ) -> Entry | None:
         """Change options in place. Only what they newly call for is built."""
+        is_refreshed = False
 
         async def step() -> None:
+            nonlocal is_refreshed
             old, revision = await self._entries.require(name)
             self.access.require_table(caller, old, "replace")
             options = {field: value for field, value in asdict(asked).items() if value is not None}
@@ -219,13 +233,18 @@ class Catalog:
             new = changed(new, refresh_every=new.refresh_every or None)
             new = changed(new, retention=new.retention or None)
             _require_own_disks(new)
-            if new.pinned != old.pinned:  # which spoils any refresh that is under way
+            if new.is_announced and not old.is_announced:
+                if not is_refreshed:
+                    is_refreshed = True
+                    return await self.refresher.refresh(name)
+                new = await self._as_announced(new)
+            if (new.pinned, new.follow) != (old.pinned, old.follow):  # which spoils any survey
                 new = changed(new, surveys=old.surveys + 1)
             if (new.samples, new.rollups) != (old.samples, old.rollups):
                 claims = {CLAIMS + old.lineage: b""} if old.samples else {}  # fences its build
                 synopsis = old.synopsis if new.samples else None
                 new = changed(new, synopsis=synopsis, sampled=False, built=0, reviewed=None)
-            await attempt.commit(new, revision, beside=claims)
+            return await attempt.commit(new, revision, beside=claims)
 
         return await attempt.run(step)
 
@@ -237,15 +256,33 @@ class Catalog:
         """How many of its files have too few live copies, and how many of those have none."""
         with suppress(NotFound):
             if entry.source.startswith(ON_WORKERS):
-                table, places = (
-                    await self.refresher.table(entry),
-                    await self.following.places(entry),
-                )
-                live = self._workers.live
-                sites = {name: Site(machine_of(live[name].hello)) for name in live}
-                safety = Safety(sites, places, entry.copies, self.following.failing(entry.lineage))
+                table, safety = await self.refresher.table(entry), await self._safety(entry)
                 return await asyncio.to_thread(safety.count_short, table)
         return 0, 0
+
+    async def idle_globs(self, old: Entry, new: Entry, waiver: Waiver) -> list[str]:
+        """Warns of those of a refresh that came to nothing."""
+        told = []
+        with suppress(NotFound):
+            if (waiver.remove or waiver.accept) and not self.following.has_aside(old.lineage):
+                before, after = await self.refresher.table(old), await self.refresher.table(new)
+                gone = before.by_path.keys() - after.by_path.keys()
+                if waiver.remove and not fnmatch.filter(gone, waiver.remove):
+                    told.append(f"`remove` matched no file that lacks an original: {waiver.remove}")
+                if waiver.accept and not fnmatch.filter(after.by_path, waiver.accept):
+                    told.append(f"`accept` matched no file: {waiver.accept}")
+        return told
+
+    async def _safety(self, entry: Entry) -> Safety:
+        places, failing = await self.following.places(entry), self.following.failing(entry.lineage)
+        sites = {name: site_of(worker.hello) for name, worker in self._workers.live.items()}
+        return Safety(sites, places, entry.copies, failing)
+
+    async def _as_announced(self, entry: Entry) -> Entry:
+        """A table that has just been surveyed, with the files that it then had."""
+        facts = await self.refresher.places(entry), entry.refresh_problem
+        places = inventory.of_watched(entry.name, self._workers, *facts)
+        return changed(entry, places=await self._entries.store(places))
 
     async def count_short_shards(self, entry: Entry) -> int:
         with suppress(NotFound):
@@ -411,6 +448,7 @@ class Catalog:
             sweeping.cancel()
             expiring.cancel()
             self.following.stop()
+            self._first_surveys.stop()
             self.upgrades.stop()
             self._upkeep.stop()
 
@@ -507,13 +545,19 @@ class Catalog:
 
 def _is_as_asked(old: Entry, new: Entry, asked: NewTable) -> bool:
     options = "source", "reader", "samples", "rollups", "refresh_every", "pinned", "copies"
-    is_alike = all(getattr(old, name) == getattr(new, name) for name in (*options, "retention"))
+    later = "retention", "follow"
+    is_alike = all(getattr(old, name) == getattr(new, name) for name in (*options, *later))
     return (
         is_alike and asked.seed in (None, old.seed) and asked.private in (None, old.guard.private)
     )
 
 
 def _require_own_disks(entry: Entry) -> None:
+    if entry.is_announced and not entry.source.startswith(ON_WORKERS):
+        raise TableError(f"only files on the workers' own disks ({ON_WORKERS}...) can be announced")
+    for option in ("pinned", "refresh_every", "retention") if entry.is_announced else ():
+        if getattr(entry, option):
+            raise TableError(f"only calls change an announced table, so turn off its {option}")
     for option in () if entry.source.startswith(ON_WORKERS) else ("copies", "retention"):
         if getattr(entry, option):
             raise TableError(

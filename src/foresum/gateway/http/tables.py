@@ -28,7 +28,14 @@ from foresum.model.catalog.access import Grant
 from foresum.model.catalog.purge import GetPurge, PurgeTable
 from foresum.model.errors import QueryError, Refused, Unavailable
 from foresum.model.messages import service
-from foresum.model.messages.api import KEY_HEADER, NewTable, Sharing, TableOptions, Waiver
+from foresum.model.messages.api import (
+    KEY_HEADER,
+    Announcement,
+    NewTable,
+    Sharing,
+    TableOptions,
+    Waiver,
+)
 
 TABLE = "/v1/tables/{name:[^/]+}"
 UPLOAD = "upload"
@@ -86,6 +93,13 @@ async def alter(request: web.Request) -> web.Response:
 @routes.post(TABLE + "/refresh")
 async def refresh(request: web.Request) -> web.Response:
     return await _write(request, service.RefreshTable, *astuple(options_of(request, Waiver)))
+
+
+@routes.post(TABLE + "/files")
+async def announce(request: web.Request) -> web.Response:
+    _require_no_query(request)
+    files = await body_of(request, Announcement) if await request.read() else Announcement()
+    return await _write(request, service.AnnounceFiles, files)
 
 
 async def receive_upload(request: web.Request) -> None:

@@ -15,6 +15,8 @@ TABLES, GRANTS = "catalog/tables/", "catalog/grants/"
 TOMBSTONES, RETIRED = "catalog/closed/", "catalog/retired/"
 UNWITNESSED = "?"
 """In `SourceState.lost`, in place of a disk: the file has vanished, and nobody saw it deleted."""
+Follow = Literal["watched", "announced"]
+"""Whether a table has the files that lie in its source, or those that calls have named."""
 
 
 def is_name(name: str) -> bool:
@@ -218,6 +220,11 @@ class Entry(Struct, frozen=True, kw_only=True):
     """The same of the other tables that have the column, as they were known at that choice."""
     edition: int = 0
     """The `READER_EDITION` that has inspected all its files."""
+    follow: Follow = "watched"
+
+    @property
+    def is_announced(self) -> bool:
+        return self.follow == "announced"
 
     @property
     def is_outdated(self) -> bool:

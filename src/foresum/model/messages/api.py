@@ -6,6 +6,7 @@ import pyarrow as pa
 from msgspec import Meta, Struct
 
 from foresum.model.catalog.access import Grant
+from foresum.model.catalog.entry import Follow
 from foresum.model.errors import Denied, NoBlob, NotFound, facts_of, kind_of
 from foresum.model.forecast import Forecast
 from foresum.model.fragments import FragmentGraph
@@ -137,6 +138,17 @@ class NewTable(Struct, frozen=True):
     retention: Positive | None = None
     """Seconds. An older file that vanishes from a worker's own disk is taken to be deleted."""
     accept: str = ""
+    follow: Follow = "watched"
+
+
+class Announcement(Struct, frozen=True):
+    """A change to an announced table's files."""
+
+    paths: tuple[str, ...] = ()
+    """From the workers' data folders."""
+    remove: tuple[str, ...] = ()
+    """Paths or globs."""
+    accept_erased: bool = False
 
 
 class Waiver(Struct, frozen=True):
@@ -170,6 +182,7 @@ class TableOptions(Struct, frozen=True, omit_defaults=True):
     copies: Copies | None = None
     retention: Annotated[float, Meta(ge=0)] | None = None
     """Seconds, or 0 for none."""
+    follow: Follow | None = None
 
 
 class TableInfo(Struct, frozen=True):
@@ -200,6 +213,9 @@ class TableInfo(Struct, frozen=True):
     """Only its owner and operators are told of these two."""
     absent: tuple[str, ...] = ()
     """The workers that are away. Files that reached their disks since they left are not known."""
+    follow: Follow = "watched"
+    copies: int | None = None
+    retention: float | None = None
 
 
 class Sharing(Struct, frozen=True):

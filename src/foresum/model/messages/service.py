@@ -20,6 +20,7 @@ from foresum.model.codec import decode, encode
 from foresum.model.errors import Unavailable
 from foresum.model.job import Progress, Request
 from foresum.model.messages.api import (
+    Announcement,
     Compiled,
     Health,
     JobInfo,
@@ -330,6 +331,10 @@ class RefreshTable(TableWrite[TableInfo | None], frozen=True):
     remove_doubted: bool = False
     keep_doubted: bool = False
     """These are the fields of a `Waiver`."""
+
+
+class AnnounceFiles(TableWrite[TableInfo | None], frozen=True):
+    files: Announcement
 
 
 class UploadTable(TableWrite[TableInfo | None], frozen=True):

@@ -30,15 +30,30 @@ class Site(NamedTuple):
     """If so, its copies can be read, but do not count, and it is given none."""
     weight: float = 1.0
     """Its speed. At 0 it is given no more copies, as when its disk is full."""
+    zone: str = ""
+
+    @property
+    def domain(self) -> str:
+        """What may fail with it. A host that is in no zone counts as one."""
+        return f"zone {self.zone}" if self.zone else self.host
 
 
 def host_of(address: str) -> str:
     return address.rpartition(":")[0]
 
 
-def machine_of(hello: Hello) -> str:
-    """The workers of one may all be lost at once."""
-    return hello.host or host_of(hello.address)
+def site_of(hello: Hello, is_leaving: bool = False, weight: float = 1.0) -> Site:
+    return Site(hello.host or host_of(hello.address), is_leaving, weight, hello.zone)
+
+
+def domains_of(pool: Mapping[str, Site]) -> dict[str, str]:
+    """By staying worker, the widest kind of thing that it may fail with, of which the workers that
+    can take copies have several: zones, or else hosts, or else workers."""
+    staying = {name: site for name, site in pool.items() if not site.is_leaving}
+    for kind in "domain", "host":
+        if len({getattr(site, kind) for site in staying.values() if site.weight}) > 1:
+            return {name: getattr(site, kind) for name, site in staying.items()}
+    return {name: name for name in staying}
 
 
 def place_shards(
@@ -50,7 +65,7 @@ def place_shards(
 ) -> list[tuple[str, ...]]:
     """The holders of each of `count` shards, the faster first.
 
-    A shard has two holders, on different hosts if the pool has two hosts. It has fewer only if
+    A shard has two holders, in two zones, or on two hosts, if it can. It has fewer only if
     fewer workers can take copies. A fast holder is paired with a slow one where there is a choice.
     `before` gives each shard's holders until now. They are kept as far as the quotas allow, so a
     result that is passed back with the same pool does not change. `files` gives the holders of each
@@ -59,8 +74,7 @@ def place_shards(
     draw = random.Random(seed)
     takers = sorted(name for name, site in pool.items() if site.weight and not site.is_leaving)
     draw.shuffle(takers)
-    has_hosts = len({pool[name].host for name in takers}) > 1
-    domains = {n: site.host if has_hosts else n for n, site in pool.items() if not site.is_leaving}
+    domains = domains_of(pool)
     shards = [
         list({domains[name]: name for name in held if name in domains}.values())[:COPIES]
         for held in before or [()] * count

@@ -37,6 +37,7 @@ from foresum.tables.erased import Identify, identify_all
 from foresum.tables.inspection import holdable
 from foresum.tables.lakes.deletes import ReadDeletes, read_deletes
 from foresum.tables.replicas import BeginsWith, FindWitnessed, ForgetWitnessed, Trace
+from foresum.tables.sources.finding import FindFiles, find_files
 from foresum.tables.sources.mounts import CheckFolders, FindFilled, check_folders, find_filled
 from foresum.tables.sources.scrubbing import Scrub, scrub
 from foresum.tables.sources.watching import Look, Seen
@@ -123,6 +124,7 @@ def handlers(host: WorkerHost) -> Handlers:
         Look: look,
         Inspect: lambda _, order: inspect_all(order),
         CheckFolders: lambda _, order: asyncio.to_thread(check_folders, order, host.data),
+        FindFiles: lambda _, order: asyncio.to_thread(find_files, order, host.data),
         FindFilled: lambda _, order: asyncio.to_thread(find_filled, order, host.data),
         FindWitnessed: lambda _, order: asyncio.to_thread(witness.find, order),
         ForgetWitnessed: lambda _, order: asyncio.to_thread(witness.forget, order),

@@ -1,0 +1,170 @@
+"""Works out an announced table's next version from a client's call. All of it is taken, or none.
+
+Only a call adds or removes a file. A file that counts is never replaced unless the same call
+removes it, as an old copy may lie at its path on any worker.
+"""
+
+import asyncio
+import dataclasses
+from collections import defaultdict
+from collections.abc import Collection, Set
+from dataclasses import dataclass, field
+from fnmatch import filter as matching
+from pathlib import PurePosixPath
+
+from msgspec.structs import replace
+
+from foresum.coordinator.files import inventory, orphan_replicas, reconcile
+from foresum.coordinator.files.evidence import Terms
+from foresum.coordinator.files.listings import Listings, as_listings
+from foresum.coordinator.files.reconcile import Surveyed
+from foresum.coordinator.files.remedies import in_brief
+from foresum.coordinator.pool.workers import Workers
+from foresum.model.catalog.entry import Entry, SourceState
+from foresum.model.errors import TableError
+from foresum.model.messages.api import Announcement
+from foresum.model.table import Table
+from foresum.tables import ON_WORKERS, Findings, Listed
+from foresum.tables.sources.finding import FindFiles
+
+MOST_SOUGHT = 256
+"""For more paths, each worker lists its own files, and is not sent the paths."""
+
+
+@dataclass
+class Work:
+    """What one call has learnt from the workers, so that a commit beside it costs it no reading."""
+
+    files: Listings | None = None
+    findings: dict[bytes, Findings] = field(default_factory=dict)
+
+
+def paths_of(entry: Entry, asked: Announcement) -> set[str]:
+    """As the table spells them."""
+    paths = {str(PurePosixPath(path.removeprefix(ON_WORKERS))) for path in asked.paths}
+    strange = {p for p in paths if p.startswith("/") or ".." in p.split("/") or not p.isprintable()}
+    if strange := strange or {p for p in paths if not orphan_replicas.lists(entry.source, p)}:
+        raise TableError(
+            f"{in_brief(strange)} cannot be a file of {entry.source}. Give each path from its "
+            "worker's data folder, with no name in it that begins with . or _"
+        )
+    return paths
+
+
+async def locate(
+    workers: Workers, entry: Entry, table: Table, paths: Set[str], asked: Announcement
+) -> Listings:
+    """Where a file is to be replaced, every worker is waited for."""
+    is_few = len(paths) <= MOST_SOUGHT
+    order = FindFiles(entry.source, sorted(paths) if is_few else [], with_others=not is_few)
+    await reconcile.await_workers(workers, ())
+    is_new = paths.isdisjoint(_removed(entry.name, table, asked.remove))
+    orders = dict.fromkeys(workers.live if paths else (), order)
+    found = await inventory.find(workers, orders, paths if is_new else ())
+    files = {holder: [f for f in own if f.path in paths] for holder, own in found.files.items()}
+    if lacking := paths - {f.path for own in files.values() for f in own} - table.by_path.keys():
+        failed = [f"{holder}: {why}" for holder, why in found.failed.items()]
+        raise TableError(
+            f"no connected worker has {in_brief(lacking)}, so nothing was announced"
+            + f" ({in_brief(failed, '; ')})" * bool(failed)
+        )
+    return {holder: own for holder, own in files.items() if own}
+
+
+async def announced(
+    workers: Workers,
+    entry: Entry,
+    table: Table,
+    places: SourceState,
+    asked: Announcement,
+    work: Work,
+    terms: Terms,
+) -> Surveyed:
+    paths, files = await asyncio.to_thread(paths_of, entry, asked), work.files or {}
+    removed = await asyncio.to_thread(_removed, entry.name, table, asked.remove)
+    copies = await asyncio.to_thread(inventory.unnamed, table, files)
+    await inventory.read(workers, table, copies)
+    rivals = [copy for copy in copies if not inventory.is_same(table, copy)]
+    if barred := {f"{f.path} on {holder}" for holder, f in rivals if f.path not in removed}:
+        raise TableError(
+            f"{in_brief(barred)} has other bytes than the file that counts at its path, so nothing "
+            "was announced. Delete that copy or, to count it instead, also name it in `remove`"
+        )
+    table, places = await asyncio.to_thread(inventory.corrected, table, places, files, False)
+    new = [(h, f) for h, own in files.items() for f in own if f.path not in table.by_path]
+    if lacking := paths - table.by_path.keys() - {file.path for _, file in new}:
+        raise TableError(f"no connected worker has {in_brief(lacking)}, so nothing was announced")
+    if unchanged := removed.intersection(paths) - {file.path for _, file in rivals}:
+        raise TableError(f"no connected worker has other bytes at {in_brief(unchanged)}")
+    terms = dataclasses.replace(terms, findings=work.findings)
+    return await _changed(workers, entry, table, places, new + rivals, removed, terms)
+
+
+async def refreshed(
+    workers: Workers, entry: Entry, table: Table, places: SourceState, terms: Terms
+) -> Surveyed:
+    """Every connected worker is looked at. Only the waiver may remove files."""
+    waiver = terms.waiver
+    if waiver.accept or waiver.accept_erased or waiver.keep_doubted or waiver.remove_doubted:
+        raise TableError(f"{entry.name} is announced, so it has no doubts: announce the files")
+    await reconcile.await_workers(workers, ())
+    found = await inventory.take(workers, entry.source, table, workers.live)
+    await inventory.read(
+        workers, table, await asyncio.to_thread(inventory.unnamed, table, found.files)
+    )
+    table, places = await asyncio.to_thread(inventory.corrected, table, places, found.files)
+    places = replace(places, listed=sorted(found.files))
+    absent = table.holders - workers.live.keys() if waiver.forget_absent else set()
+
+    def given_up() -> set[str]:
+        return {
+            chunk.path
+            for chunk in (table.chunks if waiver.forget_absent else ())
+            if all(h in absent or chunk.path in places.lost.get(h, ()) for h in chunk.holders)
+        }
+
+    lost = await asyncio.to_thread(given_up)
+    removed = lost.union(matching(table.by_path, waiver.remove) if waiver.remove else ())
+    after = await _changed(workers, entry, table, places, [], removed, terms)
+    table = await asyncio.to_thread(inventory.without_workers, after.table, absent)
+    places = inventory.with_lost(after.places, table, after.places.lost)
+    drained = {name: id for name, id in places.drained.items() if name not in absent}
+    return Surveyed(table, replace(places, drained=drained), [], [], given_up=lost)
+
+
+def _removed(name: str, table: Table, patterns: Collection[str]) -> set[str]:
+    """Each is a counted path, or else a glob."""
+    paths = set[str]()
+    for pattern in (each.removeprefix(ON_WORKERS) for each in patterns):
+        if not (own := [pattern] if pattern in table.by_path else matching(table.by_path, pattern)):
+            raise TableError(f"{pattern} matches no file of {name}, so nothing was changed")
+        paths.update(own)
+    return paths
+
+
+async def _changed(
+    workers: Workers,
+    entry: Entry,
+    table: Table,
+    places: SourceState,
+    copies: list[inventory.Copy],
+    removed: Set[str],
+    terms: Terms,
+) -> Surveyed:
+    def listings(basis: Table) -> Listings:
+        now = defaultdict[str, list[Listed]](list)
+        for holder, own in as_listings(basis).items():
+            now[holder] = [file for file in own if file.path not in removed]
+        for holder, file in copies:
+            now[holder].append(file)
+        return dict(now)
+
+    if not copies and len(removed) == len(table.chunks):
+        raise TableError(f"that would leave {entry.name} with no files. Drop it instead")
+    if paths := {*removed, *(file.path for _, file in copies)}:
+        done = await reconcile.changed(workers, entry.source, table, paths, listings, terms)
+        if why := done.denied + done.survey.left_out + done.survey.unsure:
+            raise TableError(f"{in_brief(why, '; ')}. Nothing was changed")
+        table = done.table
+    lost = {h: set(own) - paths for h, own in places.lost.items()}
+    return Surveyed(table, inventory.with_lost(places, table, lost), [], [])

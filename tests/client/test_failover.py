@@ -187,6 +187,14 @@ def test_a_url_where_nothing_has_ever_listened_is_given_up_early(monkeypatch):
         foresum.connect(f"http://127.0.0.1:{hold.getsockname()[1]}", timeout=3600).tables()
 
 
+def test_several_coordinators_that_may_be_restarting_are_waited_for(monkeypatch):
+    monkeypatch.setattr(transport, "WRONG_ADDRESS", 0.0)
+    with ports.reserve_any() as one, ports.reserve_any() as other:
+        hosts = ",".join(f"127.0.0.1:{hold.getsockname()[1]}" for hold in (one, other))
+        with pytest.raises(foresum.Unavailable, match="no coordinator could answer"):
+            foresum.connect(f"http://{hosts}", timeout=0.5).tables()
+
+
 def test_a_refusal_keeps_its_class_and_is_not_retried(scripted):
     server = scripted(lambda _: (429, msgspec.json.encode(Failure("Refused", "too many jobs"))))
     with pytest.raises(foresum.Refused, match="too many jobs"):

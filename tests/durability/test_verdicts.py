@@ -64,3 +64,17 @@ def test_lag_does_not_excuse_a_coordinator_whose_port_is_closed():
     verdicts.hear("a", Beat(True, True, lag=1.0))
     verdicts.gone.add("c")
     assert verdicts.patience("c") == usual < verdicts.patience("b")
+
+
+def test_only_one_that_has_long_had_fewer_workers_is_cut_off():
+    verdicts = Verdicts("a", list("abc"))
+
+    def hear(seconds, *counts):
+        for _ in range(2 * seconds):
+            for name, count in zip("abc", counts, strict=True):
+                verdicts.hear(name, Beat(True, True, workers=count))
+        return [name for name in "abc" if verdicts.is_cut_off(name)]
+
+    assert hear(20, 9, 9, 9) == [] and hear(10, 8, 9, 9) == []
+    assert (verdicts.with_more_workers("a"), verdicts.with_more_workers("b")) == (["b", "c"], [])
+    assert hear(10, 8, 9, 9) == ["a"] and hear(1, 8, 8, 8) == []

@@ -24,6 +24,11 @@ def test_it_is_stale_unless_all_that_workers_files_also_came_to_a_live_one(pool)
     (empty := rig.Pool(pool.cluster, pool.db)).put([1], x=[1])
     empty.path(0, "").mkdir()
     empty.add()
+    patient, announced = rig.Pool(pool.cluster, pool.db), rig.Pool(pool.cluster, pool.db)
+    for each, options in (patient, {"max_age": 600}), (announced, {"follow": "announced"}):
+        each.put([0], x=[1])
+        each.add(copies=2, **options)
+        each.heal()
     for each in pool, paired:
         each.add(copies=2)
         each.heal()
@@ -34,10 +39,11 @@ def test_it_is_stale_unless_all_that_workers_files_also_came_to_a_live_one(pool)
         pool.db.submit(f"SELECT sum(x) FROM {pool.name}").result(90)
     assert "new files may be on worker-0" in pool.db.table(empty.name).info.stale
     with pytest.warns(match="absent: worker-0"):
-        assert paired.total() == 1
+        assert paired.total() == 1 and patient.stale_total() == (1, "")
+    assert announced.stale_total() == (1, "")
     pool.start_all()
     assert pool.total() == 11
-    for each in paired, empty:
+    for each in paired, empty, patient, announced:
         pool.db.table(each.name).drop()
 
 

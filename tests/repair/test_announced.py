@@ -84,8 +84,10 @@ def test_a_compaction_is_taken_whole_or_not_at_all(pool):
 def test_writers_announce_side_by_side(pool):
     table = announced(pool)
 
-    def write(number):
+    for number in range(8):
         pool.put([number % 4], f"{number}.parquet", x=[10 << number])
+
+    def write(number):
         table.announce(f"{pool.name}/{number}.parquet")
         if number % 2:
             table.announce(remove=f"{pool.name}/{number}.parquet")

@@ -16,7 +16,7 @@ from foresum.coordinator.replicas.repair import FileRepair
 from foresum.coordinator.restoring import CLOSED
 from foresum.model.sealing import seal
 from foresum.pieces.store import index_of
-from foresum.tables.replicas import HandOverFiles
+from foresum.tables.replicas import Handed, HandOverFiles
 from foresum.worker.sources.leaving import LeftBehind
 from tests.purge.test_leftovers import is_over
 from tests.repair import rig
@@ -73,7 +73,7 @@ async def test_a_half_restored_cluster_does_not_vouch_for_a_drain(records):
     repair = FileRepair(catalog, None, mirror, Mock(live={"w": worker}), lambda: True)
     repair._muster()
     repair._members["w"].stock = []
-    assert await repair.hand_over(HandOverFiles("w", 0.01)) == ("", not records)
+    assert await repair.hand_over(HandOverFiles("w", 0.01)) == Handed("", not records)
 
 
 def test_a_log_may_be_copied_to_a_name_outside_its_table_and_cut(pool):

@@ -5,8 +5,8 @@ from collections import Counter
 
 import pytest
 
+from foresum.coordinator.pool.groups import Groups
 from foresum.coordinator.pool.placement import Need, plan
-from foresum.coordinator.replicas.groups import Groups
 from foresum.model.catalog.entry import SourceState
 from foresum.model.synopses.placement import Site, place_shards
 from foresum.model.table import Chunk, Layout, Table

@@ -160,7 +160,10 @@ def drain(address: Address, workers: tuple[str, ...]) -> None:
     db = address.connect()
     for name in workers:
         db.drain(name)
-    while not {worker.name for worker in db.pool().workers}.isdisjoint(workers):
+    told = 0
+    while leaving := [worker for worker in db.pool().workers if worker.name in workers]:
+        if (left := sum(worker.files_left for worker in leaving)) not in (0, told):
+            click.echo(f"Files still to be handed over: {(told := left):,}", err=True)
         time.sleep(0.2)
 
 

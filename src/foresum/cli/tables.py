@@ -32,6 +32,7 @@ def tables() -> None:
 @click.option("--retention", type=POSITIVE, metavar="SECONDS", help="The age at which files go.")
 @click.option("--accept", default="", metavar="GLOB", help="Count files that are in dispute.")
 @click.option("--follow", type=FOLLOW, default="watched", help="Whether calls name its files.")
+@click.option("--max-age", type=float, metavar="SECONDS", help="How long files may go unchecked.")
 @click.option("--wait", is_flag=True, help="Return only once samples and rollups are stored.")
 @click.option("--format", metavar="parquet|csv|jsonl", help="Of files whose names do not tell.")
 @click.option("--type", "types", multiple=True, metavar="COLUMN=TYPE", help="State a type.")
@@ -76,6 +77,7 @@ def add(address: Address, name: str, source: str, wait: bool, **options: Any) ->
 @click.option("--copies", type=int, metavar="N", help="Of each file on the workers' own disks.")
 @click.option("--retention", type=float, metavar="SECONDS", help="The age at which files go, or 0.")
 @click.option("--follow", type=FOLLOW, help="Whether calls name its files.")
+@click.option("--max-age", type=float, metavar="SECONDS", help="How long files may go unchecked.")
 @with_address
 def alter(address: Address, name: str, **options: Any) -> None:
     """Change a table's options, and keep what is built."""

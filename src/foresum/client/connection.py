@@ -133,6 +133,7 @@ class Table:
         copies: int | None = None,
         retention: float | None = None,
         follow: Follow | None = None,
+        max_age: float | None = None,
     ) -> Self:
         """Change these options, and keep all that is built and still wanted.
 
@@ -148,6 +149,7 @@ class Table:
             copies=copies,
             retention=retention,
             follow=follow,
+            max_age=max_age,
         )
         return self._update(self._transport.write("PATCH", route("tables", self.name), options))
 
@@ -204,6 +206,7 @@ class Connection:
         retention: float | None = None,
         accept: str = "",
         follow: Follow = "watched",
+        max_age: float | None = None,
         **reader: Any,
     ) -> Table:
         """Make a table of a file, folder, glob or URL. It can be queried when this returns.
@@ -240,6 +243,7 @@ class Connection:
             retention=retention,
             accept=accept,
             follow=follow,
+            max_age=max_age,
             reader=reader,
         )
         return _warned(self._table(self._transport.write("PUT", route("tables", name), table)))

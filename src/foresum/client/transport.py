@@ -68,7 +68,8 @@ PATIENT = {"Prefer": f"respond-async, wait={CROWD_KEEPALIVE_SECONDS}"}
 SHUNNED = 10.0
 """The seconds for which a coordinator that failed is tried last."""
 WRONG_ADDRESS = 8.0
-"""The seconds after which a cluster that has never been reached is taken not to exist."""
+"""The seconds after which a cluster that has never been reached is taken not to exist. One of
+several coordinators may be restarting, and is waited for."""
 RETRIES, RETRY_SECONDS = 2, 15.0
 """The budget of a call to an overloaded cluster. With more, a crowd would outlast its cause."""
 DEFAULT_PORT = 7400
@@ -243,9 +244,18 @@ class Transport:
     def _check_patience(self, failing_for: float, error: Unavailable) -> None:
         if failing_for >= self._timeout:
             raise Unavailable(f"no coordinator could answer: {error}") from error
-        if failing_for >= WRONG_ADDRESS and not self._exists:
+        if failing_for >= WRONG_ADDRESS and not (self._exists or self._may_be_restarting(error)):
             advice = "check the URL, and whether it should begin with https"
             raise Unavailable(f"no cluster is there ({advice}): {error}") from error
+
+    def _may_be_restarting(self, error: Unavailable) -> bool:
+        cause, kinds = error.__cause__, urllib3.exceptions
+        is_down = isinstance(cause, kinds.ConnectTimeoutError)
+        return (
+            len(self._addresses) > 1
+            and is_down
+            and not isinstance(cause, kinds.NameResolutionError)
+        )
 
     def _rounds(self, near: int | None) -> Iterator[tuple[int, int | None]]:
         """Each coordinator to try, and the next one unless it ends a round."""

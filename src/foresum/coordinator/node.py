@@ -202,7 +202,7 @@ class Coordinator:
         return waiting >= CROWD or self.jobs.is_crowded
 
     def _is_first_fit(self) -> bool:
-        return min(self.detector.quick, default="") == self.member.name
+        return self.detector.repairer == self.member.name
 
     def _dates(self) -> dict[str, float]:
         return self._archive.ends() | self._tokens.ends()

@@ -194,13 +194,20 @@ class HandOver(Struct, frozen=True):
 
 
 class HandOverFiles(Struct, frozen=True):
-    """The same for its files, which is answered within about so many seconds. The reply names those
-    that it would leave behind, if any, and says whether that is final."""
+    """The same for its files, which is answered within about so many seconds, by `Handed`."""
 
     name: str
     seconds: float
     is_last: bool = False
     """Whether the worker is about to stop. Only such a proof keeps it from being absent."""
+
+
+class Handed(Struct, frozen=True):
+    left: str
+    """Names the files that it would leave behind, if any."""
+    is_final: bool
+    count: int = 0
+    """Of those that it must still wait for."""
 
 
 class Adding(Struct, frozen=True):

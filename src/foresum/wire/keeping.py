@@ -28,20 +28,27 @@ async def keep(
     handlers: Handlers,
     tls: ssl.SSLContext | None,
     use: Callable[[Link], Awaitable[None]],
+    refused: set[str] | None = None,
 ) -> None:
-    """`use` is called with each new link, and returns or raises an `Error` when done with it."""
+    """`use` is called with each new link, and returns or raises an `Error` when done with it.
+
+    The address is in `refused` for as long as nothing listens there.
+    """
+    refused = set() if refused is None else refused
     loop, pause = asyncio.get_running_loop(), FIRST_PAUSE
     while True:
         link, crowd, is_free = None, 0, False
         try:
             link = await dial(address, handlers, tls)
             opened = loop.time()
+            refused.discard(address)
             await use(link)
         except Error as error:
             is_free = isinstance(error.__cause__, ConnectionRefusedError)
         finally:
             if link:
                 link.close()
+        (refused.add if is_free else refused.discard)(address)
         if link:
             log.info("lost the link to %s", address)
             crowd = link.their_links

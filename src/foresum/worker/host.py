@@ -43,3 +43,6 @@ class WorkerHost(Protocol):
 
     async def ask_coordinator(self, message: object, reply: type[T], patience: float) -> T:
         """Call on any that can answer. Raises `Unavailable` once all have been tried."""
+
+    def has_cluster_stopped(self) -> bool:
+        """Whether no coordinator's port is open, which a cut or an overload does not cause."""

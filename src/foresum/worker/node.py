@@ -95,8 +95,7 @@ from foresum.worker.work import (
 T = TypeVar("T")
 
 DRAIN_SECONDS = 60.0
-LAST_PROOF = 0.9
-"""If jobs keep it for this share of its drain, it hands over the files that have come since."""
+"""Jobs keep a draining worker for no longer. Its files keep it for as long as they need."""
 TIMER_GRAIN = 0.001
 CROWDED_SECONDS = PROGRESS_SECONDS = 1.0
 CHORE_CPU = 0.1
@@ -233,13 +232,14 @@ class Worker:
         self._relay.drain()
         for reporter in self._reporters.values():
             reporter.hasten(0.0)
-        self._loop.call_later(DRAIN_SECONDS, self.stop)
-        self._loop.call_later(
-            LAST_PROOF * DRAIN_SECONDS,
-            lambda: self._background.start(self._departure.prove(DRAIN_SECONDS)),
-        )
+        self._loop.call_later(DRAIN_SECONDS, self._begin_leaving)
         self._background.start(self._departure.hand_over(DRAIN_SECONDS))
         self._tell(self._core.tick)
+
+    def _begin_leaving(self) -> None:
+        if not self._is_leaving:
+            self._is_leaving = True
+            self._background.start(self._leave())
 
     async def _leave(self) -> None:
         """It hands over once more, as a new coordinator may since have counted on its copies."""
@@ -312,6 +312,9 @@ class Worker:
 
     async def ask_coordinator(self, message: object, reply: type[T], patience: float) -> T:
         return await self._links.ask_coordinator(message, reply, patience)
+
+    def has_cluster_stopped(self) -> bool:
+        return self._links.are_all_refused()
 
     def has_jobs_from(self, line: Line) -> bool:
         return self.pieces.leases.has_jobs(id(line))
@@ -389,8 +392,7 @@ class Worker:
         is_due = self._draining and not self._is_leaving
         is_idle = is_due and self._relay.is_idle
         if is_idle and self._core.is_idle and not self.pieces.server.has_jobs():
-            self._is_leaving = True
-            self._background.start(self._leave())
+            self._begin_leaving()
 
     def _wake(self) -> None:
         self._wake_at = inf

@@ -24,8 +24,14 @@ from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 
-from foresum.coordinator.files import forgetting, reconcile, refresher, retired_replicas
-from foresum.coordinator.replicas import first_copies, repair
+from foresum.coordinator.files import (
+    first_copies,
+    forgetting,
+    reconcile,
+    refresher,
+    retired_replicas,
+)
+from foresum.coordinator.replicas import repair
 from foresum.model.errors import Unavailable
 from foresum.pieces.store import Draft
 from foresum.tables import replicas as labels
@@ -37,6 +43,7 @@ from foresum.worker.storage.pieces import WorkerPieces
 
 repair.GRACE_SECONDS, repair.SETTLED_SECONDS, repair.REST_SECONDS = 0.5, 1.0, 1.0
 repair.ROUND_SECONDS, repair.LEAST_GAP, repair.STOCK_SECONDS = 0.1, 0.05, 2.0
+repair.RESTART_SECONDS = 3.0
 first_copies.RESTART_SECONDS = first_copies.REST_SECONDS = 1.0
 reconcile.WORKER_WAIT_SECONDS = 0.5
 scrubbing.FIRST_PASS_SECONDS = scrubbing.PASS_SECONDS = 1.0

@@ -137,11 +137,11 @@ class Following:
         doubts |= follower.unclaimed
         problem = "; ".join(filter(None, [entry.refresh_problem, in_brief(doubts, "; ")]))
         if follower.unchecked or follower.doubts:
-            since = max(since, min(now, asked) - FRESH_SECONDS)
+            since = max(since, min(now, asked) - _max_age(entry))
         if follower.checked < since:
             why = follower.unchecked or in_brief(follower.doubts.values())
             why = why or "listing them takes too long"
-            problem = problem or f"they have not been checked for {FRESH_SECONDS:.0f} s: {why}"
+            problem = problem or f"they have not been checked for {_max_age(entry):.0f} s: {why}"
         age = now - min(follower.checked, follower.absent_checked)
         checked = clock - age if age < inf else None
         if checked is None and follower.checked > -inf:  # an absent holder was never seen here
@@ -167,7 +167,7 @@ class Following:
             self._proved[entry.lineage] = built
         follower, now = self._follower(entry), time.monotonic()
         follower.use()
-        is_old = follower.checked < (due := asked - FRESH_SECONDS + 1)
+        is_old = follower.checked < (due := asked - _max_age(entry) + 1)
         if is_old and not (follower.firm_doubts or await follower.is_beyond_rounds(due)):
             is_due = follower.newcomers() or follower.has_regained_workers
             since = now if is_due else max(now - FRESH_SECONDS / 2, follower.relearnt)
@@ -201,9 +201,11 @@ class Following:
         follower = self._followers.get(lineage)
         if follower is None or follower.firm_doubts or follower.entry.refresh_problem:
             return True
-        if follower.checked >= asked - FRESH_SECONDS and not await self._unlisted(follower):
+        if follower.checked >= (
+            due := asked - _max_age(follower.entry)
+        ) and not await self._unlisted(follower):
             return True
-        if await follower.is_beyond_rounds(asked - FRESH_SECONDS):
+        if await follower.is_beyond_rounds(due):
             return True
         is_due = follower.is_failing or follower.newcomers()
         if not await follower.await_round(time.monotonic() if is_due else asked, ROUND_SECONDS):
@@ -376,7 +378,7 @@ class Following:
     def _pin(self, follower: Follower, entry: Entry, asked: float) -> Entry:
         if self._followers.get(entry.lineage) is not follower:
             raise Fenced(f"{entry.name} has just been dropped or replaced")
-        return self.describe(entry, asked - FRESH_SECONDS, asked)
+        return self.describe(entry, asked - _max_age(entry), asked)
 
     async def _look(self, entry: Entry, holders: list[str]) -> Differences | None:
         """None if an answer did not come in time, and those that did show no difference."""
@@ -435,3 +437,7 @@ class Following:
                 f"cannot join to {entry.name}, as {in_brief(found.changed)} has changed: "
                 f"{why or 'it is not yet refreshed'}"
             )
+
+
+def _max_age(entry: Entry) -> float:
+    return entry.max_age or FRESH_SECONDS

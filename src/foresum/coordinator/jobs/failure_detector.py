@@ -16,6 +16,9 @@ unless their port refuses connections.
 A coordinator can be fit and yet slow. Each beat names those that its writer finds far slower than
 the rest (see `ledger.pace`). One that a majority has named for a while is *slow*: another takes its
 leadership of etcd, clients go elsewhere, and it may lose its jobs. It still votes and answers.
+
+It can also be cut off from some workers. Each beat counts its writer's, and one that has long had
+fewer than another leaves that one the repairs, and any job that waits for a file's holder.
 """
 
 import asyncio
@@ -50,6 +53,8 @@ SUSPECT_SECONDS, RECOVERY_SECONDS = 1.5, 15.0
 """For how long a coordinator must be named to become slow, and then go unnamed to be quick."""
 LEAST_LAG, LAGS_ALLOWED, LONGEST_GRACE = 0.15, 40, 15.0
 """While a loop runs later than the first, verdicts wait so many times its lag, up to the last."""
+CUT_SECONDS = 15.0
+"""Coordinators notice a worker's death at different times, but within so long."""
 log = logging.getLogger(__name__)
 
 
@@ -63,6 +68,7 @@ class Beat(Struct, frozen=True):
     vitals: Vitals | None = None
     lag: float = 0.0
     """By how many seconds its event loop has lately been late."""
+    workers: int = 0
 
 
 class Verdicts:
@@ -76,6 +82,7 @@ class Verdicts:
         self._beats: dict[str, Beat] = {}
         self._last_unnamed = dict.fromkeys(names, 0.0)
         self._slow_until = dict.fromkeys(names, 0.0)
+        self._last_with_most = dict.fromkeys(names, 0.0)
         self.gone: set[str] = set()
         """The coordinators whose ports refuse connections, which load does not cause."""
 
@@ -91,6 +98,8 @@ class Verdicts:
                 self._clear_at[name] = min(clear_at, self._now + most)
             self._last_fit[name] = self._now
         self._beats[name] = beat
+        if not self.with_more_workers(name):
+            self._last_with_most[name] = self._now
         if name == self._me:
             self._find_slow()
 
@@ -100,6 +109,15 @@ class Verdicts:
                 self._last_unnamed[name] = self._now
             elif self._now - self._last_unnamed[name] >= SUSPECT_SECONDS:
                 self._slow_until[name] = self._now + RECOVERY_SECONDS
+
+    def with_more_workers(self, name: str) -> list[str]:
+        """The fit coordinators that reach more than this one does."""
+        own = self._beats[name].workers if name in self._beats else inf
+        return [other for other, beat in self.beats.items() if beat.workers > own]
+
+    def is_cut_off(self, name: str) -> bool:
+        """From some workers."""
+        return self._now - self._last_with_most[name] >= CUT_SECONDS
 
     def is_named(self, name: str) -> bool:
         """Whether a majority's last beats say that this coordinator seems slow."""
@@ -180,6 +198,10 @@ class FailureDetector:
         """The fit coordinators that are not slow. Work goes to these."""
         return [name for name in self.fit if name not in self.slow]
 
+    @property
+    def repairer(self) -> str:
+        return min(self.quick, key=lambda name: (self.verdicts.is_cut_off(name), name), default="")
+
     async def run(self, has_planner: Callable[[], bool]) -> None:
         if self._pace is None:
             return await self._beat(has_planner)
@@ -199,6 +221,7 @@ class FailureDetector:
         while self._peers:
             due = time.monotonic() + BEAT_SECONDS
             beat = Beat(await self._reaches_majority() and has_planner(), self._workers.any_answer)
+            beat = replace(beat, workers=len(self._workers.live))
             if pace := self._pace:
                 slow = frozenset(pace.slow(self.verdicts.ailing))
                 beat = replace(beat, slow=slow, vitals=pace.vitals, lag=median(lags))

@@ -338,6 +338,9 @@ class Ownership:
         allowed = max(patience(status.progress), verdicts.patience(owner))
         is_orphan = verdicts.unfit_for(owner) >= allowed or owner in self._detector.relieved
         has_room = len(self._adopting) < ADOPTIONS
+        if not is_orphan and status.progress.awaits == "holder":
+            quick = [name for name in verdicts.with_more_workers(owner) if name in quick]
+            is_orphan = bool(quick)
         return is_orphan and has_room and rules.heir(status.job.id, quick) == self._me
 
     def _begin_adoption(self, status: Status) -> None:

@@ -12,8 +12,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from foresum.coordinator.pool.groups import Groups
 from foresum.coordinator.pool.placement import Copy, staying
-from foresum.coordinator.replicas.groups import Groups
 from foresum.coordinator.replicas.shares import Shares
 from foresum.model.catalog.entry import Entry, SourceState
 from foresum.model.synopses.placement import Site

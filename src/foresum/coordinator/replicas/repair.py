@@ -27,6 +27,7 @@ from foresum.coordinator.files.remedies import in_brief
 from foresum.coordinator.files.retired_replicas import Retirements
 from foresum.coordinator.files.source_state import still_drained
 from foresum.coordinator.files.worker_calls import CALL_SECONDS
+from foresum.coordinator.pool import drains
 from foresum.coordinator.pool.placement import Copy, Need, plan
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.replicas import draining
@@ -49,6 +50,7 @@ from foresum.model.table import Chunk
 from foresum.system import Background, wait_for
 from foresum.tables import ON_WORKERS
 from foresum.tables.replicas import (
+    Handed,
     HandOverFiles,
     ListReplicas,
     MakeReplica,
@@ -67,6 +69,8 @@ GRACE_SECONDS = 5.0
 halfway through writing or deleting the file's copies."""
 SETTLED_SECONDS = 30.0
 """A worker has been connected for so long before a replica is removed for its sake."""
+RESTART_SECONDS = 30.0
+"""A drain that needs a worker which has just gone waits so long for it."""
 STOCK_SECONDS, REST_SECONDS = 60.0, 10.0
 """Every worker is asked for its replicas so often. A full disk, or a pair of workers that has
 failed a copy, is not tried again for so long."""
@@ -115,19 +119,22 @@ class FileRepair:
         self._standing, self._judged = draining.Standing(-inf, [], {}, False), asyncio.Event()
         self._asked: dict[str, float] = {}
         """When each leaving worker began to wait for its proof."""
+        self._restarting: TTLCache[str, None] = TTLCache(1 << 16, RESTART_SECONDS)
+        """The workers that have just gone with no drain."""
         self._wake, self._copies = asyncio.Event(), Background()
 
-    async def hand_over(self, call: HandOverFiles) -> tuple[str, bool]:
+    async def hand_over(self, call: HandOverFiles) -> Handed:
         """The proof rests only on what is seen after it is asked for, and voids any earlier one."""
         self._muster()
         if (member := self._members.get(name := call.name)) is None:
             raise Unavailable(f"this coordinator does not repair the files of {name}")
         member.is_leaving, deadline, told = True, time.monotonic() + call.seconds, ""
+        awaited: list[str] = []
         if name not in self._asked:
             await self._mirror.sync()
             may_have_tables = self._tables() or CLOSED in self._mirror.records
             if not (may_have_tables or member.stock is None or member.stock):
-                return in_brief(await self._unclaimed(member)), True
+                return Handed(in_brief(await self._unclaimed(member)), True)
             for entry in self._tables():
                 await self._catalog.refresher.note_drained(entry.name, name, is_so=False)
             self._restock(self._members)
@@ -142,15 +149,19 @@ class FileRepair:
                     awaited += await self._unread(name, standing.tables, stuck)
                 told = in_brief({*awaited, *stuck}, most=MOST_NAMED)
                 is_alone = all(other.is_leaving for other in self._members.values())
+                is_alone = is_alone and not self._restarting
                 if standing.is_recorded and (is_alone or not awaited):
                     for entry in standing.tables if call.is_last and not (awaited or stuck) else ():
                         await self._catalog.refresher.note_drained(entry.name, name)
                     self._asked.pop(name, None)
-                    return told, True
+                    await drains.note(self._mirror, member.worker.hello, 0)
+                    return Handed(told, True)
             self._wake.set()
             with suppress(TimeoutError):
                 await wait_for(judged.wait(), max(deadline - time.monotonic(), 0.0))
-        return told, False
+        if awaited:
+            await drains.note(self._mirror, member.worker.hello, len(set(awaited)))
+        return Handed(told, False, len(set(awaited)))
 
     async def _unread(self, name: str, tables: list[Entry], stuck: list[str]) -> list[str]:
         refresher, paths = self._catalog.refresher, []
@@ -220,7 +231,7 @@ class FileRepair:
             self._begin_extra(extra)
         await self._sweep(tables)
         short += draining.set_aside(self._sweeper.aside, pool)
-        has_silent = bool(self._members.keys() - pool.sites.keys())
+        has_silent = bool(self._members.keys() - pool.sites.keys() or self._restarting)
         left = await asyncio.to_thread(draining.unsafe, short, pool, has_silent)
         self._standing = draining.Standing(began, tables, left, is_recorded)
         self._judged.set()
@@ -244,7 +255,13 @@ class FileRepair:
             if live.get(name) is not member.worker:
                 del self._members[name]
                 self._asked.pop(name, None)
-        self._members |= {name: Member(live[name]) for name in live.keys() - self._members.keys()}
+                if not (member.is_leaving or name in self._workers.live):
+                    self._restarting[name] = None
+        new = live.keys() - self._members.keys()
+        leaving = drains.files_left(self._mirror.records, self._workers) if new else {}
+        for name in new:
+            self._members[name] = Member(live[name], is_leaving=name in leaving)
+            self._restarting.pop(name, None)
 
     async def _pool(self) -> Pool:
         now = time.monotonic()

@@ -14,6 +14,7 @@ from foresum.coordinator.jobs.failure_detector import FailureDetector
 from foresum.coordinator.jobs.service import Jobs
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.planners.supervisor import Planners
+from foresum.coordinator.pool import drains
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.tables.service import ROSTER
@@ -104,10 +105,12 @@ class PoolAnswers:
 
     async def pool(self) -> PoolInfo:
         loads = await self.planners.least_busy().link.call(Census(), dict[str, Load], SECONDS)
+        left = drains.files_left(self.store.mirror.records, self.workers)
         workers = [
-            WorkerInfo(name, hello.address, hello.machine, load.early, load.sweep, load.draining)
+            WorkerInfo(name, hello.address, hello.machine, *queue, left.get(name, 0))
             for name in sorted(self.workers.live)
             for hello, load in [(self.workers.live[name].hello, loads.get(name, Load()))]
+            for queue in [(load.early, load.sweep, load.draining)]
         ]
         busy = [worker for worker in workers if worker.early_backlog or worker.sweep_backlog]
         running = [status.progress for status in self.store.running.values()]

@@ -168,4 +168,5 @@ class TableAnswers:
             follow=entry.follow,
             copies=entry.copies,
             retention=entry.retention,
+            max_age=entry.max_age,
         )

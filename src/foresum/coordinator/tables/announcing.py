@@ -17,10 +17,11 @@ from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.files import announcements
 from foresum.coordinator.files.add_notices import noticing
 from foresum.coordinator.files.announcements import Work
+from foresum.coordinator.files.first_copies import RESTART_SECONDS, FirstCopies
 from foresum.coordinator.files.reconcile import Surveyed
 from foresum.coordinator.files.refresher import Refresher
 from foresum.coordinator.files.remedies import in_brief
-from foresum.coordinator.replicas.first_copies import RESTART_SECONDS, FirstCopies
+from foresum.ledger import View
 from foresum.model.catalog.entry import Entry
 from foresum.model.errors import Fenced, NotFound, TableError
 from foresum.model.messages.api import Announcement, Waiver
@@ -36,10 +37,14 @@ LOOK_SECONDS, REPAIR_SECONDS = 0.1, 120.0
 
 class Announcer:
     def __init__(
-        self, entries: Entries, refresher: Refresher, safety: Callable[[Entry], Awaitable[Safety]]
+        self,
+        entries: Entries,
+        view: View,
+        refresher: Refresher,
+        safety: Callable[[Entry], Awaitable[Safety]],
     ) -> None:
         self._entries, self._refresher, self._safety = entries, refresher, safety
-        self._workers = refresher.looker.workers
+        self._workers, self._view = refresher.looker.workers, view
         self._turns = WeakValueDictionary[str, asyncio.Lock]()
         self._fenced: TTLCache[tuple[str, str], tuple[Work, FirstCopies]] = TTLCache(*KEPT_WORK)
         """By call and lineage, for the next attempt. Other writers' calls must not starve one."""
@@ -58,7 +63,7 @@ class Announcer:
         if not (asked.paths or asked.remove):
             raise TableError("name the files to announce, or to remove")
         kept = self._fenced.pop(key := (attempt.place[0], entry.lineage), None)
-        work, copies = kept or (Work(), FirstCopies(self._workers))
+        work, copies = kept or (Work(), FirstCopies(self._workers, self._view))
         try:
             if work.files is None:
                 table = await self._refresher.table(entry)

@@ -107,7 +107,7 @@ class Catalog:
             self._entries, looker, self.refresher, lookups, seats, self.upgrades
         )
         self.definitions = Definitions(self._entries, self.access, self._admit_upload)
-        self.announcer = Announcer(self._entries, self.refresher, self._safety)
+        self.announcer = Announcer(self._entries, mirror.records, self.refresher, self._safety)
         self._first_surveys = FirstSurveys[Entry](ledger)
         self._roster: set[str] = set()
         self._fenced: TTLCache[tuple[str, int], Surveyed] = TTLCache(*KEPT_SURVEYS)
@@ -150,6 +150,7 @@ class Catalog:
             copies=asked.copies,
             retention=asked.retention,
             follow=asked.follow,
+            max_age=asked.max_age,
         )
         _require_own_disks(blank)
         entry, surveyed_after, took = blank, None, 0.0
@@ -545,7 +546,7 @@ class Catalog:
 
 def _is_as_asked(old: Entry, new: Entry, asked: NewTable) -> bool:
     options = "source", "reader", "samples", "rollups", "refresh_every", "pinned", "copies"
-    later = "retention", "follow"
+    later = "retention", "follow", "max_age"
     is_alike = all(getattr(old, name) == getattr(new, name) for name in (*options, *later))
     return (
         is_alike and asked.seed in (None, old.seed) and asked.private in (None, old.guard.private)

@@ -221,6 +221,8 @@ class Entry(Struct, frozen=True, kw_only=True):
     edition: int = 0
     """The `READER_EDITION` that has inspected all its files."""
     follow: Follow = "watched"
+    max_age: float | None = None
+    """For so many seconds its files may go unchecked before it is stale, if not the default."""
 
     @property
     def is_announced(self) -> bool:

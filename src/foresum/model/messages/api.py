@@ -29,6 +29,8 @@ SINCE_HEADER = "Foresum-Since"
 STORED = "application/msgpack"
 """A submit that accepts this is given `Answered` if its job ends at once."""
 TOKEN_BYTES = 32 << 10
+MaxAge = Annotated[float, Meta(ge=30)]
+"""Seconds."""
 Copies = Annotated[int, Meta(ge=1, le=16)]
 
 
@@ -139,6 +141,7 @@ class NewTable(Struct, frozen=True):
     """Seconds. An older file that vanishes from a worker's own disk is taken to be deleted."""
     accept: str = ""
     follow: Follow = "watched"
+    max_age: MaxAge | None = None
 
 
 class Announcement(Struct, frozen=True):
@@ -183,6 +186,7 @@ class TableOptions(Struct, frozen=True, omit_defaults=True):
     retention: Annotated[float, Meta(ge=0)] | None = None
     """Seconds, or 0 for none."""
     follow: Follow | None = None
+    max_age: MaxAge | None = None
 
 
 class TableInfo(Struct, frozen=True):
@@ -216,6 +220,7 @@ class TableInfo(Struct, frozen=True):
     follow: Follow = "watched"
     copies: int | None = None
     retention: float | None = None
+    max_age: float | None = None
 
 
 class Sharing(Struct, frozen=True):
@@ -230,6 +235,8 @@ class WorkerInfo(Struct, frozen=True):
     sweep_backlog: float
     """These two are the predicted seconds of work that is queued in each lane."""
     draining: bool
+    files_left: int = 0
+    """Those that its drain is waiting for."""
 
 
 class PoolInfo(Struct, frozen=True):

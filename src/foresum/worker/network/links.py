@@ -40,6 +40,7 @@ class Links:
         this_flow().network.widen(WORKER_WINDOW)
         self._tls = node_context(config.certificates, server=False)
         self._coordinators: list[Link] = []
+        self._refused: set[str] = set()
         self._greeted = self._stint = 0
         """The links to coordinators that are open, and how often the last has closed."""
         self._unfit: TTLCache[Link, Unavailable] = TTLCache(len(config.coordinators), UNFIT_SECONDS)
@@ -84,7 +85,8 @@ class Links:
 
         handlers = {**for_coordinators, Planners: learn}
         kept = [
-            keep(each.address, handlers, self._tls, greet) for each in self._config.coordinators
+            keep(each.address, handlers, self._tls, greet, self._refused)
+            for each in self._config.coordinators
         ]
         with closing(uplinks):
             async with asyncio.TaskGroup() as group:
@@ -93,6 +95,9 @@ class Links:
                 for task in keeping:
                     task.cancel()
         return refusal
+
+    def are_all_refused(self) -> bool:
+        return len(self._refused) == len(self._config.coordinators)
 
     async def ask_coordinator(self, message: object, reply: type[T], patience: float) -> T:
         """Each in turn, until one can do it, and last those that have lately failed to.

@@ -1,11 +1,13 @@
 """A draining worker hands over what it holds. Without proof that its files are safe, it fails."""
 
 import asyncio
+import logging
 import time
 from contextlib import suppress
+from math import inf
 
 from foresum.model.errors import Error, Unavailable
-from foresum.tables.replicas import LEASE, Adding, HandOver, HandOverFiles, IsHolder
+from foresum.tables.replicas import LEASE, Adding, Handed, HandOver, HandOverFiles, IsHolder
 from foresum.tables.sources.mounts import has_files
 from foresum.wire import Link
 from foresum.worker.host import WorkerHost
@@ -13,6 +15,10 @@ from foresum.worker.host import WorkerHost
 RETRY_SECONDS, ASK_SECONDS = 0.25, 5.0
 COORDINATOR_SECONDS = 15.0
 """It waits so long for a coordinator that may be restarting, and not stopping with the cluster."""
+CUT_SECONDS, STALLED_SECONDS = 120.0, 900.0
+"""It waits so long for one that does not answer, and so long for any more of its files or synopses
+to be handed over."""
+log = logging.getLogger(__name__)
 
 
 class LeftBehind(Error):
@@ -28,7 +34,9 @@ class Departure:
         """What it would leave behind if it stopped now."""
         self._adds: dict[tuple[Link, str], str] = {}
         """The sources of the tables that are being added. No proof takes those in."""
-        self._told = 0
+        self._told, self._synopses_until = 0, 0.0
+        self._heard = self._progressed = self._fewest = inf
+        """When a coordinator last answered, when fewer files were last left, and how many."""
 
     def note(self, link: Link, news: Adding) -> None:
         self._told += 1
@@ -41,7 +49,13 @@ class Departure:
         return sorted(self._adds.values())
 
     async def hand_over(self, seconds: float, is_last: bool = False) -> None:
-        await asyncio.gather(hand_over(self._host, seconds), self.prove(seconds, is_last))
+        async def synopses() -> None:
+            with suppress(TimeoutError):
+                left = self._synopses_until - time.monotonic()
+                await asyncio.wait_for(hand_over(self._host, seconds), max(left, ASK_SECONDS))
+
+        self._synopses_until = self._synopses_until or time.monotonic() + STALLED_SECONDS
+        await asyncio.gather(synopses(), self.prove(seconds, is_last))
 
     async def prove(self, seconds: float, is_last: bool = True) -> None:
         """Returns once its files are safe, or nothing more can be done for them."""
@@ -56,23 +70,33 @@ class Departure:
                     self.problem = f"any files of {sources[0]}, as a table is being added there"
                     await asyncio.sleep(RETRY_SECONDS)
                 told = self._told
-                await self._ask(seconds, COORDINATOR_SECONDS if held else 0.0, is_last)
+                await self._ask(seconds, bool(held), is_last)
                 if not held or told == self._told:
                     return
                 self.problem = self.problem or "any files of a table that has just been added"
 
-    async def _ask(self, seconds: float, patience: float, is_last: bool) -> None:
-        call, heard = HandOverFiles(self._host.name, ASK_SECONDS, is_last), time.monotonic()
+    async def _ask(self, seconds: float, may_wait: bool, is_last: bool) -> None:
+        """A later proof goes on from an earlier one's waits, so that none is sat out twice."""
+        call, now = HandOverFiles(self._host.name, ASK_SECONDS, is_last), time.monotonic()
+        self._heard, self._progressed = min(self._heard, now), min(self._progressed, now)
         while True:
             try:
-                left, is_final = await self._host.ask_coordinator(call, tuple[str, bool], seconds)
+                reply = await self._host.ask_coordinator(call, Handed, seconds)
             except Error:
-                if time.monotonic() >= heard + patience:
+                patience = COORDINATOR_SECONDS if self._host.has_cluster_stopped() else CUT_SECONDS
+                if not may_wait or time.monotonic() >= self._heard + patience:
                     return
                 await asyncio.sleep(RETRY_SECONDS)
                 continue
-            self.problem, heard = left if is_final else left or self.problem, time.monotonic()
-            if is_final:
+            if reply.is_final:
+                self.problem, self._heard = reply.left, inf
+                self._progressed = self._fewest = inf
+                return
+            self.problem, self._heard = reply.left or self.problem, time.monotonic()
+            if 0 < reply.count < self._fewest:
+                self._progressed, self._fewest = self._heard, reply.count
+                log.info("its drain waits for %d files: %s", reply.count, reply.left)
+            if self._heard > self._progressed + STALLED_SECONDS:
                 return
 
 

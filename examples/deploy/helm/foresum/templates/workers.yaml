@@ -15,8 +15,8 @@ spec:
     spec:
       {{- include "foresum.pod" $role | nindent 6 }}
       serviceAccountName: {{ .Values.workers.serviceAccountName | quote }}
-      # SIGTERM drains it, for 60 s at most.
-      terminationGracePeriodSeconds: 70
+      # SIGTERM drains it, for as long as its files take to copy.
+      terminationGracePeriodSeconds: 21600
       containers:
         - args:
             - worker

@@ -14,10 +14,12 @@ from functools import partial
 from cachetools import TTLCache
 
 from foresum.coordinator.files.remedies import in_brief
+from foresum.coordinator.pool import drains
+from foresum.coordinator.pool.groups import Groups
 from foresum.coordinator.pool.placement import Copy, Need, plan
 from foresum.coordinator.pool.workers import Workers
-from foresum.coordinator.replicas.groups import Groups
 from foresum.coordinator.synopses.build_tasks import speed
+from foresum.ledger import View
 from foresum.model.catalog.entry import Entry, SourceState
 from foresum.model.errors import ChunkError, Error, TableError
 from foresum.model.synopses.placement import Site, site_of
@@ -41,7 +43,8 @@ log = logging.getLogger(__name__)
 class FirstCopies:
     """For one call. A worker sends one copy at a time, and receives one."""
 
-    def __init__(self, workers: Workers) -> None:
+    def __init__(self, workers: Workers, view: View) -> None:
+        self._view = view
         self._workers, self._made = workers, defaultdict[str, set[str]](set)
         self._resting: TTLCache[str, None] = TTLCache(1 << 16, REST_SECONDS)
         self._sending = defaultdict[str, asyncio.Lock](asyncio.Lock)
@@ -61,8 +64,9 @@ class FirstCopies:
             await require_caller()
             live = self._workers.live
             speeds = {name: speed(worker) for name, worker in live.items()}
+            shunned = {*self._resting, *drains.files_left(self._view, self._workers)}
             sites = {
-                name: site_of(each.hello, weight=each.is_answering and name not in self._resting)
+                name: site_of(each.hello, weight=each.is_answering and name not in shunned)
                 for name, each in live.items()
             }
             short, copies = await asyncio.to_thread(self._plan, entry, table, chunks, sites, speeds)

@@ -1,0 +1,58 @@
+"""A drain lasts for as long as its files need, and ends by itself only if it gets nowhere."""
+
+import asyncio
+import os
+from itertools import count
+from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from foresum.model.errors import Unavailable
+from foresum.pieces import PieceStore
+from foresum.tables.replicas import Handed
+from foresum.worker.sources import leaving
+from tests.repair import rig
+from tests.waiting import eventually
+
+cluster, pool = rig.cluster, rig.pool
+CUT, DONE = Unavailable("cut off"), Handed("", True)
+
+
+@pytest.mark.parametrize(
+    ("replies", "has_stopped", "is_safe"),
+    [
+        ([*(Handed("a", False, n) for n in range(500, 0, -1)), DONE], False, True),
+        ([Handed("a", False, 1)] * 500 + [DONE], False, False),
+        ([CUT] * 10 + [DONE], False, True),
+        ([CUT] * 10 + [DONE], True, False),
+        ([CUT] * 100 + [DONE], False, False),
+    ],
+)
+def test_what_a_worker_waits_for(tmp_path, monkeypatch, replies, has_stopped, is_safe):
+    """Each reply takes 5 s."""
+    monkeypatch.setattr(leaving, "time", SimpleNamespace(monotonic=count(step=5).__next__))
+    monkeypatch.setattr(leaving, "RETRY_SECONDS", 0.0)
+    rig.write(tmp_path / "data/a.parquet", {"x": [1]})
+    host = Mock(data=tmp_path / "data", ask_coordinator=AsyncMock(side_effect=replies))
+    host.pieces.store, host.has_cluster_stopped = PieceStore(tmp_path), lambda: has_stopped
+    asyncio.run((departure := leaving.Departure(host)).prove(1))
+    assert bool(departure.problem) != is_safe
+
+
+def test_it_shows_its_progress_and_outlasts_a_restart_of_its_coordinator(pool):
+    pool.put([0], x=[1])
+    pool.put([0], "b.parquet", x=[10])
+    pool.add()
+    (cut := Path(os.environ["PHASES"], "cut-worker-0")).touch()
+    pool.db.drain("worker-0")
+    eventually(lambda: [w.files_left for w in pool.db.pool().workers] == [2, 0, 0, 0])
+    pool.cluster.nodes[0].kill()
+    pool.cluster.nodes[0].start()
+    eventually(lambda: [w.files_left for w in pool.db.pool().workers] == [2, 0, 0, 0])
+    cut.unlink()
+    eventually(lambda: not pool.workers[0].is_running)
+    assert "did not hand over" not in (pool.workers[0].folder / "node.log").read_text()
+    pool.lose(drained=[0])
+    assert pool.total() == 11

@@ -21,7 +21,7 @@ from foresum.model.errors import (
 )
 
 if TYPE_CHECKING:
-    from foresum.client import Connection, Job, Snapshot, Table, Tolerance, Typed, connect
+    from foresum.client import Connection, Group, Job, Snapshot, Table, Tolerance, Typed, connect
     from foresum.cluster import LocalCluster
 
 __all__ = [
@@ -29,6 +29,7 @@ __all__ = [
     "Connection",
     "Denied",
     "Error",
+    "Group",
     "Job",
     "JobStopped",
     "LocalCluster",

@@ -30,7 +30,8 @@ async def test_racing_and_repeated_submits_make_one_job(node):
     assert [status.job for status in tries] == [start.job for start in node.planner.starts] * 4
 
 
-async def test_submits_are_a_crowd_only_when_they_pile_up(node, monkeypatch):
+async def test_submits_are_a_crowd_only_when_they_pile_up(start, monkeypatch):
+    node = await start(unready_jobs_per_user=100)
     monkeypatch.setattr(submitting, "CROWD_SECONDS", 3600)
     for number in range(2 * submitting.CROWD):
         await node.jobs.submit(f"calm-{number}", ANN, ALONE)

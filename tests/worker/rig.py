@@ -6,9 +6,11 @@ from itertools import count
 from math import inf
 
 import pyarrow as pa
+from msgspec.structs import replace
 
 from foresum.fold import Partition
 from foresum.model.codec import ChunkSet
+from foresum.model.job import Allowance
 from foresum.model.machine import UNTHROTTLED, MachineClass
 from foresum.model.messages.tasks import (
     Assign,
@@ -86,9 +88,11 @@ class Rig:
         origin: int = 0,
         urgent: bool | None = None,
         need: float = 0.0,
+        allowance: Allowance | None = None,
     ) -> int:
         number = next(self._numbers)
         spec = JobSpec(user, float(number), plan, Layout("parquet", ()), {}, 2)
+        spec = replace(spec, allowance=allowance or Allowance())
         self.send(Assign(job, number, lane, task, spec, urgent=urgent, need=need), origin)
         return number
 

@@ -20,6 +20,7 @@ import click
 
 from foresum.bench.commands import bench, generate
 from foresum.cli import (
+    groups,
     inspection,
     jobs,
     nodes,
@@ -95,7 +96,8 @@ def main() -> None:
     warnings.formatwarning = lambda message, *_, **__: f"Warning: {message}\n"
 
 
-for module in (query, jobs, tables, inspection, nodes, system, secrets, oversight, operations):
+FOR_OPERATORS = nodes, system, groups, secrets, oversight, operations
+for module in (query, jobs, tables, inspection, *FOR_OPERATORS):
     for command in module.COMMANDS:
         main.add_command(command)
 main.add_command(bench)

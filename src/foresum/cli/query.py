@@ -88,6 +88,7 @@ job_options = stack(
     click.option("--time-zone", default="UTC", show_default=True),
     click.option("--deadline", type=POSITIVE, help="Seconds to the exact answer."),
     click.option("--max-cost", type=POSITIVE, help="The most to spend, at the classes' prices."),
+    click.option("--label", default="", help="What its cost is booked under."),
     click.option("--order", type=click.Choice(["significance", "random"]), default="significance"),
     click.option("--seed", type=int, help="Fixes the job's randomness."),
     click.option("--reuse/--no-reuse", default=True, help="Use another job's results."),

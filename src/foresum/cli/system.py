@@ -8,7 +8,7 @@ import click
 
 from foresum.cli.options import Address, with_address
 
-NAMES = "tables", "synopses", "workers", "users"
+NAMES = "tables", "synopses", "workers", "users", "groups"
 
 
 @click.command()
@@ -30,7 +30,8 @@ def system(address: Address, names: tuple[str, ...]) -> None:
         **dict.fromkeys(["rows", "chunks"], "{:,}".format),
         **dict.fromkeys(["progress", "hit_rate"], "{:.0%}".format),
         **dict.fromkeys(["urgent_seconds", "sweep_seconds", "waited_seconds"], "{:.1f}".format),
-        "cost": cost,
+        **dict.fromkeys(["cost", "cost_today", "daily_cost"], cost),
+        "weight": "{:g}".format,
         **dict.fromkeys(["private", "pinned"], lambda _: "yes"),
     }
 

@@ -23,6 +23,7 @@ from foresum.client.uploading import rows_of
 from foresum.model.arrow.export import MEDIA_TYPES
 from foresum.model.catalog.access import Token
 from foresum.model.catalog.entry import Follow
+from foresum.model.catalog.groups import Group
 from foresum.model.catalog.purge import PurgeInfo
 from foresum.model.codec import table_from_bytes, table_to_bytes
 from foresum.model.errors import Error, QueryError, TableError
@@ -338,6 +339,8 @@ class Connection:
         max_cost: float | None = None,
         allow_stale: bool = False,
         prefetch: bool = False,
+        label: str = "",
+        awaits_exact: bool = False,
     ) -> Job:
         """Start a job, and return once it is durable. See docs/reference/python.md."""
         request = _checked(
@@ -360,6 +363,8 @@ class Connection:
             deadline=deadline,
             max_cost=max_cost,
             allow_stale=allow_stale,
+            label=label,
+            awaits_exact=awaits_exact,
         )
         return Job.submit(self._store, request, prefetch)
 
@@ -370,6 +375,7 @@ class Connection:
         Unless told `allow_stale=True`, it raises `Stale` for a stale one.
         """
         options = {"stop_when_ready": True, "prefetch": True, **options}
+        options = {"awaits_exact": not options["stop_when_ready"], **options}
         job = self.submit(sql, params=params, **options)
         with ending_at_interrupt(job):
             is_early = job.request.stop_when_ready and not is_change(sql)
@@ -393,8 +399,22 @@ class Connection:
         return self._transport.call("GET", route("pool")).json(PoolInfo)
 
     def system(self, name: str) -> list[dict[str, Any]]:
-        """The rows of `jobs`, `tables`, `synopses` or `workers`. It starts no job."""
+        """The rows of a system table, such as `jobs` or `usage`. It starts no job."""
         return self._transport.call("GET", route("system", name)).json(list[dict[str, Any]])
+
+    def groups(self) -> dict[str, Group]:
+        """Those that share the pool: all for an operator, and otherwise your own."""
+        return self._transport.call("GET", route("groups")).json(dict[str, Group])
+
+    def set_group(self, name: str, **changes: Any) -> None:
+        """Make a group, or change some of its fields. None gives a field its default.
+
+        It is for operators. docs/operations/sharing.md lists the fields.
+        """
+        self._transport.write("PATCH", route("groups", name), _checked(dict, **changes))
+
+    def drop_group(self, name: str) -> None:
+        self._transport.write("DELETE", route("groups", name))
 
     def drain(self, worker: str) -> None:
         """Tell a worker to finish what it has and exit."""

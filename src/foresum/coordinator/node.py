@@ -260,6 +260,7 @@ class Coordinator:
                 await self.planners.all_attached.wait()
                 parts.create_task(self.ownership.run())
                 parts.create_task(self._admission.run())
+                parts.create_task(self.jobs.governor.run(self._is_first_fit, self.workers.spent))
                 self._door.is_open = True
                 log.info("%s is ready", self.member.name)
 

@@ -14,10 +14,11 @@ from foresum.coordinator.synopses.store import STORES
 from foresum.coordinator.synopses.upkeep import BEATS, CLAIMS
 from foresum.coordinator.tables.service import ROSTER, UPLOADS
 from foresum.model.catalog.entry import GRANTS, RETIRED, TABLES, TOMBSTONES
+from foresum.model.catalog.groups import GROUPS, USAGE
 from foresum.model.catalog.purge import HISTORIES, PURGE_BEGUN, PURGE_CLEARED, PURGES
 
 KEPT = (
-    *(TOMBSTONES, GRANTS, INTENTS, RETIRED),  # no values
+    *(TOMBSTONES, GRANTS, INTENTS, RETIRED, GROUPS, USAGE),  # no values
     TABLES,  # a purge rewrites its own, blanks views' columns, and names made tables
     *(rules.JOB, rules.SNAPSHOT, rules.PROGRESS),  # a purge deletes its table's
 )

@@ -35,6 +35,7 @@ from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.excess import Kept, excess
 from foresum.coordinator.jobs.manifests import owner_for
 from foresum.coordinator.jobs.store import JobStore
+from foresum.coordinator.jobs.usage import forget_deletions
 from foresum.coordinator.memory import Tidier
 from foresum.coordinator.restoring import CLOSED, require_open
 from foresum.ledger import Record, revision_of
@@ -245,9 +246,8 @@ class Retention:
             return
         if old := [k for k in view if k.startswith(rules.DELETED) and view[k].revision <= horizon]:
             await self._raise_fence()
-            forget = partial(rules.forget, up_to=horizon)
             for batch in _batches(old):
-                await self._store.settle(partial(rules.for_each, rule=forget, names=batch))
+                await self._store.settle(partial(forget_deletions, keys=batch, up_to=horizon))
             self._forgot_at = now
 
     def _horizon(self) -> int:

@@ -45,6 +45,12 @@ class Limits(Struct, frozen=True, forbid_unknown_fields=True):
     uploaded_mb_per_user: int = 2048
     running_jobs: int = 2000
     running_jobs_per_user: int = 500
+    unready_jobs_per_user: int = 32
+    """A user's further jobs wait for their turn, unless the user's group says otherwise."""
+    job_seconds: float = 0.0
+    """A job is stopped so long after its submit, unless its group says otherwise. 0 is never."""
+    usage_days: float = 92.0
+    """For which `system.usage` keeps an hour."""
     queue_seconds: float = 10.0
     """While a crowd waits longer than this to be ready, and than a scan, new scans are refused."""
     worker_memory_mb: int = 2048

@@ -6,7 +6,7 @@ from typing import Annotated, Literal, NamedTuple
 from msgspec import Meta, Struct
 from msgspec.structs import asdict, replace
 
-from foresum.model.catalog.access import Caller, Guard, Source
+from foresum.model.catalog.access import EVERYONE, Caller, Guard, Source
 from foresum.model.causes import Cause
 from foresum.model.sql.parameters import Parameters
 from foresum.model.table import Layout
@@ -21,9 +21,9 @@ Seed = Annotated[int, Meta(ge=0, le=SEEDS - 1)]
 Share = Annotated[float, Meta(gt=0, lt=1)]
 Positive = Annotated[float, Meta(gt=0)]
 JobState = Literal["running", "exact", "stopped", "cancelled", "failed"]
-Awaited = Literal["", "holder", "worker", "table", "retry"]
+Awaited = Literal["", "holder", "worker", "table", "retry", "turn"]
 """What holds a job up: no worker that has some file is there, no worker at all is, its table is not
-ready, or a fault has yet to pass."""
+ready, a fault has yet to pass, or its user or group is running all the jobs that it may."""
 RouteKind = Literal["leaf", "stages", "graph"]
 ColumnsByTable = dict[str, tuple[str, ...]]
 """By the table's name in lower case."""
@@ -57,6 +57,19 @@ class Request(Struct, frozen=True):
     max_cost: Positive | None = None
     allow_stale: bool = False
     """Whether a stale answer may be given in a form that cannot say so, or become a table."""
+    label: Annotated[str, Meta(max_length=63)] = ""
+    """What its cost is booked under, such as a dashboard's name."""
+    awaits_exact: bool = False
+    """Whether someone waits for the exact answer, which then stays urgent once the job is ready."""
+
+
+class Allowance(Struct, frozen=True, omit_defaults=True):
+    """What a job's group allowed it at submit."""
+
+    group: str = EVERYONE
+    weight: float = 1.0
+    cost: float | None = None
+    """Its coordinator is to be told at once when it has spent so much."""
 
 
 class Pin(Struct, frozen=True):
@@ -152,6 +165,7 @@ class Job(Struct, frozen=True):
     """Whether it reads a view of Postgres's dialect, translated for the types that it pinned."""
     route: RouteKind | None = None
     """As it was first compiled. A later owner takes it again, wherever there is a choice."""
+    allowance: Allowance = Allowance()
 
     @property
     def pins(self) -> list[Pin]:
@@ -215,4 +229,4 @@ class Progress(Struct, frozen=True):
     """Each epoch, with its part of `cost`. Epoch 0 has what an earlier release recorded."""
     awaits: Awaited = ""
     cause: Cause = ""
-    """Why it failed. Earlier releases recorded none."""
+    """Why it failed, or "limit" if its group's stopped it. Earlier releases recorded none."""

@@ -258,6 +258,8 @@ class WorkerTuning(Section, frozen=True):
     """The share of the machine that exact work keeps while urgent work waits."""
     floor_under_hog: float = 0.5
     """The same, while the urgent work is of another user, who has lately been given `hog`."""
+    urgent_seconds: float = 5.0
+    """A job that has had so much of a machine is no longer urgent beside one that needs less."""
     floor_delay: float = 2.0
     """Urgent work may have the whole machine for so long before the floor is owed."""
     sharing_factor: float = 4.0

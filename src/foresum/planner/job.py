@@ -73,6 +73,12 @@ class RunningJob(ABC):
     def charge(self, cost: float) -> None:
         self.budget.spent += cost
         self.account.spent += cost
+        if (
+            self.account.spent - cost
+            <= (self.inputs.job.allowance.cost or inf)
+            < self.account.spent
+        ):
+            self.account.settle()
 
     def offer(self, manifest: Manifest, *, urgent: bool = False, can_wait: bool = False) -> None:
         was_ready = self.publisher.is_ready
@@ -153,7 +159,7 @@ class HostedJob(RunningJob):
 
     def publish(self, manifest: Manifest) -> None:
         self.offer(replace(manifest, cost=self.budget.spent, elapsed=self.life.age))
-        if self.publisher.is_ready:
+        if self.publisher.is_ready and not self.inputs.job.request.awaits_exact:
             self.dispatcher.demote(self.dispatcher.need)
 
     def finish(self, manifest: Manifest) -> None:

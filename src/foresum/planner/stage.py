@@ -89,6 +89,7 @@ class RunningStage:
         units = path and (replace(path.read, size=0, rows=0, work=0.0, files=[]), path.chunks)
         self._lineage = sha256(encode((spec, job.table, ANSWERS_EDITION, units))).hexdigest()[:32]
         spec = replace(spec, lineage=self._lineage, is_racing=is_racing(job))
+        spec = replace(spec, allowance=job.allowance)
         self.dispatcher = Dispatcher(
             name, spec, shared.pool, shared.outlet, shared.tuning, job.table, life.note
         )
@@ -322,7 +323,8 @@ class RunningStage:
 
     def _heed_readiness(self) -> None:
         """Leave the states that only serve to be ready early, once that is done or cannot be."""
-        if self._publisher.is_ready and self._owner.compute.is_urgent:
+        is_awaited = self._inputs.job.request.awaits_exact
+        if self._publisher.is_ready and self._owner.compute.is_urgent and not is_awaited:
             self._owner.compute.is_urgent = False
             now = self._shared.clock()
             self.dispatcher.demote(self._sweep.need(now) + self.shards.need(now))

@@ -216,6 +216,7 @@ class Tasks:
             demand.need = CLOSING_LEAD * order.need  # a part of a large read has no lead
         work = job.works[order.number] = Work(
             user=job.spec.user,
+            allowance=job.spec.allowance,
             demand=demand,
             is_urgent=is_early if job.is_urgent is None else job.is_urgent,
             order=(job.spec.submitted, not is_early, order.number),

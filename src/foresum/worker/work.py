@@ -52,6 +52,8 @@ class Job:
     """Its pass over the table."""
     folding: Demand | None = None
     """Its folds, which are all that is left of it when they begin. So they pass long scans."""
+    used: float = 0.0
+    """The seconds of this machine that all its tasks have had."""
     is_urgent: bool | None = None
     """None until its planner says."""
     works: dict[int, "Work"] = field(default_factory=dict)

@@ -23,6 +23,7 @@ from foresum.engine import quote
 from foresum.model.catalog.access import Caller
 from foresum.model.catalog.audit import AuditRecord, ReadAudit
 from foresum.model.catalog.entry import Entry, is_name
+from foresum.model.catalog.groups import SetGroup
 from foresum.model.catalog.versions import ROOT
 from foresum.model.codec import encode
 from foresum.model.job import Job
@@ -273,6 +274,8 @@ def _detail(ask: service.UsersAsk[Any]) -> str:
             said = {"rows": rows, "private": private}
         case service.DrainWorker(name=name):
             said = {"worker": name}
+        case SetGroup(name=name, changes=changes):
+            said = {"group": name, "changes": changes}
         case RevokeToken(id=id):
             said = {"token": id}
         case ReadAudit(filter=filter):

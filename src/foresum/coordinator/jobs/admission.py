@@ -53,6 +53,8 @@ RETRIED_SECONDS = 20.0
 """For which a client may go on trying a submit that was refused."""
 LONG_RETRY = 4 * INTERVAL
 """The longest time to retry, before it is spread. No client waits for so long by itself."""
+HEAVY_SHARE = 0.5
+"""A user who has a job in the second queue finds it full at this share of its length."""
 FLOOD, FLOODED_SHARE = 1.5, 0.2
 """While new jobs come at so many times its pace, a queue that is refusing keeps to so much of its
 target. Otherwise a whole target's worth would be left to wait behind when they stop."""
@@ -134,16 +136,16 @@ class StandingQueue:
     def is_overloaded(self, now: float) -> bool:
         return now - self._last_overloaded < INTERVAL
 
-    def is_full(self, now: float) -> bool:
-        return self.is_overloaded(now) and self.expected > self._bearable(now)
+    def is_full(self, now: float, share: float = 1.0) -> bool:
+        return self.is_overloaded(now) and self.expected > share * self._bearable(now)
 
-    def retry_after(self, now: float) -> float:
+    def retry_after(self, now: float, share: float = 1.0) -> float:
         """0 if there is room. Otherwise about when there will be, spread so that few meet there.
 
         In a flood that lasts, new jobs take all the room that comes. Retries would only multiply
         the work of refusing, and keep the queue full for as long again after the flood.
         """
-        if not self.is_full(now):
+        if not self.is_full(now, share):
             return 0.0
         if now - self._last_refused >= INTERVAL:
             self._refusing_since = now
@@ -208,11 +210,17 @@ class Admission:
         is_new = user not in self._burst and len(self._burst) < BURST * self._share
         self._burst.update([user] * is_new)
         is_spared = is_new and self._unanswered.is_overloaded(now) and not self._unready.has(user)
+        is_heavy = self._unready.is_overloaded(now) and self._unready.has(user)
         if id not in self._unanswered.waiting:
-            if not is_spared:
+            if not (is_spared or self._may_be_cheap(user, now, is_heavy)):
                 self.require_room()
             self._unanswered.waiting[id] = user, now
-        return 0.0 if is_spared else self._unready.retry_after(now)
+        return 0.0 if is_spared else self._unready.retry_after(now, HEAVY_SHARE if is_heavy else 1)
+
+    def _may_be_cheap(self, user: str, now: float, is_heavy: bool) -> bool:
+        """While scans are being refused, they are what the first queue waits for too. So one job of
+        each light user is compiled, to see whether it needs any."""
+        return self._unready.is_full(now) and not (is_heavy or self._unanswered.has(user))
 
     def withdraw(self, id: str) -> None:
         """The job was not started after all."""

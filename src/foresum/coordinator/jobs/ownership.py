@@ -147,6 +147,8 @@ class Ownership:
         self._seat = names.index(me.name), len(names)
         self._spent = 0
         """The highest epoch that a planner was given and the ledger may not know of."""
+        self.is_due: Callable[[str], bool] = lambda _: True
+        """Whether the turn has come of a job that waits for it."""
         self.moves: Moves | None = None
         self.changes: Changes | None = None
         self.unloads: Unloads | None = None
@@ -211,6 +213,15 @@ class Ownership:
             owned.end_hold()
             async with owned.turn if owned.is_held else nullcontext():
                 pass
+
+    async def enqueue(
+        self, job: Job, fence: int, beside: dict[str, bytes], settle: Settle | None
+    ) -> None:
+        """Record a new job that is to wait for its turn. It is then adopted."""
+        facts = job, self._me, rules.next_epoch(self._spent, *self._seat), fence, beside
+        await (settle or self._store.settle)(
+            lambda view: rules.enqueue(rules.create(view, *facts), job.id)
+        )
 
     async def publish(self, order: Publish, source: str | None = None) -> None:
         """`source` is the key of the snapshot that this one copies."""
@@ -333,6 +344,8 @@ class Ownership:
 
     def _falls_to_me(self, status: Status, quick: list[str]) -> bool:
         owner, verdicts = status.progress.owner, self._detector.verdicts
+        if status.progress.awaits == "turn" and not self.is_due(status.job.id):
+            return False
         if owner == self._me:
             return True
         allowed = max(patience(status.progress), verdicts.patience(owner))
@@ -361,6 +374,7 @@ class Ownership:
     async def _adopt(self, owned: OwnedJob, before: Progress) -> None:
         id, epoch = owned.job.id, owned.epoch
         is_setback = not (self.moves and self.moves.is_following(id, before.epoch))
+        is_setback &= before.awaits != "turn"
         if before.owner == self._me:  # if one job ends planners, part it from the innocent ones
             await asyncio.sleep(random.uniform(0, patience(before) - FAILOVER_SECONDS))
         try:
@@ -529,7 +543,8 @@ class Ownership:
         """Drop a job that the ledger no longer shows as ours."""
         if (owned := self.owned_jobs.get(id)) and owned.is_recorded:
             job, progress = self._store.jobs.get(id, (None, None))
-            if progress is None or (job, progress.epoch) != (owned.job, owned.epoch):
+            is_put_back = progress and progress.awaits == "turn"
+            if progress is None or is_put_back or (job, progress.epoch) != (owned.job, owned.epoch):
                 self._drop(owned)
             elif progress.state != "running":
                 self._drop(owned, tell_planner=progress.state != "exact")

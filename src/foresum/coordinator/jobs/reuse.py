@@ -17,7 +17,7 @@ from foresum.coordinator.jobs.ownership import OwnedJob, Ownership
 from foresum.coordinator.jobs.store import JobStore
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Error
-from foresum.model.job import Job, Note
+from foresum.model.job import Allowance, Job, Note, Progress
 from foresum.model.messages.control import Conclude, Publish
 from foresum.model.shortcuts import REUSE
 from foresum.model.snapshot import Manifest
@@ -30,9 +30,15 @@ def question(job: Job) -> bytes | None:
     """Equal for jobs that have the same answer. None where that cannot be known."""
     if not REUSE.applies_to(job) or may_read_clock(job.request.sql):
         return None
-    request = replace(job.request, reuse=True)
+    request = replace(job.request, reuse=True, label="", awaits_exact=False)
     job = replace(job, id="", user="", groups=(), submitted=0.0, checked=None, moves=0, reads={})
-    return encode(replace(job, request=request, written=None, absent=(), route=None))
+    job = replace(job, written=None, absent=(), route=None, allowance=Allowance())
+    return encode(replace(job, request=request))
+
+
+def _is_held_back(progress: Progress) -> bool:
+    """By the limits of its own user or group, which must not hold up another's job."""
+    return progress.awaits == "turn" or progress.cause == "limit"
 
 
 class Reuse:
@@ -47,7 +53,8 @@ class Reuse:
         """The job whose results this one may take."""
         if not job.request.reuse or (asked := question(job)) is None:
             return None
-        states = {id: self._store.jobs[id].progress.state for id in self._askers.get(asked, ())}
+        askers = ((id, self._store.jobs[id].progress) for id in self._askers.get(asked, ()))
+        states = {id: progress.state for id, progress in askers if not _is_held_back(progress)}
         useful = [id for id, state in states.items() if state in PREFERENCE]
         return min(useful, key=lambda id: PREFERENCE[states[id]], default=None)
 
@@ -68,7 +75,7 @@ class Reuse:
         with suppress(Error):
             while not owned.dropped.done():
                 pinned, progress = self._store.status(leader)
-                if pinned.pins != job.pins:  # it has moved
+                if pinned.pins != job.pins or _is_held_back(progress):
                     break
                 if progress.version > seen:
                     is_over = progress.state != "running"

@@ -8,7 +8,7 @@ timed out is to catch up and apply the rule again.
     job/<id>                  the Job, rewritten only if it moves to a newer version of a table
     progress/<id>             its Progress; every change to the job compares and swaps this key
     snapshot/<id>/<version>   an acknowledged snapshot: its blobs, and its manifest if that is small
-    deleted/<id>              kept for a while, so that a late submit cannot bring it back
+    deleted/<id>              its Charge, for a while, so that a late submit cannot bring it back
     staging/<token>           of a COPY: see `model.unload`
 """
 
@@ -23,6 +23,7 @@ from msgspec.structs import replace
 from foresum.coordinator.catalog.receipts import intent_key
 from foresum.ledger import Change, Record, View, require_fit, revision_of
 from foresum.model.catalog.entry import FENCE
+from foresum.model.catalog.groups import HOUR, Charge
 from foresum.model.causes import Cause
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Fenced, NotFound
@@ -32,6 +33,7 @@ from foresum.model.synopses.rollup import Demand
 from foresum.model.unload import STAGINGS, Staging
 
 JOB, PROGRESS, SNAPSHOT, DELETED = "job/", "progress/", "snapshot/", "deleted/"
+IN_LINE = "it waits for its turn"
 AT_ONCE = 25
 """Records in one commit. etcd takes 128 writes, and deleting a job takes up to five."""
 
@@ -124,6 +126,27 @@ def then(view: View, change: Change, rule: Callable[[View], Change | None]) -> C
     return Change(after.expect | change.expect, change.put | after.put, after.delete)
 
 
+def enqueue(created: Change | None, job: str) -> Change | None:
+    """What `create` gives, but for a job that is to wait for its turn."""
+    if created:
+        progress = decode(created.put[PROGRESS + job], Progress)
+        created.put[PROGRESS + job] = encode(replace(progress, message=IN_LINE, awaits="turn"))
+    return created
+
+
+def requeue(view: View, job: str) -> Change | None:
+    """Its owner drops it. One that has a snapshot by now goes on."""
+    progress = progress_of(view, job)
+    if not progress or progress.state != "running" or progress.version or progress.awaits:
+        return None
+    return _swap(view, job, replace(progress, message=IN_LINE, awaits="turn"))
+
+
+def charge_of(job: Job, progress: Progress) -> Charge:
+    booked = job.user, job.allowance.group, (job.written or job.request).label
+    return Charge(int(job.submitted // HOUR * HOUR), *booked, 1, progress.cost or 0.0)
+
+
 def publish(
     view: View,
     epoch: int,
@@ -198,6 +221,10 @@ def conclude(
 
 def bill(view: View, job: str, epoch: int, cost: float) -> Change | None:
     """Money is spent whoever owns the job by now, so a bill is never fenced."""
+    if (left := view.get(key := DELETED + job)) and left.value:
+        charge = decode(left.value, Charge)
+        billed = Change({key: left.revision}, {key: encode(replace(charge, cost=cost))})
+        return billed if cost > charge.cost else None
     progress = progress_of(view, job)
     if progress is None or cost <= dict(progress.bills).get(epoch, 0.0):
         return None
@@ -278,7 +305,8 @@ def delete(view: View, job: str) -> Change | None:
     if (record := view.get(PROGRESS + job)) is None:
         return None
     keys = JOB + job, PROGRESS + job, f"{SNAPSHOT}{job}/", *_intent(view, job)
-    return Change({PROGRESS + job: record.revision}, {DELETED + job: b""}, keys)
+    charge = charge_of(decode(view[JOB + job].value, Job), decode(record.value, Progress))
+    return Change({PROGRESS + job: record.revision}, {DELETED + job: encode(charge)}, keys)
 
 
 def forget(view: View, key: str, up_to: int) -> Change | None:

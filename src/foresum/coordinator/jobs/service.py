@@ -17,6 +17,7 @@ from foresum.coordinator.audit.records import of_cancel_by_key
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.admission import Admission
 from foresum.coordinator.jobs.ddl import Changes, Check, assume_waiting, has_taken_effect
+from foresum.coordinator.jobs.governor import Governor
 from foresum.coordinator.jobs.holds import Shown
 from foresum.coordinator.jobs.manifests import Manifests, owner_for
 from foresum.coordinator.jobs.ownership import Ownership
@@ -70,7 +71,9 @@ class Jobs:
         self._holding = Holding(store, blobs, manifests, catalog, ownership.planners, changes)
         self.resolver = Resolver(catalog, blobs, ownership.planners, store, self._holding)
         parts = catalog, ownership, reuse, admission, named, self.resolver, changes
-        self._submits = Submits(limits, store, *parts)
+        self.governor = Governor(limits, store)
+        ownership.is_due = self.governor.turns.is_due
+        self._submits = Submits(limits, store, *parts, self.governor)
         self._ownership = ownership
         self._pages: dict[str, PageCount] = {}
         ownership.moves = Moves(store, catalog.following, Repinning(catalog, blobs, named))

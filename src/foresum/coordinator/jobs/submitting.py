@@ -33,6 +33,7 @@ from foresum.coordinator.jobs.client_liveness import while_wanted
 from foresum.coordinator.jobs.copy_to import outline_of_report
 from foresum.coordinator.jobs.ddl import Changes, Check, Settle, Statement, report
 from foresum.coordinator.jobs.forecasts import Forecaster
+from foresum.coordinator.jobs.governor import Governor
 from foresum.coordinator.jobs.holds import Hold, Shown
 from foresum.coordinator.jobs.overtaking import if_overtaken
 from foresum.coordinator.jobs.ownership import Ownership
@@ -79,6 +80,8 @@ WORD = re.compile(r"\w+")
 PIVOT = re.compile(r"(?i)\bpivot(_wider)?\b")
 LISTING_SECONDS = 2.0
 TRIES = 3
+HEAVY_ROOM = 0.5
+"""Users with jobs in line may fill this share of `running_jobs`. The rest is kept for others."""
 RECHECK_SECONDS = 0.25
 """A first try asks after its client while it compiles, and again only if that took longer."""
 RUSH, RUSH_SECONDS = 12, 0.5
@@ -118,12 +121,14 @@ class Submits:
         named: Container[str],
         resolver: Resolver,
         changes: Changes,
+        governor: Governor,
     ) -> None:
         """`named` has the blobs that the ledger names."""
         self._limits, self._store, self._catalog = limits, store, catalog
         self._ownership, self._reuse, self._admission = ownership, reuse, admission
         self._view, self._named = store.mirror.records, named
         self._resolver, self._changes = resolver, changes
+        self._groups, self._turns = governor.groups, governor.turns
         self._read = partial(statement_of, catalog.columns.errands)
         self._forecaster = Forecaster(store, ownership.planners)
         self._stillness = Stillness(store.mirror)
@@ -437,8 +442,9 @@ class Submits:
             kept = None
         if earlier := self._ownership.owned_jobs.get(id):  # another try at the same submit
             async with earlier.turn:
-                return
+                return None
         self._admit(id, user)
+        job = self._groups.bind(job, caller)
         leader = self._reuse.leader(job) if leader and may_reuse else None
         if leader:
             job = replace(job, reads=self._store.jobs[leader].job.reads)
@@ -458,6 +464,9 @@ class Submits:
                     raise Fenced("there is a job to share with after all")
             return {FENCE: latest} | left
 
+        if self._must_wait(job, is_first_try=premises is not None):
+            latest, audited = (await check(False))[FENCE], records.of_query(caller, listed(job))
+            return await self._ownership.enqueue(job, latest, audited, submission.settle)
         retry_after = 0.0 if leader else admit()
         stand_in = None if leader is None else partial(self._reuse.copy, leader=leader)
         writes = lambda job: records.of_query(caller, listed(job)), submission.settle
@@ -475,6 +484,16 @@ class Submits:
             if with_rows or len(large_of(entries)) != 1:
                 raise QueryError(str(error)) from None
             await self._create(given, names, premises, with_rows=True)
+
+    def _must_wait(self, job: Job, is_first_try: bool) -> bool:
+        """A first try cannot, as no planner would check its guess at the tables."""
+        starting = (x.job for x in self._ownership.owned_jobs.values() if not x.is_recorded)
+        if not self._turns.must_wait(job, starting):
+            return False
+        if is_first_try:
+            raise Fenced("the job must wait for its turn")
+        self._admission.withdraw(job.id)
+        return True
 
     async def _with_rows(self, entries: dict[str, Entry], refusal: NeedsRows) -> dict[str, Entry]:
         """The one large table's are stored, if they fit. Otherwise the refusal stands."""
@@ -572,13 +591,17 @@ class Submits:
         """Submits that race on other coordinators are not counted."""
         running, owned_jobs = self._store.running, self._ownership.owned_jobs
         most, most_each = self._limits.running_jobs, self._limits.running_jobs_per_user
-        if len(running) + len(owned_jobs) < min(most, most_each):
+        if len(running) + len(owned_jobs) < min(HEAVY_ROOM * most, most_each):
             return
         users = {id: status.job.user for id, status in running.items()}
         users |= {id: owned.job.user for id, owned in owned_jobs.items()}
         users.pop(id, None)
         if len(users) >= most:
             raise Refused(f"the cluster is running its limit of {most} jobs. Try again later")
+        if len(users) >= HEAVY_ROOM * most and self._turns.count("waiting", user):
+            raise Refused(
+                f"the cluster is nearly full, and {user} has jobs in line. Wait for those"
+            )
         if list(users.values()).count(user) >= most_each:
             raise Refused(
                 f"{user} is running the limit of {most_each} jobs. Wait for one, or cancel it"

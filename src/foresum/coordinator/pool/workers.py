@@ -8,6 +8,7 @@ pings, so a large idle pool costs no more than a small one. Planners do not go b
 import asyncio
 import logging
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import count, islice
@@ -49,6 +50,8 @@ class Workers:
         self.live: dict[str, Worker] = {}
         self.left = LRUCache[str, float](REMEMBERED)
         """When each worker that has left did so."""
+        self.spent = defaultdict[str, float](float)
+        """By a table's lineage, what builds have cost and is yet to be booked."""
         self.on_join: list[Callable[[Worker], object]] = []
         self._silent_turns = 0
         """Since any worker answered. A busy loop takes fewer turns, and so blames no worker."""
@@ -56,6 +59,12 @@ class Workers:
     @property
     def any_answer(self) -> bool:
         return bool(self.live) and self._silent_turns < 1.5 * TURNS
+
+    def charge(self, lineage: str, seconds: float) -> None:
+        """For so much time at full speed, on the pool's mix of machines."""
+        if machines := [worker.hello.machine for worker in self.live.values()]:
+            price = sum(each.price for each in machines) / sum(each.cpu for each in machines)
+            self.spent[lineage] += seconds * price / 3600
 
     def join(self, link: Link, hello: Hello) -> None:
         if old := self.live.get(hello.name):

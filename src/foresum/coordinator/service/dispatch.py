@@ -27,6 +27,7 @@ from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.restoring import require_open
 from foresum.coordinator.tables.service import Catalog
 from foresum.model.catalog.audit import AuditRecord
+from foresum.model.catalog.groups import GetOwnSettings, SetGroup
 from foresum.model.errors import (
     Denied,
     Error,
@@ -66,9 +67,9 @@ from foresum.wire import WHILE_ALIVE, Handlers, Link
 
 TOKEN_SECONDS = 2.0
 """No token is trusted by a mirror that may be further behind than this."""
-WITHOUT_QUORUM = GetPool, CheckToken
+WITHOUT_QUORUM = GetPool, CheckToken, GetOwnSettings
 """These tell nothing of tables or jobs, and are needed most when there is no quorum."""
-WRITES = TableWrite, CommitTable, CancelJob, DeleteJob, DrainWorker
+WRITES = TableWrite, CommitTable, CancelJob, DeleteJob, DrainWorker, SetGroup
 
 
 class Visit(NamedTuple):

@@ -170,6 +170,8 @@ class JobAnswers:
 
     def _progress(self, caller: Caller, job: Job, progress: Progress) -> Progress:
         """An error may quote the rows, and the spelled-out query."""
+        if progress.awaits == "turn":
+            return replace(progress, message=self._jobs.governor.turns.standing(job.id))
         may_quote = progress.message and progress.state in ("running", "failed")
         if may_quote and not self._access.may_know_plan(caller, job):
             kind = DUCKDB_WORDS.get(progress.cause)

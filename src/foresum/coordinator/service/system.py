@@ -1,4 +1,4 @@
-"""The system tables: jobs, tables, synopses and workers, as one caller may see them.
+"""The system tables: jobs, tables, workers, usage and the rest, as one caller may see them.
 
 Each is made when it is asked for, from what this coordinator holds in memory. A query pins those
 rows as it would an upload's. The command and the page ask for them directly, which makes no job.
@@ -17,6 +17,7 @@ import pyarrow as pa
 from foresum.coordinator.access.job_tables import names_of
 from foresum.coordinator.jobs.store import Status
 from foresum.coordinator.service.dispatch import Answers, Visit
+from foresum.coordinator.service.groups import GroupAnswers
 from foresum.coordinator.service.outlook import OutlookAnswers
 from foresum.coordinator.service.pool import PoolAnswers
 from foresum.coordinator.tables.health import Censuses, freshness
@@ -49,7 +50,11 @@ class SystemTables:
     @property
     def answers(self) -> Answers:
         outlook = OutlookAnswers(self.pool.store, self.pool.jobs, self.pool.planners)
-        return {GetSystemTable: self._get, **outlook.answers}
+        return {GetSystemTable: self._get, **outlook.answers, **self._groups.answers}
+
+    @property
+    def _groups(self) -> GroupAnswers:
+        return GroupAnswers(self.pool.store, self.pool.jobs.governor)
 
     @property
     def providers(self) -> dict[str, Callable[[Caller], Awaitable[pa.Table]]]:
@@ -58,20 +63,25 @@ class SystemTables:
     async def _get(self, _: Visit, ask: GetSystemTable) -> pa.Table:
         if ask.name not in SCHEMAS:
             raise NotFound(f"the system tables are {', '.join(SCHEMAS)}")
+        if ask.is_of_running:
+            await self.pool.store.mirror.sync()
+            return _table(SCHEMAS["jobs"], await self._jobs(ask.caller, is_of_running=True))
         return await self._make(ask.name, ask.caller)
 
     async def _make(self, name: str, caller: Caller) -> pa.Table:
         await self.pool.store.mirror.sync()
         makers = self._jobs, self._tables, self._synopses, self._workers, self._users
-        rows = await dict(zip(SCHEMAS, makers, strict=True))[name](caller)
+        sharing = self._groups.group_rows, self._groups.usage_rows
+        rows = await dict(zip(SCHEMAS, (*makers, *sharing), strict=True))[name](caller)
         return await asyncio.to_thread(_table, SCHEMAS[name], rows)
 
-    async def _jobs(self, caller: Caller) -> list[Row]:
+    async def _jobs(self, caller: Caller, is_of_running: bool = False) -> list[Row]:
         """The text of a job that a purge is about to delete must not be copied."""
         is_purging = not all(purge.is_cleared for purge in self.purges.values())
-        await self.catalog.learn_tables(self.pool.store.jobs.values())
+        jobs = self.pool.store.running if is_of_running else self.pool.store.jobs
+        await self.catalog.learn_tables(jobs.values())
         rows = []
-        for number, status in enumerate(list(self.pool.store.jobs.values())):
+        for number, status in enumerate(list(jobs.values())):
             if self.catalog.access.may_read_job(caller, status.job):
                 rows.append(_job_row(caller, status, has_sql=not is_purging))
             if not number % JOBS_AT_ONCE:
@@ -135,10 +145,13 @@ class SystemTables:
 
 def _job_row(caller: Caller, status: Status, has_sql: bool) -> Row:
     job, progress = status
-    groups = job.groups if caller.manages_all_jobs or caller.user == job.user else None
+    is_own = caller.manages_all_jobs or caller.user == job.user
+    groups, group = (job.groups, job.allowance.group) if is_own else (None, None)
     sql = (job.written or job.request).sql[:SQL_CHARACTERS] if has_sql else None
     state = progress.state, progress.first_ready is not None, progress.ended, progress.cost
-    return job.id, job.user, groups, job.submitted, *state, names_of(job), progress.served_by, sql
+    work = names_of(job), progress.served_by, sql
+    sharing = group, (job.written or job.request).label, progress.awaits == "turn"
+    return job.id, job.user, groups, job.submitted, *state, *work, *sharing
 
 
 def _user_row(user: str, running: list[Status]) -> Row:

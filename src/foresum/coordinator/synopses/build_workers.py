@@ -121,6 +121,7 @@ class Crew:
                 task.only = sound.intersection(task.only or among or sound) or task.only
                 task.best = None if task.best in barred else task.best
         busy = await assign(tasks, pool, partial(setattr, self._troubles, "delay"), lane)
+        self.workers.charge(self._lineage, busy)
         if tasks and (seconds := monotonic() - began) > LOGGED_SECONDS:
             log.info(
                 "a build took %.1f s, from %.1f s on, with %.1f cores at %d tasks such as %s",

@@ -12,7 +12,7 @@ from contextlib import asynccontextmanager, nullcontext
 from aiohttp import web
 
 from foresum.gateway.front import Front
-from foresum.gateway.http import jobs, oversight, pool, snapshots, submitting, tables
+from foresum.gateway.http import groups, jobs, oversight, pool, snapshots, submitting, tables
 from foresum.gateway.http.access import IDENTITIES, Gate, is_api
 from foresum.gateway.http.calls import CALLER, FRONT, LIMITS, Handler, SlowCalls, failure
 from foresum.gateway.http.uploads import InFlight
@@ -100,7 +100,7 @@ def application(config: Config, name: str, front: Front, identities: Identities)
     app[pool.OTHERS] = tuple(member for member in config.coordinators if member.name != name)
     app[tables.IN_FLIGHT], app[IDENTITIES] = InFlight(), identities
     app.on_response_prepare.append(finish)
-    for module in (submitting, jobs, snapshots, tables, oversight, pool):
+    for module in (submitting, jobs, snapshots, tables, oversight, groups, pool):
         app.add_routes(module.routes)
     app.add_routes(page)
     return app

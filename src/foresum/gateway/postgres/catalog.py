@@ -66,7 +66,7 @@ UNDEFINED = {
 }
 """Functions about such things, with their numbers of arguments. They give null."""
 FILLED = "pg_namespace pg_class pg_attribute pg_type pg_tables pg_database pg_roles pg_settings"
-RELATIONS = {*EMPTY, *FILLED.split(), "pg_views", "information_schema"}
+RELATIONS = {*EMPTY, *FILLED.split(), "pg_views", "pg_stat_activity", "information_schema"}
 BEFORE_TABLE = {"from", "table", "join", ",", "("}
 CLAUSES = "select", "values", "where", "group", "having", "window", "qualify", "order", "limit"
 USERS = {"current_user", "session_user", "current_role"}
@@ -107,7 +107,7 @@ def reads_catalog(tokens: list[Token]) -> bool:
 
 
 def relations(
-    sql: str, tables: list[TableColumns], settings: SessionSettings, user: str
+    sql: str, tables: list[TableColumns], settings: SessionSettings, user: str, pid: int
 ) -> dict[str, pa.Table]:
     """What the views rest on. A table keeps its oid for as long as no other's name collides."""
     columns, taken = [], set[int]()
@@ -124,7 +124,7 @@ def relations(
     rows = [dict(zip(_COLUMNS.names, column, strict=True)) for column in columns]
     shown = pa.table({"name": list(settings.values), "setting": list(settings.values.values())})
     given = {"_columns": pa.Table.from_pylist(rows, _COLUMNS), "_types": _TYPES, "_settings": shown}
-    given["_caller"] = pa.table({"name": [user]})
+    given["_caller"] = pa.table({"name": [user], "_pid": pa.array([pid], pa.int32())})
     for name in information.COLUMNS:
         if (spelled := f"information_schema_{name}") in sql:
             given[spelled] = information.relation(name, tables, _spelling)

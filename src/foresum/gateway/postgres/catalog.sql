@@ -60,6 +60,15 @@ SELECT 1 AS oid, 'foresum' AS datname, 10 AS datdba, 6 AS encoding, 'c' AS datlo
 
 CREATE VIEW pg_roles AS SELECT 10 AS oid, 'foresum' AS rolname, false AS rolsuper;
 CREATE VIEW pg_settings AS FROM _settings;
+CREATE VIEW pg_stat_activity AS SELECT
+    1::BIGINT AS datid, 'foresum' AS datname, pid, NULL::INT AS leader_pid, 10::BIGINT AS usesysid,
+    user_name AS usename, label AS application_name, NULL::TEXT AS client_addr,
+    NULL::TEXT AS client_hostname, NULL::INT AS client_port, submitted AS backend_start,
+    submitted AS xact_start, submitted AS query_start, submitted AS state_change,
+    CASE WHEN queued THEN 'Queue' END AS wait_event_type, CASE WHEN queued THEN 'Turn' END AS wait_event,
+    'active' AS state, NULL::BIGINT AS backend_xid, NULL::BIGINT AS backend_xmin, NULL::BIGINT AS query_id,
+    sql AS query, 'client backend' AS backend_type, id AS job
+FROM _running;
 
 CREATE MACRO format_type(type_id, modifier) AS
     (SELECT any_value(spelling) FROM _types AS _t WHERE _t._oid = type_id)
@@ -92,7 +101,9 @@ CREATE MACRO current_schemas(implicit) AS
 CREATE MACRO pg_get_userbyid(id) AS 'foresum';
 CREATE MACRO pg_encoding_to_char(id) AS 'UTF8';
 CREATE MACRO pg_is_in_recovery() AS false;
-CREATE MACRO pg_backend_pid() AS 0;
+CREATE MACRO pg_backend_pid() AS (SELECT _pid FROM _caller);
+CREATE MACRO pg_cancel_backend(backend) AS {'_cancel': backend::BIGINT};
+CREATE MACRO pg_terminate_backend(backend) AS {'_cancel': backend::BIGINT};
 -- No lock can be taken. Pools call this as they take a connection back.
 CREATE MACRO pg_advisory_unlock_all() AS '';
 CREATE MACRO quote_ident(word) AS CASE WHEN regexp_full_match(word, '[a-z_][a-z0-9_]*') THEN word

@@ -39,7 +39,7 @@ from foresum.gateway.postgres.messages import (
     report,
     state_of,
 )
-from foresum.gateway.postgres.outcomes import Outcomes
+from foresum.gateway.postgres.outcomes import PATIENCE, Outcomes
 from foresum.gateway.postgres.portals import (
     Encoder,
     Portal,
@@ -56,6 +56,7 @@ from foresum.gateway.postgres.transaction import Transaction, ends_transaction
 from foresum.gateway.postgres.types import Argument
 from foresum.gateway.queries import STALL_SECONDS, WRITE_BYTES, QuerySession
 from foresum.model.catalog.audit import NoteRefusal
+from foresum.model.catalog.groups import GetOwnSettings
 from foresum.model.config import Limits
 from foresum.model.errors import Denied, Error, Unavailable
 from foresum.model.messages.service import GetRevision
@@ -132,6 +133,9 @@ class Conversation:
         self._unsent += message(b"R", bytes(4)), message(b"K", self.key)
         with suppress(Error, TimeoutError):  # or a write from just before could seem a later one
             self._runner.dates.start = await asyncio.wait_for(self._catch_up(), CATCH_UP_SECONDS)
+        with suppress(Unavailable, TimeoutError):  # it then has only its own settings
+            asking = self._front.ask(GetOwnSettings(self._identify()))
+            self._settings.inherit(await asyncio.wait_for(asking, PATIENCE))
         await self._ready()
         has_failed, is_idle = False, True
         while True:

@@ -38,7 +38,7 @@ TIMED_OUT = "canceling statement due to statement timeout"
 class Outcomes:
     def __init__(self, settings: SessionSettings, key: bytes, chores: Background) -> None:
         self._settings, self._chores = settings, chores
-        self._key, self._label = key, label_of(key)
+        self._key, self.label = key, label_of(key)
         self.is_cancelled = False
         """Whether the client has cancelled what it has sent since the last reply."""
         self._limit: asyncio.Timeout | None = None
@@ -76,7 +76,7 @@ class Outcomes:
         self, session: QuerySession, request: Request, since: int | None = None
     ) -> Manifest:
         """Of a job that changes nothing by itself."""
-        id, sent = self._new_id(), Sent(since, series=self._label)
+        id, sent = self._new_id(), Sent(since, series=self.label)
         try:
             if answer := (await patiently(lambda: session.run(id, request, sent)))[1]:
                 return decode(await patiently(lambda: answer.read(session.front.blob)), Manifest)
@@ -89,7 +89,7 @@ class Outcomes:
         if write.effect.job:  # whose intent has stood since `write.since`
             older = since if since < write.since else None
             return await _settled(lambda: session.commit(older), COMMIT_UNKNOWN)
-        id, sent = self._new_id(), Sent(since, series=self._label)
+        id, sent = self._new_id(), Sent(since, series=self.label)
         await _settled(lambda: session.submit(id, write.request, sent), COMMIT_UNKNOWN)
         with suppress(Error):  # it took effect as its job was recorded
             await _answer(session, id)
@@ -99,7 +99,7 @@ class Outcomes:
         self, session: QuerySession, request: Request, deadline: float | None
     ) -> Manifest:
         """A cancel may come too late, so the job says how it ended."""
-        id, sent = self._new_id(), Sent(series=self._label)
+        id, sent = self._new_id(), Sent(series=self.label)
         clock, tries = asyncio.get_running_loop().time, count()
 
         def is_wanted() -> bool:
@@ -140,13 +140,13 @@ class Outcomes:
 
     def _new_id(self) -> str:
         """It cannot be guessed, or another user could take it first."""
-        return self._label + secrets.token_hex(8)
+        return self.label + secrets.token_hex(8)
 
     async def _abandon(self, session: QuerySession, id: str) -> None:
         """Nobody waits for it any more."""
         with suppress(Error):
             if self.is_cancelled:
-                await session.front.ask(CancelByKey(self._key, id.removeprefix(self._label)))
+                await session.front.ask(CancelByKey(self._key, id.removeprefix(self.label)))
             else:
                 await QuerySession(session.front, session.caller, lambda: True).cancel(id)
 

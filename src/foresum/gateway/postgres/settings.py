@@ -94,8 +94,15 @@ class SessionSettings:
         self.values = self._first = DEFAULTS | {OURS + option: "" for option in OPTIONS}
         for name, value in opening.items():
             self.set(name, value)
-        self._first = self.values
+        self._first, self._stated = self.values, set(map(str.lower, opening))
         self._told: dict[str, str] = {}
+
+    def inherit(self, options: dict[str, str]) -> None:
+        """Begin with a group's options, but for those that the client set as it connected."""
+        for name, value in options.items():
+            if OURS + name.lower() not in self._stated:
+                self.set(OURS + name, value)
+        self._first = self.values
 
     def get(self, name: str) -> str:
         if name.lower() not in self.values:
@@ -165,6 +172,7 @@ def _request(values: dict[str, str], sql: str) -> Request:
     if options.get("headline", "").isdecimal():
         options["headline"] = int(options["headline"])
     options |= {"sql": sql, "time_zone": values["timezone"], "stop_when_ready": "error" in options}
+    options |= {"label": values["application_name"][:63], "awaits_exact": "error" not in options}
     return msgspec.convert(options, Request, strict=False)
 
 

@@ -15,6 +15,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.gateway.postgres import (
+    activity,
     catalog,
     inferring,
     templates,
@@ -341,7 +342,8 @@ class StatementRunner:
             value = pa.array([self._settings.get(name := setting_named(tokens[1:]))])
             return _small(pa.table([value], [name]))
         if await aside(len(tokens), _is_evaluated, tokens):
-            result = (await self._evaluate(tokens, params))._replace(names_vary=bool(params))
+            result = await self._evaluate(tokens, params, is_run=as_job == self._run_job)
+            result = result._replace(names_vary=bool(params))
         else:
             result = await as_job(
                 await self._request(await self._with_user(tokens, params), params)
@@ -382,12 +384,18 @@ class StatementRunner:
             raise writes.unseen(held)
         tables = await patiently(lambda: front.ask(ListColumns(caller))) if needs_tables else []
         count = sum(len(table.columns) for table in tables)
-        relations = await aside(count, catalog.relations, sql, tables, settings, caller.user)
+        who = caller.user, activity.pid_of(self._outcomes.label)
+        relations = await aside(count, catalog.relations, sql, tables, settings, *who)
+        lister = self._plain if activity.VIEW in sql.lower() else None
+        relations["_running"] = await patiently(lambda: activity.running(lister))
         return Evaluate(caller, sql, settings.get("timezone"), catalog.SETUP, relations)
 
-    async def _evaluate(self, tokens: list[Token], params: list[Parameter]) -> ResultSet:
+    async def _evaluate(
+        self, tokens: list[Token], params: list[Parameter], is_run: bool
+    ) -> ResultSet:
         ask = await self._evaluation(tokens, params)
         rows = await patiently(lambda: self._session.front.ask(ask))
+        rows = await activity.carried_out(tokens, rows, self._plain if is_run else None)
         return _with_numerics(_small(rows), [name.decode() for name in rows.schema.metadata or ()])
 
     async def _holds(

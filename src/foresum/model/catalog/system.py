@@ -26,6 +26,9 @@ SCHEMAS = {
         tables=TEXTS,
         served_by=TEXTS,
         sql=TEXT,
+        group_name=TEXT,
+        label=TEXT,
+        queued=FLAG,
     ),
     "tables": _schema(
         name=TEXT,
@@ -69,9 +72,23 @@ SCHEMAS = {
     "users": _schema(
         user_name=TEXT, running=COUNT, waiting=COUNT, waited_seconds=NUMBER, cost=NUMBER
     ),
+    "groups": _schema(
+        name=TEXT,
+        weight=NUMBER,
+        running=COUNT,
+        running_jobs=COUNT,
+        queued=COUNT,
+        cost_today=NUMBER,
+        daily_cost=NUMBER,
+    ),
+    "usage": _schema(
+        hour=TIME, user_name=TEXT, group_name=TEXT, label=TEXT, jobs=COUNT, cost=NUMBER
+    ),
 }
 
 
 class GetSystemTable(UsersAsk[pa.Table], frozen=True):
     name: str
     """Without the prefix."""
+    is_of_running: bool = False
+    """For `jobs`, whether only those that have not ended are wanted."""

@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from foresum.model.causes import Cause
 from foresum.model.codec import ChunkSet
+from foresum.model.job import Allowance
 from foresum.model.messages.exchange import FragmentTask, TaskOutput
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Page, Run
@@ -54,6 +55,7 @@ class JobSpec(Struct, frozen=True):
     """A digest of all that a scanned run depends on, besides its chunks."""
     is_racing: bool = False
     """Whether its files keep being deleted, so that those still to be read must be held open."""
+    allowance: Allowance = Allowance()
 
 
 def fragment_spec(user: str, submitted: float, time_zone: str) -> JobSpec:

@@ -308,5 +308,6 @@ class GraphJobs:
         age = max(time.time() - job.submitted, last.elapsed if last else 0.0)
         inputs = Inputs(job, order.epoch, last, own, None, {}, age, order.spent)
         spec = fragment_spec(job.user, job.submitted, prepared.graph.time_zone)
+        spec = replace(spec, allowance=job.allowance)
         self._planner.host(inputs, spec, execution)
         self._process.wake()

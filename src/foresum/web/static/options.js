@@ -7,7 +7,7 @@
 import { $, html, list } from "./dom.js";
 import { visible } from "./format.js";
 
-const UNSAID = ["null", "false", "{}", "[]"];
+const UNSAID = ["null", "false", "{}", "[]", '""'];
 const DEFAULTS = { order: '"significance"', time_zone: '"UTC"' };
 
 const fields = $("query").elements;

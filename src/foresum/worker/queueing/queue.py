@@ -30,8 +30,10 @@ from dataclasses import dataclass, field
 from itertools import accumulate
 from math import log2
 
+from foresum.model.job import Allowance
 from foresum.model.machine import MachineClass
 from foresum.model.tuning import WorkerTuning
+from foresum.worker.queueing.shares import Shares
 
 CLASSES = 8
 CLOSING_LEAD = 8
@@ -62,6 +64,8 @@ class Item:
     is_urgent: bool
     order: tuple[float, ...]
     """Among its user's items of one size class, the least goes first."""
+    allowance: Allowance | None = None
+    """Its job's. Work for a table has none, and does not wait for a group's turn."""
     is_early: bool = False
     is_closing: bool = False
     """Whether its job should have an answer once a few such items are done."""
@@ -98,6 +102,7 @@ class Queue:
         self._ahead: dict[_Account, float] = {}
         self._total: dict[_Account, float] = {}
         self._next_purge = 0.0
+        self._shares = {True: Shares(), False: Shares()}
 
     @property
     def is_empty(self) -> bool:
@@ -110,6 +115,8 @@ class Queue:
             account = self._accounts[key] = _Account(*key, self.now)
         if self._account_of.get(item) is not account:
             self.remove(item)
+            if item.allowance:
+                self._shares[item.is_urgent].note(item.allowance)
             self._fade(account)
             self._account_of[item], account.items[item] = account, None
         self._changed[account] = None
@@ -123,6 +130,8 @@ class Queue:
     def charge(self, item: Item, seconds: float) -> None:
         """It has been given so much. A user pays even for an item that has since been removed."""
         demand, item.left = item.demand, max(0.0, item.left - seconds)
+        if item.allowance:
+            self._shares[item.is_urgent].charge(item.allowance, seconds)
         seconds *= demand.weight
         demand.used, demand.need = demand.used + seconds, max(0.0, demand.need - seconds)
         if account := self._accounts.get((item.is_urgent, item.user, item.is_closing)):
@@ -132,8 +141,12 @@ class Queue:
 
     def first(self, *, is_urgent: bool) -> Item | None:
         self._refresh()
-        firsts = self._firsts[is_urgent]
-        return min(firsts, key=firsts.__getitem__).first if firsts else None
+        firsts, shares = self._firsts[is_urgent], self._shares[is_urgent]
+        if not shares.is_divided:
+            return min(firsts, key=firsts.__getitem__).first if firsts else None
+        items = [each.first for each in sorted(firsts, key=firsts.__getitem__) if each.first]
+        due = shares.due([item.allowance for item in items if item.allowance])
+        return next((x for x in items if not x.allowance or x.allowance.group in due), None)
 
     def first_of(self, user: str) -> Item | None:
         """Of one user's work that is not urgent."""

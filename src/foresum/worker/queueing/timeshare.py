@@ -126,10 +126,19 @@ class Timeshare:
         elif self._floor_owed <= self._floor_due - self._tuning.quantum / 2:
             self._is_floors_turn = False
         assert isinstance(urgent, Turn | None) and isinstance(exact, Turn | None)
+        if urgent and exact and self._has_outstayed(urgent, exact):
+            return exact
         if urgent is None or exact is None or not self._is_floors_turn:
             return urgent or exact
         is_light = self._queue.usage(urgent) <= self._tuning.light
         return urgent if is_light and self._floor_owed < 1.5 * self._floor_due else exact
+
+    def _has_outstayed(self, urgent: Turn, exact: Turn) -> bool:
+        """A job that is long in getting ready, or never will be, no longer passes short ones."""
+        if not (isinstance(urgent, Work) and isinstance(exact, Work)):
+            return False
+        is_longer = urgent.job.used > self._tuning.urgent_seconds > exact.job.used + exact.left
+        return is_longer and self._queue.usage(exact) < self._queue.usage(urgent)
 
     @property
     def computing(self) -> Computing:
@@ -249,6 +258,7 @@ class Timeshare:
 
     def _meter(self, each: Slice, seconds: float) -> None:
         for work in each.works if seconds else ():
+            work.job.used += seconds * each.share_of(work)
             if work.state != "over":
                 spent, cost = self._spent[work.job.origin], seconds * self._machine.price / 3600
                 spent[work.job.name] = spent.get(work.job.name, 0.0) + cost * each.share_of(work)

@@ -103,3 +103,12 @@ def test_postgres_tools_list_and_cancel_a_statement(shared_cluster):
         with pytest.raises(psycopg.errors.QueryCanceled):
             running.result()
         assert own.execute("SELECT pg_cancel_backend(%s)", [pid]).fetchall() == [(False,)]
+
+
+def test_explain_says_that_it_cannot_size_a_join_of_few_keys(shared_cluster, db):
+    (huge,) = db.submit(f"EXPLAIN {RUNAWAY}").result().to_pylist()
+    assert huge["cost"] is huge["seconds_to_exact"] is None and "e+10 pairs" in huge["plan"]
+    keyed = RUNAWAY.replace("<", "=")
+    assert db.submit(f"EXPLAIN {keyed}").result()["cost"][0].is_valid
+    shown = CliRunner().invoke(main, ["explain", RUNAWAY, "--url", shared_cluster.url])
+    assert "cannot be told" in shown.output

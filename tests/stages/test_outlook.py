@@ -1,4 +1,4 @@
-"""The time left follows the chunks that a job has counted, however wrong its forecast was."""
+"""The time left follows the pace at which a job counts its chunks."""
 
 from types import SimpleNamespace as Fake
 from unittest.mock import AsyncMock
@@ -8,25 +8,49 @@ import pytest
 from foresum.coordinator.jobs.store import Status
 from foresum.coordinator.service import outlook
 from foresum.coordinator.service.outlook import Mark
-from foresum.model.forecast import Forecast
-from foresum.model.job import Progress
+from foresum.model.job import Progress, Request
+
+
+@pytest.fixture
+def at_30_s(monkeypatch):
+    async def of_the_last(marks, others=(), is_pool_up=True, **progress):
+        def status(id, user, **facts):
+            job = Fake(id=id, user=user, submitted=id * 1e-9, request=Request(""))
+            return Status(job, Progress("c", **facts))
+
+        running = {id: status(id, user) for id, user in enumerate(others)}
+        running[9] = status(9, "ann", version=len(marks), **progress)
+        parts = Fake(running=running), Fake(known=running.get), None, lambda: is_pool_up
+        answers = outlook.OutlookAnswers(*parts)
+        answers._has_queues = AsyncMock(return_value=True)
+        answers._marks = AsyncMock(side_effect=lambda _, __, version: Mark(*marks[version - 1]))
+        return await answers._get(None, Fake(id=9))
+
+    monkeypatch.setattr(outlook, "time", Fake(time=lambda: 30))
+    return of_the_last
 
 
 @pytest.mark.parametrize(
-    ("marks", "left"),
+    ("marks", "left", "is_late"),
     [
-        pytest.param([Mark(0.5, 0.2, 29)], 1, id="cheap, after a long wait"),
-        pytest.param([Mark(0.5, 3, 29)], 29, id="dearer than predicted"),
-        pytest.param([Mark(0.5, 3, 29), Mark()], 39, id="behind another"),
-        pytest.param([Mark()], None, id="late"),
+        pytest.param([(0, 1), (0.1, 27), (0.5, 29)], 1.5, False, id="quick, after a long wait"),
+        pytest.param([(0, 1), (0.45, 20), (0.5, 29)], 27, False, id="steady"),
+        pytest.param([(0, 1), (0.05, 29)], None, False, id="too early to tell"),
+        pytest.param([], None, False, id="no snapshot"),
+        pytest.param([(0, 1), (0.5, 5)], None, True, id="late"),
     ],
 )
-async def test_the_time_left_30_s_into_a_job_that_was_to_take_10(marks, left, monkeypatch):
-    running = {n: Status(Fake(id=n, submitted=n * 1e-9), Progress("c")) for n in range(len(marks))}
-    monkeypatch.setattr(outlook, "time", Fake(time=lambda: 30))
-    answers = outlook.OutlookAnswers(Fake(running=running), Fake(known=running.get), None)
-    answers._has_queues = AsyncMock(return_value=True)
-    answers._forecast = AsyncMock(return_value=Forecast(seconds_to_exact=10, cost=1))
-    answers._marks = AsyncMock(side_effect=lambda id, *_: marks[id])
-    now = await answers._get(None, Fake(id=len(marks) - 1))
-    assert (now.left, now.is_late) == (pytest.approx(left), left is None)
+async def test_the_time_left_does_not_add_the_work_of_others(at_30_s, marks, left, is_late):
+    now = await at_30_s(marks, ["bob", "cy"])
+    assert (now.left, now.is_late, now.behind) == (pytest.approx(left), is_late, 0)
+
+
+async def test_none_is_told_while_nothing_can_run(at_30_s):
+    marks = [(0, 1), (0.5, 29)]
+    assert (await at_30_s(marks, is_pool_up=False)).left is None
+    assert (await at_30_s(marks, awaits="holder")).left is None
+
+
+async def test_it_is_behind_its_users_older_jobs_and_once_ready_behind_all_urgent_ones(at_30_s):
+    assert (await at_30_s([], ["ann", "bob"])).behind == 1
+    assert (await at_30_s([(0, 1)], ["ann", "bob"], first_ready=1)).behind == 2

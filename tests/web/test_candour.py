@@ -1,6 +1,6 @@
 """The page says where an answer came from, what it waits for, and what ready does not cover."""
 
-from tests.web.stand_in import snapshot
+from tests.web.stand_in import RUNNING, snapshot
 from tests.web.test_answer import DAYS, key, measure
 
 
@@ -95,3 +95,31 @@ def test_a_cancelled_job_shows_all_that_it_spent(page, coordinator):
     page.get(coordinator.url)
     coordinator.events.put(snapshot(1, 0.5))
     page.expect("#facts", "0.4 credits")
+
+
+def test_a_job_that_has_ended_shows_its_last_bills_and_waits_for_nothing(page, coordinator):
+    page.get(coordinator.url)
+    page.expect("#grade", "Starting")
+    coordinator.events.put(snapshot(1, 0.5))
+    coordinator.events.put(ended := RUNNING | {"state": "cancelled", "version": 1})
+    page.expect("#waiting", "The job was cancelled.")
+    coordinator.replies["/v1/jobs/j"]["progress"] = ended | {"cost": 0.7}
+    page.expect("#facts", "0.7 credits")
+    assert "Waiting" not in page.texts("#waiting")[0]
+
+
+def test_so_does_one_that_had_no_snapshot(page, coordinator):
+    page.get(coordinator.url)
+    coordinator.events.put(RUNNING | {"state": "cancelled", "cost": 0.3})
+    page.expect("#clock", "0.3 credits")
+
+
+def test_no_line_leads_to_an_open_bound_and_a_settled_value_is_whole(page, coordinator):
+    page.get(coordinator.url)
+    known = [15439.96, 9, 7]
+    least = measure("n", known) | {"low": known, "high": [known[0], None, None]}
+    coordinator.events.put(
+        snapshot(1, 0.5, columns=[key("day", DAYS[:3], "date32[day]"), least], rows=3)
+    )
+    assert "L" not in page.find("path.trace").get_attribute("d")
+    assert (page.texts("td .value")[0], page.texts(".margin")[0]) == ("15,439.96", "± 0")

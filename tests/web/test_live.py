@@ -80,7 +80,9 @@ def test_a_column_is_inserted_as_a_name_and_its_list_stays_open(page, coordinato
     page.expect("#tables summary", "2 rows")
     assert len(page.texts(".columns button")) == len(names)
     page.execute_script("document.querySelectorAll('.columns button').forEach((b) => b.click())")
-    assert page.find("#sql").get_property("value") == "plain" + "".join(f'"{n}"' for n in names[1:])
+    assert page.find("#sql").get_property("value") == "plain" + "".join(
+        f', "{n}"' for n in names[1:]
+    )
 
 
 def test_error_bars_tighten_from_estimate_to_ready(page, coordinator):

@@ -200,7 +200,7 @@ def _opened(path: Path | None, mode: str) -> Iterator[IO[Any]]:
         raise Error(f"cannot write {path}: {error.strerror}") from error
 
 
-def run(job: Job, output: Output, cancel: bool) -> bool:
+def run(job: Job, output: Output, cancel: bool, is_best_enough: bool = False) -> bool:
     """Follow a job and write its best answer. False if Ctrl-C cut it short."""
     guarded = ending_at_interrupt if cancel else nullcontext
     with guarded(job):
@@ -221,7 +221,9 @@ def run(job: Job, output: Output, cancel: bool) -> bool:
     if job.progress.state == "running":
         say(f"job {job.id} carries on")
     elif whole and not (follower.best and _as_asked(job, follower.best)):
-        raise job.why_stopped()
+        if not (is_best_enough and follower.best and job.progress.state == "stopped"):
+            raise job.why_stopped()
+        say(f"{job.why_stopped()}. This is its best estimate")
     return whole
 
 

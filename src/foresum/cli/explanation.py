@@ -17,8 +17,12 @@ from foresum.model.plan import Aggregate, Plan
 
 def show_forecast(forecast: Forecast) -> None:
     _section("Plan", forecast.plan.splitlines())
+    reads = f"reads {decimal(forecast.bytes)}"
+    if not forecast.is_sized:
+        _section("Forecast", [reads, "its time and cost cannot be told, and may be very large"])
+        return
     figures = [
-        f"reads {decimal(forecast.bytes)}",
+        reads,
         f"ready in about {forecast.seconds_to_ready:g} s",
         f"exact in about {forecast.seconds_to_exact:g} s",
         f"costs about {present.cost(forecast.cost)}",

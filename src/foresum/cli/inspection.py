@@ -49,7 +49,8 @@ def explain(
         raise QueryError("explain takes only a query, and no CREATE or DROP, nor a COPY")
     if wait is None:
         job = Session(address, embedded).submit(f"EXPLAIN {sql}", **options)
-        show_forecast(Forecast(**job.result().to_pylist()[0]))
+        row = job.result().to_pylist()[0]
+        show_forecast(Forecast(**row, is_sized=row["cost"] is not None))
         job.delete()
         return
     options["stop_when_ready"], options["reuse"] = True, False

@@ -47,16 +47,14 @@ def _params(*given: Any) -> dict[str, object] | None:
 
 
 def _targets(*given: Any) -> dict[str, object]:
-    def tolerance(text: str) -> object:
-        from foresum.model.job import Tolerance
+    if not (texts := pairs(*given)):
+        return {}
+    from foresum.model.job import Tolerance
 
-        if text == "none":
-            return Tolerance()
-        if text.endswith("%"):
-            return Tolerance(relative=POSITIVE(text[:-1]) / 100)
-        return Tolerance(absolute=POSITIVE(text))
-
-    return {column: tolerance(text) for column, text in pairs(*given).items()}
+    try:
+        return {column: Tolerance.of(text) for column, text in texts.items()}
+    except ValueError as error:
+        raise click.BadParameter(str(error)) from None
 
 
 def _headline(_: click.Context, __: click.Parameter, text: str | None) -> object:
@@ -103,10 +101,17 @@ def read_sql(sql: str) -> str:
 @click.argument("sql")
 @with_output
 @job_options
+@click.option(
+    "--on-limit",
+    type=click.Choice(["error", "best"]),
+    default="error",
+    help="With best, it is no error to stop at a limit with an estimate.",
+)
 @with_embedded
 @with_address
 def query(
     sql: str,
+    on_limit: str,
     address: Address,
     output: Output,
     embedded: Embedded,
@@ -127,7 +132,7 @@ def query(
     with ending_at_interrupt(job):  # the import is slow
         from foresum.cli import display
 
-    if not display.run(job, output, cancel=True):
+    if not display.run(job, output, cancel=True, is_best_enough=on_limit == "best"):
         sys.exit(INTERRUPTED)
 
 

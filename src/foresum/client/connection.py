@@ -26,7 +26,7 @@ from foresum.model.catalog.entry import Follow
 from foresum.model.catalog.groups import Group
 from foresum.model.catalog.purge import PurgeInfo
 from foresum.model.codec import table_from_bytes, table_to_bytes
-from foresum.model.errors import Error, QueryError, TableError
+from foresum.model.errors import Error, JobStopped, QueryError, TableError
 from foresum.model.job import SEEDS, Request, Tolerance
 from foresum.model.messages.api import (
     NO_ROOM,
@@ -39,6 +39,7 @@ from foresum.model.messages.api import (
     TableOptions,
 )
 from foresum.model.sql.parameters import portable
+from foresum.model.sql.statements import opens_a_write
 from foresum.model.strict import whole
 
 T = TypeVar("T")
@@ -368,19 +369,36 @@ class Connection:
         )
         return Job.submit(self._store, request, prefetch)
 
-    def query(self, sql: str, params: Params | None = None, **options: Any) -> Snapshot:
+    def query(
+        self,
+        sql: str,
+        params: Params | None = None,
+        *,
+        on_limit: Literal["error", "best"] = "error",
+        **options: Any,
+    ) -> Snapshot:
         """Run a job and return its last snapshot. `options` are `submit`'s.
 
         Unless told `stop_when_ready=False`, it stops at the first ready one that has bounds.
         Unless told `allow_stale=True`, it raises `Stale` for a stale one.
+        With `on_limit="best"`, a job that stops at a limit gives its newest one, and a warning.
         """
+        if on_limit not in ("error", "best"):
+            raise QueryError(f"bad option: on_limit is 'error' or 'best', not {on_limit!r}")
         options = {"stop_when_ready": True, "prefetch": True, **options}
         options = {"awaits_exact": not options["stop_when_ready"], **options}
         job = self.submit(sql, params=params, **options)
         with ending_at_interrupt(job):
             is_early = job.request.stop_when_ready and not is_change(sql)
-            last = job.wait_ready() if is_early else job.wait_exact()
-            last = last if last.exact or last.manifest.is_enough else job.wait_exact()
+            try:
+                last = job.wait_ready() if is_early else job.wait_exact()
+                last = last if last.exact or last.manifest.is_enough else job.wait_exact()
+            except JobStopped as stop:
+                has_best = job.progress.state == "stopped" and job.progress.version
+                if on_limit == "error" or not has_best or opens_a_write(sql):
+                    raise
+                last = job.snapshot()
+                warnings.warn(harmless(f"{stop}. This is its best estimate"), stacklevel=2)
         job.require_fresh(last)
         return last
 
@@ -509,4 +527,6 @@ def _checked(kind: type[T], **options: object) -> T:
 def _plain(value: object) -> object:
     if isinstance(value, np.generic):
         return value.item()
+    if isinstance(value, str):  # such as Ibis's SQL
+        return str.__str__(value)
     raise TypeError(f"a {type(value).__name__} cannot be sent")

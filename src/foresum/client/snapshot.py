@@ -25,6 +25,8 @@ if TYPE_CHECKING:
     import pandas
     import polars
 
+    from foresum.client.plot import Figure
+
 PAGES_IN_FLIGHT = 4
 NOTEBOOK_ROWS = 50
 
@@ -206,6 +208,16 @@ class Snapshot:
                 except (polars.exceptions.PolarsError, polars.exceptions.PanicException) as error:
                     raise ValueError(error) from error
         return polars.DataFrame(columns)
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        """The rows of `to_arrow()`, for any library that takes Arrow."""
+        return self.to_arrow().__arrow_c_stream__(requested_schema)
+
+    def plot(self) -> "Figure":
+        """Draw each measure with its bounds, by the first key. It needs Matplotlib."""
+        from foresum.client.plot import MOST_ROWS, figure_of
+
+        return figure_of(self.manifest, self.head(MOST_ROWS))
 
     def __repr__(self) -> str:
         return f"<Snapshot {self.version}: {self.manifest.grade}, {self.num_rows} rows>"

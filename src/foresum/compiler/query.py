@@ -13,6 +13,7 @@ from foresum.compiler.deferring import with_checks_deferred
 from foresum.compiler.determinism.intervals import with_extremes_spelled
 from foresum.compiler.determinism.serial import settle_calls, with_ties_fixed
 from foresum.compiler.fragments.cutter import SMALL_BYTES, cut
+from foresum.compiler.regrouping import with_totals_merged
 from foresum.compiler.sharing import inlined, with_totals_as_windows
 from foresum.compiler.tree import TableFacts, Tree
 from foresum.compiler.trimming import trim
@@ -79,7 +80,8 @@ def written_tree(
         if pivots or tree.lists_values:  # The values must be those of the very rows that are used.
             tree = through(tree, with_ties_fixed)
         once = partial(inlined, most_uses=1)
-        tree = through(tree, with_totals_as_windows, once, trim, with_checks_deferred)
+        tree = through(tree, with_totals_as_windows, once, trim, with_totals_merged)
+        tree = through(tree, with_checks_deferred)
         return through(tree, with_extremes_spelled, settle_calls)
 
 

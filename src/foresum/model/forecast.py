@@ -24,16 +24,18 @@ class Forecast(Struct, frozen=True):
     """The seconds of that wait."""
     route: tuple[str, ...] = ()
     """The kinds of work that it needs."""
+    is_sized: bool = True
+    """If not, its times and its cost leave out work that may be far greater."""
 
     @property
     def sql(self) -> str:
         """A query whose one row is this."""
-        return (
-            f"SELECT {self.bytes}::BIGINT AS bytes, "
-            f"{self.seconds_to_ready:.1e} AS seconds_to_ready, "
-            f"{self.seconds_to_exact:.1e} AS seconds_to_exact, "
-            f"{self.cost:.1e} AS cost, {literal(self.plan)} AS plan"
+        figures = (
+            f"{f'{getattr(self, name):.1e}' if self.is_sized else 'NULL::DOUBLE'} AS {name}"
+            for name in ("seconds_to_ready", "seconds_to_exact", "cost")
         )
+        items = f"{self.bytes}::BIGINT AS bytes", *figures, f"{literal(self.plan)} AS plan"
+        return f"SELECT {', '.join(items)}"
 
 
 class Predict(Struct, frozen=True):

@@ -1,6 +1,7 @@
 """What an analyst asks for, and what the ledger records of it."""
 
 from collections.abc import Iterable
+from math import inf
 from typing import Annotated, Literal, NamedTuple
 
 from msgspec import Meta, Struct
@@ -34,6 +35,15 @@ class Tolerance(Struct, frozen=True):
 
     relative: Positive | None = None
     absolute: Positive | None = None
+
+    @staticmethod
+    def of(text: str) -> "Tolerance":
+        """From `5%`, `100` or `none`. Raises `ValueError` for anything else."""
+        if (text := text.strip().lower()) == "none":
+            return Tolerance()
+        if not 0 < (size := float(text.removesuffix("%"))) < inf:
+            raise ValueError(f"a target must be over 0, and {text} is not")
+        return Tolerance(relative=size / 100) if text.endswith("%") else Tolerance(absolute=size)
 
 
 class Request(Struct, frozen=True):

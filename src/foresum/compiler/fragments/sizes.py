@@ -28,6 +28,7 @@ _DAYS = 10_000
 _VALUES = {"hour": 24, "minute": 60, "dayofweek": 7, "isodow": 7, "day": 31, "week": 53}
 _VALUES |= {"month": 12, "quarter": 4, "year": 100}
 _LIST_ITEMS = 10
+_FANOUT, _FEW_PAIRS = 100, 1e8
 _TASK_ROWS = 2_000_000
 _KEPT = {"=": 0.05, "IN": 0.1, "<>": 1.0, "IS NOT NULL": 1.0}
 """The share of rows that a condition is taken to keep. Any other keeps half."""
@@ -136,3 +137,17 @@ class Sizes:
         most = math.prod(self._values.get(column, math.inf) for column in columns_in([x]))
         by_type = {"BOOLEAN": 3, "DATE": _DAYS, "TINYINT": 257, "UTINYINT": 257}
         return min(most, by_type.get(x.type, most), _VALUES.get(x.name, most))
+
+
+def most_pairs(tree: Tree) -> float:
+    """About the most rows that a join would give, if its keys have too few values to keep that
+    near the size of its inputs. Otherwise 0."""
+    sizes, found = Sizes(tree, 0), 0.0
+    for join in (rel for rel in tree.walk() if isinstance(rel, Join)):
+        if join.kind in ("INNER", "LEFT", "RIGHT", "FULL") and not join.is_asof:
+            left, right = (sizes.rows(each).most for each in join.inputs)
+            keys = [pair for pair in join.pairs if pair.operator in EQUALITIES]
+            values = max(sizes.values(x.left for x in keys), sizes.values(x.right for x in keys))
+            if (pairs := left * right / values) > max(_FANOUT * max(left, right), _FEW_PAIRS):
+                found = max(found, pairs)
+    return found

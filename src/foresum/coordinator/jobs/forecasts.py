@@ -66,7 +66,7 @@ class Forecaster:
         outline = await self._predict(job)
         own, alike = outline.forecast or Forecast(), self._alike(job)
         pairs = zip(alike, await asyncio.gather(*map(self._forecast_of, alike)), strict=True)
-        near = [(s, f) for s, f in pairs if f.cost and f.route == own.route]
+        near = [(s, f) for s, f in pairs if f.cost and f.is_sized and f.route == own.route]
         if not near:
             return outline
         factor = self._correction(job, near)

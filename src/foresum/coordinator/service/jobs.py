@@ -89,6 +89,7 @@ class JobAnswers:
         heap = [
             (-each.job.submitted, each.job.id, each)
             for each in await self._jobs.list(ask.user)
+            if not ask.is_running or each.progress.state == "running"
             if not (words or ask.before < math.inf) or is_wanted(each.job)
         ]
         heapq.heapify(heap)

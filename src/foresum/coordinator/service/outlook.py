@@ -1,22 +1,23 @@
-"""A running job's time left, and its place in the queue. Neither costs its planner a commit."""
+"""A running job's time left, and how many jobs go first. Neither costs its planner a commit.
+
+The time left goes by the job's own recent pace, which shows both what its chunks cost and what
+share of the pool it gets. Until it has one, none is told.
+"""
 
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from statistics import median
 from typing import NamedTuple
 
 from async_lru import alru_cache
-from cachetools import LRUCache
 
-from foresum.coordinator.jobs.forecasts import Forecaster
 from foresum.coordinator.jobs.service import Jobs
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.model.codec import decode
 from foresum.model.errors import Error
-from foresum.model.forecast import Forecast
-from foresum.model.job import Job
 from foresum.model.messages.control import Census, Load
 from foresum.model.messages.outlook import GetOutlook, Outlook
 from foresum.model.snapshot import Manifest
@@ -24,86 +25,65 @@ from foresum.model.snapshot import Manifest
 QUEUE_SECONDS = 0.25
 """A usual worker with more work than this has a queue."""
 CALL_SECONDS = 5.0
-FORECASTING_PART = 0.2
-"""Of the time, a forecast may be under way."""
-LEAST_DONE = 0.05
-"""A job's pace is judged once it has counted this share of its chunks."""
-MOST_AHEAD = 8
-"""Behind more jobs than this, the time left is not told."""
+LEAST_DONE, MOST_MARKS = 0.1, 6
+"""A pace is judged over this share of the chunks, if the latest so many snapshots span it."""
 
 
 class Mark(NamedTuple):
     """How far a job had come at a snapshot. `done` is the share of its chunks that it counted."""
 
-    done: float = 0.0
-    cost: float = 0.0
-    elapsed: float = 0.0
-
-    def seconds_to_go(self, whole: Forecast) -> float:
-        """With the pool to itself. Its pace is judged by cost, which time in a queue leaves out."""
-        seconds = whole.seconds_to_exact - whole.queued
-        cost = self.cost / self.done if LEAST_DONE <= self.done < 1 else whole.cost
-        return seconds * (cost - self.cost) / whole.cost if whole.cost else seconds
+    done: float
+    elapsed: float
 
 
-def _turn(status: Status) -> tuple[bool, float]:
-    return status.progress.first_ready is not None, status.job.submitted
+def _goes_first(other: Status, own: Status) -> bool:
+    """Workers share their time among users, so another's job goes first only by being urgent."""
+    if other.progress.first_ready or other.progress.awaits:
+        return False
+    if own.progress.first_ready:
+        return not own.job.request.awaits_exact
+    return other.job.user == own.job.user and other.job.submitted < own.job.submitted
 
 
 class OutlookAnswers:
-    def __init__(self, store: JobStore, jobs: Jobs, planners: Planners) -> None:
+    def __init__(
+        self, store: JobStore, jobs: Jobs, planners: Planners, is_pool_up: Callable[[], bool]
+    ) -> None:
         self._store, self._jobs, self._planners = store, jobs, planners
+        self._is_pool_up = is_pool_up
         self._has_queues = alru_cache(maxsize=1, ttl=1.0)(self._ask_for_queues)
-        self._forecaster, self._next_forecast = Forecaster(store, planners), 0.0
-        self._forecasts = LRUCache[tuple[str, float], Forecast | None](2048)
-        self._marks = alru_cache(maxsize=2048)(self._read_mark)
+        self._marks = alru_cache(maxsize=8192)(self._read_mark)
         self.answers: Answers = {GetOutlook: self._get}
 
     async def _get(self, _: Visit, ask: GetOutlook) -> Outlook:
         job, progress = status = self._jobs.known(ask.id)
         elapsed = max(0.0, (progress.ended or time.time()) - job.submitted)
-        left, ahead = None, []
-        if progress.state == "running":
+        left, behind = None, 0
+        if progress.state == "running" and not progress.awaits and self._is_pool_up():
             with suppress(Error):
                 if await self._has_queues():
-                    ahead = [s for s in self._store.running.values() if _turn(s) < _turn(status)]
-                if len(ahead) <= MOST_AHEAD:
-                    left = await self._left([*sorted(ahead, key=_turn), status])
+                    behind = sum(_goes_first(x, status) for x in self._store.running.values())
+                if (end := await self._end(status)) is not None:
+                    left = end - elapsed
         is_late = left is not None and left <= 0
-        cost = progress.cost or 0.0
-        return Outlook(elapsed, cost, None if is_late else left, len(ahead), is_late)
+        return Outlook(elapsed, progress.cost or 0.0, None if is_late else left, behind, is_late)
 
-    async def _left(self, queue: list[Status]) -> float | None:
-        """Until the last of them ends. The pool has worked on the first since its snapshot."""
-        left = 0.0
-        for status in reversed(queue):
-            if not (whole := await self._forecast(job := status.job)):
-                return None
-            mark = await self._marks(job.id, job.submitted, status.progress.version)
-            work = mark.seconds_to_go(whole)
-            if status is queue[0]:
-                work -= time.time() - job.submitted - mark.elapsed
-            left += max(0.0, work)
-        return left
+    async def _end(self, status: Status) -> float | None:
+        """The age at which it should have counted every chunk."""
+        job, version = status.job, status.progress.version
+        for earlier in range(version - 1, max(version - MOST_MARKS, 0), -1):
+            old, new = [await self._marks(job.id, job.submitted, v) for v in (earlier, version)]
+            if (done := new.done - old.done) >= LEAST_DONE:
+                return new.elapsed + (1 - new.done) * (new.elapsed - old.elapsed) / done
+        return None
 
     async def _read_mark(self, id: str, _submitted: float, version: int) -> Mark:
-        if not version:
-            return Mark()
         manifest = decode(await self._jobs.manifest(id, version), Manifest)
         counts = manifest.counts()
         needed = await self._jobs.count_chunks(list(manifest.table_names)) - counts["pruned"]
-        return Mark(counts["scanned"] / max(1, needed), manifest.cost, manifest.elapsed)
+        return Mark(counts["scanned"] / max(1, needed), manifest.elapsed)
 
     async def _ask_for_queues(self) -> bool:
         link = self._planners.least_busy().link
         loads = (await link.call(Census(), dict[str, Load], CALL_SECONDS)).values()
         return median([load.early + load.sweep for load in loads] or [0.0]) > QUEUE_SECONDS
-
-    async def _forecast(self, job: Job) -> Forecast | None:
-        """A crowd of watchers must not add to the load that they wait for, so some go without."""
-        key, now = (job.id, job.submitted), time.monotonic()
-        if key not in self._forecasts and now >= self._next_forecast:
-            self._next_forecast = now + CALL_SECONDS
-            self._forecasts[key] = (await self._forecaster.outline(job)).forecast
-            self._next_forecast = now + (time.monotonic() - now) / FORECASTING_PART
-        return self._forecasts.get(key)

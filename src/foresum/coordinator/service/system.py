@@ -49,7 +49,10 @@ class SystemTables:
 
     @property
     def answers(self) -> Answers:
-        outlook = OutlookAnswers(self.pool.store, self.pool.jobs, self.pool.planners)
+        pool = self.pool
+        outlook = OutlookAnswers(
+            pool.store, pool.jobs, pool.planners, lambda: pool.workers.any_answer
+        )
         return {GetSystemTable: self._get, **outlook.answers, **self._groups.answers}
 
     @property

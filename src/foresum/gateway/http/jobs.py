@@ -30,6 +30,7 @@ class Listing(Struct):
     user: str | None = None
     limit: Annotated[int, Meta(ge=0, le=2**62)] = 100
     mine: bool = False
+    running: bool = False
     search: Annotated[str, Meta(max_length=200)] = ""
     before: Annotated[float, Meta(ge=0)] = math.inf
     before_id: str | None = None
@@ -50,7 +51,8 @@ async def describe(request: web.Request) -> web.Response:
 async def list_jobs(request: web.Request) -> web.Response:
     asked, caller = options_of(request, Listing), request[CALLER]
     user = caller.user if asked.mine else asked.user
-    listing = ListJobs(caller, user, asked.limit, asked.search, asked.before, asked.before_id)
+    page = asked.before, asked.before_id
+    listing = ListJobs(caller, user, asked.limit, asked.search, *page, asked.running)
     return reply(await ask(request, listing))
 
 

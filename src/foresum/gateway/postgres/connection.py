@@ -348,6 +348,8 @@ class Conversation:
         if told and not are_as_told(result.headings, told, result.names_vary):
             raise SqlError("0A000", CHANGED)
         portal.headings, portal.result = result.headings, result
+        if result.notice:
+            self._unsent.append(report("NOTICE", "00000", result.notice))
         return self._warn(result.warnings)
 
     async def _fetch(self, portal: Portal, fetching: Copy | Declare | Fetch) -> str:

@@ -35,6 +35,14 @@ ASKED_TO_STOP = "canceling statement due to user request"
 TIMED_OUT = "canceling statement due to statement timeout"
 
 
+class StoppedShort(SqlError):
+    """The job reached a limit. `best` is its last snapshot."""
+
+    def __init__(self, message: str, best: Manifest | None) -> None:
+        super().__init__(CANCELLED, message)
+        self.best = best
+
+
 class Outcomes:
     def __init__(self, settings: SessionSettings, key: bytes, chores: Background) -> None:
         self._settings, self._chores = settings, chores
@@ -193,12 +201,14 @@ def _unknown(state: str, error: Error) -> SqlError:
 async def _answer(
     session: QuerySession, id: str, is_ready_enough: bool = False, why: str = ASKED_TO_STOP
 ) -> Manifest:
+    best = None
     async for manifest, progress in session.follow(id):  # noqa: B007
         if manifest and (manifest.exact or (is_ready_enough and manifest.is_enough)):
             return manifest
+        best = manifest or best
     if progress.state == "cancelled":
         raise SqlError(CANCELLED, why)
     how = f"job {id} {progress.state}: {progress.message}"
     if progress.state == "stopped":
-        raise SqlError(CANCELLED, how)
+        raise StoppedShort(how, best)
     raise JobFailed(how, progress.cause)

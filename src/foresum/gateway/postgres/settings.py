@@ -10,9 +10,10 @@ from typing import Any
 from zoneinfo import ZoneInfo, available_timezones
 
 import msgspec
+from msgspec.structs import asdict
 
 from foresum.gateway.postgres.messages import SqlError
-from foresum.model.job import Request
+from foresum.model.job import Request, Tolerance
 from foresum.model.sql.lexing import Token
 
 VERSION = "15.0"
@@ -80,6 +81,9 @@ OPTIONS = (
     "max_cost",
     "allow_stale",
 )
+CHOICES = {"bounds": ("columns", "none"), "on_limit": ("error", "best")}
+"""These are the connection's own. The first is the default."""
+NAMES = *OPTIONS, "targets", *CHOICES
 OURS = "foresum."
 DURATION = re.compile(r" *\+?([0-9]{1,10}\.?[0-9]*|\.[0-9]+) *(us|ms|s|min|h|d|) *")
 NO_OFFSET = re.compile(r"utc|(interval)?[+-]?00?(:00){0,2}(hour(tominute)?)?", re.I)
@@ -91,7 +95,7 @@ MOST, LONGEST = 256, 1000
 class SessionSettings:
     def __init__(self, opening: dict[str, str]) -> None:
         """`opening` has what the client set as it connected, which a reset goes back to."""
-        self.values = self._first = DEFAULTS | {OURS + option: "" for option in OPTIONS}
+        self.values = self._first = DEFAULTS | {OURS + option: "" for option in NAMES}
         for name, value in opening.items():
             self.set(name, value)
         self._first, self._stated = self.values, set(map(str.lower, opening))
@@ -118,7 +122,7 @@ class SessionSettings:
         if name == "timezone":
             value = "UTC" if NO_OFFSET.fullmatch(value) else _zones().get(value.lower(), value)
         if name.startswith(OURS) and name not in self.values:
-            raise SqlError("42704", f"there is no {name}, only {', '.join(OPTIONS)}")
+            raise SqlError("42704", f"there is no {name}, only {', '.join(NAMES)}")
         if len(self.values.keys() | {name}) > MOST or len(name) + len(value) > LONGEST:
             raise SqlError("54000", "there are too many settings, or one is too long")
         if name in FIXED and not re.fullmatch(FIXED[name], value.lower()):
@@ -143,6 +147,11 @@ class SessionSettings:
     def timeout(self) -> float | None:
         found = DURATION.fullmatch(self.get("statement_timeout"))
         return (round(float(found[1]) * SECONDS[found[2]], 3) or None) if found else None
+
+    @property
+    def has_bounds(self) -> bool:
+        """Whether an answer has columns for its measures' bounds."""
+        return self.request("").stop_when_ready and self.get(OURS + "bounds").lower() != "none"
 
     def request(self, sql: str) -> Request:
         """With an error target, the job stops when it is ready."""
@@ -173,6 +182,8 @@ def _request(values: dict[str, str], sql: str) -> Request:
         options["headline"] = int(options["headline"])
     options |= {"sql": sql, "time_zone": values["timezone"], "stop_when_ready": "error" in options}
     options |= {"label": values["application_name"][:63], "awaits_exact": "error" not in options}
+    pairs = (each.rpartition("=") for each in values[OURS + "targets"].split(",") if each.strip())
+    options["targets"] = {name.strip(): asdict(Tolerance.of(text)) for name, _, text in pairs}
     return msgspec.convert(options, Request, strict=False)
 
 
@@ -188,5 +199,8 @@ def _check(values: dict[str, str], name: str) -> None:
             raise ValueError("it must have public, which is the only schema")
         if name.startswith(OURS):
             _request(values, "")
+            words = CHOICES.get(name.removeprefix(OURS))
+            if words and values[name].lower() not in ("", *words):
+                raise ValueError(f"it is {' or '.join(words)}")
     except (ValueError, KeyError, OSError) as error:
         raise SqlError("22023", f"{name} cannot be set to {values[name]}: {error}") from error

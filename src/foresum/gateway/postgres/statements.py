@@ -1,8 +1,7 @@
 """What a statement means: a job, or a query of the catalog.
 
-A job gives its exact answer. With an error target it gives its first ready one instead, with each
-measure's bounds, whether or not that answer happened to be exact. They follow all the query's own
-columns, since tools such as Superset take those by their places.
+A job gives its exact answer. With an error target it gives its first ready one instead, with the
+same columns whether or not that answer happened to be exact.
 """
 
 import time
@@ -25,9 +24,10 @@ from foresum.gateway.postgres import (
     writes,
 )
 from foresum.gateway.postgres.aside import aside
+from foresum.gateway.postgres.estimates import Shape, notice_of
 from foresum.gateway.postgres.fetching import Declare, fetching_in
 from foresum.gateway.postgres.messages import UNSUPPORTED, Heading, SqlError
-from foresum.gateway.postgres.outcomes import STATEMENT_UNKNOWN, Outcomes, patiently
+from foresum.gateway.postgres.outcomes import STATEMENT_UNKNOWN, Outcomes, StoppedShort, patiently
 from foresum.gateway.postgres.settings import SessionSettings, setting_named
 from foresum.gateway.postgres.transaction import Transaction
 from foresum.gateway.postgres.types import Argument
@@ -54,7 +54,7 @@ from foresum.model.messages.service import (
     Translate,
     Translation,
 )
-from foresum.model.snapshot import Manifest, bound_names
+from foresum.model.snapshot import Manifest
 from foresum.model.sql.digits import require_digits
 from foresum.model.sql.lexing import Token, spell, statements
 from foresum.model.sql.parameters import Parameter, portable
@@ -84,6 +84,7 @@ class ResultSet(NamedTuple):
     """Raises once its job is closed to the caller. Unless told to ask now, it asks now and then."""
     names_vary: bool = False
     """Whether parameters' values are written into its columns' names. A job's have `$1` instead."""
+    notice: str = ""
 
 
 def is_query(tokens: list[Token]) -> bool:
@@ -319,16 +320,18 @@ class StatementRunner:
     async def _describe_meant(self, request: Request) -> ResultSet:
         """Its parameters may be only examples, so nothing is refused for their sake."""
         request, meant = await self._meant(request, may_refuse=not request.params)
-        return _with_numerics(await self._describe_job(request), meant.numerics)
+        return _with_numerics(await self._describe_job(request, sides=meant.sides), meant.numerics)
 
     async def _check(self, request: Request, session: QuerySession | None = None) -> None:
         """Raises what its submit would, and runs nothing."""
         await patiently(lambda: (session or self._session).describe(request, is_to_run=True))
 
-    async def _describe_job(self, request: Request, is_probe: bool = False) -> ResultSet:
+    async def _describe_job(
+        self, request: Request, is_probe: bool = False, sides: Mapping[int, str] = {}
+    ) -> ResultSet:
         outline = await patiently(lambda: self._session.describe(request, is_probe))
-        bounded = outline.measures if request.stop_when_ready else []
-        return ResultSet(_headings(outline.names, outline.types, bounded), _whole(outline.cells))
+        shape = Shape(outline.names, outline.measures, self._settings.has_bounds, sides)
+        return ResultSet(shape.headings(outline.types), _whole(outline.cells))
 
     async def _route(
         self,
@@ -418,6 +421,14 @@ class StatementRunner:
                 await patiently(lambda: self._session.describe(query, True))
         return (request, meant) if await self._holds(written, meant) else await self._meant(written)
 
+    async def _answer(self, request: Request) -> Manifest:
+        try:
+            return await self._outcomes.answer(self._session, request)
+        except StoppedShort as stop:
+            if stop.best is None or self._settings.get("foresum.on_limit").lower() != "best":
+                raise
+            return stop.best
+
     async def _answered(self, written: Request) -> tuple[Request, Translation, Manifest]:
         """The first translation does not wait for the ledger, so whatever it gives is checked."""
         hasty = None
@@ -427,7 +438,7 @@ class StatementRunner:
             hasty = hasty if hasty and not hasty[1].refusal else None
             request, meant = hasty or await self._meant(written)
             try:
-                manifest = await self._outcomes.answer(self._session, request)
+                manifest = await self._answer(request)
             except (QueryError, JobFailed):
                 if not hasty or await self._holds(written, meant):
                     raise
@@ -441,32 +452,21 @@ class StatementRunner:
         request, meant, manifest = await self._answered(written)
         if manifest.stale and not request.allow_stale:
             raise Stale.of(manifest.stale, "SET foresum.allow_stale = on")
-        bounded = manifest.measures if request.stop_when_ready else []
+        shape = Shape(manifest.names, manifest.measures, self._settings.has_bounds, meant.sides)
         kinds = manifest.values(manifest.answer.cells).schema.types
-        limits = {} if request.stop_when_ready else meant.limits
+        limits = meant.limits if manifest.exact and not request.stop_when_ready else {}
         rows = self._session.rows(manifest)
-        pieces = (_shown(manifest, cells, bounded, limits) async for cells in rows)
+        pieces = (
+            _shown(manifest, shape.rows(cells, manifest.exact), limits) async for cells in rows
+        )
         require = self._session.keeping_access(manifest.job)
 
         async def require_access(is_due: bool) -> None:
             await patiently(lambda: require(is_due))
 
-        headings = _headings(manifest.names, kinds, bounded)
         warnings = (*manifest.warnings, *meant.warnings)
-        return _with_numerics(ResultSet(headings, pieces, warnings, require_access), meant.numerics)
-
-
-def _headings(names: list[str], kinds: list[pa.DataType], bounded: list[int]) -> list[Heading]:
-    """A number's bounds may need more digits than it has."""
-    headings = list(map(types.heading, names, kinds))
-    for place, sides in bound_names(names, bounded).items():
-        kind, bound = kinds[place], headings[place]
-        if pa.types.is_integer(kind) or pa.types.is_decimal(kind):
-            bound = Heading("", types.NUMERIC.oid, -1)
-        elif pa.types.is_floating(kind):
-            bound = types.heading("", pa.float64())
-        headings += (bound._replace(name=name) for name in sides)
-    return headings
+        result = ResultSet(shape.headings(kinds), pieces, warnings, require_access)
+        return _with_numerics(result._replace(notice=notice_of(manifest)), meant.numerics)
 
 
 def _with_numerics(result: ResultSet, names: Container[str]) -> ResultSet:
@@ -479,18 +479,13 @@ def _with_numerics(result: ResultSet, names: Container[str]) -> ResultSet:
     return result._replace(headings=headings)
 
 
-def _shown(
-    manifest: Manifest, cells: pa.Table, bounded: list[int], limits: Mapping[str, float]
-) -> pa.Table:
-    sides = ("v", "v") if manifest.exact else ("lo", "hi")
-    values = [f"v{place}" for place in range(len(manifest.names))]
-    rows = cells.select(values + [f"{side}{place}" for place in bounded for side in sides])
+def _shown(manifest: Manifest, rows: pa.Table, limits: Mapping[str, float]) -> pa.Table:
     require_digits(rows, manifest.names, limits)
     return rows
 
 
 def _small(rows: pa.Table) -> ResultSet:
-    return ResultSet(_headings(rows.column_names, rows.schema.types, []), _whole(rows))
+    return ResultSet(Shape(rows.column_names, []).headings(rows.schema.types), _whole(rows))
 
 
 async def _whole(rows: pa.Table) -> AsyncIterator[pa.Table]:

@@ -125,6 +125,8 @@ class Translation(Struct, frozen=True):
     """The names of columns that are `numeric` to Postgres, and may be DOUBLE to DuckDB."""
     limits: dict[str, float] = {}
     """For those that may lose digits, by their names in lower case, the size from which they do."""
+    sides: dict[int, str] = {}
+    """By its place, each column that is to show a bound of its value: "lo" or "hi"."""
     refusal: str = ""
     """Why it must not be run. A mistake in the query may be the cause, and is to be told first."""
     compared: dict[str, list[str]] = {}
@@ -187,6 +189,8 @@ class ListJobs(UsersAsk[list[JobInfo]], frozen=True):
     before: float = float("inf")
     before_id: str | None = None
     """Only the jobs listed after one that has this time of submit, and this id."""
+    is_running: bool = False
+    """Whether only those that have not ended are wanted."""
 
 
 class GetJob(AboutJob[JobInfo], frozen=True):

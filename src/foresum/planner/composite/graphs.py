@@ -1,6 +1,7 @@
 """What a job of fragments has its executors do, and the snapshot that it ends with."""
 
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 import numpy as np
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 
 from foresum.compiler import Binder, TableFacts, Tree, cut, lookup_facts, plan_tree
 from foresum.compiler.fragments.cutter import SMALL_BYTES
+from foresum.compiler.fragments.sizes import most_pairs
 from foresum.compiler.fragments.stacking import in_turn
 from foresum.compiler.leaf.compiler import check_targets
 from foresum.compiler.slicing import Core, NoSlice, edge_totals
@@ -196,6 +198,16 @@ def prepare_edges(
     assert edges
     scans, sharded = _scans(engine, graph := cut(edges, zone), by_name, floors)
     return PreparedGraph(graph, scans, {}, Outline([], [], pa.table({})), sharded)
+
+
+def pairs_of(
+    engine: Engine, job: Job, tables: Sequence[PinnedTable], lookups: dict[str, pa.Table]
+) -> float:
+    """As `most_pairs` gives it, whichever route the job takes."""
+    with suppress(QueryError):
+        tree, _ = _bound(engine, job, {each.table.name: each for each in tables}, lookups)
+        return most_pairs(tree)
+    return 0.0
 
 
 def _bound(

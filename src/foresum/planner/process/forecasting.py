@@ -4,9 +4,10 @@ import time
 
 from foresum.model.forecast import Forecast
 from foresum.planner import Planner
+from foresum.planner.composite.graphs import pairs_of
 from foresum.planner.composite.routes import Graph, Leaf, Query, Route
 from foresum.planner.process.graph_jobs import Process
-from foresum.planner.process.pricing import Work, priced, work_of_graph, work_of_plan
+from foresum.planner.process.pricing import UNSIZED, Work, priced, work_of_graph, work_of_plan
 
 
 async def forecast(
@@ -23,4 +24,8 @@ async def forecast(
         work += await process.compile(
             "", job.user, work_of_plan, (plan, pinned, is_frank), pinned.reused
         )
+    if not isinstance(route, Leaf) or route.plan.joins:
+        args = job, query.tables, query.lookups
+        if pairs := await process.compile("", job.user, pairs_of, args, query.reused):
+            work.append(Work(f"a join may give {pairs:.0e} pairs, so it cannot be sized", UNSIZED))
     return priced(work, planner.pool.usable(now := time.monotonic()).values(), now)

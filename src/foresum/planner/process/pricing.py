@@ -19,6 +19,7 @@ from foresum.scheduler.machines import Machine
 from foresum.synopses.access import access_paths, pruned_by_summaries
 from foresum.synopses.shards.effort import keeps_values
 
+UNSIZED = "unsized"
 EXCHANGE_SCANS = 3
 """Moving rows by key and using them, against scanning them."""
 ROLLUP_CALL_CPU = 0.004
@@ -98,4 +99,7 @@ def priced(work: Sequence[Work], machines: Collection[Machine], now: float) -> F
         cost += sum(m.hello.machine.price for m in able) / pace / 3600
         route.add(kind)
     words, size = "\n".join(filter(None, (w.words for w in work))), sum(w.size for w in work)
-    return Forecast(int(size), seconds, seconds, cost, words, queued, tuple(sorted(route)))
+    is_sized = all(each.kind != UNSIZED for each in work)
+    return Forecast(
+        int(size), seconds, seconds, cost, words, queued, tuple(sorted(route)), is_sized
+    )

@@ -19,6 +19,7 @@ from foresum.model.errors import QueryError
 from foresum.model.messages.service import Translation
 from foresum.model.sql.parameters import Parameter
 from foresum.sql.postgres import (
+    bounds,
     comparisons,
     documents,
     functions,
@@ -88,8 +89,9 @@ def translate(
     with pointing_into(sql):
         reading = Reading(engine, sql, params, columns, given, _TYPED, views, made)
         reading.is_tools, reading.is_view = is_tools, makes == "view"
+        sides = bounds.take_out(reading, is_shown=not makes)
         check(query := reading.query, also)
-        is_renamed = names.uncover_tables(reading) | names.name_sought_items(reading)
+        is_renamed = bool(sides) | names.uncover_tables(reading) | names.name_sought_items(reading)
         names.name_series(reading)
         is_renamed |= lists.type_steps(reading)
         refusals: list[str] = []
@@ -123,6 +125,7 @@ def translate(
         spent=sorted(reading.marks - marks),
         numerics=[item["alias"] for item in numerics],
         limits={(name or output_name(item)).lower(): limit for name, item, limit in shown},
+        sides=sides,
         refusal=next(iter(refusals), doubt),
         kinds={name or output_name(item): kind.name for name, item, kind in numbered},
     )

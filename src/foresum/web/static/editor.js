@@ -26,7 +26,7 @@ const RESERVED = new Set(
   xmlparse xmlpi xmlroot xmlserialize xmltable`.split(/\s+/),
 );
 const TOKENS = /--.*|\/\*[^]*?\*\/|'[^']*'?|"[^"]*"?|\d[\w.]*|[\p{L}\w]+|\s+|[^]/gu;
-const EXCERPT = /\nLINE (\d+): ([^\n]*)\n( *)\^\s*$/;
+const EXCERPT = /\nLINE (\d+): ([^\n]*)\n( *)\^+\s*$/;
 
 const box = $("sql");
 box.value = sessionStorage.getItem("draft") ?? "";
@@ -56,9 +56,10 @@ function placeOf(message) {
   const [, number, excerpt, indent] = EXCERPT.exec(message) ?? [];
   if (!number) return -1;
   const lines = box.value.replaceAll("\t", " ").split("\n");
-  const start = lines[number - 1]?.indexOf(excerpt.replaceAll("\t", " ")) ?? -1;
+  const [, dots, text] = /^(\.{3})?(.*?)(?:\.{3})?$/s.exec(excerpt); // a long line is cut
+  const start = lines[number - 1]?.indexOf(text.replaceAll("\t", " ")) ?? -1;
   if (start < 0) return -1;
-  const before = [...excerpt].slice(0, indent.length - `LINE ${number}: `.length).join("");
+  const before = [...text].slice(0, indent.length - `LINE ${number}: ${dots ?? ""}`.length).join("");
   const above = lines.slice(0, number - 1).reduce((sum, line) => sum + line.length + 1, 0);
   return above + start + before.length;
 }
@@ -96,7 +97,9 @@ export function insert(name) {
   const isWord = [KEYWORDS, RESERVED].some((words) => words.has(name.toLowerCase()));
   const isPlain = /^[a-z_]\w*$/i.test(name) && !isWord;
   const quoted = isPlain ? name : `"${name.replaceAll('"', '""')}"`;
-  box.setRangeText(quoted, box.selectionStart, box.selectionEnd, "end");
+  const [last] = /[\p{L}\w"]*$/u.exec(box.value.slice(0, box.selectionStart));
+  const gap = last && (KEYWORDS.has(last.toLowerCase()) ? " " : ", ");
+  box.setRangeText(gap + quoted, box.selectionStart, box.selectionEnd, "end");
   box.focus();
   paint();
 }

@@ -88,8 +88,9 @@ export class OpenJob {
     if (this.#isLate) this.#showNewest();
     if (["running", "deleted"].includes(this.job.progress.state)) return;
     await get(`jobs/${this.job.id}`, { signal: this.#closing.signal }).then(
-      ({ changed }) => {
+      ({ changed, progress }) => {
         this.job.changed = changed;
+        this.job.progress.cost = progress.cost ?? this.job.progress.cost; // last bills come late
         this.#draw();
       },
       (error) => error.name === "NotFound" && this.#markDeleted(),
@@ -166,8 +167,8 @@ export class OpenJob {
     if (turn !== this.#turn) return;
     if (offset !== this.#shown?.offset) $("rows").scrollTop = 0;
     this.#shown = snapshot;
+    this.#draw(); // first, as the width of the rows turns on the grade
     showRows(snapshot, this.job.request);
-    this.#draw();
     if (version !== this.#charted) await this.#chart(version);
   }
 

@@ -22,6 +22,7 @@ export async function refreshJobs() {
   const query = new URLSearchParams({
     limit: JOBS + 1,
     ...($("mine").checked && { mine: true }),
+    ...($("running").checked && { running: true }),
     ...(search && { search }),
     ...(before && { before: before.submitted, before_id: before.id }),
   });
@@ -33,7 +34,8 @@ export async function refreshJobs() {
     Boolean(search || before) && jobs.every(({ progress }) => progress.state !== "running");
   [$("newer").disabled, $("older").disabled] = [!before, found.length <= JOBS];
   $("newer").hidden = $("older").hidden = !before && found.length <= JOBS;
-  $("jobs").dataset.none = search || before || $("mine").checked ? "None match." : "None yet.";
+  const isNarrowed = search || before || $("mine").checked || $("running").checked;
+  $("jobs").dataset.none = isNarrowed ? "None match." : "None yet.";
   list($("jobs"), jobs.map(shownOf), jobItem);
   for (const link of $("jobs").querySelectorAll("a")) {
     link.setAttribute("aria-current", link.hash === location.hash);
@@ -46,21 +48,23 @@ function shownOf({ id, user, submitted, request, progress }) {
   const date = new Date(submitted * 1000);
   const isToday = date.toDateString() === new Date().toDateString();
   const style = isToday ? { timeStyle: "short" } : { dateStyle: "medium" };
-  const about = [date.toLocaleString([], style), user];
+  const about = [date.toLocaleString([], style), user, request.label].filter(Boolean);
   return { id, sql: request.sql, about, state: progress.state, grade: gradeOf(progress) };
 }
 
-function gradeOf({ state, first_ready, version }) {
+function gradeOf({ state, first_ready, version, awaits }) {
   if (state === "exact") return "exact";
+  if (awaits === "turn") return "in line";
   if (first_ready) return "ready";
   return version ? "estimate" : "none";
 }
 
 function jobItem({ id, sql, about, state, grade }) {
-  const standing = [...new Set([grade, state])].filter((word) => word !== "none").join(", ");
+  const words = new Set(grade === "in line" ? [grade] : [grade, state]);
+  const standing = [...words].filter((word) => word !== "none").join(", ");
   const link = html(
     "a",
-    { href: `#${id}`, title: sql },
+    { href: `#${id}`, title: sql, click: () => scrollTo(0, 0) }, // on a phone it is far above
     html("code", {}, sql),
     html(
       "p",
@@ -82,7 +86,7 @@ const turnTo = reporting((pages) => {
 
 $("older").addEventListener("click", () => turnTo([...after, last]));
 $("newer").addEventListener("click", () => turnTo(after.slice(0, -1)));
-$("mine").addEventListener("change", () => turnTo([]));
+for (const id of ["mine", "running"]) $(id).addEventListener("change", () => turnTo([]));
 $("search").addEventListener("input", () => {
   clearTimeout(typing);
   typing = setTimeout(turnTo, TYPING_MS, []);

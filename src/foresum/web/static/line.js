@@ -25,21 +25,24 @@ export function line(series, times, moments, periods, isExact, isMinor) {
   const [from, to] = [instants[0], instants.at(-1)];
   const across = (time) => (time - from) / (to - from || 1);
 
-  /** The runs of rows that have a value, and no gap between them. */
-  function runsOf(rows, values) {
+  /** The runs of rows that have a value, and no gap between them. An open bound stands alone. */
+  function runsOf(rows, { values, low, high }) {
     const runs = [];
+    const isBounded = (row) => isExact || (low[row] !== null && high[row] !== null);
+    const joins = (a, b) => times[b] - times[a] <= GAP * step && [a, b].every(isBounded);
     for (const row of rows.filter((row) => isNumber(values[row]))) {
       const last = runs.at(-1);
-      if (last && times[row] - times[last.at(-1)] <= GAP * step) last.push(row);
+      if (last && joins(last.at(-1), row)) last.push(row);
       else runs.push([row]);
     }
     return runs;
   }
 
-  function trace({ rows }, place, { values }, { at, ends }) {
+  function trace({ rows }, place, measure, { at, ends }) {
+    const { values } = measure;
     const point = (row, share) => `${SIDE * across(times[row])} ${SIDE * (1 - share)}`;
     const edge = (run, side) => run.map((row) => point(row, ends(row)[side]));
-    const runs = runsOf(rows, values);
+    const runs = runsOf(rows, measure);
     const path = (kind, parts) => svg("path", { class: kind, d: parts.join("") });
     const bands = runs.map((run) => `M${[...edge(run, 1), ...edge(run, 0).reverse()].join("L")}Z`);
     const points = runs.map((run) => run.map((row) => point(row, at(values[row]))));

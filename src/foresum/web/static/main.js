@@ -46,6 +46,7 @@ $("query").addEventListener("submit", async (event) => {
   const [body, at] = [submission($("sql").value), event.timeStamp];
   if (body === last.body && at - last.at < DOUBLE_CLICK_MS) return;
   last = { body, at };
+  const hadFocus = document.activeElement === $("run");
   $("run").disabled = true;
   try {
     const onWait = ({ message }) => showMistake(`Trying again: ${message}`);
@@ -56,6 +57,7 @@ $("query").addEventListener("submit", async (event) => {
     showMistake(error.message);
   }
   $("run").disabled = false;
+  if (hadFocus && document.activeElement === document.body) $("run").focus();
 });
 $("run").addEventListener("click", (event) => event.detail > 1 && event.preventDefault());
 addEventListener("hashchange", navigate);

@@ -101,12 +101,12 @@ function showMeasure(cell, column, at, isExact, request) {
   gauge.style.setProperty("--right", right);
   cell.classList.toggle("wide", Math.max(left, right) > 1 / 3);
   cell.classList.toggle("untargeted", !(relative || absolute));
-  if (isExact) {
+  if (isExact || (value !== null && low === value && high === value)) {
     say(figure, isNumber(value) ? withCommas(column.texts[at]) : whole(column.texts[at]));
-    say(beside, "");
+    say(beside, isExact ? "" : "± 0");
     cell.removeAttribute("title");
   } else {
-    say(figure, (low === high && low !== null ? rounded : estimated)(value));
+    say(figure, estimated(value));
     say(beside, margin(value, low, high));
     const end = (bound, mode) => (bound === null ? "unlimited" : rounded(bound, mode));
     cell.title = `${end(low, "floor")} to ${end(high, "ceil")}`;

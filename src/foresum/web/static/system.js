@@ -1,4 +1,4 @@
-// The system tables but for jobs, in a dialog that is kept current while open.
+// The system tables but for jobs and usage, in a dialog that is kept current while open.
 
 import { get } from "./api.js";
 import { $, html, list, say } from "./dom.js";
@@ -21,6 +21,8 @@ const FORMATS = {
   sweep_seconds: seconds,
   waited_seconds: seconds,
   cost: credits,
+  cost_today: credits,
+  daily_cost: (cost) => `${count(cost)} credits`,
   checked: (time) => new Date(time).toLocaleString(),
 };
 
@@ -32,7 +34,8 @@ function text(column, value) {
   return isNumber(value) ? count(value) : visible(value);
 }
 
-const isTrouble = ({ freshness, build, state }) =>
+const isTrouble = ({ freshness, build, state, cost_today, daily_cost }) =>
+  cost_today >= (daily_cost ?? Infinity) ||
   [freshness, build, state].some((word) => TROUBLES.includes(word));
 
 async function show(name) {
@@ -57,7 +60,7 @@ async function show(name) {
 async function refresh() {
   if (!$("system").open) return;
   try {
-    await Promise.all(["tables", "synopses", "workers", "users"].map(show));
+    await Promise.all(["tables", "synopses", "workers", "users", "groups"].map(show));
     say($("system-trouble"), "");
   } catch (error) {
     say($("system-trouble"), error.message);

@@ -11,11 +11,13 @@ export function showVerdict({ request, progress, now }, snapshot, ready, isBroke
   const isRunning = progress.state === "running";
   $("answer").dataset.grade = $("grade").dataset.grade = snapshot?.grade ?? "none";
   const grade = snapshot && isPlan(request) ? "Plan" : GRADES[snapshot?.grade];
-  say($("grade"), grade ?? (isRunning ? "Starting" : "No answer"));
+  const beginning = progress.awaits === "turn" ? "In line" : "Starting";
+  say($("grade"), grade ?? (isRunning ? beginning : "No answer"));
   say($("meaning"), snapshot ? meaning(request, snapshot) : "");
   const waiting = outlook(progress, snapshot, isRunning && now?.behind);
   say($("waiting"), isBroken ? "The connection broke. Resuming…" : waiting);
-  say($("clock"), isRunning && now?.elapsed ? clock(now) : "");
+  const spent = !(isRunning || snapshot) && progress.cost ? credits(progress.cost) : "";
+  say($("clock"), isRunning && now?.elapsed ? clock(now) : spent);
   $("waiting").classList.toggle("problem", progress.state === "failed");
   $("cancel").hidden = !isRunning;
   $("progress").hidden = $("facts").hidden = !snapshot;
@@ -89,7 +91,10 @@ function outlook({ state, message, version }, snapshot, behind) {
   if (state === "deleted") return "The job has been deleted.";
   const lines = [];
   if (behind) lines.push(`It is behind ${plural(behind, "job")}.`);
-  else if (snapshot?.waiting_on) lines.push(`Waiting on: ${visible(snapshot.waiting_on)}`);
+  else if (snapshot?.waiting_on) {
+    const lead = state === "running" ? "Waiting on" : "Not ready";
+    lines.push(`${lead}: ${visible(snapshot.waiting_on)}`);
+  }
   if (snapshot && snapshot.version < version) lines.push("This is an earlier snapshot.");
   else if (state === "running") lines.push(message || (snapshot?.grade === "ready" && GOING_ON));
   else if (state === "cancelled") lines.push("The job was cancelled.");

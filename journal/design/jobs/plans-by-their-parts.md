@@ -28,7 +28,7 @@ would cross twice.
 | The clock, views and lookups | Such queries are not cached. A view is spelled out as a subquery. |
 | Purged values | A purge gives a new lineage, and replaces the planners' executors, which also clears their older caches. |
 
-About 24,000 random queries, made to share parts and with awkward constants, gave the plans, reads and errors of fresh compiles.
+About 10,000 random queries, made to share parts and with awkward constants, gave the plans, reads and errors of fresh compiles.
 
 ## What each step gained
 
@@ -49,3 +49,18 @@ and a union of conditions may prune less than the whole filter does.
 A planner has no engine, and must run no SQL. It calls the executor's own function with a stand-in that knows only the Arrow fields of the
 answer, which `prepare` sends along. Any other request raises, and the call goes to an executor. A real engine in each planner would be
 simpler, but only a convention would then keep users' SQL out of it.
+
+## On a cluster
+
+`benchmarks.latency.brief` on 20,000 chunks, with three coordinators, two planners each and eight workers, all on four cores of a busy
+machine. The runs were not paired, and the front process, which did not change, differed by up to twice between them. So only the
+executors' gain is clear. Figures are milliseconds of CPU a job.
+
+| Jobs | Executors, before | After | Planner, before | After | All of the coordinators, before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| Alone, from Python | 17.7 | 10.7 | 9.6 | 10.0 | 87 | 66 |
+| Alone, over Postgres | 32.4 | 23.7 | 13.3 | 13.1 | 134 | 106 |
+| 300 at once: 2 rounds before, 8 after | 19.3 to 19.9 | 6.5 to 8.9 | 9.3 to 9.4 | 6.1 to 8.4 | 57 | 25 to 36 |
+
+**The aim of 12 ms in all is missed.** Planners and executors together still take 13 to 16. Over Postgres, executors take 13 ms more than
+from Python. The translation is the likely cause, as it is not cached, but that was not profiled.

@@ -98,13 +98,13 @@ async def test_one_damaged_disk_does_not_keep_the_others_down_after_a_full_stop(
 async def test_a_member_that_has_only_lagged_behind_a_compaction_is_not_taken_for_damaged():
     page, applied = Page((("a2V5", "", "7"),), b""), [7]
 
-    async def own_page(start, limit):
+    async def own_page(start, limit, end):
         return applied[-1], page
 
     async def catch_up():
         applied.append(900)
 
-    async def their_page(start, limit, revision):
+    async def their_page(start, limit, revision, end):
         return page if revision == 900 else OUT_OF_STEP
 
     own = SimpleNamespace(page=own_page, revision=catch_up, check=len)
@@ -117,8 +117,8 @@ async def test_compactions_that_overtake_a_comparison_are_no_votes_against_a_mem
     async with replicas(tmp_path, 3) as (first, *others):
         await fill(first)
 
-        async def overtaken_page(start, limit):
-            found = await first.ledger.page(start, limit)
+        async def overtaken_page(start, limit, end):
+            found = await first.ledger.page(start, limit, end)
             revision = await first.ledger.commit({}, {"later": b""})
             await first.ledger.request("kv/compaction", {"revision": str(revision)})
             for other in others:

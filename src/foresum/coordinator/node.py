@@ -65,7 +65,7 @@ from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.upgrade.records import upgrade_records
 from foresum.coordinator.worker_names import Names
 from foresum.folders import with_room
-from foresum.ledger import EtcdMember, Ledger, Mirror, Record, SqliteLedger
+from foresum.ledger import EtcdMember, Ledger, Mirror, Record, SqliteLedger, keys_under
 from foresum.model.catalog.entry import Entry
 from foresum.model.catalog.purge import PURGE_CLEARED, PURGES, Purge
 from foresum.model.codec import decode
@@ -303,7 +303,7 @@ class Coordinator:
 
     def _preload_tables(self, changes: Mapping[str, object]) -> None:
         if any(key.startswith(TABLES) for key in changes):
-            records = [r for key, r in self.mirror.records.items() if key.startswith(TABLES)]
+            records = [self.mirror.records[key] for key in keys_under(self.mirror.records, TABLES)]
             entries = [decode(r.value, Entry) for r in sorted(records, key=lambda r: r.revision)]
             self._largest = max((entry.size for entry in entries), default=0)
             self.planners.preload(

@@ -12,6 +12,7 @@ from foresum.ledger.base import (
     revision_of,
 )
 from foresum.ledger.etcd import EtcdLedger
+from foresum.ledger.indexed import keys_under
 from foresum.ledger.member import BARRIERS, EtcdMember
 from foresum.ledger.memory import MemoryLedger
 from foresum.ledger.mirror import Mirror
@@ -35,6 +36,7 @@ __all__ = [
     "WriteOff",
     "extra_seconds",
     "fits",
+    "keys_under",
     "require_fit",
     "revision_of",
 ]

@@ -14,7 +14,7 @@ from collections import Counter
 from collections.abc import Collection
 from contextlib import suppress
 
-from foresum.ledger.etcd import COMPACTED, EtcdLedger, Page
+from foresum.ledger.etcd import COMPACTED, PAST_ALL, EtcdLedger, Page
 from foresum.ledger.sealing import Damaged
 from foresum.model.errors import Unavailable
 
@@ -48,26 +48,27 @@ class Comparer:
         start = b"\0"
         while True:
             await asyncio.sleep(PATROL_SECONDS)
-            await self._agreed(BEATS, BEAT_KEYS)
+            await self._agreed(BEATS, BEAT_KEYS, BEATS + PAST_ALL)
             if page := await self._agreed(start, KEYS_ON_PATROL):
                 start = page.following or b"\0"
             if self._served.doubt:
                 await self.vet()
 
-    async def _agreed(self, start: bytes, limit: int) -> Page | None:
+    async def _agreed(self, start: bytes, limit: int, end: bytes = PAST_ALL) -> Page | None:
         """None if there is no majority. A member that lags is outvoted, so it then catches up."""
         for is_outvoted in False, True:
             try:
                 if is_outvoted:
                     await self._own.revision()
-                revision, own = await self._own.page(start, limit)
+                revision, own = await self._own.page(start, limit, end)
                 self._own.check(own)
             except Damaged:
                 raise
             except Unavailable:
                 return None
-            votes = await self._poll(own, start, limit, revision)
-            if votes[own] >= self._majority:
+            whole = Page(own.pairs, b"")  # the others are asked only for the span that it covers
+            votes = await self._poll(whole, start, limit, revision, own.following or end)
+            if votes[whole] >= self._majority:
                 return own
             if len(votes) > 1 and not self._served.doubt:
                 self._served.doubt = "its records differ from another coordinator's"
@@ -76,7 +77,9 @@ class Comparer:
                 return None
         raise Damaged("its records differ from those of a majority")
 
-    async def _poll(self, own: Page, start: bytes, limit: int, revision: int) -> Counter[Page]:
+    async def _poll(
+        self, own: Page, start: bytes, limit: int, revision: int, end: bytes
+    ) -> Counter[Page]:
         """It hardly waits for any member once a majority agrees.
 
         Every sound member compacts at the same place in the log. So a revision that is gone tells
@@ -85,10 +88,10 @@ class Comparer:
 
         async def vote(other: EtcdLedger) -> Page | None:
             with suppress(Unavailable):
-                if (page := await other.page_at(start, limit, revision)) != COMPACTED:
+                if (page := await other.page_at(start, limit, revision, end)) != COMPACTED:
                     return page
                 await self._own.revision()
-                if await self._own.page_at(start, limit, revision) != COMPACTED:
+                if await self._own.page_at(start, limit, revision, end) != COMPACTED:
                     return page
             return None
 

@@ -32,7 +32,7 @@ from foresum.system import fair_timeout
 CALL_SECONDS, SLOW_SECONDS = 5.0, 600.0
 FOR_EVER, UNTIMED = aiohttp.ClientTimeout(connect=5), aiohttp.ClientTimeout()
 KEYS_A_PAGE = 2000
-NO_KEY = "\0"
+NO_KEY, PAST_ALL = "\0", b"\xff"
 
 
 def etcd_url(address: str, tls: ssl.SSLContext | None) -> str:
@@ -75,8 +75,9 @@ def _page(reply: Any) -> Page:
     return Page(pairs, b64decode(pairs[-1][0]) + b"\0" if reply.get("more") else b"")
 
 
-def _from(start: bytes, limit: int) -> dict[str, str]:
-    return _span("") | {"key": _text(start), "limit": str(limit)}
+def _from(start: bytes, limit: int, end: bytes) -> dict[str, str]:
+    """etcd walks every key up to the end, whatever the limit."""
+    return {"key": _text(start), "range_end": _text(end), "limit": str(limit)}
 
 
 OUT_OF_STEP = Page((), b"\xff")
@@ -153,18 +154,18 @@ class EtcdLedger:
         errors: Sequence[str] = (await self.request("maintenance/status", {})).get("errors", ())
         return sorted({alarm for error in errors for alarm in re.findall(r"alarm:(\w+)", error)})
 
-    async def page(self, start: bytes, limit: int) -> tuple[int, Page]:
+    async def page(self, start: bytes, limit: int, end: bytes = PAST_ALL) -> tuple[int, Page]:
         """As of the last revision that this member has applied, and that revision."""
         revision = int((await self._range(_key(NO_KEY), 0))["header"]["revision"])
-        return revision, _page(await self._range(_from(start, limit), revision))
+        return revision, _page(await self._range(_from(start, limit, end), revision))
 
-    async def page_at(self, start: bytes, limit: int, revision: int) -> Page:
+    async def page_at(self, start: bytes, limit: int, revision: int, end: bytes = PAST_ALL) -> Page:
         """As of a revision that another member has applied."""
         with suppress(Unavailable):
-            return _page(await self._range(_from(start, limit), revision))
+            return _page(await self._range(_from(start, limit, end), revision))
         await self.revision()
         try:
-            return _page(await self._range(_from(start, limit), revision))
+            return _page(await self._range(_from(start, limit, end), revision))
         except Unavailable as error:
             if "required revision has been compacted" in str(error):
                 return COMPACTED

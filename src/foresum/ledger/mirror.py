@@ -13,6 +13,7 @@ from math import inf
 
 from foresum.ledger.base import SYNC_TRIES, Change, Ledger, Record, retried
 from foresum.ledger.batcher import Batcher
+from foresum.ledger.indexed import Records
 from foresum.ledger.riders import Rider, Riders
 from foresum.model.errors import Unavailable
 
@@ -22,7 +23,7 @@ log = logging.getLogger(__name__)
 
 class Mirror:
     def __init__(self, ledger: Ledger) -> None:
-        self.records: dict[str, Record] = {}
+        self.records = Records()
         self.revision = -1
         self.listeners: list[Callable[[Mapping[str, Record | None]], None]] = []
         """Each is told of every change, after `records` has it."""
@@ -125,11 +126,7 @@ class Mirror:
         return changed | dict.fromkeys(self.records.keys() - whole.keys())
 
     def _apply(self, revision: int, changes: Mapping[str, Record | None]) -> None:
-        for key, record in changes.items():
-            if record is None:
-                self.records.pop(key, None)
-            else:
-                self.records[key] = record
+        self.records.apply(changes)
         self.revision = revision
         for listener in self.listeners:
             listener(changes)

@@ -29,7 +29,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.access.job_tables import tables_of
 from foresum.engine import quote
-from foresum.ledger import View
+from foresum.ledger import View, keys_under
 from foresum.model.caching import digest_of
 from foresum.model.catalog.access import EVERYONE, Caller, Grant, Grants, Guard, Seen, Source
 from foresum.model.catalog.entry import TABLES, Entry, closed_key, grants_key, key_of
@@ -58,7 +58,7 @@ class Access:
 
     def tables(self, caller: Caller) -> list[Entry]:
         """Those that the caller may read, by name."""
-        keys = sorted(key for key in self._view if key.startswith(TABLES))
+        keys = sorted(keys_under(self._view, TABLES))
         entries = (decode(self._view[key].value, Entry) for key in keys)
         readable = (each for each in entries if self._may_read(caller, each.name, each.guard))
         return [entry for entry in readable if self.may_know(caller, entry)]

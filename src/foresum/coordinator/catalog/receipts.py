@@ -39,7 +39,7 @@ from urllib.parse import quote
 from msgspec import Struct
 
 from foresum.coordinator.catalog.entries import TABLES, key_of
-from foresum.ledger import Change, View, revision_of
+from foresum.ledger import Change, View, keys_under, revision_of
 from foresum.model.catalog.access import Caller
 from foresum.model.catalog.entry import Entry
 from foresum.model.codec import decode, encode
@@ -180,7 +180,7 @@ def together(*changes: Change) -> Change:
 
 def expire(view: View, kept: int = KEPT) -> Change | None:
     """Remove some of the oldest receipts and marks, if there are too many."""
-    written = [(view[key].revision, key) for key in view if key.startswith((RECEIPTS, MARKS))]
+    written = [(view[key].revision, key) for key in keys_under(view, RECEIPTS, MARKS)]
     if len(written) <= kept:
         return None
     oldest = {key: at for at, key in sorted(written)[: min(REMOVED_AT_ONCE, len(written) // 2)]}

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.stats import chi2, norm, t
 
-RUNS, SHARDS, Z, NEEDS = 200_000, 1024, norm.isf(0.025), (8, 32, 100, 200, 300, 400, 600, 800)
+RUNS, SHARDS, Z, NEEDS = 200_000, 1024, norm.isf(0.025), (8, 32, 100, 200, 300, 400, 600, 800, 950)
 
 
 class Rule(NamedTuple):
@@ -28,6 +28,7 @@ RULES = {
     "Student": Rule((1, 1), (0.5, 0.5)),
     "one limit": Rule((0.15, 0.15), (0.5, 0.5)),
     "shards": Rule((0.15, 0.05), (0.5, 0.95)),
+    "shards in a crowd": Rule((0.15, 0.05), (0.75, 0.95)),
     "slices": Rule((0.15, 0.05), (0.15, 0.75), 16),
 }
 

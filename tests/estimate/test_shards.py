@@ -1,11 +1,14 @@
 """Bounds from shards: a few seeds of their suites, proof that those can fail, and the facts."""
 
 import os
+from unittest.mock import Mock
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pytest
 from msgspec.structs import replace
+from scipy.stats import binom
 
 from foresum import fold
 from foresum.bench.calibration import Bench, misses_too_often
@@ -13,6 +16,7 @@ from foresum.bench.calibration_cases import SUITES
 from foresum.bench.calibration_job import Rehearsal
 from foresum.compiler import compile_query
 from foresum.engine import Engine
+from foresum.estimate import gamma
 from foresum.estimate.question import Question
 from foresum.estimate.shards import Prospector, ShardEstimator, can_estimate, digests, significant
 from foresum.estimate.shards.reach import KeyReach
@@ -65,6 +69,35 @@ def test_the_suite_catches_bounds_that_leave_out_the_unseen_key(bench, monkeypat
     assert not misses_too_often([trial.first for trial in trials_of(bench, name, 10)])
     monkeypatch.setattr(ShardTally, "group_tau", lambda self, t: np.full((2, self.size), 1e-9))
     assert misses_too_often([trial.first for trial in trials_of(bench, name, 10)])
+
+
+@pytest.mark.parametrize("share", [0.05, 0.25, 0.5, 0.75, 0.95])
+def test_hidden_keys_of_the_greatest_size_are_allowed_for_at_any_share(share):
+    """Some keys of size 1 lie among very many tiny ones, and each is drawn with this chance."""
+    tally, z = Mock(_share=share, _is_tight=True), gamma.z_score(np.array(0.05))
+    tau, tiny = 1 / ShardTally._rate.fget(tally), 1e6
+    for keys in range(1, 200):
+        seen = np.arange(keys + 1)
+        total, variance = tiny + seen / share, seen * (1 - share) / share**2
+        misses = gamma.upper(total, variance, tau, z) < tiny + keys
+        assert binom.pmf(seen, keys, share)[misses].sum() < 0.055
+
+
+def test_a_comparison_narrows_the_allowance_by_its_columns_total(bench):
+    job, dealt = bench.jobs["a tail of a few spenders"], bench.dealt("shards")
+    about = job.engine, job.plan, job.request, job.table, dealt.synopsis, {}, dealt.catalog
+    for number, rows in enumerate(dealt.shards[:16]):
+        only = np.arange(len(dealt.shards)) == number
+        new, old = (
+            ShardEstimator(*about, dealt.catalog.chunks, is_tight)._key_reach.overall(only)[0, 0]
+            for is_tight in (True, False)
+        )
+        light = rows.filter((pc.field("value") >= 2000) & ~pc.field("_spread"))
+        counts = pc.value_counts(light["user_id"]).field("counts").to_pylist()
+        assert max(counts, default=0) <= new <= old
+        if new < old:
+            return
+    pytest.fail("it narrowed nothing")
 
 
 def test_what_a_digest_leaves_out_is_allowed_for(bench, monkeypatch):

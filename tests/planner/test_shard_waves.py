@@ -1,5 +1,6 @@
 """Waves of shards, with workers and an estimator that the test plays."""
 
+import dataclasses
 from math import inf
 
 import pyarrow as pa
@@ -22,7 +23,7 @@ from tests.planner.test_shards import ShardRig
 class WaveRig(ShardRig):
     """Its job is ready once it has `needs` shards. A fast and a cheap worker each hold all 128."""
 
-    late = 0
+    late = dear = 0
 
     def __init__(self, monkeypatch, needs, rows=10**10, share=0.01, **options):
         super().__init__(
@@ -37,12 +38,17 @@ class WaveRig(ShardRig):
         self.estimates.append(count := sum(len(each.chunks) for each in digests))
         answer = Answer(pa.table({}), [], count >= self.needs)
         forecast = Forecast(0 if self.needs == inf else max(self.needs - count, 0))
-        forecast = Forecast(late=self.late - count) if self.late else forecast
+        if self.late:
+            forecast = Forecast(late=self.late - count, dear=max(self.dear - count, 0))
         return (
             Estimate(answer, chunks, b"", False, 1),
             forecast,
             computations.merge(engine, plan, runs),
         )
+
+    def crowded(self):
+        self.planner._shared = dataclasses.replace(self.planner._shared, crowd=lambda: 100)
+        return self
 
     def asked(self, name):
         return [shard for share in self.shares(name) for shard in share]
@@ -124,6 +130,26 @@ def test_a_slow_job_that_needs_most_shards_has_a_late_wave(monkeypatch, rows, es
         rig.answer(name, without=rest)
     assert rig.estimates == estimates
     assert (rig.last.answer.ready, rig.last.exact) == (len(estimates) > 1, False)
+
+
+@pytest.mark.parametrize(("share", "asked"), [(4, 8), (40, 1)])
+def test_a_long_shot_in_a_crowd_has_the_smallest_wave_for_its_trial(monkeypatch, share, asked):
+    rig = WaveRig(monkeypatch, 40, share=share).crowded().start()
+    assert len(rig.asked("fast") + rig.asked("cheap")) == asked
+    for name in ("cheap", "fast") * 2:
+        rig.answer(name)
+    assert rig.estimates == ([8, 40] if asked > 1 else [])
+
+
+def test_a_job_in_a_crowd_holds_back_its_last_shards_though_it_needs_most(monkeypatch):
+    rig = WaveRig(monkeypatch, 80).crowded().start()
+    rig.late, rig.dear = 96, 80
+    rig.answer("cheap")
+    rig.answer("fast")
+    assert len(rig.asked("fast") + rig.asked("cheap")) == 80
+    rig.answer("cheap")
+    rig.answer("fast")
+    assert rig.estimates == [8, 80] and rig.last.answer.ready
 
 
 def test_workers_are_told_the_work_until_ready_and_not_that_of_one_wave(monkeypatch):

@@ -76,6 +76,7 @@ class DealtTable:
         """Gives each wave's estimate, and the share of the shards that it rests on.
 
         By default the first wave is the least that a planner asks for, or for an odd seed the most.
+        Every other pair of seeds plays a job in a crowd.
         """
         catalog, count = self.catalog, self.catalog.sharding.count
         asked = job.engine, job.plan, job.request, job.table, self.synopsis, job.lookups
@@ -97,8 +98,9 @@ class DealtTable:
             )
             digests += [self._digest(job, batch.tolist()) for batch in batches]
             estimate, forecast = estimator.estimate(exact, digests, first)
-            done, more = done + more, 0 if is_late else forecast.shards or forecast.late
-            is_late = bool(forecast.late)
+            wanted = forecast.shards or forecast.dear * (seed // 2 % 2)
+            done, more = done + more, 0 if is_late else wanted or forecast.late
+            is_late = bool(forecast.late and not wanted)
             yield estimate.answer, (done + len(first)) / count
 
     def _digest(self, job: Rehearsal, shards: list[int]) -> Run:

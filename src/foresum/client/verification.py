@@ -117,7 +117,7 @@ class Verification:
             for batch, own in zip(basis.batches, runs, strict=True)
         ]
         about = self._job.request, self._table, self._synopsis, self._lookups, catalog
-        estimator = ShardEstimator(engine, plan, *about, listed.chunks)
+        estimator = ShardEstimator(engine, plan, *about, listed.chunks, basis.is_tight)
         return estimator.estimate(run, digests, basis.first)[0].answer
 
     def _outranked(self, run: Run) -> ChunkSet:

@@ -47,6 +47,8 @@ FIRST_SHARE = 1 / 8
 """A first wave has at most this share of the shards, unless that is under `FIRST_WAVE`."""
 NEW_BATCHES = 8
 """A further wave comes in at least so many batches."""
+LEAST_WORKERS = 32
+"""A wave may call so many workers at a time, whatever the size of their digests."""
 HOPE = 1.5
 """The rate that the row samples need is overstated, by up to about so many times."""
 MARGIN = 1.12
@@ -60,6 +62,8 @@ class ShardBasis(Struct, frozen=True, tag="shards"):
     """Each has the numbers of the shards that had one digest."""
     first: ChunkSet
     """These shards were chosen for their facts, and so are no part of the sample."""
+    is_tight: bool = False
+    """0.5.0's bounds allowed more for an unseen key."""
 
 
 class Forecast(NamedTuple):
@@ -71,6 +75,8 @@ class Forecast(NamedTuple):
     """The row samples would, for so many seconds of a core and so many bytes."""
     late: int = 0
     """If no wave is worth waiting for, so many more shards still might."""
+    dear: int = 0
+    """So many more should, though they are over half. That pays where the pool's time is dear."""
 
 
 class ShardEstimator(Question):
@@ -85,19 +91,20 @@ class ShardEstimator(Question):
         lookups: dict[str, pa.Table],
         catalog: Shards,
         chunks: ChunkSet,
+        is_tight: bool = True,
     ) -> None:
         """The job counts `chunks` from the shards of `catalog`."""
         super().__init__(
             engine, as_totals(plan, catalog.sharding), request, table, synopsis, lookups
         )
         self._scanned_plan, self._catalog, self._chunks = plan, catalog, chunks
-        self._synopsis = synopsis
+        self._synopsis, self._is_tight = synopsis, is_tight
         self._live = live = np.zeros(len(table.ids), np.bool_)
         live[places(table, chunks)] = True
         # A stride says that groups share sampling units, as they do in a probe.
         self._design = Design(live, np.zeros(len(live)), np.ones(len(live)))
         self._once = [self.terms.of[i][COUNT] for i in key_counts(plan, catalog.sharding)]
-        self._key_reach = KeyReach(self, catalog, chunks, live, self._once)
+        self._key_reach = KeyReach(self, catalog, chunks, live, self._once, is_tight)
 
     @np.errstate(all="ignore")
     def estimate(
@@ -113,7 +120,8 @@ class ShardEstimator(Question):
         frame[list(first)], unread[ChunkSet().union(*batches).to_array()] = False, False
         sizes = np.array([len(batch - first) for batch in batches], np.float64)
         heavy = len(self._catalog.sharding.heavy) // 4
-        sample = Sample([each.state for each in digests], sizes, frame, heavy, unread_keys)
+        states = [each.state for each in digests]
+        sample = Sample(states, sizes, frame, heavy, unread_keys, self._is_tight)
         scanned = self._exact_part(exact)
         tally = ShardTally(self, scanned, sample, self._key_reach, self._live)
         tally.contests = {
@@ -127,11 +135,13 @@ class ShardEstimator(Question):
         elif scanned.is_closed:
             verdict = verdict.in_part()
         elif verdict.findings and not verdict.answer.ready:
-            more = self._more_shards(tally, sample, verdict.shortfall, verdict.findings.choice)
-            late = 0 if more else self._late_shards(tally, sample, verdict.findings.choice)
+            known = tally, sample, verdict.shortfall, (like := verdict.findings.choice)
+            more = self._more_shards(*known, MOST_SHARE)
+            late = 0 if more else self._late_shards(tally, sample, like)
+            dear = late and self._more_shards(*known, LATE_SHARE)
             rate = self._sample_rate(tally, verdict.findings)
-            forecast = Forecast(more, self._sample_cost(rate), late)
-        basis = encode(ShardBasis(batches, first))
+            forecast = Forecast(more, self._sample_cost(rate), late, dear)
+        basis = encode(ShardBasis(batches, first, self._is_tight))
         return Estimate(
             verdict.answer, self._chunks, basis, not verdict.answer.ready, verdict.shortfall
         ), forecast
@@ -175,13 +185,13 @@ class ShardEstimator(Question):
         return Contest(best, np.where(self.limits.possible[i] & self._live, limit, -np.inf))
 
     def _more_shards(
-        self, tally: ShardTally, sample: Sample, shortfall: float, like: Choice
+        self, tally: ShardTally, sample: Sample, shortfall: float, like: Choice, most_share: float
     ) -> int:
         """Widths fall as a power of the odds against a shard's being read: a half where variance
         rules them, and more where the unseen key does. One trial further on measures the power."""
         frame, now = int(sample.frame.sum()), int(sample.sizes.sum())
         is_first = now <= max(FIRST_WAVE, FIRST_SHARE * len(sample.frame))
-        most = int(frame * (MOST_SHARE if is_first else MOST_LATER))
+        most = int(frame * (most_share if is_first else MOST_LATER))
 
         def odds(shards: float) -> float:
             return frame / shards - 1
@@ -190,8 +200,7 @@ class ShardEstimator(Question):
             return 0
         guess = frame / (1 + odds(now) / (shortfall * MARGIN) ** 1.3)
         trial = min(max(math.ceil(guess), now + NEW_BATCHES // 2), most)
-        batches = np.count_nonzero(sample.sizes) + min(trial - now, NEW_BATCHES)
-        then = self._judge(tally.foreseen(trial, int(batches)), like).shortfall
+        then = self._shortfall_at(tally, sample, trial, like)
         if then == math.inf or (trial == most and then > 1):
             return 0
         power = np.log(shortfall / max(then, 1e-9)) / np.log(odds(now) / odds(trial))
@@ -205,9 +214,14 @@ class ShardEstimator(Question):
         frame, now = int(sample.frame.sum()), int(sample.sizes.sum())
         if now > MOST_SHARE * frame or (more := int(LATE_SHARE * frame) - now) < 1:
             return 0
-        batches = int(np.count_nonzero(sample.sizes)) + min(more, NEW_BATCHES)
-        then = self._judge(tally.foreseen(now + more, batches), like).shortfall
-        return more if then <= LATE_HOPE else 0
+        return more if self._shortfall_at(tally, sample, now + more, like) <= LATE_HOPE else 0
+
+    def _shortfall_at(self, tally: ShardTally, sample: Sample, shards: int, like: Choice) -> float:
+        """Each worker gives a batch, so a large pool knows the variance the better."""
+        more, workers = shards - int(sample.sizes.sum()), len(self._catalog.held)
+        batches = int(np.count_nonzero(sample.sizes))
+        batches += min(more, max(NEW_BATCHES, min(workers, LEAST_WORKERS)))
+        return self._judge(tally.foreseen(shards, batches), like).shortfall
 
     def _sample_cost(self, rate: float) -> tuple[float, float]:
         rates = self._recipe.rates.get("estimate", []) if self._recipe else []

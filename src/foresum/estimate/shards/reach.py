@@ -33,6 +33,7 @@ ROUNDING = 1 + 1e-6
 MOST_VALUES = 2**17
 """Whole numbers up to this size are told apart, to learn which groups may still be unseen."""
 _LISTABLE = {*INTEGERS, "VARCHAR"} - {"UBIGINT", "HUGEINT", "UHUGEINT"}
+_TAILS, _LEAST_TAIL = {">": 1, ">=": 1, "<": -1, "<=": -1}, 1e-30
 _BRIEF = "hour", "minute", "second"
 
 
@@ -46,11 +47,18 @@ class Multiple(NamedTuple):
 
 class KeyReach:
     def __init__(
-        self, question: Question, catalog: Shards, chunks: ChunkSet, live: Flags, once: list[int]
+        self,
+        question: Question,
+        catalog: Shards,
+        chunks: ChunkSet,
+        live: Flags,
+        once: list[int],
+        heeds_tails: bool = True,
     ) -> None:
         """The job reads `chunks` from shards, and `live` marks them. A key adds at most 1 to a
         group's total of the terms in `once`."""
         self._question, self._catalog, self._live, self._once = question, catalog, live, once
+        self._heeds_tails = heeds_tails
         self._types = {each.name: each.type for each in question.table.layout.columns}
         texts = [x for term in question.terms.totals for x in (term.filter, term.argument)]
         self._where, *trees = read_expressions(
@@ -108,9 +116,11 @@ class KeyReach:
         if carrier is not None and carrier[0]:
             most = carrier[1] * scale * question.plan.fanout * ROUNDING
             yield Multiple(carrier[0], *np.where(sides > 0, most, 0))
-        flags = map(self._flag, [*conjuncts(self._where), *conjuncts(condition)])
-        for measure in (ROWS, *filter(None, flags)):
+        tests = [*conjuncts(self._where), *conjuncts(condition)]
+        for measure in (ROWS, *filter(None, map(self._flag, tests))):
             yield Multiple(measure, *sides * question.plan.fanout)
+        for measure, least in filter(None, map(_tail, tests)) if self._heeds_tails else ():
+            yield Multiple(measure, *sides * question.plan.fanout * ROUNDING / least)
 
     def _flag(self, x: Expr) -> str:
         """Names the boolean column that is true wherever the condition is, if there is one."""
@@ -244,6 +254,17 @@ class KeyReach:
 
     def _by_bucket(self, dimension: str, measure: str) -> Floats:
         return by_bucket([span.peaks for span in self._spans], dimension, measure)
+
+
+def _tail(x: Expr) -> tuple[str, float] | None:
+    """Gives a column, and the least magnitude that it has wherever the condition is true.
+
+    A key then has no more such rows than its total of that column over this magnitude.
+    """
+    if x.kind != "operator" or x.text not in _TAILS or not x.args[0].is_column():
+        return None
+    least = _TAILS[x.text] * (x.args[1].number or 0.0)
+    return (x.args[0].text, least) if _LEAST_TAIL < least < np.inf else None
 
 
 _read = cached(LRUCache(256), key=serial_of)(peaks.read)

@@ -7,6 +7,7 @@ Student's equivalent or to its own upper confidence limit, whichever is more.
 """
 
 from copy import copy
+from math import exp, log
 from typing import NamedTuple
 
 import numpy as np
@@ -29,6 +30,8 @@ FIRST_WAVE = 8
 LUCKY, LUCKY_LATER = 0.15, 0.05
 """The estimated variance is taken to be as low as it is this often. A job that has more batches
 than a first wave may have gone on only because that wave was lucky."""
+MOST_RATE = 2.0
+"""The bounds allow for about three times τ, so up to this rate they still allow for a whole key."""
 HEAVY_SCORE = 5.0
 """The heavy ids of a group are bounded at this score, so that this bound all but never misses."""
 CANCELLED = 100
@@ -47,6 +50,8 @@ class Sample(NamedTuple):
     heavy_ids: int
     unread_keys: int
     """So many keys are in no shard. All the terms must then be counts."""
+    is_tight: bool = True
+    """If not, τ is as 0.5.0 had it, so that its snapshots can be recomputed."""
 
 
 class ShardTally(Tally):
@@ -55,6 +60,7 @@ class ShardTally(Tally):
     ) -> None:
         engine, plan, terms = question.engine, question.plan, question.terms
         self._sizes, self._frame = sample.sizes, int(sample.frame.sum())
+        self._is_tight = sample.is_tight
         self._scale = self._frame / sample.sizes.sum()
         self._weights = np.where(sample.sizes > 0, self._scale, 1)
         self._share, self._freedom = 1 / self._scale, int(np.count_nonzero(sample.sizes)) - 1
@@ -125,7 +131,7 @@ class ShardTally(Tally):
         return self.moments[f"cov{min(s, t)}_{max(s, t)}"]
 
     def group_tau(self, t: int) -> Floats:
-        return np.asarray(self._reach[t] / self._share)
+        return np.asarray(self._reach[t] / self._rate)
 
     def most_unseen(self) -> float:
         """A group that is smaller than τ is within its bounds anyway, and few can be larger."""
@@ -141,8 +147,18 @@ class ShardTally(Tally):
         hidden = np.fmin(total + self._deviations * deviation, np.inf)
         return np.asarray(self._slacks.get(t, 0.0) + hidden)
 
+    @property
+    def _rate(self) -> float:
+        """Some keys are all missed with a chance of at most exp(-rate × their number).
+
+        τ is a key's reach over this rate, which is the share of the shards while that is small.
+        """
+        if not self._is_tight:
+            return self._share
+        return -log(max(1 - self._share, exp(-MOST_RATE)))
+
     def _room(self, live: Flags) -> Room:
-        tau, none = self._overall / self._share, np.zeros_like(self._overall)
+        tau, none = self._overall / self._rate, np.zeros_like(self._overall)
         most = np.where(tau.any(axis=1, keepdims=True) & (tau == 0), 0, np.inf)
         return Room(tau[:, :, None], none + np.inf, none, most, none[:, 0], 1, live)
 

@@ -10,13 +10,14 @@ from math import inf
 from random import Random
 from statistics import fmean
 
+from foresum.estimate.shards.estimator import LEAST_WORKERS
 from foresum.planner.shards.reads import ShardReads
 from foresum.scheduler.machines import Machine
 from foresum.scheduler.placement import sample, usual
 
-LEAST_WORKERS, MOST_WORKERS, MOST_CELLS = 32, 160, 100_000
-"""A wave may call the first number at a time, and up to the second if their digests should have no
-more rows than the third. That bounds the cost of its estimate in a pool of any size."""
+MOST_WORKERS, MOST_CELLS = 160, 100_000
+"""A wave may call up to the first number at a time, if their digests should have no more rows than
+the second. That bounds the cost of its estimate in a pool of any size."""
 WEIGHED = 384
 """In a pool of over twice as many, a wave chooses among a sample of the machines."""
 

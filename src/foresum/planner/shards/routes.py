@@ -35,7 +35,7 @@ from foresum.model.table import Table
 from foresum.planner.composite.graphs import most_values
 from foresum.planner.context import Context
 from foresum.planner.scans.sweep import usual_urgent_wait
-from foresum.planner.shards.reads import ShardReads
+from foresum.planner.shards.reads import CROWD, ShardReads
 from foresum.scheduler.machines import Machine
 from foresum.scheduler.placement import without
 from foresum.sql.pruning.summary import Summaries
@@ -62,6 +62,9 @@ SOME_CHUNKS, SOME_ROWS = 64, 500
 """A column's values are guessed from the summaries of so many chunks, or so many lookup rows."""
 MOST_PROSPECT = 0.75
 """Waves hold back the other shards if they are guessed to need at most this share."""
+LONG_SHOT, LONG_SHOT_GROUPS, LONG_SHOT_SECONDS = 16, 10**6, 2.0
+"""The guess can be tenfold too high. So in a crowd a job tries the smallest wave up to the first
+guess, unless it has more groups than the second, or takes fewer machine seconds than the third."""
 SOME_WORKERS = 32
 """A pool of more is large, and its pace is judged from about so many."""
 QUICK = "the exact answer costs little more than an estimate"
@@ -119,11 +122,21 @@ class ShardRoutes:
             return route._replace(way="samples", why=why)
         if share is not None or self.may_stop:
             return route._replace(way="preview" if is_quick else "waves")
+        if self._is_long_shot(prospect, least, now):
+            return route
         preview = PREVIEW_DELAY * self._context.shared.tuning.planner.quick_scan
         is_light = prospect.shards < inf and prospect.groups < SCOUTED_CHEAPLY
         if is_light and not self.is_crowded and self.exact_seconds(now) > preview:
             return route._replace(way="preview")
         return Route("exact", "its groups are too small for a sample")
+
+    def _is_long_shot(self, prospect: Prospect, least: int, now: float) -> bool:
+        """Such a wave takes the place of the trial with which a job in a crowd begins."""
+        has_hope = prospect.shards <= LONG_SHOT and prospect.groups <= LONG_SHOT_GROUPS
+        has_rivals = self._context.shared.crowd() >= CROWD
+        if not (has_hope and has_rivals and least <= SMALL_WAVE * self._shards.total):
+            return False
+        return self.exact_seconds(now) * len(self.holders(now)) > LONG_SHOT_SECONDS
 
     def _unbounded(self, prospect: Prospect, now: float) -> Route:
         plan, synopsis = self._context.plan, self._context.source.synopsis
@@ -158,6 +171,9 @@ class ShardRoutes:
         """Whether any further read would only wait behind others, and lengthen their queues."""
         patience = self._context.shared.tuning.planner.direct_wait
         return usual_urgent_wait(self.holders(now), now) > patience
+
+    def is_busy(self, now: float) -> bool:
+        return self.is_crowded or self.is_queued(now)
 
     def holders(self, now: float) -> dict[str, Machine]:
         usable, held = self._context.dispatcher.usable(now), self._shards.catalog.held

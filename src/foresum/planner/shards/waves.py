@@ -5,7 +5,7 @@ shards, and about as many at random as the job is guessed to need. Its estimate 
 would make the job ready, or that the row samples would for less, or that nothing would. The other
 shards are held back until then, and go to cheap machines if the job is ready. Every shard of a wave
 is part of the exact answer. A slow job that needs most of its shards has a *late* wave, which holds
-nothing back.
+nothing back. In a crowd, where its time is spent in queues, it holds the rest back even so.
 
 A wave is fixed before it is read, and is estimated only once all of it is in. Small shards finish
 first, so to go by those that have come would bias the answer.
@@ -209,14 +209,15 @@ class ShardWaves:
             self._end(now, "")
             return
         best = min(machines, key=shards.seconds)
-        has_wave = forecast.shards and self._waves < MOST_WAVES
-        by_shards = (forecast.shards if has_wave else len(shards.waiting)) * shards.seconds(best)
+        more = forecast.shards or forecast.dear * self._routes.is_busy(now)
+        has_wave = more and self._waves < MOST_WAVES
+        by_shards = (more if has_wave else len(shards.waiting)) * shards.seconds(best)
         by_samples = costs.machine_seconds(best.hello.machine, *forecast.samples) + SAMPLES_SECONDS
         may_sample = not (self._rounds.has_ended or self._routes.is_quick(now, SAMPLES_DELAY))
         if may_sample and 2 * by_samples < by_shards:
             self._sample(now, "the row samples should make it ready for less than shards")
         elif has_wave:
-            self._ask(forecast.shards, now)
+            self._ask(more, now)
         elif forecast.late and self._waves <= MOST_WAVES and self._routes.has_gap():
             self._ask(forecast.late, now)  # to release the lost shard would give up all
         elif forecast.late and self._may_wait_long(now):
@@ -261,7 +262,7 @@ class ShardWaves:
 
     def _is_waiting_its_turn(self, now: float) -> bool:
         """If it is, the samples are given more time."""
-        if is_busy := self._routes.is_crowded or self._routes.is_queued(now):
+        if is_busy := self._routes.is_busy(now):
             self._until = now + self._context.shared.tuning.planner.direct_wait
         return is_busy
 

@@ -89,9 +89,10 @@ class Rig:
         urgent: bool | None = None,
         need: float = 0.0,
         allowance: Allowance | None = None,
+        awaits: str = "",
     ) -> int:
         number = next(self._numbers)
-        spec = JobSpec(user, float(number), plan, Layout("parquet", ()), {}, 2)
+        spec = JobSpec(user, float(number), plan, Layout("parquet", ()), {}, 2, awaits=awaits)
         spec = replace(spec, allowance=allowance or Allowance())
         self.send(Assign(job, number, lane, task, spec, urgent=urgent, need=need), origin)
         return number

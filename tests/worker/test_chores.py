@@ -14,10 +14,10 @@ from foresum.worker.work import TABLE_WORK, Chore, Resolve, Slice
 from tests.worker.rig import Rig, read, scan
 
 
-def add_chore(rig, seconds):
+def add_chore(rig, seconds, reads=0):
     rig.read_cpu = seconds
     queued = {"demand": Demand(rig.now), "order": (0,), "is_runnable": True, "left": seconds}
-    chore = Chore(user=TABLE_WORK, is_urgent=False, function=id, args=(), **queued)
+    chore = Chore(user=TABLE_WORK, is_urgent=False, function=id, args=(), reads=reads, **queued)
     rig.tell(rig.core.add_chore, chore)
 
 
@@ -37,6 +37,40 @@ def test_a_build_keeps_its_share_among_many_users_and_is_not_ended_for_waiting(u
     add_chore(rig, 60.0)
     assert resolved(rig).error is None
     assert CHORE_SECONDS < rig.now == approx(60.0 / BUILD_SHARE, rel=0.1)
+
+
+def first_samples(rig):
+    """Gives when a build of 40 chores of a second ends."""
+    rig.tell(rig.core.expect_samples, "new", 40e6)
+    for done in range(40):
+        add_chore(rig, 1.0, reads=10**6)
+        while sum(isinstance(each, Resolve) for each in rig.given) == done:
+            rig.run(until=rig.now + 0.01)
+    rig.tell(rig.core.expect_samples, "new", 0)
+    return rig.now
+
+
+def test_scans_that_await_first_samples_delay_them_by_a_quarter_at_most():
+    rig = Rig()
+    rig.chunk_cpu = 0.1
+    for job, chunks in ("first", range(60)), ("second", range(100, 1100)):
+        rig.assign(job, "sweep", scan(chunks), urgent=True, awaits="new")
+    assert first_samples(rig) < 1.27 * 40
+    assert rig.ended("first") < 9
+    rig.run()
+    assert rig.ended("second") == approx(146, rel=0.02)
+
+
+def test_first_samples_do_not_pass_the_jobs_of_other_tables():
+    ends = []
+    for lineage in "new", "":
+        rig = Rig()
+        rig.chunk_cpu = 0.1
+        rig.assign("held", "sweep", scan(range(2000)), "ann", urgent=True, awaits=lineage)
+        rig.assign("other", "sweep", scan(range(2000, 2300)), "bob", urgent=True)
+        first_samples(rig)
+        ends.append(rig.ended("other"))
+    assert ends[0] <= 1.02 * ends[1]
 
 
 def test_a_slow_inspection_keeps_its_share_of_a_full_worker():

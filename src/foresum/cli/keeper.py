@@ -18,7 +18,7 @@ from foresum.client import Connection, connect
 from foresum.cluster import LocalCluster
 from foresum.model.config import Limits
 from foresum.model.errors import Error
-from foresum.model.tuning import PlannerTuning, RollupTuning, Tuning
+from foresum.model.tuning import PlannerTuning, RollupTuning, Tuning, WorkerTuning
 from foresum.system import drafted
 
 POLL_SECONDS = 0.2
@@ -31,7 +31,8 @@ def keep(entry: CacheEntry, lock: int) -> None:
     """`lock` is the descriptor of the keeper's lock."""
     limits = Limits(kept_jobs=KEPT_JOBS, kept_mb=max(1, entry.most_bytes >> 22))
     rollups = RollupTuning(total_budget=0)  # shards would take five times the room
-    tuning = Tuning(PlannerTuning(is_forked=True), rollups=rollups)
+    worker = WorkerTuning(ahead_of_samples=1.0)  # its one user would sooner have this answer
+    tuning = Tuning(PlannerTuning(is_forked=True), worker=worker, rollups=rollups)
     try:
         cluster = LocalCluster(
             entry.cluster, workers=entry.workers, planners=1, limits=limits, tuning=tuning

@@ -97,9 +97,10 @@ class Session:
 
     def _open_own(self) -> None:
         from foresum.cluster import LocalCluster
-        from foresum.model.tuning import PlannerTuning, Tuning
+        from foresum.model.tuning import PlannerTuning, Tuning, WorkerTuning
 
-        self._entry, tuning = None, Tuning(PlannerTuning(is_forked=True))
+        tuning = Tuning(PlannerTuning(is_forked=True), WorkerTuning(ahead_of_samples=1.0))
+        self._entry = None
         cluster = LocalCluster(workers=self._embedded.workers, planners=1, tuning=tuning)
         self._open(self._keep(cluster).url)
 

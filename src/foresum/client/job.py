@@ -248,7 +248,10 @@ class Job:
         if (moves := len(compiled.job.left) - snapshot.moves) > 0:
             is_rehomed = moves <= compiled.job.rehomed  # which also pins the newest synopsis
             why = "its job has moved to newer samples" if is_rehomed else _LEFT
-            raise Error(f"snapshot {snapshot.version} cannot be recomputed, as {why}")
+            was_cold = compiled.job.began_cold and not (snapshot.moves or snapshot.stages)
+            if not (is_rehomed and was_cold):
+                raise Error(f"snapshot {snapshot.version} cannot be recomputed, as {why}")
+            compiled = replace(compiled, job=replace(compiled.job, synopsis=None))
         if compiled.plan is None or snapshot.stages:
             return list(StagedVerification(self._transport, self.compiled).faults(snapshot))
         return list(Verification(self._transport, compiled).faults(snapshot))

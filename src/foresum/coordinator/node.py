@@ -32,6 +32,7 @@ from foresum.coordinator.jobs.admission import Admission
 from foresum.coordinator.jobs.copy_to import Unloads
 from foresum.coordinator.jobs.failure_detector import FailureDetector
 from foresum.coordinator.jobs.manifests import Manifests
+from foresum.coordinator.jobs.new_samples import NewSamples
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.service import Jobs
 from foresum.coordinator.jobs.store import JobStore
@@ -158,6 +159,7 @@ class Coordinator:
         self.catalog.columns.describe = self.jobs.describe
         entries = Entries(self.ledger, self.blobs, self.catalog.columns.errands)
         shared = entries, self.store, self.workers
+        self._new_samples = NewSamples(self.store, entries, self.ownership)
         catalog = self.catalog
         self._archive = Archive(config.audit, self.mirror, self.blobs)
         self.catalog.upgrades.uploads.only_uploaded = self._archive.only_uploaded

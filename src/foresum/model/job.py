@@ -168,7 +168,9 @@ class Job(Struct, frozen=True):
     """The tables whose rows went into the made tables that it reads or makes, by `origin_key`. Each
     has the rank of its last purge before those rows were read, or 0."""
     rehomed: int = 0
-    """How many of the last moves in `left` changed nothing but the holders of its chunks."""
+    """How many of the last moves in `left` changed only its chunks' holders, or its samples."""
+    began_cold: bool = False
+    """Whether it had no synopsis until its first move."""
     unloads: Destination | None = None
     """Where its rows are written. Its answer then only says what was written."""
     rests_on_types: bool = False

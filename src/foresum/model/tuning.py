@@ -262,6 +262,8 @@ class WorkerTuning(Section, frozen=True):
     """A job that has had so much of a machine is no longer urgent beside one that needs less."""
     floor_delay: float = 2.0
     """Urgent work may have the whole machine for so long before the floor is owed."""
+    ahead_of_samples: float = 0.2
+    """The jobs that a table's first samples would make ready may delay those by this share."""
     sharing_factor: float = 4.0
     """A job may join a scan if its usage is at most so many times that of the scan's leader."""
 

@@ -14,8 +14,10 @@ from math import inf
 from cachetools import LRUCache, TTLCache
 
 from foresum.model.causes import cause_of
+from foresum.model.codec import ChunkSet
 from foresum.model.config import Limits
 from foresum.model.errors import ChunkError, Error, NotFound
+from foresum.model.job import STAGE_MARK
 from foresum.model.machine import Hello
 from foresum.model.messages.cells import CellReport
 from foresum.model.messages.control import Loss, Story
@@ -191,6 +193,19 @@ class Planner:
     def _priority(self, job: RunningJob, now: float) -> tuple[bool, float, float]:
         can_wait = job.publisher.is_ready and now - job.stepped <= self._tuning.demotion
         return can_wait, self._served.get(job.inputs.job.user, 0.0), job.life.born
+
+    def unscanned(self, job: str, epoch: int, table: str) -> ChunkSet:
+        """Answers `AskUnscanned`, for all the stages of a job."""
+        left = ChunkSet()
+        for each in self.jobs.values():
+            own = each.inputs.job.id.partition(STAGE_MARK)[0], each.inputs.epoch
+            if isinstance(each, AggregateJob) and (*own, each.inputs.job.table) == (
+                job,
+                epoch,
+                table,
+            ):
+                left |= each.output.unscanned()
+        return left
 
     def _retire(self, job: RunningJob) -> None:
         del self.jobs[job.inputs.key]

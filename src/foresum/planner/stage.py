@@ -52,6 +52,8 @@ from foresum.scheduler.pacing import Pace, Steps, step_on
 SALVAGE_SECONDS = 0.02
 FEW_FILES = 16
 """Shards give the early answers unless over one chunk in so many must be scanned."""
+RESTART_SECONDS, RESTART_SHARE = 1.0, 1 / 3
+"""A stage starts again for new samples only if it has taken so long, and has so much left."""
 QUEUES = 3
 """A quick job is late once it has taken so many times the usual worker's urgent queue."""
 
@@ -88,6 +90,11 @@ class RunningStage:
         spec = JobSpec(job.user, job.submitted, plan, table.layout, job.lookups, partitions)
         units = path and (replace(path.read, size=0, rows=0, work=0.0, files=[]), path.chunks)
         self._lineage = sha256(encode((spec, job.table, ANSWERS_EDITION, units))).hexdigest()[:32]
+        self._has_no_estimate = plan.outer is not None or job.is_input
+        recipe = inputs.synopsis.recipe if inputs.synopsis else None
+        is_sampled = recipe is not None and not recipe.is_provisional
+        is_hopeless = self._has_no_estimate or prepared.progress.is_hopeless
+        spec = replace(spec, awaits="" if is_sampled or is_hopeless else job.lineage)
         spec = replace(spec, lineage=self._lineage, is_racing=is_racing(job))
         spec = replace(spec, allowance=job.allowance)
         self.dispatcher = Dispatcher(
@@ -96,7 +103,6 @@ class RunningStage:
         self.dispatcher.timings.trail = owner.compute.trail
         self._context = Context(shared, inputs.source, plan, life, self.dispatcher, owner.compute)
         self._inputs, self._prepared = inputs, prepared
-        self._has_no_estimate = plan.outer is not None or job.is_input
         self._placing = Pace(shared, 1 - self._tuning.checking_part)
         self._checking = Pace(shared, self._tuning.checking_part)
         self._patience = self._tuning.direct_wait * (1 + shared.crowd() / self._tuning.crowd)
@@ -194,6 +200,17 @@ class RunningStage:
 
     def chunks_wanted(self) -> int:
         return len(self.wanted)
+
+    def unscanned(self) -> ChunkSet:
+        """The chunks that are left to scan, if the stage would gain by starting again with samples
+        of them. It would keep only what its last snapshot carries."""
+        left, runs, age = self.scans.to_scan, self.accumulator, self.life.age
+        is_able = not (self._has_no_estimate or self._rounds.is_hopeless or self.plan.listing)
+        is_small = not runs.held and runs.size <= self._tuning.resume_bytes
+        is_long = min(age, age * len(left) / max(len(runs.counted), 1)) > RESTART_SECONDS
+        is_due = is_long and RESTART_SHARE * len(self.wanted) < len(left)
+        is_wanted = not (self._publisher.is_ready or self.life.is_in("stopping", "over"))
+        return ChunkSet(left if is_able and is_small and is_due and is_wanted else ())
 
     def on_pruned(self, chunks: ChunkSet) -> None:
         if not (fresh := chunks - self.empty - self._publisher.floor):

@@ -29,7 +29,7 @@ from foresum.synopses.kinds import columns_of
 from foresum.synopses.rollups.layout import demand_key
 from foresum.synopses.rollups.spans import merged_part
 from foresum.synopses.samples.draw import SAMPLES
-from foresum.synopses.samples.summary import has_mass
+from foresum.synopses.samples.summary import complete, has_mass
 from foresum.synopses.shards.segments import can_store
 from foresum.tables.schema import widest
 from foresum.tables.summaries import rows_at
@@ -51,6 +51,18 @@ def carry_over(synopsis: Synopsis, before: Table, after: Table) -> Synopsis:
     shards, next_shards = (shards, next_shards) if shards else (next_shards, None)
     old = replace(old, thin=tuple(filter(None, (_fitted(each, after) for each in old.thin))))
     return replace(old, summaries=summaries, packs=packs, shards=shards, next_shards=next_shards)
+
+
+def carry_back(synopsis: Synopsis, later: Table, earlier: Table) -> Synopsis | None:
+    """Only its row samples and summaries, for a job on an earlier version with the same columns."""
+    ids = synopsis.summaries["id"]
+    if later.layout.columns != earlier.layout.columns:
+        return None
+    found = synopsis.summaries.filter(ids.is_valid())
+    summaries = complete(found, pa.array(earlier.ids), earlier.summaries)
+    packs = [p for p in synopsis.packs if p.part in SAMPLES]
+    packs = [pack for pack in packs if pack.chunks.intersect(earlier.everything)]
+    return Synopsis(summaries, synopsis.recipe, packs, edition=synopsis.edition)
 
 
 def _fitted(shards: Shards, table: Table) -> Shards | None:

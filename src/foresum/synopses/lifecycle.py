@@ -150,6 +150,7 @@ class _Build:
         guess = old.recipe if old.recipe and samples.lasts(old.recipe, seed) else None
         is_first = guess is None
         is_review = self._wanted.review or size > MOST_GROWTH * old.chosen_at
+        self._executor.expect_samples([table.by_id[chunk] for chunk in unread if is_first])
         if unread and (is_first or is_review):
             self._pilot(unread)
         is_long = self._executor.is_long([table.by_id[chunk] for chunk in unread])
@@ -172,6 +173,7 @@ class _Build:
         else:
             self._take((None, []))
         self._publish()
+        self._executor.expect_samples([])
         if deferred:
             self._adopt(deferred.result(), size)
             self._executor.derive_while_dealing(self._read, self._views)

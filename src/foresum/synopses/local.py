@@ -71,6 +71,9 @@ class _Alone:
     def derive_while_dealing(self, chunks: Iterable[int], views: dict[str, View]) -> None:
         """Views are derived along with the samples here."""
 
+    def expect_samples(self, chunks: list[Chunk]) -> None:
+        """No job runs meanwhile."""
+
     def handy(self, chunks: list[Chunk]) -> list[Chunk]:
         return chunks
 

@@ -71,6 +71,11 @@ class Core:
             self._time.end(chore.slice)
         return self.tick(now)
 
+    def expect_samples(self, lineage: str, size: float, now: float) -> list[Instruction]:
+        self._time.advance(now)
+        self._time.first_samples.expect(lineage, size)
+        return self.tick(now)
+
     def progressed(self, running: Slice, now: float) -> list[Instruction]:
         """A chore has read or written more, so it does not hang."""
         running.progressed = running.paid

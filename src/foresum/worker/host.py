@@ -35,6 +35,9 @@ class WorkerHost(Protocol):
 
         If someone waits for it, `urgent_for` names the account that it is ranked by."""
 
+    def expect_samples(self, lineage: str, size: float) -> None:
+        """As `calls.ExpectSamples`."""
+
     def context(self, packs: PackLoan) -> Context:
         """For a task's kind to perform it in."""
 

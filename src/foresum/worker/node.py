@@ -264,6 +264,9 @@ class Worker:
                     return await self._run_chore(function, args, reads, urgent_for)
             await asyncio.sleep(CROWDED_SECONDS)
 
+    def expect_samples(self, lineage: str, size: float) -> None:
+        self._tell(self._core.expect_samples, lineage, size)
+
     async def _run_chore(
         self, function: Callable[..., T], args: tuple[object, ...], reads: int, urgent_for: str
     ) -> T:

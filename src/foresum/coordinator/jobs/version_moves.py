@@ -163,6 +163,12 @@ class Moves:
         await self._commit(repinned, [pin.table for pin in repinned.pins], epoch, fence)
         return True
 
+    async def to_samples(self, repinned: Job, epoch: int, fence: int) -> bool:
+        """As `to_synopses`, but what it has counted still holds, and no move is held against it."""
+        uncounted = replace(repinned, moves=repinned.moves - 1)
+        await self._commit(uncounted, [repinned.table], epoch, fence, is_rehomed=True)
+        return True
+
     async def _freshen(self, job: Job, epoch: int, began: float) -> bool:
         """At its deadline, it has the stale answer."""
         with suppress(JobStopped, TableError):

@@ -91,6 +91,15 @@ class Crew:
         self._joined.update(messages)
         return set(await ask_all(self.workers, messages, type(None)))
 
+    def expect_samples(self, size: float) -> None:
+        """Tell each worker its share of so many bytes. One that misses this only loses time."""
+        live = {} if self._has_ended or not self._lineage else self.workers.live
+        whole = sum(map(speed, live.values()))
+        self._joined.update(live)
+        for worker in live.values():
+            own = size * speed(worker) / whole
+            worker.link.send(calls.ExpectSamples(self.build, self._lineage, own))
+
     async def call(self, worker: Worker, message: object, reply: type[T]) -> T:
         """None may follow the build's end, as it would begin the build again on that worker."""
         if self._has_ended:

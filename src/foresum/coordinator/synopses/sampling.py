@@ -50,6 +50,8 @@ QUIET_SECONDS = 1.0
 """A build publishes nothing for so long, as a short one is soon done."""
 LONG_SECONDS = 3.0
 """A first build that reads for longer stores its samples before it begins on the views."""
+NOTICED_SECONDS = 0.02
+"""Jobs give way to the first samples of a table that takes longer to read."""
 WAVE_SECONDS, WAVE_CHUNKS = 20.0, 4
 """A first wave takes about so long, and gives each worker so many."""
 PACK_SECONDS, MERGED_ROW_SECONDS = 0.5, 1e-6
@@ -127,7 +129,7 @@ class _Pool:
     ) -> None:
         self._crew, self._workers, self._id = crew, crew.workers, crew.build
         self._publication, self._table, self._commit = publication, table, commit
-        self._began = monotonic()
+        self._began, self._is_expected = monotonic(), False
         self._loop = asyncio.get_running_loop()
         self._thread = ThreadPoolExecutor(1)  # its own, lest long builds fill the shared ones
         self._ended: Future[Any] = Future()
@@ -149,6 +151,12 @@ class _Pool:
         share = WAVE_SECONDS / self._seconds(chunks)
         least = max(1, WAVE_CHUNKS * len(self._workers.live), int(share * len(chunks)))
         return least if self._commit else len(chunks)
+
+    def expect_samples(self, chunks: list[Chunk]) -> None:
+        size = sum(c.size for c in chunks) if self._seconds(chunks) > NOTICED_SECONDS else 0
+        if size or self._is_expected:
+            self._loop.call_soon_threadsafe(self._crew.expect_samples, size)
+        self._is_expected = bool(size)
 
     def handy(self, chunks: list[Chunk]) -> list[Chunk]:
         known = speeds(dict(self._workers.live))

@@ -135,8 +135,8 @@ def _estimate(
         if edges.core.last is None and ends[f"g{period}"].has_nulls:
             tests = [f"({test} OR ({key.sql} IS NULL))" for test in tests]
         plan = replace(plan, filter=" AND ".join(filter(None, [plan.filter, *tests])))
-    about = table, None, {}, catalog, table.everything
-    estimator = _Estimator(engine, plan, request, *about, is_tight=False)  # its shares are small
+    about = engine, plan, request, table, None
+    estimator = _Estimator(*about, {}, catalog, table.everything, is_tight=False)  # it reads little
     estimator.edges = edges.rows.drop_columns("_batch") if edges else None
     estimator.has_all_groups = _has_all_groups(engine, outer, table, slices)
     estimate, forecast = estimator.estimate(empty(engine, outer.plan), digests, first, unread)

@@ -154,7 +154,7 @@ class ShardTally(Tally):
         τ is a key's reach over this rate, which is the share of the shards while that is small.
         """
         if not self._is_tight:
-            return self._share
+            return float(self._share)
         return -log(max(1 - self._share, exp(-MOST_RATE)))
 
     def _room(self, live: Flags) -> Room:

@@ -236,6 +236,14 @@ class Census(Struct, frozen=True):
     """Ask a planner how busy the workers are. The reply is a `Load` for each, by name."""
 
 
+class AskUnscanned(Struct, frozen=True):
+    """Ask a planner which chunks of this version a job has left, if samples of them would help."""
+
+    job: str
+    epoch: int
+    table: str
+
+
 class Load(Struct, frozen=True, array_like=True):
     early: float = 0.0
     sweep: float = 0.0

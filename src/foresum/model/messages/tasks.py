@@ -56,6 +56,8 @@ class JobSpec(Struct, frozen=True):
     is_racing: bool = False
     """Whether its files keep being deleted, so that those still to be read must be held open."""
     allowance: Allowance = Allowance()
+    awaits: str = ""
+    """The lineage of its table, if that has no samples yet and they might make it ready."""
 
 
 def fragment_spec(user: str, submitted: float, time_zone: str) -> JobSpec:

@@ -33,6 +33,7 @@ from foresum.model.forecast import Predict
 from foresum.model.job import STAGE_MARK, Job
 from foresum.model.messages.api import Compiled, Outline
 from foresum.model.messages.control import (
+    AskUnscanned,
     Attach,
     Bill,
     Census,
@@ -143,6 +144,7 @@ class PlannerProcess:
             RunErrand: self._run_errand,
             Describe: self._describe,
             Census: self._census,
+            AskUnscanned: lambda _, ask: self._planner.unscanned(ask.job, ask.epoch, ask.table),
             ClearScratch: lambda *_: self._executors.clear_scratch(),
             ForgetQueries: self._forget_queries,
         }

@@ -35,6 +35,15 @@ class ReadChunk(Struct, frozen=True):
     """Those that this worker will be asked for next."""
 
 
+class ExpectSamples(Struct, frozen=True):
+    """A table's first samples are being drawn, so its jobs are to give way. It has no reply."""
+
+    build: str
+    lineage: str
+    size: float
+    """The worker should read about so many bytes for them. Zero says that they are done."""
+
+
 class TryOut(Struct, frozen=True):
     """Reply: `Trial`."""
 

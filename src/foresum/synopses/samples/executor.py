@@ -81,6 +81,9 @@ class BuildExecutor(Protocol):
         A `read` for them may wait for that and use its rows, until a later call names no chunks.
         """
 
+    def expect_samples(self, chunks: list[Chunk]) -> None:
+        """The first samples are about to be drawn from these. With none, they are done."""
+
     def handy(self, chunks: list[Chunk]) -> list[Chunk]:
         """Gives those that fast workers can read, for a step that all others must wait for."""
 

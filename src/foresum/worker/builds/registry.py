@@ -50,6 +50,8 @@ class Builds:
         """A late duplicate may still be writing one of these, which has since come as a copy."""
         self._begun_on: dict[Link, set[str]] = {}
         self._pressing, self._pressed_at = 0, -inf
+        self._sampling: dict[str, str] = {}
+        """By lineage, the build that is drawing a table's first samples."""
 
     def pressing(self, handle: Callable[..., Awaitable[T]]) -> Callable[..., Awaitable[T]]:
         """Gives a handler whose calls go ahead of the writing of shards, as more steps follow."""
@@ -83,6 +85,11 @@ class Builds:
             self.kept[build] = Kept()
         self._to_keep.setdefault(build, set())
         return self._written.setdefault(build, set())
+
+    def expect_samples(self, link: Link, call: calls.ExpectSamples) -> None:
+        self.join(link, call.build, has_staging=False)
+        self._sampling[call.lineage] = call.build
+        self._host.expect_samples(call.lineage, call.size)
 
     def is_running(self, build: str, written: set[str]) -> bool:
         return self._written.get(build) is written
@@ -120,6 +127,9 @@ class Builds:
 
     def _end(self, build: str) -> asyncio.Future[None]:
         self._discard(self._written.pop(build, set()))
+        for lineage in [each for each, own in self._sampling.items() if own == build]:
+            del self._sampling[lineage]
+            self._host.expect_samples(lineage, 0.0)
         self._holder.release(build)
         self.kept.pop(build, None)
         self._to_keep.pop(build, None)

@@ -62,6 +62,7 @@ def handlers(host: WorkerHost) -> Handlers:
         calls.ReadChunk: builds.pressing(builder.read_chunk),
         calls.ReadBundle: builder.read_bundle,
         calls.DrawBundle: builder.draw_bundle,
+        calls.ExpectSamples: builds.expect_samples,
         calls.TryOut: builder.try_out,
         calls.Draw: builder.draw,
         calls.ChooseViews: builder.choose_views,

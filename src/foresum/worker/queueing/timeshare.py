@@ -18,6 +18,7 @@ from foresum.model.costs import machine_seconds
 from foresum.model.errors import Unavailable
 from foresum.model.machine import MachineClass
 from foresum.model.tuning import WorkerTuning
+from foresum.worker.queueing.first_samples import FirstSamples
 from foresum.worker.queueing.queue import Queue
 from foresum.worker.queueing.yielding import HEAVY_SECONDS
 from foresum.worker.work import (
@@ -41,7 +42,7 @@ is barely larger, so otherwise every slice would be put back just before its end
 SEVERAL_USERS = 3
 BUILD_SHARE, BUILD_TURN = 0.3, 0.3
 """Of a machine that several users wait for, and the seconds of it that a build is given at a time.
-Beside one user, a build is like any exact work, so a new table's first job is not slowed."""
+Beside one user, a build is like any exact work, but see `first_samples`."""
 CHORE_SECONDS, SLOWEST_BYTES_S = 120.0, 1e6
 """A chore is taken to hang once it has had the machine for so long, and for its bytes at this
 speed, without reading or writing any. The time that it waits for its turn does not count."""
@@ -54,6 +55,7 @@ class Timeshare:
         """Instructions are appended to `out`."""
         self._machine, self._tuning, self._queue, self._out = machine, tuning, queue, out
         self._is_throttled = machine.cpu < 1 or machine.read_mb_s is not None
+        self.first_samples = FirstSamples(tuning, queue)
         self.slices: dict[Slice, None] = {}
         """All that have begun, and are neither settled nor aborted."""
         self._current: Slice | None = None
@@ -74,6 +76,7 @@ class Timeshare:
         if (current := self._current) is not None:
             current.paid += seconds
             self._meter(current, seconds)
+            self.first_samples.note_time(current, seconds)
             self._end_if_hung(current)
             if current.paid >= current.look_at - ROUNDING:
                 current.look_at = current.paid + self._tuning.quantum
@@ -120,7 +123,7 @@ class Timeshare:
             self.bill(current, Result(0.0, 0, [], error))
 
     def _first_in_queue(self) -> Turn | None:
-        urgent, exact = (self._queue.first(is_urgent=each) for each in (True, False))
+        urgent, exact = (self.first_samples.first(is_urgent=each) for each in (True, False))
         if self._floor_owed >= self._floor_due:
             self._is_floors_turn = True
         elif self._floor_owed <= self._floor_due - self._tuning.quantum / 2:
@@ -226,6 +229,7 @@ class Timeshare:
             self._out.append(Abort(ended))
         seconds = max(ended.paid, ended.owed) if self.is_paid(ended) else ended.paid
         self._meter(ended, seconds - ended.paid)
+        self.first_samples.note_time(ended, seconds - ended.paid)
         self._charge(ended, seconds)
         return seconds
 

@@ -121,6 +121,19 @@ def test_a_large_files_false_range_is_not_believed_before_it_has_samples(engine,
     assert ask(engine, table, "SELECT count(*) FROM t WHERE x > 5000") == [(1_194_999,)]
 
 
+@pytest.mark.parametrize("is_false", [False, True])
+def test_a_large_files_times_are_proved_as_it_is_added(engine, tmp_path, monkeypatch, is_false):
+    monkeypatch.setattr(proving, "is_proved", lambda *_: False)
+    times = pa.array([10**15, 10**15 + 7, 2 * 10**15], pa.timestamp("us"))
+    path = write(tmp_path / "a.parquet", {"x": [1, 2, 3], "at": times}, **PLAIN)
+    if is_false:
+        falsify(path, struct.pack("<q", 2 * 10**15), struct.pack("<q", 10**15 + 8))
+    table, _ = as_proved(add(engine, path), None)
+    assert table.chunks[0].is_unproved and summary(table, "max", "x") == [None]
+    assert summary(table, "max", "at") == [None if is_false else times[2].as_py()]
+    assert ask(engine, table, "SELECT count(*) FROM t WHERE t.at > '2020-01-01'") == [(1,)]
+
+
 def test_only_what_an_unproved_footer_claims_is_set_aside(engine, tmp_path, monkeypatch):
     monkeypatch.setattr(proving, "is_proved", lambda path, _: "k=0" in path)
     for k in range(4):

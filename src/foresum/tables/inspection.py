@@ -323,7 +323,12 @@ class _Bytes:
         with suppress(pa.ArrowException):  # the scans will name the file
             if not self._rest:
                 with pq.ParquetFile(self.local, metadata=footer) as file:
-                    return proving.disproved(lambda _: nullcontext(file), *facts)
+                    found = proving.disproved(lambda _: nullcontext(file), *facts)
+                    times = [] if self._is_proved else proving.places_of_times(columns)
+                    but = {c.name for place, c in enumerate(columns) if place not in times}
+                    return found + proving.disproved(
+                        lambda _: nullcontext(file), footer, stored, columns, True, but
+                    )
             if self._is_proved:
                 return proving.disproved(partial(fetched, self._rest), *facts)
         return []

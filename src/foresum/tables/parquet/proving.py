@@ -1,9 +1,10 @@
 """Holds a Parquet file's statistics to its rows.
 
 A footer is only its writer's word, and only reading a column disproves it. A small file is read
-whole when it is inspected, as are a few large ones, so their footers are checked then. Any other is
-checked as its samples are built (see `synopses.witness`) or, with none, as it is hashed. A column
-that fails gets the quirk `statistics`. Until then, see `unproved`.
+whole when it is inspected, as are a few large ones, so their footers are checked then. Of any other
+on a disk, only its times are. The rest is checked as its samples are built (see `synopses.witness`)
+or, with none, as it is hashed. A column that fails gets the quirk `statistics`. Until then, see
+`unproved`.
 """
 
 from collections import Counter
@@ -17,13 +18,14 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from msgspec.structs import replace
 
+from foresum.model.sql.types import is_moment
 from foresum.model.table import Column, Quirk, Shape, Table
 from foresum.tables.flaws import Flawed
 from foresum.tables.parquet.footers import Stored, leaves
 from foresum.tables.parquet.quirks import UNITS
 from foresum.tables.stores import s3, storage
 
-BATCH_ROWS = 65_536
+BATCH_ROWS, MOST_TIMES = 65_536, 2
 INCOMPARABLE = pa.ArrowException, TypeError, ValueError, OverflowError
 AS_STORED = frozenset(UNITS.values())
 """With these quirks a column's statistics are believed, and are of the values that are read."""
@@ -36,6 +38,11 @@ AS_BYTES = {pa.string(): pa.binary()} | dict.fromkeys(
 def is_proved(path: str, size: int) -> bool:
     """Whether a file's inspection reads all its rows."""
     return size <= storage.HASHED_WHOLE and not s3.is_url(path)
+
+
+def places_of_times(columns: Sequence[Column]) -> list[int]:
+    """Those that the inspection of any file on a disk proves, as most queries prune by them."""
+    return [place for place, column in enumerate(columns) if is_moment(column.type)][:MOST_TIMES]
 
 
 def flat_columns(footer: pq.FileMetaData, columns: Sequence[Column]) -> dict[int, Column]:

@@ -1,8 +1,8 @@
 """A table as a job must take it: with no statistics but those that have been held to the rows.
 
-A heavy add reads only the footers of its large files. Until such a file has been sampled or read
-whole, a job reads it as it does one whose footer is known to be false. Nothing is stored, so its
-chunk and all that is being built for it stay.
+A heavy add decodes only the footers of its large files, and the times of those on disks. Until such
+a file has been sampled or read whole, a job takes its other statistics for false. Nothing is
+stored, so its chunk and all that is being built for it stay.
 """
 
 import numpy as np
@@ -12,8 +12,9 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from foresum.model.synopses.synopsis import Synopsis
-from foresum.model.table import Table
-from foresum.tables.parquet.proving import distrusting
+from foresum.model.table import Shape, Table
+from foresum.tables.parquet.proving import distrusting, places_of_times
+from foresum.tables.stores import s3
 
 
 def unproved(table: Table, synopsis: Synopsis | None) -> npt.NDArray[np.intp]:
@@ -32,7 +33,8 @@ def as_proved(table: Table, synopsis: Synopsis | None) -> tuple[Table, Synopsis 
     if not len(places := unproved(table, synopsis)):
         return table, synopsis
     shapes, chunks = table.layout.shapes, list(table.chunks)
-    names = [{column.name.lower() for column in shape.columns} for shape in shapes]
+    has_objects = any(s3.is_url(chunks[place].path) for place in places.tolist())
+    names = [_doubted(shape, has_objects) for shape in shapes]
     doubted = np.full(len(chunks), len(shapes))
     for place in places.tolist():
         doubted[place] = number = chunks[place].shape
@@ -54,6 +56,11 @@ def as_proved(table: Table, synopsis: Synopsis | None) -> tuple[Table, Synopsis 
     layout = replace(table.layout, shapes=(*shapes, *map(distrusting, shapes, names)))
     table = replace(table, layout=layout, chunks=chunks, summaries=without_ranges(table.summaries))
     return table, synopsis and replace(synopsis, summaries=without_ranges(synopsis.summaries))
+
+
+def _doubted(shape: Shape, has_objects: bool) -> set[str]:
+    times = [] if has_objects else places_of_times(shape.written or shape.columns)
+    return {column.name.lower() for place, column in enumerate(shape.columns) if place not in times}
 
 
 class AsProved:

@@ -104,6 +104,7 @@ def test_a_build_disproves_only_a_false_row_group(
 ):
     monkeypatch.setattr(witness, "SMALL_ROWS", small_rows)
     monkeypatch.setattr(proving, "is_proved", lambda *_: False)
+    monkeypatch.setattr(proving, "places_of_times", lambda _: [])  # as for an object
     numbers = [None if 1500 <= n < 1507 else n for n in range(3000)]
     values = pa.array(numbers, "int32" if kind == "date32" else "int64").cast(kind)
     options = {"row_group_size": 1000, "use_dictionary": is_coded}

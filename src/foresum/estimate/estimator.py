@@ -22,7 +22,7 @@ from foresum.estimate.evidence import Coverage, Stack, places
 from foresum.estimate.extremes import ExtremeReads
 from foresum.estimate.gamma import Flags
 from foresum.estimate.measure import key_names
-from foresum.estimate.prices import Size
+from foresum.estimate.prices import RIVAL_SHARE, Prices, Size
 from foresum.estimate.probes import PROBED, Probes
 from foresum.estimate.ranker import Ranker
 from foresum.estimate.ranking import Ranking
@@ -118,13 +118,28 @@ class Estimator:
         self._by_chunk = False
         self._controls = study.controls.sql
         """Those that further reads are to measure."""
-        self._shortfall = np.inf
+        self._shortfall, self._row_cpu, self._may_leave_shards = np.inf, 0.0, False
         self._size, self._gain, self._cells = Size(0, 0, 0), SURE_GAIN, 0.0
         """As the last estimate found the job; what its further reads must gain; what they give."""
         self._listed: pa.Table | None = None
         """The shortlist: the keys of the groups that can still make the LIMIT."""
         self._unseen: float | None = None
         """The bound on groups outside the shortlist, from when it was drawn up."""
+
+    def heed(self, row_cpu: float | None, may_leave_shards: bool) -> None:
+        """A row took so long in the last read of samples, and files may be scanned for shards."""
+        self._may_leave_shards = may_leave_shards
+        self._row_cpu = self._row_cpu if row_cpu is None else row_cpu
+
+    @property
+    def prices(self) -> Prices:
+        self._study.prices.row_cpu = self._row_cpu
+        return self._study.prices
+
+    @property
+    def weighs_files(self) -> bool:
+        """Whether ranked files may make it ready for less than its shards."""
+        return self._may_leave_shards and self.prices.shards_share() >= RIVAL_SHARE
 
     def wants(self, scanned: ChunkSet) -> list[Read | Probe]:
         """All that is still needed for an estimate with exactly these chunks scanned."""
@@ -209,12 +224,13 @@ class Estimator:
         Chunks that are `counted` cost it nothing more. One that must scan files reads on, as those
         reads also rank its chunks.
         """
-        study, prices = self._study, self._study.prices
+        study, prices = self._study, self.prices
         left = study.wanted - counted - self.pruned
         if 2 * len(left - prices.laid) > len(study.wanted - self.pruned):
             return False
+        gain = SURE_GAIN if self.weighs_files else self._gain  # the reads cost little beside files
         price = sum(map(prices.of, tasks)) + self._cells * costs.MOMENT_ROW_CPU
-        return self._gain * price > prices.exact(left, self._size)
+        return gain * price > prices.exact(left, self._size)
 
     @np.errstate(all="ignore")
     def rank(self, run: Run, away: ChunkSet = NO_CHUNKS) -> Ranking:
@@ -341,7 +357,7 @@ class Estimator:
         self._by_chunk = will_scan and step.groups <= few_groups(study.terms, tally.domain)
         if is_deeper and not (is_deepest and CLEARLY_SHORT < step.shortfall < np.inf):
             return True
-        has_files = 2 * len(live - study.prices.laid) > len(live)  # only files are ranked
+        has_files = 2 * len(live - study.prices.laid) > len(live) or self.weighs_files
         return (has_files and self._ranker.ask(reads.rates[-1])) or is_deeper
 
     def _shortlist(self, tally: Tally, verdict: Verdict) -> int:

@@ -13,7 +13,7 @@ through the stage's `Dispatcher`, and what the stage finds goes to its `Owner`.
 
 from hashlib import sha256
 from math import inf
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
@@ -48,14 +48,31 @@ from foresum.planner.status import Status
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.machines import Machine
 from foresum.scheduler.pacing import Pace, Steps, step_on
+from foresum.synopses.access import Paths
 
 SALVAGE_SECONDS = 0.02
 FEW_FILES = 16
 """Shards give the early answers unless over one chunk in so many must be scanned."""
 RESTART_SECONDS, RESTART_SHARE = 1.0, 1 / 3
 """A stage starts again for new samples only if it has taken so long, and has so much left."""
+RETURN_GAIN = 1.5
+"""A stage that has left its shards goes back if its other files cost so many times as much."""
+WAVES_GUESS = 0.4
+"""Waves are tried before ranked files that cost over this part of the shards."""
 QUEUES = 3
 """A quick job is late once it has taken so many times the usual worker's urgent queue."""
+
+
+class Rival(NamedTuple):
+    """Ranked files, as a way to be ready for a job that has shards."""
+
+    files: float
+    shards: float
+    """So much of a scan of all the files should make it ready, and all the shards cost so much."""
+
+    def beats(self, part: float) -> bool:
+        """Whether it costs less than this part of the shards."""
+        return self.files < part * self.shards
 
 
 class Owner(Protocol):
@@ -167,6 +184,7 @@ class RunningStage:
         self._was_complete = False
         """From then on nothing is pruned: a finished part of the answer may list any chunk."""
         self._put_off_at = -inf
+        self._rival: Rival | None = None
 
     # Events
 
@@ -242,9 +260,16 @@ class RunningStage:
             return
         if ranking is None:
             again = "it must scan again what its last snapshot listed"
-            self.life.move("queued", "shards need no ranking" if self.shards.chunks else again)
+            laid = "no ranked files would cost less than its shards"
+            self.life.move("queued", laid if self.shards.chunks else again)
             return
         self._sweep.ranking, self.first_ranking = ranking, self.first_ranking or ranking
+        if self._rounds.shards_share:
+            self._rival = Rival(ranking.needed / len(ranking.order), self._rounds.shards_share)
+            if self._shard_waves.has_hope and not self._rival.beats(WAVES_GUESS):
+                self.life.move("queued", "waves may cost less than its ranked files")
+                return
+            self._leave_shards()
         needs = f"it needs about {ranking.needed} more chunks to be ready"
         stays = self._priority_scan.follow(ranking, scanned) and not self._sweep.is_racing
         self.life.move("ranked" if stays else "queued", needs)
@@ -262,6 +287,10 @@ class RunningStage:
         """Before each step: see whether every chunk is counted, and more runs have room."""
         if self.shards.loss:
             self._do_without_shards()
+        elif self._rival and self.shards.chunks and not self._shard_waves.is_holding:
+            self._leave_shards()
+        elif self._rival and not self.shards.chunks:
+            self._review_shards(self._rival.shards)
         self._prune()
         self.scans.hold_runs(self.accumulator.is_full(self._tuning))
         if self._waves and not self._was_complete:
@@ -281,12 +310,32 @@ class RunningStage:
             self.scans.add(self.shards.drop())
             self.life.note(why)
         elif self.finishing.needs_scans:
-            for tasks in dict.fromkeys(self.dispatcher.owners.values()):
-                tasks.stop()
-            self._owner.compute.dismiss()
-            self.life.start_again(why)
-            paths = self._prepared.paths._replace(shards=None)
-            self._assemble(self._prepared._replace(paths=paths, recorder=None))
+            self._start_again(why, self._prepared.paths._replace(shards=None))
+
+    def _leave_shards(self) -> None:
+        """For its ranked files, unless the shards that are left cost less by now."""
+        shards, is_due = self.shards, not self._publisher.is_ready and self.shards.is_awaited
+        if is_due and self._rival and self._rival.beats(1 - len(shards.done) / shards.total):
+            self.scans.add(shards.drop())
+            self.life.note("its ranked files should make it ready for less than its shards")
+        else:
+            self._rival = None
+
+    def _review_shards(self, share: float) -> None:
+        """Go back to them once the files have made it ready, or have cost as much in vain."""
+        left = len(self.scans.uncounted) / len(self.wanted)
+        is_over = self._publisher.is_ready or 1 - left > share
+        is_settled = self._publisher.is_idle() and not self._was_complete
+        if is_over and is_settled and RETURN_GAIN * share < left:
+            self._start_again("the shards cost less than the files left", self._prepared.paths)
+            self._shard_waves.give_up(self._shared.clock())
+
+    def _start_again(self, why: str, paths: Paths) -> None:
+        for tasks in dict.fromkeys(self.dispatcher.owners.values()):
+            tasks.stop()
+        self._owner.compute.dismiss()
+        self.life.start_again(why)
+        self._assemble(self._prepared._replace(paths=paths, recorder=None))
 
     def step(self, now: float) -> float:
         """Returns when it next has something to do."""
@@ -446,8 +495,8 @@ class RunningStage:
             return
         is_held = self._shard_waves.is_holding
         coming = self.rollups.chunks if is_held else self.rollups.chunks | self.shards.chunks
-        may_rank = life.is_in("sampling", "ranked") and not is_held
-        rounds.estimate(now, may_rank=may_rank, coming=coming)
+        may_rank = life.is_in("sampling", "ranked")
+        rounds.estimate(now, may_rank=may_rank, coming=coming, is_held=is_held)
 
     def _scan(self, now: float) -> float:
         life, tuning, rounds = self.life, self._tuning, self._rounds

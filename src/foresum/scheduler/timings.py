@@ -113,6 +113,9 @@ class Timings:
         """The job has waited so long for its planner, or for a call in one of its executors."""
         self._planning[purpose] += seconds
 
+    def cpu_of(self, kind: str) -> float:
+        return self._calls[kind].cpu if kind in self._calls else 0.0
+
     def lines(self, born: float) -> Iterator[str]:
         for kind, calls in self._calls.items():
             yield f"time in {kind}: {calls.describe(born)}"

@@ -70,6 +70,8 @@ class Progress(NamedTuple):
     """All that are known by now to hold no matching row."""
     is_deferred: bool = False
     """Deeper reads would cost too much beside the exact answer. It is hopeless without them."""
+    shards_share: float = 0.0
+    """If its ranked files are to be scanned in place of its shards: what those cost beside all."""
 
 
 class Quick(NamedTuple):
@@ -111,6 +113,10 @@ class Round(NamedTuple):
     is_urgent: bool = False
     coming: ChunkSet | None = None
     """If dear reads may be deferred: the chunks that are on their way from rollups."""
+    row_cpu: float | None = None
+    """What a row took beyond the usual, if samples have been read."""
+    is_held: bool = False
+    """Whether shards are held back. A ranking is then given only if files are the cheaper way."""
 
 
 def in_time_zone(engine: Engine, zone: str, function: Callable[..., T], *args: object) -> T:
@@ -290,7 +296,8 @@ def _play(
             estimator.receive(task, moments)
     if round.regain:
         estimator.regain()
-    run, estimate, ranking = merge(engine, plan, round.runs), None, None
+    estimator.heed(round.row_cpu, round.is_held and round.away is not None)
+    run, estimate, ranking, shards_share = merge(engine, plan, round.runs), None, None, 0.0
     while not (tasks := estimator.wants(run.chunks)):
         estimate = estimator.estimate(run)
         if _size(estimate.answer) > most_mb << 20:  # the exact one may yet be smaller
@@ -299,15 +306,29 @@ def _play(
             break
         if not estimate.deepen:
             if round.away is not None and not estimator.is_hopeless:
-                ranking = estimator.rank(run, round.away)
+                ranking, shards_share = _rank(estimator, run, round.away, round.is_held)
             break
     merged = run if len(round.runs) > 1 else None
     outlook = estimator.is_hopeless, estimator.is_wide
     progress = Progress(None, tasks, *outlook, estimate, ranking, merged, estimator.pruned)
+    progress = progress._replace(shards_share=shards_share)
     coming = round.coming if tasks and estimate else None
     if coming is not None and estimator.is_dear(tasks, run.chunks | coming):
         progress = progress._replace(tasks=[], is_hopeless=True, is_deferred=True)
     return estimator, progress
+
+
+def _rank(
+    estimator: Estimator, run: Run, away: ChunkSet, is_held: bool
+) -> tuple[Ranking | None, float]:
+    """With `Progress.shards_share`."""
+    if not is_held:
+        return estimator.rank(run, away), 0.0
+    if estimator.weighs_files:
+        ranking, prices = estimator.rank(run, away), estimator.prices
+        if prices.favours_files(ChunkSet(ranking.order[: ranking.needed].tolist())):
+            return ranking, prices.shards_share()
+    return None, 0.0
 
 
 def merge(engine: Engine, plan: Plan, runs: list[Run]) -> Run:

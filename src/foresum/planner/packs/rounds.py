@@ -16,6 +16,7 @@ from typing import Protocol
 import pyarrow as pa
 
 from foresum.estimate import Estimate, Ranking
+from foresum.estimate.prices import reading_cpu
 from foresum.model.codec import ChunkSet
 from foresum.model.messages.tasks import (
     ROW_BYTES,
@@ -64,8 +65,8 @@ class EstimationRounds:
         self._accumulator = accumulator
         self.collector = RunCollector(context.dispatcher, accumulator)
         self._is_collecting = False
-        self._goal = inf
-        """How many scanned chunks should make the job ready, by its last ranking."""
+        self._cpu, self._goal = 0.0, inf
+        """The CPU of its reads so far, and how many scanned chunks should make it ready."""
         self._rows_collected = self._rows_read = self._rows_shown = 0
         """By the last round, by its last read, and by its answer."""
         self._allotment, self._listener, self._progress = allotment, listener, first
@@ -103,6 +104,10 @@ class EstimationRounds:
     def is_deferred(self) -> bool:
         """Deeper reads cost too much beside the exact answer, unless that proves to be late."""
         return self._progress.is_deferred
+
+    @property
+    def shards_share(self) -> float:
+        return self._progress.shards_share
 
     @property
     def is_wide(self) -> bool:
@@ -175,10 +180,12 @@ class EstimationRounds:
                 self._must_reread = not task.by_chunk
         self._context.life.note("; ".join(map(_describe, tasks)))
 
-    def estimate(self, now: float, *, may_rank: bool, coming: Iterable[int] = ()) -> None:
+    def estimate(
+        self, now: float, *, may_rank: bool, coming: Iterable[int] = (), is_held: bool = False
+    ) -> None:
         """Hand the round to an executor, if it waits for nothing else.
 
-        Those chunks are `coming` from rollups, or have come.
+        Those chunks are `coming` from rollups, or have come. Shards may be `is_held` back.
         """
         if not self.is_open or self.is_reading or self.is_computing:
             return
@@ -187,10 +194,19 @@ class EstimationRounds:
         may_defer = not (self._has_deferred or self._allotment.is_set)
         spared = ChunkSet(coming) if may_defer else None
         news = self._runs, self._results, self._must_regain
-        round = self._after = Round(self._after, *news, away, context.compute.is_urgent, spared)
+        how = away, context.compute.is_urgent, spared, self._row_cpu(), is_held
+        round = self._after = Round(self._after, *news, *how)
         self._results, self._must_regain, self.is_computing = [], False, True
         args = source, context.plan, round, context.shared.limits.result_mb
         context.compute.call("estimating", computations.advance, args, self._hear, source.reused)
+
+    def _row_cpu(self) -> float | None:
+        """Gives `Round.row_cpu`, from the reads of samples since it was last asked."""
+        packs = [p for task, _ in self._results if type(task) is Read for p in task.packs]
+        if not (rows := sum(pack.rows for pack in packs)):
+            return None
+        before, self._cpu = self._cpu, self._context.dispatcher.timings.cpu_of(Read.__name__)
+        return max(0.0, self._cpu - before - reading_cpu(packs)) / rows
 
     def _can_afford(self, fresh: int, now: float) -> bool:
         """Whether so many more chunks, or the time since, pay for another round like the last.

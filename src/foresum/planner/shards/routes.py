@@ -41,6 +41,7 @@ from foresum.scheduler.placement import without
 from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.shards.effort import USUAL_VALUES
 from foresum.synopses.shards.scouting import contest_of
+from foresum.synopses.shards.texts import long_texts
 
 LEAST_GAIN = 3
 """A job has waves only if its exact answer costs so many times as much as the first would."""
@@ -67,6 +68,8 @@ LONG_SHOT, LONG_SHOT_GROUPS, LONG_SHOT_SECONDS = 16, 10**6, 2.0
 guess, unless it has more groups than the second, or takes fewer machine seconds than the third."""
 SOME_WORKERS = 32
 """A pool of more is large, and its pace is judged from about so many."""
+TEXT_EFFORT = 10
+"""Work on long texts may take so many times a plain scan of their files."""
 QUICK = "the exact answer costs little more than an estimate"
 _LOOKED_UP, _LABELS = re.compile(r'(l\d+)\."c(\d+)"'), {"VARCHAR", "BOOLEAN", *INTEGERS}
 
@@ -80,6 +83,8 @@ class Route(NamedTuple):
     groups: float = inf
     has_scouts: bool = False
     """Whether the exact read is to wait for scouts, once any samples have been tried."""
+    patience: float = 0.0
+    """Samples are waited for so many seconds longer, as the exact read may be far slower."""
 
 
 class ShardRoutes:
@@ -92,6 +97,12 @@ class ShardRoutes:
 
     def choose(self, now: float, can_estimate: bool, least: int) -> Route:
         """A wave has `least` shards or more."""
+        if self._is_unpriced():
+            prospect = self._prospect()
+            share = prospect.shards if can_estimate and prospect.shards <= MOST_PROSPECT else None
+            why = "they will tell what its texts cost"
+            scan = self._shards.path.files_cpu / (self._context.dispatcher.pool.speed(now) or 1.0)
+            return Route("samples", why, share, prospect.groups, patience=TEXT_EFFORT * scan)
         delay = WAVE_DELAY / (DISTINCT_EFFORT if self._context.plan.counts_distinct else 1)
         if self.is_quick(now, min(delay, WAVE_DELAY / 2)):
             return Route("exact", QUICK)
@@ -105,6 +116,14 @@ class ShardRoutes:
             return route
         first = Route("samples", route.why) if route.way == "samples" else Route("exact")
         return first._replace(has_scouts=True)
+
+    def _is_unpriced(self) -> bool:
+        """Whether it works on long texts, which may cost as much from shards as from files."""
+        source, plan = self._context.source, self._context.plan
+        if not (source.synopsis and source.synopsis.recipe and plan.has_aggregates):
+            return False
+        is_sampled = plan.outer is None and not plan.counts_distinct and not contest_of(plan)
+        return is_sampled and bool(long_texts(plan, source.table, source.synopsis))
 
     def _by_need(self, prospect: Prospect, least: int, now: float) -> Route:
         plan, synopsis = self._context.plan, self._context.source.synopsis

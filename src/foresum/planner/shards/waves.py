@@ -99,6 +99,11 @@ class ShardWaves:
         """Whether shards are being held back for an early answer."""
         return self._phase in ("scouts", "waves", "samples")
 
+    @property
+    def has_hope(self) -> bool:
+        """Whether waves would follow, should the samples fail."""
+        return self._phase == "samples" and self._route.share is not None and not self._waves
+
     def step(self, now: float, has_files: bool) -> None:
         """`has_files` says that much must be scanned from files, which only samples estimate."""
         if has_files or not self._shards.chunks:
@@ -120,12 +125,17 @@ class ShardWaves:
             rounds = self._rounds
             is_late = now > self._until and not self._is_waiting_its_turn(now)
             has_failed = is_late or rounds.is_hopeless or rounds.has_ended
-            if has_failed and self._route.share is not None and not self._waves:
+            if has_failed and self.has_hope:
                 self._begin_waves(now)
             elif has_failed:
                 self._end(now, "the samples have not made it ready")
         elif not (self._missing - self._shards.done or self._is_computing):  # a found run is done
             self._estimate(now)
+
+    def give_up(self, now: float) -> None:
+        """Count all the shards, and estimate no more."""
+        self._outdoes = True
+        self._end(now, "")
 
     def _begin(self, now: float) -> None:
         if self._shards.path.read.totals:
@@ -235,9 +245,8 @@ class ShardWaves:
 
     def _sample(self, now: float, why: str) -> None:
         self._phase, self._rounds.resting, self._rounds.put_off = "samples", -inf, -inf
-        self._until = (
-            now + self._context.shared.tuning.planner.direct_wait + self._routes.exact_seconds(now)
-        )
+        patience = self._context.shared.tuning.planner.direct_wait + self._route.patience
+        self._until = now + patience + self._routes.exact_seconds(now)
         self._context.life.note(f"reading samples, as {why}")
 
     def _end(self, now: float, why: str) -> None:

@@ -32,6 +32,7 @@ from foresum.synopses.shards.effort import decoding_cpu, effort_of, share_met
 from foresum.synopses.shards.minutes import cut_chunks, rough_times
 from foresum.synopses.shards.rollups import access as sharded
 from foresum.synopses.shards.segments import serves, translate
+from foresum.synopses.shards.texts import long_texts
 
 SHARDS = PRUNING._replace(name="shards")
 """Rows come in another order, on which no aggregate depends."""
@@ -97,6 +98,10 @@ def choose(
         limit = f"the shards lack {', '.join(sorted(lacking))}{some}" if lacking else limit
     if not chunks:
         return None, limit
+    if texts := long_texts(plan, inquiry.table, inquiry.synopsis):
+        share, stored = inquiry.table.layout.share, sum(len(span.chunks) for span in spans)
+        if share(texts) * stored > 2 * share(plan.columns) * len(chunks):
+            return None, f"{len(chunks):,} files cost less than the shards' {', '.join(texts)}"
     named = _named(conditions)
     shares = (share_met(span, shards.sharding.count, named) for span in spans)
     if plan.listing and _needs_few_files(inquiry, min(shares)):

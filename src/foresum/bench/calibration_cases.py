@@ -11,6 +11,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 
 from foresum.bench.calibration_auctions import AUCTIONS_SUITE
+from foresum.bench.calibration_computed import COMPUTED
 from foresum.bench.calibration_ids import IDS
 from foresum.bench.calibration_journeys import JOURNEYS
 from foresum.bench.calibration_shops import SHOPS
@@ -213,5 +214,6 @@ SUITES = {
     "auctions": AUCTIONS_SUITE,
     "ids": IDS,
     "shops": SHOPS,
+    "computed": COMPUTED,
     "flights": Suite(_write_flights, Sizes(budget=0.05, shallowest_rows=2000), {}, FLIGHTS),
 }

@@ -186,7 +186,7 @@ def check(answers: TextIO, data: Path, threads: int) -> None:
 @option(
     "--suite",
     type=click.Choice(
-        ["traps", "dealt", "users", "journeys", "auctions", "ids", "shops", "flights"]
+        ["traps", "dealt", "users", "journeys", "auctions", "ids", "shops", "computed", "flights"]
     ),
     default="traps",
 )

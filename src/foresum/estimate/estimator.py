@@ -151,6 +151,7 @@ class Estimator:
         tasks += self._probes.wants(live)
         tasks += self._extremes.wants(live)
         tasks += [task for keys in self._keys.values() for task in keys.wants()]
+        tasks = [replace(t, fanout=study.plan.fanout) if type(t) is Read else t for t in tasks]
         return [replace(task, unsigned=study.reach.unsigned) for task in tasks]
 
     def receive(self, task: Read | Probe, moments: pa.Table) -> None:

@@ -173,7 +173,7 @@ def _with_chances(plan: Plan, weighted: str, task: Read) -> str:
         return f"CASE WHEN w < {1 / rate:.17e} THEN {1 / rate:.17e} / w ELSE 1 END"
 
     spread = f"s * ({inverse(task.predict) if task.predict else 's'} - 1)"
-    spread += f" * {plan.fanout}" if plan.fanout > 1 else ""
+    spread += f" * {fanout}" if (fanout := task.fanout or plan.fanout) > 1 else ""
     return f"SELECT *, {inverse(task.rate)} AS s, {spread} AS spread FROM ({weighted})"
 
 

@@ -5,6 +5,7 @@ from functools import cached_property
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from foresum import fold, sql
 from foresum.engine import Engine
@@ -26,6 +27,8 @@ from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
+from foresum.sql.pruning.computed import fanout_of
+from foresum.sql.pruning.summary import Summaries
 
 MOST_SCANNED = 100_000
 """Once the scanned chunks hold more groups than this, only the largest few are estimated."""
@@ -42,9 +45,11 @@ class Question:
         synopsis: Synopsis | None,
         lookups: dict[str, pa.Table],
     ) -> None:
+        self.summaries = synopsis.summaries if synopsis else table.summaries
+        if plan.fanout > 1:
+            plan = replace(plan, fanout=fanout_of(plan, Summaries(table.layout, self.summaries)))
         self.engine, self.plan, self.request, self.table = engine, plan, request, table
         self.terms = terms_of(plan)
-        self.summaries = synopsis.summaries if synopsis else table.summaries
         self._recipe = recipe = synopsis.recipe if synopsis else None
         self.is_weighted = bool(recipe and recipe.scales)
         self.limits = sql.limits(

@@ -12,6 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from foresum.fold import loops, texts
+from foresum.tables.ends import buffers_of
 
 BLOCK_ROWS = 1 << 16
 
@@ -68,7 +69,7 @@ class Blocks:
         return pa.Array.from_buffers(kind, len(self._rows), [None, pa.py_buffer(out)])
 
     def _texts(self, arrays: list[pa.Array]) -> pa.Array:
-        parts, offsets = list(map(texts.buffers_of, arrays)), np.zeros(len(self._rows) + 1, "i8")
+        parts, offsets = list(map(buffers_of, arrays)), np.zeros(len(self._rows) + 1, "i8")
         np.cumsum(self._values(pa.array(np.diff(own)) for _, own in parts), out=offsets[1:])
         out = np.empty(offsets[-1], np.uint8)
         each = zip(parts, self._orders, self._ends, offsets[self._starts], strict=True)

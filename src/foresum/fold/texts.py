@@ -3,11 +3,11 @@
 from hashlib import shake_128
 
 import numpy as np
-import numpy.typing as npt
 import pyarrow as pa
 
 from foresum.fold import loops
 from foresum.fold.limbs import Integers
+from foresum.tables.ends import buffers_of
 
 TEXT_TYPES = (pa.string(), pa.large_string(), pa.binary(), pa.large_binary())
 _WEIGHTS = np.frombuffer(shake_128().digest(8 * 256), "<i8").astype(np.int64)
@@ -17,14 +17,6 @@ _WEIGHTS = np.frombuffer(shake_128().digest(8 * 256), "<i8").astype(np.int64)
 def hashes(column: pa.ChunkedArray) -> pa.ChunkedArray:
     """Zero for null. Unlike a call to DuckDB, it costs next to nothing for a few texts."""
     return pa.chunked_array([_weigh(chunk) for chunk in column.chunks if len(chunk)], pa.int64())
-
-
-def buffers_of(texts: pa.Array) -> tuple[npt.NDArray[np.uint8], Integers]:
-    """The bytes, and where in them each text begins and the last ends."""
-    _, bounds, content = texts.buffers()
-    width = 8 if texts.type in (pa.large_string(), pa.large_binary()) else 4
-    offsets = np.frombuffer(bounds, f"i{width}", len(texts) + 1, width * texts.offset)
-    return np.frombuffer(content or b"", np.uint8), offsets.astype(np.int64, copy=False)
 
 
 def _weigh(texts: pa.Array) -> Integers:

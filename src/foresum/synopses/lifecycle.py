@@ -252,7 +252,7 @@ class _Build:
         before, harvest = len(self._read), self._executor.read(readings)
         if harvest.summaries:  # only the rows from the first of them on are made anew
             found, table, old = (
-                pa.concat_tables(harvest.summaries),
+                pa.concat_tables(harvest.summaries, promote_options="default"),
                 self._table,
                 self._now.summaries,
             )

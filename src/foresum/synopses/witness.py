@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 from foresum.model.table import Chunk, Layout
 from foresum.scan.pieces import Entries, Piece
 from foresum.scan.source import ChunkSource
+from foresum.tables.ends import has_quick_ends
 from foresum.tables.parquet import footers, proving
 from foresum.tables.stores import storage
 
@@ -76,6 +77,11 @@ def _are_false(
         )
 
 
+def _is_plain(entries: Entries) -> bool:
+    """Whether the ends of all its row groups are quickly found at once."""
+    return entries.codes is None and has_quick_ends(entries.values)
+
+
 class Witness:
     def __init__(self, claims: Claims) -> None:
         self.columns, self._claims = list(claims.leaves), claims
@@ -95,22 +101,25 @@ class Witness:
     def add(self, piece: Piece) -> None:
         edges = np.clip(self._starts - piece.start, 0, piece.count)
         numbers = np.flatnonzero(np.diff(edges)).tolist()
-        if piece.count < SMALL_ROWS * len(numbers):
-            self._add_together(piece, numbers, np.diff(edges)[numbers].tolist())
-            return
+        is_small = piece.count < SMALL_ROWS * len(numbers)
+        plain = [name for name in self.columns if is_small or _is_plain(piece.entries(name))]
+        if numbers:
+            self._add_together(piece, plain, numbers, np.diff(edges)[numbers].tolist())
         for number in numbers:
             rows = slice(int(edges[number]), int(edges[number + 1]))
-            for name in self.columns:
+            for name in (name for name in self.columns if name not in plain):
                 if stated := self._claims.of(name, number):
                     self._nulls[name][number] += self._check(piece.entries(name), rows, stated)
 
-    def _add_together(self, piece: Piece, numbers: list[int], sizes: list[int]) -> None:
+    def _add_together(
+        self, piece: Piece, names: list[str], numbers: list[int], sizes: list[int]
+    ) -> None:
         owners = np.repeat(numbers, sizes)
-        for name in self.columns:
+        for name in names:
             (values, codes), counts = piece.entries(name), sizes
             if codes is None:
                 values = values[: len(owners)]
-                is_null = np.array(values.is_null())
+                is_null = np.array(values.is_null()) if values.null_count else np.zeros(0, np.intp)
             else:  # a long text that repeats is taken once for each row group
                 codes = codes[: len(owners)]
                 groups, used = np.divmod(np.unique(owners * len(values) + codes), len(values))

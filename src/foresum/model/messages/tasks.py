@@ -104,6 +104,8 @@ class Read(Struct, frozen=True, tag=True):
     """The only conjuncts of the filter that apply to those."""
     inline_rows: int = ALL_ROWS
     """A result with more rows than this is held on the worker."""
+    fanout: int = 0
+    """It stands for `Plan.fanout`, as the summaries may give a lesser one."""
 
 
 class Probe(Struct, frozen=True, tag=True):

@@ -6,7 +6,7 @@ layer d holds just the rows that depth d adds, so a read at depth d covers layer
 """
 
 from collections.abc import Callable, Sequence
-from functools import cached_property
+from functools import cached_property, reduce
 from typing import Literal, TypeAlias
 
 import pyarrow as pa
@@ -88,7 +88,9 @@ class Synopsis(Struct, frozen=True, dict=True, weakref=True):
     Building samples adds `id` (null until the chunk has been read), `mass{i}` (the sum of the
     finite magnitudes), `wild{i}` (how many are NaN or infinite) and, for text, `counts{i}` (the
     rows with each of `values{i}`). It also adds those that `field_summary` names, and
-    `is_disproved` (whether the rows of some row group contradict its statistics).
+    `is_disproved` (whether the rows of some row group contradict its statistics). A text or a list
+    has `longest{i}`, in bytes or items. JSON has `numbers{i}`, which lists for each key its
+    `json_mark`, and then about the least and the greatest number under it.
     """
     recipe: Recipe | None = None
     packs: list[Pack] = []
@@ -158,6 +160,14 @@ class Choice(Struct, frozen=True):
     """The present ones, with their bytes."""
     uses: list[Use] = []
     tuning: RollupTuning = RollupTuning()
+
+
+MARK_FACTOR, MARK_MODULUS = 1_000_003, 1 << 32
+
+
+def json_mark(key: str) -> int:
+    """What stands for a key of a JSON object in `Synopsis.summaries`, as a key may be a value."""
+    return reduce(lambda mark, byte: mark * MARK_FACTOR + byte, key.encode(), 0) % MARK_MODULUS
 
 
 def field_summary(end: str, column: int, path: Sequence[str]) -> str:

@@ -17,7 +17,7 @@ from foresum.model.sql.types import FLOATS, INTEGERS
 from foresum.model.synopses.synopsis import Recipe
 from foresum.sql.expressions.ends import are_alike
 from foresum.sql.expressions.expression import BETWEEN, NULL, TRUE, Expr, not_null, operator
-from foresum.sql.pruning import span, times
+from foresum.sql.pruning import computed, span, times
 from foresum.sql.pruning.probe import MIRRORS, OPPOSITES, Test
 from foresum.sql.pruning.span import Flags, Floats, Span
 from foresum.sql.pruning.summary import Summaries
@@ -71,6 +71,10 @@ def simplify(value: Expr) -> Expr:
         case "call", "if", (_, _, _):
             return operator("CASE", *value.args)
     return value
+
+
+def _among_rows(x: Span, facts: Facts) -> Span:
+    return span.tighten(x._replace(weight=np.maximum(x.weight, facts.weight)))
 
 
 def _is_predicate(x: Expr) -> bool:
@@ -164,14 +168,17 @@ class Inference:
             return span.unknown(facts.weight)
         if x.is_column():
             return self._column(x.text, facts)
-        if (known := self._nested(x) or times.span_of(x, self._summaries)) is not None:
-            return span.tighten(known._replace(weight=np.maximum(known.weight, facts.weight)))
+        known = self._nested(x) or times.span_of(x, self._summaries)
+        if (known := known or computed.length_span(x, self._summaries)) is not None:
+            return _among_rows(known, facts)
         match x.kind, x.text, x.args:
             case "literal", _, _:
                 return self._literal(x, facts)
             case "field", _, (base,) if base.kind == "name" and x.sql in self._lookup_ranges:
                 return span.loosen(span.between(*self._lookup_ranges[x.sql], facts.weight, True))
             case "cast", type, (inner,):
+                return self._cast(inner, type, facts)
+            case "try_cast", type, (inner,) if computed.json_span(inner, self._summaries):
                 return self._cast(inner, type, facts)
             case "operator", "CASE", args:
                 return self._case(args, facts)
@@ -309,7 +316,8 @@ class Inference:
         whole = re.fullmatch(r"(-?\d+)\.0", inner.string or "", re.A)
         if whole and re.fullmatch(r"DECIMAL\(\d+, ?0\)", type):  # as a plan spells such a constant
             return self._literal(Expr("literal", whole[1]), facts)
-        x = self.value(inner, facts)
+        field = computed.json_span(inner, self._summaries)
+        x = _among_rows(field, facts) if field else self.value(inner, facts)
         if type in FLOATS:
             return span.loosen(x)._replace(is_whole=False)
         if type in INTEGERS:

@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from foresum.model.sql.types import FLOATS, INTEGERS, is_moment, is_numeric
-from foresum.model.synopses.synopsis import field_summary
+from foresum.model.synopses.synopsis import field_summary, json_mark
 from foresum.model.table import Layout
 from foresum.sql.pruning.span import Flags, Floats, Span, between, loosen
 
@@ -94,6 +94,23 @@ class Summaries:
         low, high = map(self._floats, names)
         weight = self.span(column).weight
         return loosen(between(np.fmax(low, -np.inf), np.fmin(high, np.inf), weight, True))
+
+    def length_span(self, column: str) -> Span:
+        """The length of a text or a list, or of any part of it."""
+        longest = np.fmin(self._floats(self.name("longest", column)), np.inf)
+        return between(0, longest, np.ones(len(longest)), True)._replace(is_whole=True)
+
+    def json_span(self, column: str, key: str) -> Span:
+        """The numbers under a key, at any depth. A chunk that lacks the key has only nulls."""
+        ends = np.full((2, len(self.table)), [[-np.inf], [np.inf]])
+        if name := self.name("numbers", column):
+            lists = self.table[name]
+            triples = pc.list_flatten(lists).to_numpy().reshape(-1, 3)
+            counts = pc.list_value_length(lists).fill_null(0).to_numpy() // 3
+            is_own = triples[:, 0] == json_mark(key)
+            ends[:, lists.is_valid().to_numpy()] = 0
+            ends[:, np.repeat(np.arange(len(lists)), counts)[is_own]] = triples[is_own, 1:].T
+        return loosen(between(*ends, np.ones(len(self.table)), True))
 
     def seconds(self, column: str) -> Span:
         """The whole seconds since the epoch in which a date or timestamp column begins and ends."""

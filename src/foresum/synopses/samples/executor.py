@@ -57,7 +57,9 @@ class Harvest:
         if findings.summary is not None:
             self.summaries.append(findings.summary)
         if len(loose := self.summaries[-64:]) == 64 and all(len(t) == 1 for t in loose):
-            self.summaries[-64:] = [pa.concat_tables(loose).combine_chunks()]  # far smaller so
+            self.summaries[-64:] = [
+                pa.concat_tables(loose, promote_options="default").combine_chunks()
+            ]
 
 
 class BuildExecutor(Protocol):

@@ -19,9 +19,11 @@ from foresum.engine import Engine, quote
 from foresum.model.synopses.synopsis import field_summary
 from foresum.model.table import Chunk, Layout
 from foresum.native import Codes, Int64s, compiled
-from foresum.scan.pieces import Bundle, Entries, Piece, read_pieces
+from foresum.scan.pieces import Bundle, Entries, Piece, is_given_as_text, read_pieces
 from foresum.scan.source import ChunkSource
+from foresum.synopses.samples.json_numbers import KIND, JsonNumbers
 from foresum.synopses.samples.weights import Floats, as_floats
+from foresum.tables.ends import places_of_ends
 
 MOST_VALUES, LEAST_DENSE = 512, 32
 MOST_FIELDS = 64
@@ -35,6 +37,7 @@ _INTEGER = re.compile(r"U?(TINYINT|SMALLINT|INTEGER|BIGINT)")
 _FLOAT = re.compile(r"FLOAT|DOUBLE")
 _MAGNITUDE = re.compile(rf"{_INTEGER.pattern}|{_FLOAT.pattern}|BOOLEAN|DECIMAL\(\d+, ?\d+\)")
 _ORDERED = re.compile(rf"{_MAGNITUDE.pattern}|DATE|TIME|TIMESTAMP[A-Z_ ]*")
+_TEXT = "VARCHAR", "JSON"
 _LISTED = re.compile(rf"{_INTEGER.pattern}|VARCHAR")
 
 
@@ -94,9 +97,15 @@ class _Tally:
         self._counts: Counter[Any] | None = Counter() if self._is_listed else None
         self._nulls = self._nans = self._wild = 0
         self._ends: list[pa.Scalar] = []
+        self._longest = 0 if _has_length(kind) else None
+        self._numbers = JsonNumbers() if kind in _TEXT else None
 
     def add(self, entries: Entries) -> None:
         values, counts = self._present(entries)
+        if self._longest is not None:
+            self._longest = max(self._longest, pc.max(_lengths(values)).as_py() or 0)
+        if self._numbers:
+            self._numbers.add(values.drop_null())
         if self._mass is not None:
             sizes = np.abs(as_floats(values))
             mass = _total(sizes, counts)
@@ -148,6 +157,10 @@ class _Tally:
 
     def finish(self) -> Iterator[tuple[str, pa.Scalar]]:
         yield "nulls", pa.scalar(self._nulls)
+        if self._longest is not None:
+            yield "longest", pa.scalar(self._longest)
+        if self._numbers and (triples := self._numbers.finish()) is not None:
+            yield "numbers", pa.scalar(triples, KIND)
         for name, end in zip(("min", "max"), self._range() if self._ends else (), strict=False):
             is_long = self._is_text and len((end.as_py() or "").encode()) > LONGEST_TEXT
             yield name, pa.scalar(None, end.type) if is_long else end
@@ -187,6 +200,11 @@ def _by_chunk(bundle: Bundle, values: pa.Array, kind: str) -> Iterator[tuple[str
             return np.add.reduceat(each, bundle.starts, dtype=np.result_type(each, np.int64))
 
     yield "nulls", pa.array(total(np.array(values.is_null())))
+    if _has_length(kind):
+        lengths = _lengths(values).fill_null(0).to_numpy().astype(np.int64)
+        yield "longest", pa.array(np.maximum.reduceat(lengths, bundle.starts))
+    if kind in _TEXT:
+        yield from _numbers_by_chunk(bundle, values)
     sizes = np.abs(as_floats(values)) if _MAGNITUDE.fullmatch(kind) else np.zeros(0)
     if kind == "VARCHAR" or _ORDERED.fullmatch(kind):
         ordered = pc.if_else(np.isnan(sizes), None, values) if _FLOAT.fullmatch(kind) else values
@@ -199,6 +217,28 @@ def _by_chunk(bundle: Bundle, values: pa.Array, kind: str) -> Iterator[tuple[str
         yield "mass", pa.array(total(np.where(np.isfinite(sizes), sizes, 0.0)))
     if _LISTED.fullmatch(kind):
         yield from _lists_by_chunk(bundle, values, kind == "VARCHAR")
+
+
+def _has_length(kind: str) -> bool:
+    return kind in _TEXT or (kind.endswith("[]") and not is_given_as_text(kind))
+
+
+def _lengths(values: pa.Array) -> pa.Array:
+    """In bytes or items."""
+    values = getattr(values, "storage", values)
+    return (pc.list_value_length if pa.types.is_nested(values.type) else pc.binary_length)(values)
+
+
+def _numbers_by_chunk(bundle: Bundle, values: pa.Array) -> Iterator[tuple[str, pa.Array]]:
+    """A column whose first value is not JSON is left out, as it would cost a call a chunk."""
+    (first := JsonNumbers()).add(values.drop_null()[:1])
+    if first.finish() is None:
+        return
+    found = []
+    for start, count in zip(bundle.starts, bundle.counts, strict=True):
+        (numbers := JsonNumbers()).add(values.slice(start, count).drop_null())
+        found.append(numbers.finish())
+    yield "numbers", pa.array(found, KIND)
 
 
 def _ends_by_chunk(bundle: Bundle, values: pa.Array) -> list[pa.Array]:
@@ -249,12 +289,8 @@ def _total(sizes: Floats, counts: Int64s) -> float:
 
 
 def _ends(values: pa.Array) -> list[pa.Scalar]:
-    kind = values.type
-    if len(values) > 1000 and pa.types.is_primitive(kind) and kind.bit_width >= 32:
-        numbers = values.view(
-            f"int{kind.bit_width}" if pa.types.is_temporal(kind) else kind
-        ).to_numpy()
-        return [values[numbers.argmin()], values[numbers.argmax()]]  # NumPy is the quicker
+    if (places := places_of_ends(values, np.array([len(values)]))) is not None:
+        return [values[int(place)] for place in places[0]]
     return list(pc.min_max(values).values())
 
 

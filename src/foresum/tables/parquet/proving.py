@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from foresum.model.sql.types import is_moment
 from foresum.model.table import Column, Quirk, Shape, Table
+from foresum.tables.ends import places_of_ends
 from foresum.tables.flaws import Flawed
 from foresum.tables.parquet.footers import Stored, leaves
 from foresum.tables.parquet.quirks import UNITS
@@ -249,6 +250,11 @@ def any_exceeds(
 
 
 def _ends(values: pa.Array, sizes: Sequence[int]) -> list[dict[str, Any]]:
+    if (places := places_of_ends(values, np.array(sizes, np.int64))) is not None:
+        found = values.take(places.ravel()).to_pylist()
+        return [
+            {"min": low, "max": high} for low, high in zip(found[::2], found[1::2], strict=True)
+        ]
     if len(sizes) == 1:
         return [pc.min_max(values).as_py()]
     rows = pa.table({"place": np.repeat(np.arange(len(sizes)), sizes), "value": values})

@@ -12,6 +12,7 @@ from dataclasses import dataclass, replace
 from functools import partial
 from itertools import chain
 from math import inf
+from types import SimpleNamespace
 from typing import Any, NamedTuple, cast
 
 import numpy as np
@@ -456,6 +457,12 @@ class Guesser:
         return Estimate(
             Answer(cells, [], ready), ChunkSet.union(ChunkSet(), *spans), b"", deepen, 1
         )
+
+    def heed(self, row_cpu: float | None, may_leave_shards: bool) -> None:
+        """Every other query would leave its shards, and half of those would go back."""
+        self.weighs_files = may_leave_shards and (self._query.needs or 0) % 2 == 1
+        share = 0.3 if (self._query.needs or 0) % 4 == 1 else 1.0
+        self.prices = SimpleNamespace(favours_files=lambda _: True, shards_share=lambda: share)
 
     def is_dear(self, *_: object) -> bool:
         if self._query.is_cheap:  # they will not be sent

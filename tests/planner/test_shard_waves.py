@@ -3,11 +3,12 @@
 import dataclasses
 from math import inf
 
+import numpy as np
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from foresum.estimate import Estimate
+from foresum.estimate import Estimate, Ranking
 from foresum.estimate.shards import Forecast, Prospect
 from foresum.model.messages.tasks import ShardsCounted
 from foresum.model.snapshot import Answer, Run
@@ -284,3 +285,38 @@ def test_a_job_that_needs_most_shards_is_estimated_without_a_lost_one(monkeypatc
     monkeypatch.setattr(WaveRig, "late", late)
     rig = with_a_lost_shard(WaveRig(monkeypatch, needs=120, share=0.9))
     assert max(rig.estimates, default=0) >= 120 and rig.last.answer.ready
+
+
+@pytest.mark.parametrize(
+    ("shards_share", "needed", "first_reads", "ends_on_shards"),
+    [(0.5, 1, 0, True), (1.0, 1, 0, False), (1.0, 6, 16, False)],
+)
+def test_ranked_files_take_the_place_of_dear_shards(
+    monkeypatch, shards_share, needed, first_reads, ends_on_shards
+):
+    """Many of them wait for a wave to fail. Cheap shards give the exact answer after all."""
+    monkeypatch.setattr(Prospect, "suits_samples", lambda *_: True)
+    rig = WaveRig(monkeypatch, inf, share=0.2)
+    rig.compute = lambda: None
+    stage, order = rig.start().stage, np.arange(8, dtype=np.uint32)
+    del rig.compute
+    rig.computations.clear()
+    rounds = stage._rounds
+    rounds._progress = rounds._progress._replace(shards_share=shards_share)
+    rounds.is_open, rounds._seen = False, 0
+    stage.on_round_end(Ranking(order, np.ones(8) / 8, needed), 0)
+    rig.wait()
+    assert len(rig.asked("fast") + rig.asked("cheap")) == first_reads
+    rig.answer("cheap")
+    rig.answer("fast")
+    assert not stage.shards.chunks and rig.scans("fast") + rig.scans("cheap")
+    stage._publisher.is_ready = True
+    stage._heed_readiness()
+    rig.wait(1.0)
+    assert bool(stage.shards.chunks) == ends_on_shards
+    if ends_on_shards:
+        rig.answer("cheap")
+        rig.answer("fast")
+    else:
+        rig.scan_all()
+    rig.require_exact()

@@ -194,8 +194,8 @@ class EstimationRounds:
         may_defer = not (self._has_deferred or self._allotment.is_set)
         spared = ChunkSet(coming) if may_defer else None
         news = self._runs, self._results, self._must_regain
-        how = away, context.compute.is_urgent, spared, self._row_cpu(), is_held
-        round = self._after = Round(self._after, *news, *how)
+        round = Round(self._after, *news, away, context.compute.is_urgent, spared)
+        round = self._after = round._replace(row_cpu=self._row_cpu(), is_held=is_held)
         self._results, self._must_regain, self.is_computing = [], False, True
         args = source, context.plan, round, context.shared.limits.result_mb
         context.compute.call("estimating", computations.advance, args, self._hear, source.reused)

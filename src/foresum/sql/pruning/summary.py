@@ -110,7 +110,7 @@ class Summaries:
             is_own = triples[:, 0] == json_mark(key)
             ends[:, lists.is_valid().to_numpy()] = 0
             ends[:, np.repeat(np.arange(len(lists)), counts)[is_own]] = triples[is_own, 1:].T
-        return loosen(between(*ends, np.ones(len(self.table)), True))
+        return loosen(between(ends[0], ends[1], np.ones(len(self.table)), True))
 
     def seconds(self, column: str) -> Span:
         """The whole seconds since the epoch in which a date or timestamp column begins and ends."""

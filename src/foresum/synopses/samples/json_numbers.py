@@ -105,12 +105,12 @@ def _scan(data: Bytes, offsets: Int64s, marks: Int64s, ends: Doubles) -> int:
                 if byte in (_SLASH, _APOSTROPHE):
                     return 0  # a lenient parser may take a comment, or other quotes
                 continue
-            mark, is_escaped = np.int64(0), False
+            mark, is_escaped = 0, False
             while at < end and data[at] != _QUOTE:
                 if data[at] == _ESCAPE:
                     is_escaped, at = True, at + 1
                 else:
-                    mark = mark * MARK_FACTOR + data[at]
+                    mark = mark * MARK_FACTOR + int(data[at])
                 at += 1
             at = _past_blanks(data, at + 1, end)
             if at >= end or data[at] != _COLON:

@@ -1,0 +1,30 @@
+# The first samples of a new table
+
+## The problem
+
+Jobs that are not ready outrank the build that would make them ready. In 0.5.0 one analyst delayed the first early answer from 52 s to 194 s. A running job never
+took up new samples, and until they came a query of one day read every large file.
+
+## Who waits for whom
+
+| Option | Why not |
+| --- | --- |
+| Give the first pass 80% of each worker | A new table's first job takes five times as long, and so do all other tables' jobs while 40 TB are sampled. |
+| A floor of 50% for exact work | 124 s |
+| **Hold only the scans that await these samples, once they have had their allowance** | |
+
+The allowance is a fifth of the time that the worker expects to spend on the pass, and 4% of what it has spent. It comes at once, so a first job that is short
+is not slowed. One that is longer is ready when the samples are, at about 1.25 times their time alone, which can be later than its own scan would have ended. A
+cluster that `foresum query` starts has one user who wants this one answer, so its allowance is the whole pass. Jobs that no sample could make ready are not held.
+
+## Moving a job
+
+When a table's synopsis changes, its owner asks the planner of each job that is not ready what it has left. One with over a third left, which the new samples
+cover, starts again from its last snapshot. It keeps its version of the table. If that has grown meanwhile, the samples and summaries are carried back to it.
+Its earlier snapshots can still be verified if it had no synopsis at all.
+
+## Times first
+
+An add already reads a file on a disk whole, for its sums. It now also decodes the first two dates or timestamps, and holds them to their statistics. No new
+state is kept: every such file of this edition has been through it. Objects are not read at an add, so a query of one day in S3 still reads them all until
+they are sampled.

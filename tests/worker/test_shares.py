@@ -4,7 +4,7 @@ import pytest
 from pytest import approx
 
 from foresum.model.job import Allowance
-from tests.worker.rig import Rig, read
+from tests.worker.rig import Rig, read, scan
 from tests.worker.test_queue import scanned, unshared
 
 LARGE, SMALL = Allowance("large", 3.0), Allowance("small", 1.0)
@@ -24,6 +24,27 @@ def test_busy_groups_get_their_weights_however_many_users_they_have(users, urgen
     large, small = saturate(rig, LARGE, users[0], urgent), saturate(rig, SMALL, users[1], urgent)
     rig.run(until=40)
     assert (large(), small()) == approx((30, 10), rel=0.1)
+
+
+def test_so_they_do_when_their_scans_could_be_shared():
+    rig = Rig()
+    for job, allowance in enumerate([LARGE] * 2 + [SMALL] * 6):
+        task = scan(range(9000), 0.5)
+        rig.assign(str(job), "sweep", task, str(job), urgent=True, allowance=allowance)
+    rig.run(until=60)
+    had = rig.core._time.read_meter(0)
+    assert (had["0"] + had["1"]) / sum(had.values()) == approx(0.75, rel=0.1)
+
+
+def test_and_when_one_has_short_jobs_with_gaps_between_them():
+    rig, job = Rig(), 0
+    small = saturate(rig, SMALL, 6, True)
+    while rig.now < 60:
+        rig.assign(str(job := job + 1), "sweep", unshared(8), "ann", urgent=True, allowance=LARGE)
+        while scanned(rig, str(job)) < 8:
+            rig.run(until=rig.now + 0.02)
+        rig.run(until=rig.now + 0.03)
+    assert small() / rig.now == approx(0.25, abs=0.05)
 
 
 def test_an_idle_groups_share_is_lent_and_not_owed():

@@ -33,7 +33,7 @@ from math import log2
 from foresum.model.job import Allowance
 from foresum.model.machine import MachineClass
 from foresum.model.tuning import WorkerTuning
-from foresum.worker.queueing.shares import Shares
+from foresum.worker.queueing.shares import LIGHT_DEBT, SMALL_DEBT, Shares
 
 CLASSES = 8
 CLOSING_LEAD = 8
@@ -140,13 +140,24 @@ class Queue:
             self._changed[account] = None
 
     def first(self, *, is_urgent: bool) -> Item | None:
+        firsts = self._due(is_urgent)
+        return min(firsts, key=firsts.__getitem__).first if firsts else None
+
+    def _due(self, is_urgent: bool) -> dict[_Account, tuple[float, ...]]:
+        """Those of `_firsts` whose groups are not ahead of their shares."""
         self._refresh()
         firsts, shares = self._firsts[is_urgent], self._shares[is_urgent]
         if not shares.is_divided:
-            return min(firsts, key=firsts.__getitem__).first if firsts else None
-        items = [each.first for each in sorted(firsts, key=firsts.__getitem__) if each.first]
-        due = shares.due([item.allowance for item in items if item.allowance])
-        return next((x for x in items if not x.allowance or x.allowance.group in due), None)
+            return firsts
+        allowed = {x: x.first.allowance for x in firsts if x.first and x.first.allowance}
+        debts = shares.debts(allowed.values())
+        light = log2(self._tuning.light) + self.now / self._tuning.half_life
+        return {
+            x: at
+            for x, at in firsts.items()
+            if x not in allowed
+            or debts[allowed[x].group] <= (LIGHT_DEBT if at[0] <= light else SMALL_DEBT)
+        }
 
     def first_of(self, user: str) -> Item | None:
         """Of one user's work that is not urgent."""
@@ -154,8 +165,8 @@ class Queue:
         return account.first if (account := self._accounts.get((False, user, False))) else None
 
     def runnable(self, *, is_urgent: bool) -> Iterator[Item]:
-        self._refresh()
-        return (i for account in self._firsts[is_urgent] for i in account.items if i.is_runnable)
+        """A group that is ahead of its share has none, or it could ride on others' scans."""
+        return (i for account in self._due(is_urgent) for i in account.items if i.is_runnable)
 
     def place(self, item: Item) -> tuple[float, ...]:
         """What items of one urgency are sorted by. It starts with the rank."""

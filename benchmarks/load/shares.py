@@ -2,9 +2,9 @@
 
     python -m benchmarks.load.shares DATA [--workers 6] [--seconds 30]
 
-The group of weight 3 has two users, and that of weight 1 has six. Each user keeps two scans of the
-ad log in DATA running. The aim is shares within a tenth of 75% and 25%, and all of the pool for the
-lighter group once the other is idle. Then a coordinator is killed, and the lighter group's budget
+The group of weight 3 has two users, and that of weight 1 has six. Each group keeps 12 scans of
+the ad log in DATA running. The aim is shares within a tenth of 75% and 25%, and all of the pool
+for the lighter group once the other is idle. Then a coordinator is killed, and that group's budget
 must still stop it.
 """
 
@@ -21,7 +21,7 @@ SCAN = "SELECT country, count(DISTINCT device) FROM events WHERE auction_id % {}
 GROUPS = {"large": (3, 2), "small": (1, 6)}
 """The weight and the number of users of each."""
 DRAWS = itertools.count(1009)
-WARM_UP = 5.0
+SCANS, WARM_UP = 12, 5.0
 
 
 def keep_asking(url, user, must_stop):
@@ -57,7 +57,8 @@ def main():
         stops, askers = {name: Event() for name in GROUPS}, []
         for name, (weight, count) in GROUPS.items():
             db.set_group(name, weight=weight, users=(users := [f"{name}{n}" for n in range(count)]))
-            askers += (threads.submit(keep_asking, cluster.url, x, stops[name]) for x in users * 2)
+            for user in users * (SCANS // count):
+                askers.append(threads.submit(keep_asking, cluster.url, user, stops[name]))
         try:
             both = rates(db, args.seconds)
             print(f"the group of weight 3 had {both['large'] / sum(both.values()):.1%}")

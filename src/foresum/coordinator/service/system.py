@@ -73,9 +73,10 @@ class SystemTables:
 
     async def _make(self, name: str, caller: Caller) -> pa.Table:
         await self.pool.store.mirror.sync()
-        makers = self._jobs, self._tables, self._synopses, self._workers, self._users
-        sharing = self._groups.group_rows, self._groups.usage_rows
-        rows = await dict(zip(SCHEMAS, (*makers, *sharing), strict=True))[name](caller)
+        makers: list[Callable[[Caller], Awaitable[list[Row]]]]
+        makers = [self._jobs, self._tables, self._synopses, self._workers, self._users]
+        makers += self._groups.group_rows, self._groups.usage_rows
+        rows = await dict(zip(SCHEMAS, makers, strict=True))[name](caller)
         return await asyncio.to_thread(_table, SCHEMAS[name], rows)
 
     async def _jobs(self, caller: Caller, is_of_running: bool = False) -> list[Row]:

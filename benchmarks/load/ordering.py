@@ -1,101 +1,293 @@
-"""Replays the reads of shards in a large run's records, on a simulated pool.
+"""Replays a crowd that was measured on 496 machines, on a simulated pool of any size.
 
-python -m benchmarks.load.ordering RECORDS.jobs --error 3 --unevenness 2
+    python -m benchmarks.load.ordering --workers 256 --crowd crowd1
 
-The records are those of `scale/drive.py` on 100 machines. Each job needs as many seconds of the
-pool as it did to be ready there, and the real planners and workers schedule it. The ideal is one
-machine as fast as the whole pool, which serves the job that has least left.
+Each job needs as many seconds of the pool as it did there, and the real planners, relays and
+workers schedule it. A worker's messages take its core from its tasks, hosts differ in speed, and
+predictions are wrong. There are no disks, shuffles or shared bytes, and submits cost nothing. The
+limit is one machine as fast as the whole pool, which serves the cheapest job first.
 """
 
-import json
+import csv
+import gc
 import random
+import re
+from collections import Counter
+from contextlib import ExitStack
+from dataclasses import dataclass
 from pathlib import Path
 
 import click
 import numpy as np
+from msgspec import toml
 from msgspec.structs import replace
 
-from foresum.model.costs import SHARD_ROW_CPU
+from foresum.model import costs
 from foresum.model.job import Request
+from foresum.model.messages.tasks import RollupRead, ShardRead
 from foresum.model.synopses.synopsis import Synopsis
+from foresum.model.tuning import Tuning
+from foresum.planner.shards import cells
+from foresum.planner.stage import RunningStage
+from foresum.synopses.samples.holders import spread
+from foresum.synopses.shards import access
 from foresum.worker.work import Result
-from simulation.cluster import Cluster, table_of
+from simulation.cluster import Cluster, layer_of, table_of
 from simulation.counting import Query
 from simulation.meter import Lenient, Priced
+from simulation.network import End, Process
 from simulation.patching import patched
 from simulation.prices import Prices
 from simulation.scale import Setting, placed_shards
 from simulation.workers import Runner
 from simulation.world import World
 
-CHUNKS, CALL_CPU, TABLE_CPU, START = 2000, 0.004, 300.0, 2.0
-WARM_JOBS = 12
+RECORDS = Path(__file__).parents[2] / "journal/measurements/where-the-time-goes/jobs.csv"
+POOL_PRICE, BILLED = 1039 / 3600, 1.4
+"""Of a second of that pool, and how many times its limit each job was billed."""
+CPU_SHARE, CHUNKS, ROLLUPS, START = 0.68, 200, 6, 3.0
+"""A read of shards needs about this share of its time for CPU, and all of it for bytes."""
+CALM_JOBS, CALM_ROLLUPS = 16, 60
+WAIT = re.compile(r"wait until ready[^=]*= ([^;]*); longest on (\w+)")
+HOST_SHARE, PACKET_CPU, MESSAGE_CPU, SLICE_CPU = 0.7, 0.0005, 0.0003, 0.002
+"""What the host leaves of a core, and what the worker's own process takes of that."""
+
+
+@dataclass
+class Job:
+    path: str
+    at: float
+    size: float
+    """In seconds of the pool."""
+    later: float = 0.0
+    """What is left for the exact answer. That is played as a job which is ready from the start."""
+    cpu: float = 1.0
+    guess: float = 1.0
+    """Its true size over its predicted size."""
+
+
+def read_jobs(crowd: str, share: float, error: float, chance: random.Random) -> list[Job]:
+    jobs = []
+    for row in csv.DictReader(RECORDS.open()):
+        if row["load"] == crowd and chance.random() < share:
+            ready, exact = (float(row[c]) / POOL_PRICE / BILLED for c in ("cost_at_ready", "cost"))
+            path = "shards" if row["path"] == "shards" else "rollups"
+            at = sum(float(row[part]) for part in ("arrival", "submit", "compile"))
+            cpu, guess = CPU_SHARE * 1.6 ** chance.gauss(0, 1), error ** chance.gauss(0, 1)
+            jobs.append(Job(path, at, ready, exact - ready, cpu, guess))
+    return jobs
 
 
 class LenientCluster(Cluster):
     checker_kind = Lenient
 
 
-def ideal(arrivals: list[float], sizes: list[float]) -> list[float]:
-    left, delays, now = dict[int, float](), [0.0] * len(sizes), 0.0
-    for job, at in [*enumerate(arrivals), (-1, np.inf)]:
-        while left and now < at:
-            first = min(left, key=left.__getitem__)
-            served = min(left[first], at - now)
-            now, left[first] = now + served, left[first] - served
-            if not left[first]:
-                delays[first] = now - arrivals[first]
-                del left[first]
-        now, left[job] = at, sizes[job]
-    return delays
+class Crowd(Priced):
+    """Jobs are named by their places in `jobs`."""
+
+    def __init__(self, machines, unevenness: float, chance: random.Random) -> None:
+        speeds = {m.name: m.kind.cpu for m in machines}
+        self.cores, self.rate = sum(speeds.values()), 1e6 * sum(m.kind.read_mb_s for m in machines)
+        self.hosts = {name: unevenness ** chance.uniform(-0.5, 0.5) for name in speeds}
+        self.count, self.jobs, self.chance = 1 << (6 * len(machines)).bit_length(), [], chance
+        table = table_of([10**12] * CHUNKS)
+        shards = placed_shards(table, self.count, speeds)
+        super().__init__(table, Synopsis(table.summaries, shards=shards), {})
+        self.prices = Prices(*[0.0] * len(Prices._fields))
+        packs = layer_of(table, 0, max(1, len(machines) // 20), 400_000)
+        packs = [
+            replace(pack, id=f"{n}-{pack.id}", part=f"rollup-{n}", spans=(pack.chunks,))
+            for n in range(ROLLUPS)
+            for pack in packs
+        ]
+        self.packs = spread(packs, speeds)
+        self.taken, self.sent = Counter(), Counter()
+        """By node, the CPU that its messages have taken; and by kind, how many were sent."""
+
+    def add(self, job: Job) -> Request:
+        self.jobs.append(job)
+        self.queries[name := str(len(self.jobs) - 1)] = Query(
+            needs=None, is_rolled=job.path == "rollups"
+        )
+        return Request(name)
+
+    def job(self, plan) -> Job:
+        return self.jobs[int(plan.filter)]
+
+    def needs(self, job: Job) -> tuple[float, float]:
+        """The CPU and the bytes of all of it."""
+        share = job.size / max(1.0, job.cpu)
+        return share * job.cpu * self.cores, share * self.rate
+
+    def effort(self, plan, *_):
+        cpu, size = (
+            need / self.job(plan).guess / self.count for need in self.needs(self.job(plan))
+        )
+        return cpu / costs.SHARD_ROW_CPU / 2, size, cpu
+
+    def _prepare(self, usual, engine, source, plan, *rest):
+        synopsis = self.synopsis
+        if self.job(plan).path == "rollups":
+            part = f"rollup-{int(ROLLUPS ** self.chance.random()) - 1}"
+            own = [pack for pack in self.packs if pack.part == part]
+            rows = 1 + int(self.needs(self.job(plan))[0] / costs.ROLLUP_ROW_CPU / len(own))
+            self.rollup, self.synopsis = [replace(pack, rows=rows) for pack in own], None
+        try:
+            return super()._prepare(usual, engine, source, plan, *rest)
+        finally:
+            self.synopsis = synopsis
+
+    def perform(self, runner, step):
+        cpu, size = costs.SHARD_CALL_CPU, 0.0
+        for work in step.works:
+            whole = self.needs(self.job(work.job.spec.plan))
+            if isinstance(task := work.task, ShardRead):
+                share = len(task.shards) / self.count
+            elif isinstance(task, RollupRead):
+                share = ROLLUPS * len(task.packs) / len(self.packs)
+            else:
+                share = 0.0
+            cpu, size = cpu + costs.ITEM_CPU + share * whole[0], size + share * whole[1]
+        cpu *= self.chance.uniform(0.85, 1.15) / self.hosts[name := runner._node.name]
+        step.taken, self.taken[name] = self.taken[name], self.taken[name] + SLICE_CPU
+        products = [runner._product(work, step) for work in step.works]
+        return cpu / HOST_SHARE, Result(cpu, int(size), products)
+
+
+def contending(load: Crowd):
+    """Stand-ins by which a slice ends later for all that its worker's own process does."""
+    post, finish, steer = End.post, Runner._finish, Runner.steer
+
+    def posting(end, data):
+        load.taken.update({end.node.name: PACKET_CPU, end.far.node.name: PACKET_CPU})
+        load.sent["writes"] += 1
+        post(end, data)
+
+    def sending(node, message):
+        load.taken[node.name] += MESSAGE_CPU
+        load.sent[type(message).__name__] += 1
+
+    def hearing(node, _):
+        load.taken[node.name] += MESSAGE_CPU
+
+    def finishing(runner, ended, stint):
+        owed = (taken := load.taken[runner._node.name]) - ended.taken
+        if owed > 1e-6 and runner._computing.get(ended) is stint:
+            ended.taken = taken
+            runner._compute(ended, min(owed / HOST_SHARE, 10.0), stint[1])
+        else:
+            finish(runner, ended, stint)
+
+    def steering(runner, order):
+        order.slice.taken = load.taken[runner._node.name]
+        steer(runner, order)
+
+    def perform(runner, step):
+        return load.perform(runner, step)
+
+    yield patched(End, post=posting)
+    yield patched(Process, sent=sending, heard=hearing)
+    yield patched(Runner, _finish=finishing, steer=steering, _perform=perform)
+    yield patched(cells, LEAST_STANDING=256)  # so that a small pool can stand for a large one
+    yield patched(access, effort_of=load.effort)
+    yield patched(RunningStage, step=_demoting(RunningStage.step, load))
+
+
+def _demoting(step, load):
+    def demoting(stage, now):
+        if stage.dispatcher.is_urgent and load.job(stage.plan).path == "exact":
+            stage.dispatcher.demote(stage.shards.need(now))
+        return step(stage, now)
+
+    return demoting
+
+
+def play(cluster, load: Crowd, jobs: list[Job], to_exact: bool):
+    """Gives each job's seconds to ready, and those until all were exact."""
+    began, world = cluster.world.now, cluster.world
+    ran = [cluster.submit(load.add(job), f"{len(load.jobs)}", job.at) for job in jobs]
+    waiting = dict(enumerate(ran))
+    while waiting or (to_exact and cluster.unfinished()):
+        world.run(world.now + 0.1)
+        for n in [
+            n for n, each in waiting.items() if any(s.exact for s in each.snapshots.values())
+        ]:
+            if (job := jobs[n]).later > job.size / 5:
+                rest = Job("exact", 0.0, job.later, 0.0, job.cpu, job.guess)
+                cluster.submit(load.add(rest), waiting[n].job.user)
+            del waiting[n]
+    ends = (history.snapshots[max(history.snapshots)].elapsed for history in ran)
+    return np.array([job.at for job in jobs]) + list(ends), world.now - began
+
+
+def print_waits(cluster, jobs: list[Job], delays) -> None:
+    """Mean seconds on the critical paths, and the classes that held those up longest."""
+    planners = [cluster.world.nodes[name].planner for name in cluster.planners]
+    ids = list(cluster.checker.jobs)[CALM_JOBS + CALM_ROLLUPS :]
+    low, high = np.percentile(delays, [88, 97])
+    groups = {
+        "rollups": [n for n, job in enumerate(jobs) if job.path == "rollups"],
+        "near p95": [n for n, delay in enumerate(delays) if low <= delay <= high],
+    }
+    for title, own in groups.items():
+        waits, holders = Counter(), Counter()
+        for n in own:
+            for planner in (each for each in planners if ids[n] in each._ended):
+                for event in planner.story(ids[n]).events:
+                    if found := WAIT.match(event.text):
+                        parts = (part.rsplit(" ", 1) for part in found[1].split(", "))
+                        waits.update({name: float(s) / len(own) for name, s in parts})
+                        holders[cluster.machines[found[2]].kind.name] += 1
+        print(f"{title}:", *(f"{name} {s:.2f}" for name, s in waits.most_common(5)), dict(holders))
 
 
 @click.command()
-@click.argument("records", type=click.Path(exists=True, path_type=Path))
-@click.option("--error", default=3.0, help="The usual factor by which predictions are wrong.")
+@click.option("--crowd", default="crowd1", type=click.Choice(["crowd1", "crowd2", "crowd3"]))
+@click.option("--share", default=1.0, help="Of the crowd's jobs, that are played.")
+@click.option("--only", type=click.Choice(["shards", "rollups"]), help="Play just these jobs.")
+@click.option("--error", default=2.0, help="The usual factor by which predictions are wrong.")
 @click.option("--unevenness", default=2.0, help="The fastest real CPU over the slowest.")
-@click.option("--workers", default=100)
+@click.option("--sick", default=0, help="So many hosts are three times slower during the crowd.")
+@click.option("--workers", default=128)
+@click.option("--planners", default=4, help="Of each of three coordinators.")
+@click.option("--to-exact", is_flag=True, help="Go on until every job is exact.")
+@click.option("--tuning", default="", help="Settings in TOML, such as planner.move_patience=9.")
 @click.option("--seed", default=1)
-def main(records: Path, error: float, unevenness: float, workers: int, seed: int) -> None:
+def main(
+    crowd, share, only, error, unevenness, sick, workers, planners, to_exact, tuning, seed
+) -> None:
     chance, machines = random.Random(seed), Setting(workers).machines()
-    jobs = [j for j in map(json.loads, records.open()) if j.get("chunks", {}).get("layout")]
-    jobs.sort(key=lambda job: job["at"] + job["submit"])
-    speeds = {m.name: m.kind.cpu for m in machines}
-    price = sum(m.kind.price for m in Setting(100).machines())
-    real = {name: unevenness ** chance.uniform(-0.5, 0.5) for name in speeds}
-    rate = sum(speeds[name] * real[name] for name in speeds)
-    sizes = [job["cost_at_ready"] * 3600 / price for job in jobs]
-    guesses = (size * rate * error ** chance.gauss(0, 1) / TABLE_CPU for size in sizes)
-    counts = (min(max(1, round(share * CHUNKS)), CHUNKS) for share in guesses)
-    queries = {str(n): Query(needs=None, pruned=CHUNKS - own) for n, own in enumerate(counts)}
-    count = 1 << (5 * workers).bit_length()
-    shards = placed_shards(table := table_of([10**10] * CHUNKS), count, speeds)
-    span = replace(shards.spans[0], rows=int(TABLE_CPU / SHARD_ROW_CPU), size=0)
-    load = Priced(table, Synopsis(table.summaries, shards=replace(shards, spans=(span,))), queries)
-    load.prices = Prices(*[0.0] * len(Prices._fields))
-
-    def perform(runner, step):
-        shares = (sizes[int(w.job.spec.plan.filter)] * len(w.task.shards) for w in step.works)
-        cpu = sum(CALL_CPU + share * rate / count for share in shares)
-        cpu *= chance.uniform(0.85, 1.15) / real[runner._node.name]
-        return cpu, Result(cpu, 0, [runner._product(work, step) for work in step.works])
-
-    with load.installed(), patched(Runner, _perform=perform):
-        cluster = LenientCluster(World(seed), load, machines, 1, 3)
-        arrivals = [job["at"] + job["submit"] for job in jobs]
-        middling = [f"{n}" for n, size in enumerate(sizes) if 0.15 < size < 0.5]
-        for turn in range(WARM_JOBS):
-            cluster.submit(Request(chance.choice(middling)), "warm", START + turn)
-        cluster.settle(1000)
-        ran = [cluster.submit(Request(f"{n}"), f"{n}", at) for n, at in enumerate(arrivals)]
-        cluster.settle(1000)
-    ends = [history.snapshots[max(history.snapshots)] for history in ran]
-    delays, best = np.array([end.elapsed for end in ends]), np.array(ideal(arrivals, sizes))
-    ratios = (delays / best)[np.array(sizes) > 0.2]
-    for name, values in ("ideal", best), ("simulated", delays), ("ratio, over 0.2 s", ratios):
-        print(f"{name}: p50, p80, p95 and most", np.percentile(values, [50, 80, 95, 100]).round(2))
-    spent = sum(end.cost for end in ends) * 3600 / sum(m.kind.price for m in machines)
-    print(f"cost over the work: {spent / sum(sizes):.2f}")
+    load, jobs = Crowd(machines, unevenness, chance), read_jobs(crowd, share, error, chance)
+    jobs = [job for job in jobs if only in (None, job.path)]
+    gc.disable()
+    with ExitStack() as stack:
+        for each in load.installed(), *contending(load):
+            stack.enter_context(each)
+        cluster = LenientCluster(
+            World(seed, toml.decode(tuning, type=Tuning)), load, machines, 3, planners
+        )
+        cluster.world.run(START)
+        calm = [Job("shards", 0.25 * n, 0.07) for n in range(CALM_JOBS)]
+        play(cluster, load, [Job("rollups", 0.02 * n, 0.003) for n in range(CALM_ROLLUPS)], True)
+        lone, _ = play(cluster, load, calm, True)
+        load.sent.clear()
+        for name in chance.sample(sorted(load.hosts), sick):
+            load.hosts[name] /= 3
+        before = load.taken.copy()
+        delays, seconds = play(cluster, load, jobs, to_exact)
+    is_rolled = np.array([job.path == "rollups" for job in jobs])
+    limit = np.sort([job.size for job in jobs])[: len(jobs) * 95 // 100].sum()
+    print(f"lone {np.median(lone - [job.at for job in calm]):.3f} s; limit {limit:.1f} s", end="; ")
+    for name, own in ("all", delays), ("rollups", delays[is_rolled]):
+        print(
+            name,
+            "p50 {:.2f} p95 {:.2f} last {:.1f};".format(*np.percentile(own, [50, 95, 100])),
+            end=" ",
+        )
+    most = max((load.taken - before)[m.name] for m in machines) / seconds
+    print(f"ended at {seconds:.1f} s; messages took up to {most:.0%} of a core")
+    print_waits(cluster, jobs, delays)
+    print(", ".join(f"{kind} {count:,}" for kind, count in load.sent.most_common(9)))
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from itertools import cycle
+from math import inf
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -23,9 +24,11 @@ from foresum.planner.packs.merging import MergeTree
 from foresum.planner.shards import cells as shard_cells
 from foresum.synopses.samples.holders import spread
 from foresum.wire import Link
+from foresum.worker.network.relay import Relay
 from simulation import faults
 from simulation.cluster import Cluster, layer_of, table_of
 from simulation.counting import Counting, Query
+from simulation.network import End
 from simulation.planners import PlannerNode
 from simulation.scale import placed_shards
 from simulation.workers import Machine
@@ -246,6 +249,48 @@ def test_a_crowd_spares_the_relays_and_one_job_does_not(pool):
     cluster.settle(120)
     assert all(job.snapshots[job.progress.version].shards for job in jobs)
     assert cluster.finish("scan").exact and {m.cpu for m in known.machines.values()} == {0.6}
+
+
+def crowd_on_shards(cluster):
+    """Gives when the jobs ended, in order."""
+    jobs = [cluster.submit(Request("scan"), f"user {n}") for n in range(14)]
+    cluster.settle(300)
+    assert all(job.snapshots[job.progress.version].shards for job in jobs)
+    return sorted(job.snapshots[job.progress.version].elapsed for job in jobs)
+
+
+def test_a_crowd_moves_the_shards_of_a_member_that_falls_behind(pool, monkeypatch):
+    monkeypatch.setattr(shard_cells, "LEAST_STANDING", 0)
+    cluster = pool(shards=128)
+    known = cluster.node.planner.pool
+    name = min(cluster.machines.keys() - known.cells.keys())
+    known.duplicates.spend(10**9)
+    cluster.machines[name].slow_until = inf
+    assert crowd_on_shards(cluster)[7] < 4.5
+    assert known.machines[name].stamina < 1
+
+
+def test_in_a_crowd_a_relays_orders_share_their_writes(pool, monkeypatch):
+    cluster, post, writes = pool(shards=128), End.post, Counter()
+    monkeypatch.setattr(End, "post", lambda end, data: (writes.update([key]), post(end, data)))
+    key = "shared"
+    shared = crowd_on_shards(cluster)
+    monkeypatch.setattr(Relay, "_delay_of", lambda *_: 0.0)
+    key = "apart"
+    apart = crowd_on_shards(cluster)
+    assert writes["shared"] < writes["apart"] - 14 * 32 / 2 and shared[-1] < 1.15 * apart[-1]
+
+
+def test_relays_learn_their_members_speeds_and_tell_the_planner(pool):
+    cluster = pool(shards=128)
+    known = cluster.node.planner.pool
+    name = min(cluster.machines.keys() - known.cells.keys())
+    known.duplicates.spend(10**9)
+    for _ in range(4):
+        cluster.machines[name].slow_until = cluster.world.now + 0.5
+        cluster.finish("scan")
+    ratios = sorted((machine.speed_ratio, name) for name, machine in known.machines.items())
+    assert ratios[0][1] == name and ratios[0][0] < 0.75 < ratios[1][0]
 
 
 def test_when_all_relays_fall_silent_only_a_few_are_given_up(pool):

@@ -66,3 +66,11 @@ def test_the_planner_has_recruits_fetch_the_pack_down_a_tree():
     parents = [holders.sources(order.pack, name)[0] for name, order in orders.items()]
     assert len(orders) == 6 and max(map(parents.count, parents)) == holders.FAN
     assert all(parent in o.peers for parent, o in zip(parents, orders.values(), strict=True))
+
+
+def test_a_crowd_reads_no_pack_on_a_relay_and_recruits_none():
+    relays, machines = {f"w{number}" for number in range(30)}, pool()
+    assert Recruits(relays).readers(PACK, machines, 0.0) == PACK.holders
+    assert Recruits({"w0"}).readers(PACK, machines, 0.0, is_crowded=True) == ("w1",)
+    [recruit] = Recruits(relays).readers(PACK, machines, 0.0, is_crowded=True)
+    assert recruit not in relays

@@ -361,3 +361,14 @@ def test_a_distinct_count_shares_no_scan_until_its_values_have_proved_few():
     rig.run()
     assert len(rig.steps[1].works) == 1
     assert all(work.job.time_rate for work in rig.steps[-1].works)
+
+
+def test_exact_work_waits_for_a_crowd_that_is_not_ready_but_not_for_ever():
+    rig = Rig(FAST)
+    rig.assign("tail", "sweep", unshared(1000, 0), "bob")
+    for n in range(100):
+        rig.assign(f"j{n}", "sweep", unshared(40), f"user{n}", urgent=True, need=1.0)
+    rig.run(until=30)
+    assert scanned(rig, "tail") <= 1
+    rig.run(until=60)
+    assert scanned(rig, "tail") * rig.chunk_cpu == approx(0.15 * 28, rel=0.1)

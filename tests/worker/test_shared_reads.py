@@ -112,7 +112,7 @@ def planned(rig, job, shards, need, columns=("x",)):
     """Each shard is worth 30 ms of a core, and has bytes that take longer than that to read."""
     task = replace(READ, shards=list(range(shards)), size=shards * 6_000_000, work=0.03)
     plan = replace(PLAN, columns=columns)
-    rig.assign(job, "sweep", task, user=job, plan=plan, urgent=True, need=need)
+    return rig.assign(job, "sweep", task, user=job, plan=plan, urgent=True, need=need)
 
 
 def test_jobs_go_in_the_order_of_their_needs_whatever_this_workers_shares():
@@ -150,3 +150,24 @@ def test_a_small_job_passes_the_equally_small_part_of_a_large_read_of_rollups():
         rig.assign(job, "early", task, user=job, urgent=True, need=need)
     rig.run(0.005)
     assert rig.steps[1].works[0].job.name == "small"
+
+
+def test_only_a_read_that_has_not_begun_is_given_back():
+    rig = Rig(CLASSES["cheap"])
+    numbers = {job: planned(rig, job, 2, need=0.4, columns=(job,)) for job in ("begun", "queued")}
+    rig.run(0.01)
+    for job, number in numbers.items():
+        rig.send(Recall(job, number, 2, spares_begun=True))
+    rig.run()
+    assert [type(outcome) for outcome in rig.outcomes("begun")] == [ShardsCounted]
+    assert [outcome.chunks for outcome in rig.outcomes("queued")] == [ChunkSet([0, 1])]
+
+
+def test_ready_jobs_share_their_passes_and_a_new_job_passes_them():
+    rig, task = Rig(CLASSES["cheap"]), replace(READ, size=25_000_000, work=0.15)
+    for job in JOBS[:20]:
+        rig.assign(job, "sweep", task, user=job, urgent=False, need=1.0)
+    rig.run(1.5)
+    planned(rig, "new", 1, need=0.2)
+    rig.run()
+    assert rig.ended("new") < 1.8 and rig.now < 20 / 4

@@ -68,9 +68,17 @@ class PlannerTuning(Section, frozen=True):
     crowd_users: int = 8
     """With so many users waiting on the median worker, every job is swept."""
 
+    # Members of a cell that fall behind a crowd
+    moved_share: float = 0.13
+    move_patience: float = 1.0
+    """A read of shards is moved if it is among this last share of its peers, and is still queued so
+    long after the others have ended. Each move costs messages, which slow the relays."""
+    behind_seconds: float = 1.5
+    """Its worker then counts as so far behind, and for so long."""
+
     # Crowds in a pool that has cells
     relay_crowd: int = 8
-    busy_relay_cpu: float = 0.45
+    busy_relay_cpu: float = 0.3
     """With so many jobs on a planner, a relay's own tasks are taken to get so much of its core."""
     crowd_hedged_share: float = 0.1
     """Then what cells owe of a job's shards is duplicated only once it is down to this share."""
@@ -264,6 +272,9 @@ class WorkerTuning(Section, frozen=True):
     """Urgent work may have the whole machine for so long before the floor is owed."""
     ahead_of_samples: float = 0.2
     """The jobs that a table's first samples would make ready may delay those by this share."""
+    crowd_users: int = 4
+    crowd_seconds: float = 30.0
+    """While so many users' jobs are not ready, the floor is owed this much later."""
     sharing_factor: float = 4.0
     """A job may join a scan if its usage is at most so many times that of the scan's leader."""
 
@@ -276,6 +287,8 @@ class WorkerTuning(Section, frozen=True):
     wide_stretch: float = 10.0
     """Multiples of those: while a job's speed is unknown; for ranked chunks, whose results steer
     the next ranking; and for large state, where groups that meet in a slice are sent only once."""
+    pass_seconds: float = 3.0
+    """About the most that other ready jobs may add to a read of shards, by sharing its bytes."""
     quantum: float = 0.1
     """How often the queue is looked at again while a slice runs."""
 

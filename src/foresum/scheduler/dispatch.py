@@ -203,16 +203,17 @@ class Dispatcher:
         peers: Iterable[str] = (),
         pace: float = 0.0,
         files: dict[str, list[Chunk]] | None = None,
+        may_move: bool = False,
     ) -> int:
         """The arguments are as in a `Delegation`."""
         order = self._assign(cell, lane, task, peers, now)
-        delegation = Delegation(cell.relay, order, shares, self.table, pace, files or {})
+        delegation = Delegation(cell.relay, order, shares, self.table, pace, files or {}, may_move)
         self._outlet.to_worker(cell.relay, delegation)
         cell.take_task(now, self.tuning.cells.silence)
         return order.number
 
-    def recall(self, number: int, chunks: int) -> None:
-        self._tell(self.open[number], Recall(self._key, number, chunks))
+    def recall(self, number: int, chunks: int, *, spares_begun: bool = False) -> None:
+        self._tell(self.open[number], Recall(self._key, number, chunks, spares_begun))
 
     def demote(self, need: float) -> None:
         """The job is ready, so the work that it has out yields to that of jobs which are not."""

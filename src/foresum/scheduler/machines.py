@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 from math import inf
-from statistics import median
+from statistics import geometric_mean, median, median_low
 from typing import Literal
 
 from cachetools import LRUCache
@@ -14,6 +14,11 @@ from foresum.model.messages.tasks import Report
 
 Queue = Literal["early", "urgent", "sweep"]
 """What a task waits behind: small urgent work, all urgent work, or everything."""
+SPEED_TRUST, MOST_CHANGE = 0.3, 2.0
+"""A read moves its worker's speed this far towards its own, which counts up to this factor."""
+SETBACK, RECOVERY, LEAST_STAMINA = 0.93, 0.03, 0.3
+"""A worker keeps this share of its stamina when it falls behind. Each standing plan of a crowd then
+gives back this share of what it lacks."""
 
 
 @dataclass(slots=True, eq=False)
@@ -41,6 +46,10 @@ class Machine:
     draining: bool = False
     late_until: dict[str, float] = field(default_factory=dict)
     """By user, until when it counts as late with their work."""
+    behind_until: float = 0.0
+    """Until when it counts as behind the others, for having given back a read of shards."""
+    stamina: float = 1.0
+    """The share of its speed that it has been found to keep in a crowd."""
     heard: float = 0.0
     is_relayed: bool = False
     cell: "Cell | None" = None
@@ -96,6 +105,14 @@ class Machine:
         self.reads_free = max(min(self.reads_free, self.early_free), now + load.read_backlog)
         self.users = load.users
 
+    def fall_behind(self, until: float) -> None:
+        self.behind_until, self.stamina = until, max(SETBACK * self.stamina, LEAST_STAMINA)
+
+    def recover(self) -> float:
+        """Gives its stamina, which is then taken to be a little greater."""
+        was, self.stamina = self.stamina, self.stamina + RECOVERY * (1 - self.stamina)
+        return was
+
     def observe(self, speed_ratio: float, trust: float = 0.1) -> None:
         """Learn slowly, since chunks differ too, and lean back towards the class's speed."""
         seen, known = min(max(speed_ratio, 0.05), 2.0), self.speed_ratio
@@ -117,3 +134,14 @@ class Cell(Machine):
 
 def usual_users(machines: dict[str, Machine]) -> float:
     return median([machine.users for machine in machines.values()] or [0])
+
+
+def compare_speeds(slowness: dict[Machine, float]) -> None:
+    """Learn from each one's time over its prediction, for like parts of one job."""
+    usual = median_low(slowness.values())
+    changes = {
+        m: min(max(usual / own, 1 / MOST_CHANGE), MOST_CHANGE) for m, own in slowness.items()
+    }
+    mean = geometric_mean(changes.values())
+    for machine, change in changes.items():
+        machine.observe(machine.speed_ratio * (change / mean) ** SPEED_TRUST, trust=1.0)

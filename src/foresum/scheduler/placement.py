@@ -15,6 +15,8 @@ T = TypeVar("T")
 LEAST_GAIN = 1e-9
 MOVABLE = 32
 """So many of a taker's items are weighed for a move."""
+STEP_ITEMS, STEP_MOVES = 4096, 64
+"""One step of `balancing` deals so many items, or tries so many moves."""
 
 
 @dataclass
@@ -131,7 +133,9 @@ class Taker(NamedTuple):
     """Its finish time counts so many times."""
 
 
-def balance(choices: Mapping[int, tuple[str, ...]], takers: Mapping[str, Taker]) -> Placement[int]:
+def balancing(
+    choices: Mapping[int, tuple[str, ...]], takers: Mapping[str, Taker]
+) -> Steps[Placement[int]]:
     """Give each of many items of one size to one of its `choices`, so as to level finish times.
 
     Each item begins at its `usual` choice, and only as many move as must. So a worker reads much
@@ -139,14 +143,19 @@ def balance(choices: Mapping[int, tuple[str, ...]], takers: Mapping[str, Taker])
     """
     result = Placement[int]()
     shares: dict[str, list[int]] = {name: [] for name in takers}
-    for item, names in choices.items():
+    for count, (item, names) in enumerate(choices.items(), 1):
         (shares[usual(item, names)] if names else result.stranded).append(item)
-    _Levelling(choices, takers, shares).run()
+        if not count % STEP_ITEMS:
+            yield
+    yield from _Levelling(choices, takers, shares).run()
     for name, own in shares.items():
         if own:
             result.assignments[name] = own
             result.finish[name] = takers[name].start + len(own) * takers[name].each
     return result
+
+
+balance = at_once(balancing)
 
 
 def usual(item: int, names: tuple[str, ...]) -> str:
@@ -169,11 +178,14 @@ class _Levelling:
             for name, t in takers.items()
         }
 
-    def run(self) -> None:
+    def run(self) -> Steps[None]:
         """Until some taker proves to be stuck, another may pass an item on to make room for one."""
         ends, shares, hops = self._ends, self._shares, 2
         latest = sorted((-end, name) for name, end in ends.items())
+        turns = 0
         while latest:
+            if not (turns := turns + 1) % STEP_MOVES:
+                yield
             end, name = heapq.heappop(latest)
             if -end != ends[name] or not shares[name]:
                 continue

@@ -65,7 +65,7 @@ class Pool:
         """Whether it has cells, and the planner has so many jobs that their relays are busy."""
         self.chores: deque[Steps[None]] = deque()
         """What jobs that have ended have yet to tell the workers."""
-        self.recruits = Recruits()
+        self.recruits = Recruits(self.cells)
         self.duplicates = DuplicateBudget(tuning, self.machines)
         self._usable: dict[str, Machine] = {}
         self._speed: tuple[object, float] = None, 0.0

@@ -10,7 +10,7 @@ that is read again and again also gains recruits beforehand, which fetch it whil
 """
 
 import zlib
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from itertools import islice
 
 from cachetools import TTLCache
@@ -37,8 +37,9 @@ STRIDE = 7919
 class Recruits:
     """One for all of a planner's jobs."""
 
-    def __init__(self) -> None:
-        self._now = 0.0
+    def __init__(self, relays: Container[str] = ()) -> None:
+        """`relays` are never recruited, as a crowd's messages take their cores."""
+        self._now, self._relays = 0.0, relays
         self._of = TTLCache[str, tuple[str, ...]](KEPT_PACKS, KEPT_SECONDS, lambda: self._now)
         self._reads = TTLCache[str, int](KEPT_PACKS, KEPT_SECONDS, lambda: self._now)
         self._fetching = TTLCache[tuple[str, str], None](
@@ -64,16 +65,19 @@ class Recruits:
         self._fetching.update(dict.fromkeys((pack.id, name) for name in new))
         return new
 
-    def readers(self, pack: Pack, usable: Mapping[str, Machine], now: float) -> tuple[str, ...]:
-        """Its holders and recruits, with one more if all are busy."""
+    def readers(
+        self, pack: Pack, usable: Mapping[str, Machine], now: float, is_crowded: bool = False
+    ) -> tuple[str, ...]:
+        """Its holders and recruits, with one more if all are busy. In a crowd, relays are."""
         self._now = now
         recruits = self._of.get(pack.id, ())
-        readers = pack.holders + recruits
+        holders = tuple(n for n in pack.holders if not (is_crowded and n in self._relays))
+        readers = holders + recruits
         if pack.holders[0] not in usable or len(recruits) >= MOST_RECRUITS:
             return readers
         fetching = costs.FETCH_SECONDS + pack.size * costs.FETCH_BYTE_SECONDS
         decoding, soonest = costs.QUERY_CPU + pack.rows * DECODED_ROW_CPU, float("inf")
-        ready = pack.holders + tuple(n for n in recruits if (pack.id, n) not in self._fetching)
+        ready = holders + tuple(n for n in recruits if (pack.id, n) not in self._fetching)
         for names in ready, readers:
             for machine in filter(None, map(usable.get, names)):
                 if (soonest := min(soonest, machine.read_wait(now))) < GAIN * (fetching + decoding):
@@ -92,5 +96,6 @@ class Recruits:
         names, first = self._sorted[1], zlib.crc32(pack.id.encode())
         order = (names[(first + step * STRIDE) % len(names)] for step in range(len(names)))
         others = (usable[name] for name in order if name not in readers)
+        others = (machine for machine in others if machine.name not in self._relays)
         slowest = SLOWEST * usable[pack.holders[0]].hello.machine.cpu
         return list(islice((m for m in others if m.hello.machine.cpu >= slowest), count))

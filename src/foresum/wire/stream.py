@@ -21,6 +21,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import lru_cache
+from math import inf
 from typing import cast
 
 from msgspec import Struct
@@ -69,6 +70,7 @@ class Stream(asyncio.Protocol):
         self._unread: list[bytes] = []
         self._lacking = HEADER.size
         self._is_greeted = self._is_reading = self._owes_flush = self._has_written = False
+        self._flush_by = inf
         self._why_closed = "the link closed"
         self.closed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
@@ -103,6 +105,7 @@ class Stream(asyncio.Protocol):
 
     def flush(self) -> None:
         frames, self._gathered, self._owes_flush = self._gathered, [], False
+        self._flush_by = inf
         if frames and not self._transport.is_closing():
             self._transport.writelines(frames)
             self.allowances.sent += sum(map(len, frames))
@@ -114,6 +117,17 @@ class Stream(asyncio.Protocol):
         else:
             self._has_written = True
             self.closed.get_loop().call_soon(self._end_turn)
+            self.flush()
+
+    def flush_within(self, seconds: float) -> None:
+        """What has been gathered leaves with the next write, or else after so long."""
+        loop = self.closed.get_loop()
+        if (due := loop.time() + seconds) < self._flush_by:
+            self._flush_by = due
+            loop.call_at(due, self._flush_if_due, due)
+
+    def _flush_if_due(self, due: float) -> None:
+        if due == self._flush_by:
             self.flush()
 
     def _end_turn(self) -> None:

@@ -169,4 +169,5 @@ def _order(work: Work, begun: Slice, is_behind: bool) -> Order[Any]:
             job.name, job.spec, task, work.inputs, work.run, cuts_first, ahead, job.is_frugal
         )
     is_frugal = work.job.is_frugal and work.failures == 1  # later tries have all the memory again
-    return Order(work.job.name, work.job.spec, work.task, work.inputs, is_frugal=is_frugal)
+    what = work.job.name, work.job.spec, work.task, work.inputs
+    return Order(*what, is_frugal=is_frugal, is_urgent=work.is_urgent)

@@ -269,6 +269,11 @@ class Tasks:
         self._out.append(Prepare(work))
 
     def _recall(self, origin: int, work: Work | None, order: Recall, now: float) -> None:
+        if order.spares_begun:
+            if work and work.slice is None and isinstance(task := work.task, ShardRead):
+                self.report(work, partial(Released, ChunkSet(task.shards)))
+                self.end(work)
+            return
         if work is not None and not work.is_scan:
             self.end(work)
             return

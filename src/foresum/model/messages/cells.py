@@ -61,6 +61,8 @@ class Delegation(Struct, frozen=True):
     """The seconds that a scan is expected to take for each byte, at full speed."""
     files: dict[str, list[Chunk]] = {}
     """By member, the `files` of its read of shards."""
+    may_move: bool = False
+    """Whether a member that falls behind a crowd gives its shards back."""
 
 
 class MemberLoad(Struct, frozen=True, array_like=True):

@@ -352,6 +352,8 @@ class Recall(Struct, frozen=True, tag=True):
     job: str
     number: int
     count: int
+    spares_begun: bool = False
+    """If so, a read of shards is `Released` if it is still queued, and otherwise goes on."""
 
 
 class Forget(Struct, frozen=True, tag=True):

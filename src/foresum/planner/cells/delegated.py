@@ -15,6 +15,7 @@ from typing import cast
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap
 
+from foresum.model import costs
 from foresum.model.codec import ChunkSet
 from foresum.model.messages.cells import CellOutcome, Delegation
 from foresum.model.messages.tasks import (
@@ -38,10 +39,10 @@ from foresum.planner.packs.merging import MergeTree, Partial, Then
 from foresum.planner.packs.reads import PackTask, Reads, items_of, part_of
 from foresum.planner.scans.stealing import Stealing
 from foresum.planner.scans.tasks import Reporting, Scans
-from foresum.planner.shards.reads import HEDGE_SLACK
+from foresum.planner.shards.reads import CROWD, HEDGE_SLACK, TELLING_CPU
 from foresum.scheduler import Attempt, Policy, TaskSet
 from foresum.scheduler.dispatch import Dispatcher
-from foresum.scheduler.machines import Machine
+from foresum.scheduler.machines import Machine, compare_speeds
 
 
 @dataclass
@@ -246,7 +247,8 @@ class DelegatedShards(TaskSet):
     """A split is one shard, which only the member that was given it may read.
 
     It reports once, unless a member is late: then at once with the rest, so that the planner can
-    turn to the other holders. A last `Failed` lists the shards that members could not read.
+    turn to the other holders. A last `Failed` lists the shards that members could not read. Those
+    of a member that has fallen behind a crowd are `Released` meanwhile.
     """
 
     def __init__(self, site: Site, order: Assign, delegation: Delegation) -> None:
@@ -257,11 +259,13 @@ class DelegatedShards(TaskSet):
         self._digests: list[Run] = []
         self._tree: MergeTree | None = None
         self._began, self._late_at, self.is_over = site.clock(), inf, False
+        self._move_at, self._observed = inf, dict[Machine, float]()
         usable = self.machines(self._began)
         for name, share in delegation.shares.items():
             if name in usable:
                 self._ask(usable[name], share, delegation.files.get(name, []))
-        self._half = len(self.attempts) // 2
+        self._half, last = len(self.attempts) // 2, site.dispatcher.tuning.planner.moved_share
+        self._movable = max(1.0, last * len(self.attempts)) if delegation.may_move else -1.0
 
     def cost(self, split: int) -> float:
         return 0.0
@@ -270,11 +274,19 @@ class DelegatedShards(TaskSet):
         assert isinstance(outcome, ShardsCounted)
         self._pending += [Partial(run, []) for run in (*outcome.runs, *outcome.held)]
         self._digests += outcome.digests
+        self._compare(self.dispatcher.machines[worker], len(splits), outcome.seconds)
         if len(self.attempts) <= self._half:
             self._late_at, self._half = now + (now - self._began) + HEDGE_SLACK, -1
+        if len(self.attempts) <= self._movable and self.dispatcher.is_urgent:
+            self._move_at, self._movable = now + self.dispatcher.tuning.planner.move_patience, -1
 
     def hear(self, outcome: Outcome, now: float) -> None:
         attempt = self.attempts[outcome.number]
+        if isinstance(outcome, Released):
+            self._unreported -= outcome.chunks
+            self._strike(attempt, outcome.chunks)
+            self._site.report(partial(Released, outcome.chunks, number=self._number))
+            return
         runs: list[Run | Held] = (
             [*outcome.runs, *outcome.held] if isinstance(outcome, ShardsCounted) else []
         )
@@ -298,10 +310,22 @@ class DelegatedShards(TaskSet):
     def step(self, now: float) -> float:
         if self.is_over or _is_merging(self._tree):
             return inf
+        if now >= self._move_at:
+            self._move_at = inf
+            for attempt in self.attempts.values():
+                self.dispatcher.recall(attempt.number, len(attempt.left), spares_begun=True)
         if now >= self._late_at or not self.attempts:
             parts, self._pending, self._late_at = self._pending, [], inf
             self._tree = self._site.merge_runs(parts, self._task.inline_rows, self._deliver)
-        return self._late_at
+        return min(self._late_at, self._move_at)
+
+    def _compare(self, member: Machine, shards: int, seconds: float) -> None:
+        """Learn the members' speeds, unless a crowd's messages take their time."""
+        cpu = seconds * member.speed - costs.SHARD_CALL_CPU
+        if member.users < CROWD and cpu > TELLING_CPU / 4:
+            self._observed[member] = cpu / shards
+        if not self.attempts and len(self._observed) > len(self.dispatcher.machines) / 2:
+            compare_speeds(self._observed)
 
     def _ask(self, member: Machine, shards: list[int], files: list[Chunk]) -> None:
         whole, now, part = self._task, self._began, len(shards) / len(self._task.shards)

@@ -48,6 +48,7 @@ from foresum.scheduler.pool import Pool
 
 SURPRISE, LEAST_SURPRISE = 0.25, 0.02
 """A member's load is reported if it is off by this share of its wait, and so many seconds more."""
+SPEED_SURPRISE = 0.05
 PAYERS_KEPT = 8192
 Delegated = DelegatedScan | DelegatedRead | DelegatedShards
 
@@ -61,6 +62,7 @@ class Client:
     tables: LRUCache[str, dict[int, Chunk]] = field(default_factory=lambda: LRUCache(KNOWN_TABLES))
     told: dict[str, tuple[float, float, float]] = field(default_factory=dict)
     """By member that answers: when the planner was last told that its queues will be empty."""
+    told_speeds: dict[str, float] = field(default_factory=dict)
     spent: dict[str, float] = field(default_factory=dict)
 
 
@@ -195,8 +197,9 @@ class Scheduler:
                 abs(max(0.0, old - now) - wait) - SURPRISE * wait
                 for old, wait in zip(was, waits, strict=True)
             )
-            if max(errors) > LEAST_SURPRISE:
-                client.told[name] = frees
+            drift = abs(machine.speed_ratio - client.told_speeds.get(name, 1.0))
+            if max(errors) > LEAST_SURPRISE or drift > SPEED_SURPRISE:
+                client.told[name], client.told_speeds[name] = frees, machine.speed_ratio
                 rest = machine.users, machine.speed_ratio, max(0.0, machine.reads_free - now)
                 surprises.append(MemberLoad(name, waits[0], waits[1], waits[2], *rest))
         speed = speed or 1.0

@@ -61,7 +61,8 @@ class Reads(RacingSet):
         dispatcher, usable = self.dispatcher, self.machines(now)
         for split, item in enumerate(self._items):
             if isinstance(item, Pack):
-                names = dispatcher.pool.recruits.readers(item, usable, now)
+                pool = dispatcher.pool
+                names = pool.recruits.readers(item, usable, now, pool.is_crowded)
                 stride = max(1, len(names) // max(FEW_READERS, WEIGHED_READERS // len(self._items)))
                 self._preferred[split] = names[(split + int(now * 1e6)) % stride :: stride]
         if isinstance(self._task, RollupRead) and usable:

@@ -5,10 +5,12 @@ some members are late, it first reports the others', and the rest is then duplic
 read. Whatever a cell fails to read goes straight to a holder.
 
 To weigh thousands of holders would take longer than to read their shards. So a large read follows a
-*standing plan*, which shares out the shards by speed and price alone, and which all jobs use.
+*standing plan*, which shares out the shards by learned speed and price, and which all jobs use.
+
+A crowd shows which members cannot keep up. Their cell gives back the reads that they have not
+begun, and those are shared out again, once. That wastes no work, as a duplicate would.
 """
 
-from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain
 from math import inf
@@ -18,14 +20,15 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from foresum.model.messages.tasks import ALL_ROWS, Failed, Outcome
+from foresum.model.messages.tasks import ALL_ROWS, Failed, Lane, Outcome, Released
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.budgets.budget import Budget
 from foresum.planner.context import Context
-from foresum.planner.shards.reads import ShardReads
+from foresum.planner.shards.reads import ShardReads, weight_of
 from foresum.scheduler import Attempt, TaskSet
-from foresum.scheduler.machines import Cell
+from foresum.scheduler.machines import Cell, Machine
 from foresum.scheduler.pacing import Steps, step_on
+from foresum.scheduler.placement import Taker, balancing
 from foresum.scheduler.pool import Pool
 from foresum.synopses.shards.access import ShardPath
 
@@ -33,7 +36,8 @@ LEAST_STANDING = 512
 """A read of fewer shards is placed by the holders' loads."""
 STEP_SHARDS = 512
 """One step sends about so many, or plans four times as many."""
-PLAN_SECONDS, PLANS_KEPT, CELLS_HELPED = 30.0, 16, 2
+PLAN_SECONDS, CROWD_PLAN_SECONDS = 30.0, 3.0
+PLANS_KEPT, CELLS_HELPED = 16, 2
 
 Shares = dict[str, list[int]]
 
@@ -42,28 +46,21 @@ class _StandingPlan:
     def __init__(
         self, holders: Sequence[tuple[str, ...]], pool: Pool, is_thrifty: bool, now: float
     ) -> None:
-        self.holders, self.until = holders, now + PLAN_SECONDS
+        self.holders = holders
+        self.until = now + (CROWD_PLAN_SECONDS if pool.is_crowded else PLAN_SECONDS)
         self.shares: Shares = {}
-        steps = defaultdict[str, float](lambda: inf)
-        for name, machine in pool.usable(now).items():
-            kind = machine.hello.machine
-            weight = kind.price / kind.cpu if is_thrifty and kind.price else 1.0
-            steps[name] = weight / machine.cpu
-        self.making: Steps[None] | None = self._make(steps)
+        self.making: Steps[None] | None = self._make(pool.usable(now), pool.is_crowded, is_thrifty)
 
-    def _make(self, steps: defaultdict[str, float]) -> Steps[None]:
-        """`steps` has what one more shard adds to each worker's end."""
-        ends, owners = steps.copy(), [""] * len(self.holders)
-        for shard, names in chain(enumerate(self.holders), enumerate(self.holders)):
+    def _make(self, usable: dict[str, Machine], is_crowded: bool, is_thrifty: bool) -> Steps[None]:
+        takers, choices = {}, dict[int, tuple[str, ...]]()
+        for name, machine in usable.items():
+            speed = machine.speed * (machine.recover() if is_crowded else 1.0)
+            takers[name] = Taker(0.0, 1 / speed, 0.0, weight_of(machine, is_thrifty))
+        for shard, names in enumerate(self.holders):
             if not shard % (4 * STEP_SHARDS):
                 yield
-            if steps[owners[shard]] < inf:  # the second pass knows the later shards
-                ends[owners[shard]] -= steps[owners[shard]]
-            owner = owners[shard] = min(names, key=ends.__getitem__, default="")
-            ends[owner] += steps[owner]
-        yield
-        for shard, owner in enumerate(owners):
-            self.shares.setdefault(owner, []).append(shard)
+            choices[shard] = tuple(filter(takers.__contains__, names))
+        self.shares = (yield from balancing(choices, takers)).assignments
 
 
 _plans = WeakKeyDictionary[Pool, LRUCache[object, _StandingPlan]]()
@@ -76,6 +73,7 @@ class CellShardReads(ShardReads):
         super().__init__(context, accumulator, budget, path)
         self._members: dict[int, str] = {}
         """The member that was given each shard which has been delegated."""
+        self._moved = BitMap()
         self._sending: Steps[None] | None = None
         self._may_stand = not budget.is_set
 
@@ -91,10 +89,16 @@ class CellShardReads(ShardReads):
             super().schedule(now)
 
     def hear(self, outcome: Outcome, now: float) -> None:
-        if not isinstance((attempt := self.attempts[outcome.number]).machine, Cell):
+        attempt = self.attempts[outcome.number]
+        if not isinstance(attempt.machine, Cell):
             super().hear(outcome, now)
             return
-        if isinstance(outcome, Failed):
+        if isinstance(outcome, Released):
+            if member := self.dispatcher.machines.get(self._members[outcome.chunks.min()]):
+                member.fall_behind(now + self._tuning.behind_seconds)
+            self._moved |= outcome.chunks
+            self._strike(attempt, outcome.chunks)
+        elif isinstance(outcome, Failed):
             for shard in map(int, outcome.missing):
                 self._pass_over(self._members[shard], BitMap([shard]))
             self._strike(attempt, BitMap(attempt.left))
@@ -120,11 +124,7 @@ class CellShardReads(ShardReads):
         """The jobs that want it before it is made take turns at making it."""
         pool, holders = self.dispatcher.pool, self.catalog.holders
         plans, now = _plans.setdefault(pool, LRUCache(PLANS_KEPT)), self._context.shared.clock()
-        key = (
-            self.path.read.generation,
-            pool.is_crowded,
-            (is_thrifty := not self.dispatcher.is_urgent),
-        )
+        key = self.path.read.generation, pool.is_crowded, (is_thrifty := self._may_save)
         if not ((plan := plans.get(key)) and now < plan.until and plan.holders == holders):
             plan = plans[key] = _StandingPlan(holders, pool, is_thrifty, now)
         while plan.making:
@@ -133,13 +133,19 @@ class CellShardReads(ShardReads):
         return plan.shares
 
     def _is_fresh(self, shard: int) -> bool:
-        is_tried = shard in self._members or shard in self._histories or shard in self._doubled
-        return shard in self.waiting and not is_tried
+        return shard not in self._members and self._is_untroubled(shard)
+
+    def _is_untroubled(self, shard: int) -> bool:
+        return shard in self.waiting and not (shard in self._histories or shard in self._doubled)
 
     def _send_shares(self, shares: Shares, ends: Mapping[str, float], now: float) -> None:
         dispatcher, is_few = self.dispatcher, self._budget.is_set or not self.dispatcher.pool.cells
         fresh = {} if is_few else {n: s for n, s in shares.items() if all(map(self._is_fresh, s))}
         bundles = dispatcher.bundle(fresh)[1]
+        for name, share in shares.items() if self._members and not dispatcher.bars else ():
+            cell = dispatcher.machines[name].cell
+            if cell and all(s in self._moved and self._is_untroubled(s) for s in share):
+                bundles.setdefault(cell, {})[name] = share  # which has the job's spec already
         for cell, own in bundles.items():
             self._delegate(cell, own, now)
         sent = set[str]().union(*bundles.values())
@@ -157,16 +163,24 @@ class CellShardReads(ShardReads):
             task, own = self.task(shards, cell), self._by_member(shards)
             files = {n: self.task(share, cell).files for n, share in own.items() if task.files}
             task = replace(task, files=[], inline_rows=min(task.inline_rows * len(own), ALL_ROWS))
-            number = dispatcher.delegate(
-                cell, "early" if task.digest else "sweep", task, own, now, files=files
-            )
-            self._open(Attempt(number, cell, BitMap(shards), now, 0.0, inf))
+            lane: Lane = "early" if task.digest else "sweep"
+            is_moved = shards[0] in self._moved
+            may_move = dispatcher.pool.is_crowded and not (is_moved or task.digest)
+            number = dispatcher.delegate(cell, lane, task, own, now, files=files, may_move=may_move)
+            due = now + self._context.life.age if is_moved else inf  # it may have no peers there
+            self._open(Attempt(number, cell, BitMap(shards), now, 0.0, due))
 
     def _by_member(self, shards: Iterable[int]) -> Shares:
         shares: Shares = {}
         for shard in shards:
             shares.setdefault(self._members[shard], []).append(shard)
         return shares
+
+    def _wait(self, machine: Machine, now: float) -> float:
+        """Once shards are moved, the job's turn has come on every worker that is not behind."""
+        if not self._moved:
+            return super()._wait(machine, now)
+        return self._tuning.behind_seconds * (machine.behind_until > now)
 
     def _worker(self, machine: str, split: int) -> str:
         return machine if machine in self.dispatcher.machines else self._members.get(split, machine)

@@ -14,7 +14,7 @@ Shards' runs are kept apart from chunks' runs until every shard is in, so that t
 from bisect import insort
 from collections.abc import Callable, Iterable, Mapping
 from math import inf
-from statistics import geometric_mean, median_low
+from statistics import median_low
 from zlib import crc32
 
 from msgspec.structs import replace
@@ -31,7 +31,7 @@ from foresum.planner.budgets.budget import Budget
 from foresum.planner.context import Context
 from foresum.planner.packs.rollups import checks_files
 from foresum.scheduler import Attempt, Policy
-from foresum.scheduler.machines import Machine, usual_users
+from foresum.scheduler.machines import Machine, compare_speeds, usual_users
 from foresum.scheduler.placement import Placement, Taker, balance, sample, without
 from foresum.scheduler.races import RacingSet
 from foresum.scheduler.speculation import Speculation
@@ -47,10 +47,9 @@ CROWD = 4
 """So many jobs on the planner, or users on the usual worker, make the order of jobs matter."""
 LEAST_TRIED = 0.01
 """A job that should need fewer seconds of the pool is not worth a trial."""
+TRIAL_LOTS = 8
 TELLING_CPU = 0.02
 """Reads that are worth fewer seconds of a core say nothing of their workers' speeds."""
-SPEED_TRUST, MOST_CHANGE = 0.3, 2.0
-"""A read moves its worker's speed this far towards its own, which counts up to this factor."""
 TASK_ROWS = 500_000_000
 """A worker's shards are cut into tasks of about so many rows, so that none holds it for long."""
 
@@ -197,12 +196,17 @@ class ShardReads(RacingSet):
         if self._trial is None and self._is_released:
             self._trial = []
             if self._is_worth_trial(now):
-                lot = crc32(self._context.source.job.id.encode()) % self.total
-                self._trial = list(self._asked) or [lot]
+                self._trial = list(self._asked) or [self._draw_trial()]
                 self._apart.update(() if self._asked else self._trial)
                 dispatcher.need = self.need(now) / self.total
         elif self._trial and (self.done or not dispatcher.is_urgent):
             self._trial, dispatcher.need = [], max(dispatcher.need, self.need(now))
+
+    def _draw_trial(self) -> int:
+        """A busy relay would take several times too long."""
+        first, relays = crc32(self._context.source.job.id.encode()), self.dispatcher.pool.cells
+        lots = [(first + step) % self.total for step in range(TRIAL_LOTS)]
+        return next((lot for lot in lots if relays.keys().isdisjoint(self.holders(lot))), lots[0])
 
     def _is_worth_trial(self, now: float) -> bool:
         if self.done or not self.dispatcher.is_urgent or self.need(now) < LEAST_TRIED:
@@ -305,12 +309,17 @@ class ShardReads(RacingSet):
             choices[shard] = tuple(usual or [name for name in able if name in sound] or able)
         budget, is_few = self._budget, len(choices) < len(machines)
         has_time = budget.seconds(now) > THRIFT_MARGIN * self.need(now)
-        is_thrifty = budget.most < inf or (has_time and not self.dispatcher.is_urgent)
+        is_thrifty = budget.most < inf or (has_time and self._may_save)
         names = dict.fromkeys(n for own in choices.values() for n in own) if is_few else machines
         waits = {name: self._wait(machines[name], now) for name in names}
         heed = 1.0 if is_few else self._heed(list(waits.values()), now)
         takers = {n: self._taker(machines[n], is_thrifty, heed * waits[n]) for n in names}
         return balance(choices, takers)
+
+    @property
+    def _may_save(self) -> bool:
+        """Whether time may be traded for price. In a crowd, all would wait for the cheap class."""
+        return not self.dispatcher.is_urgent and self._context.shared.crowd() < CROWD
 
     def _heed(self, waits: list[float], now: float) -> float:
         """How much of each worker's wait counts. A job that tried to level long queues by itself
@@ -320,8 +329,7 @@ class ShardReads(RacingSet):
         return need / (need + median_low(waits)) if need and waits else 1.0
 
     def _taker(self, machine: Machine, is_thrifty: bool, wait: float) -> Taker:
-        kind, setup = machine.hello.machine, self.policy.setup / machine.speed
-        weight = kind.price / kind.cpu if is_thrifty and kind.price else 1.0
+        setup, weight = self.policy.setup / machine.speed, weight_of(machine, is_thrifty)
         return Taker(wait + setup, self.seconds(machine), setup * min(machine.users, 2), weight)
 
     def _launch(self, placement: Placement[int], now: float) -> None:
@@ -448,14 +456,7 @@ class ShardReads(RacingSet):
         """
         observed, self._observed = self._observed, {}
         if len(observed) > 1 and len(self.done) * self.cost(0) > TELLING_CPU * len(observed):
-            usual = median_low(observed.values())
-            changes = {
-                m: min(max(usual / own, 1 / MOST_CHANGE), MOST_CHANGE)
-                for m, own in observed.items()
-            }
-            mean = geometric_mean(changes.values())
-            for machine, change in changes.items():
-                machine.observe(machine.speed_ratio * (change / mean) ** SPEED_TRUST, trust=1.0)
+            compare_speeds(observed)
 
     # Ends
 
@@ -478,6 +479,12 @@ class ShardReads(RacingSet):
     def _pass_over(self, worker: str, shards: AbstractBitMap) -> None:
         for shard in shards:
             self._histories[shard].tried[worker] = inf
+
+
+def weight_of(machine: Machine, is_thrifty: bool) -> float:
+    """As in a `Taker`."""
+    kind = machine.hello.machine
+    return kind.price / kind.cpu if is_thrifty and kind.price else 1.0
 
 
 def _runs_of(outcome: ShardsCounted) -> list[Run | Held]:

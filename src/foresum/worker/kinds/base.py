@@ -69,6 +69,7 @@ class Order(Generic[T]):
     """The scan's next chunks, if they are worth fetching early."""
     is_frugal: bool = False
     """Whether a scan lists only a few rows at a time, or a fragment spills early."""
+    is_urgent: bool = True
 
 
 class Kind(Generic[T]):

@@ -21,8 +21,9 @@ from foresum.worker.kinds.base import Context, Kind, Order, send_or_hold, shuffl
 from foresum.worker.work import Job, Product, ShardRuns
 
 ROW_CPU = 2e-9
-SHARED_SECONDS = 0.25
-"""A slice that has lasted so long leaves its other reads in the worker's queue."""
+SHARED_SECONDS, PASS_SECONDS = 0.25, 2.0
+"""A slice that has lasted so long leaves its other reads in the worker's queue. The second is for
+ready jobs."""
 MEMORY_PART = 16
 """State is cut as it is made once it takes this part of the executor's memory."""
 
@@ -45,7 +46,7 @@ class ShardKind(Kind[ShardRead]):
         meter, made, began = segments.Meter(), list[Product](), time.monotonic()
         for order in orders:
             made.append(_read(engine, context, order, meter))
-            if time.monotonic() - began > SHARED_SECONDS:
+            if time.monotonic() - began > (SHARED_SECONDS if order.is_urgent else PASS_SECONDS):
                 break
         context.bytes_read += meter.bytes_read
         return made

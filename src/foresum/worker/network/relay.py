@@ -16,16 +16,19 @@ from functools import partial
 from msgspec.structs import replace
 
 from foresum.model.messages.cells import CellOutcome, CellReport, Delegation, Enrol, OpenCell, Reach
-from foresum.model.messages.tasks import Report
+from foresum.model.messages.tasks import Assign, Forget, Report, ShardRead
 from foresum.model.tuning import Tuning
 from foresum.planner.cells.scheduler import Client, Scheduler
 from foresum.planner.outlet import WorkerOrder
+from foresum.planner.shards.reads import CROWD
 from foresum.planner.stepping import Stepper
 from foresum.system import Background
 from foresum.wire import Handlers, Link, keep
 from foresum.wire.tunnel import CLOSED, Parcel, Post
 from foresum.worker.network.reporting import Reporter
 
+NEEDS_WAITED = 8
+"""A job in a crowd should wait at least so many times its need, for those that need less."""
 log = logging.getLogger(__name__)
 
 
@@ -67,8 +70,21 @@ class Relay:
         self._dialled.clear()
 
     def to_worker(self, name: str, message: WorkerOrder) -> None:
-        self._members[name].gather(message)
-        self._members[name].flush_soon()
+        (link := self._members[name]).gather(message)
+        if delay := self._delay_of(name, message):
+            link.flush_within(delay)
+        else:
+            link.flush_soon()
+
+    def _delay_of(self, name: str, order: WorkerOrder) -> float:
+        """Writes take most of a busy relay's core. So in a crowd, what can wait shares one."""
+        if self._scheduler.crowd() < self._tuning.planner.relay_crowd:
+            return 0.0
+        if isinstance(order, Assign):
+            is_long = isinstance(order.task, ShardRead) and not order.task.digest
+            is_queued = is_long and self._scheduler.pool.machines[name].users >= CROWD
+            return min(NEEDS_WAITED * order.need, self._tuning.cells.beat / 2) if is_queued else 0.0
+        return self._tuning.cells.beat if isinstance(order, Forget) else 0.0
 
     # Members
 

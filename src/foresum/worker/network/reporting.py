@@ -6,11 +6,13 @@ from collections.abc import Callable
 from math import inf
 from typing import Any
 
-from foresum.model.messages.tasks import Scanned
+from foresum.model.messages.tasks import Scanned, ShardsCounted
 from foresum.wire.flow import ROOM
 from foresum.wire.tunnel import Line, Tunnel
 
 BUSY_BEAT, IDLE_BEAT = 0.25, 1.0
+LONG_WAIT = 2.0
+"""A read of shards that has waited so long is reported with the next beat, to save a write."""
 
 
 class Reporter:
@@ -41,7 +43,8 @@ class Reporter:
         if isinstance(outcome, Scanned) and outcome.run:
             self._waiting[outcome.job] += outcome.run.state.nbytes
         if self._link.is_clear:
-            self.hasten(0.0)
+            is_queued = isinstance(outcome, ShardsCounted) and outcome.waited > LONG_WAIT
+            self.hasten(self.busy_beat if is_queued else 0.0)
         elif len(self._outcomes) == 1:
             self._link.when_clear(self._resume)
 

@@ -14,6 +14,7 @@ of their number. A job that has proved far slower than another does not share wi
 Reads of shards share a slice in the same way, and so one call of an executor and one reading of
 each byte. No read is reported until the slice ends, so only half of those that are near may join
 it, and only if they are tiny or want much the same bytes. Others would just blur the order of jobs.
+Ready jobs gain more from the bytes than from their order, so all that are near share a *pass*.
 """
 
 from math import inf, log2
@@ -67,7 +68,9 @@ def shared_read(machine: MachineClass, tuning: WorkerTuning, queue: Queue, leade
         }
         trifle = SHARED_CALL_CPU / machine.cpu - leader.left
         room = max(tuning.slice_seconds, SHARED_DELAY * (queue.now - leader.since))
-        for work in sorted(places, key=places.__getitem__)[: (len(places) + 1) // 2]:
+        room = room if leader.is_urgent else max(room, tuning.pass_seconds)
+        most = (len(places) + 1) // 2 if leader.is_urgent else len(places)
+        for work in sorted(places, key=places.__getitem__)[:most]:
             if len(works) == leader.most_jobs:
                 break
             if work.left <= trifle:
@@ -82,13 +85,15 @@ def shared_read(machine: MachineClass, tuning: WorkerTuning, queue: Queue, leade
 
 
 def _reads_alike(leader: Work, work: Work) -> bool:
-    """Whether the leader should read much of the other's bytes."""
+    """Whether the leader should read much of the other's bytes. In a pass, some member should."""
     ours, theirs = leader.task, work.task
     assert isinstance(ours, ShardRead) and isinstance(theirs, ShardRead)
-    columns = work.job.spec.plan.columns
-    share = len(set(columns).intersection(leader.job.spec.plan.columns)) / max(1, len(columns))
-    share *= len(set(theirs.shards).intersection(ours.shards)) / len(theirs.shards)
-    return share * min(1.0, ours.size / max(1, theirs.size)) >= LEAST_OVERLAP
+    share = len(set(theirs.shards).intersection(ours.shards)) / len(theirs.shards)
+    if leader.is_urgent:
+        columns = work.job.spec.plan.columns
+        share *= len(set(columns).intersection(leader.job.spec.plan.columns)) / max(1, len(columns))
+        share *= min(1.0, ours.size / max(1, theirs.size))
+    return share >= LEAST_OVERLAP
 
 
 def _likeness(work: Work) -> tuple[object, ...] | None:

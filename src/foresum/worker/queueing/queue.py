@@ -101,6 +101,7 @@ class Queue:
         self._firsts: dict[bool, dict[_Account, tuple[float, ...]]] = {True: {}, False: {}}
         self._ahead: dict[_Account, float] = {}
         self._total: dict[_Account, float] = {}
+        self._needy: set[_Account] = set()
         self._next_purge = 0.0
         self._shares = {True: Shares(), False: Shares()}
 
@@ -202,6 +203,12 @@ class Queue:
         self._refresh()
         return len({account.user for account in self._total})
 
+    @property
+    def is_crowded(self) -> bool:
+        """Whether many users wait for jobs that are not ready, and that need much of the pool."""
+        self._refresh()
+        return len(self._needy) >= self._tuning.crowd_users
+
     def is_ahead(self, item: Item) -> bool:
         """Whether it counts in the first of the `backlogs`."""
         return self._is_ahead(item, self.usage(item))
@@ -223,6 +230,7 @@ class Queue:
         for figures in (self._firsts[account.is_urgent], self._ahead, self._total):
             figures.pop(account, None)
         account.first = None
+        self._needy.discard(account)
         if not account.items:
             return
         self._fade(account)
@@ -250,6 +258,8 @@ class Queue:
         if account.is_urgent:
             ahead = (i for i in account.items if self._is_ahead(i, usages[i.demand.size_class]))
             self._ahead[account] = sum(item.left for item in ahead)
+            if not account.is_closing and any(demand.need for demand in queued):
+                self._needy.add(account)
         runnable = (item for item in account.items if item.is_runnable)
         account.first = min(runnable, key=lambda i: (i.demand.size_class, i.order), default=None)
         if account.first is not None:

@@ -1,11 +1,12 @@
 """One machine's time, given to one slice at a time.
 
 The machine goes to whatever the queue puts first: urgent work before exact work, but for the floor
-that exact work keeps, and the share that builds keep. Without that share, the jobs that scan for
-want of a synopsis would keep it from ever being built. A slice that loses its turn is paused where
-it is, so nothing waits for the end of a longer one. A paused slice keeps its executor, and those
-are few. When none is free, the slice nearest its end is finished first. If all are far from it, one
-is killed and done again later.
+that exact work keeps, and the share that builds keep. The floor waits a while for a crowd. Without
+the share, jobs that scan for want of a synopsis would keep it from ever being built.
+
+A slice that loses its turn is paused where it is, so nothing waits for the end of a longer one. A
+paused slice keeps its executor, and those are few. When none is free, the slice nearest its end is
+finished first. If all are far from it, one is killed and done again later.
 
 A slice computes at the host's full speed. It then owes what it would have taken on a machine of the
 worker's class, and its result is held back until it has had the machine for that long.
@@ -62,6 +63,8 @@ class Timeshare:
         self._spent: dict[int, dict[str, float]] = defaultdict(dict)
         """By link and job, the price of the time that has not been reported."""
         self._is_passing_exact_work = self._is_floors_turn = False
+        self._is_crowded, self._crowded_for = False, 0.0
+        """The second rises while a crowd waits, and falls as quickly while none does."""
         self._floor, self._floor_owed = tuning.floor, 0.0
         self._floor_due = tuning.floor * tuning.floor_delay
         self._build_owed, self._build_rate, self._is_builds_turn = 0.0, 0.0, False
@@ -69,6 +72,10 @@ class Timeshare:
     def advance(self, now: float) -> None:
         seconds, self._queue.now = now - self._queue.now, now
         share = self._floor if self._is_passing_exact_work else self._floor - 1
+        crowded = self._crowded_for + (seconds if self._is_crowded else -seconds)
+        self._crowded_for = min(max(0.0, crowded), self._tuning.crowd_seconds)
+        if self._is_crowded and crowded < self._tuning.crowd_seconds:
+            share = min(share, 0.0)
         self._floor_owed = min(max(0.0, self._floor_owed + share * seconds), 2 * self._floor_due)
         self._build_owed = min(
             max(0.0, self._build_owed + self._build_rate * seconds), 3 * BUILD_TURN
@@ -201,7 +208,7 @@ class Timeshare:
     def _set_floor(self, running: Turn | None) -> None:
         """A user who has long kept the machine busy must leave more of it to others."""
         exact = self._queue.first(is_urgent=False) if running and running.is_urgent else None
-        self._is_passing_exact_work = exact is not None
+        self._is_passing_exact_work, self._is_crowded = exact is not None, self._queue.is_crowded
         if running and exact:
             is_hog = running.user != exact.user and self._queue.given(running) > self._tuning.hog
             self._floor = self._tuning.floor_under_hog if is_hog else self._tuning.floor

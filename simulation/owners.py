@@ -27,7 +27,7 @@ from foresum.model.job import Job
 from foresum.model.machine import Hello
 from foresum.model.messages import control
 from foresum.model.snapshot import Manifest
-from foresum.tables.replicas import HandOver, HandOverFiles
+from foresum.tables.replicas import Handed, HandOver, HandOverFiles
 from foresum.wire import Handlers, Link, listen
 from simulation.checker import Checker
 from simulation.network import Network, Process
@@ -197,7 +197,7 @@ class Coordinator(Process):
         handlers: Handlers = {
             Hello: self._greet,
             HandOver: lambda *_: None,  # no simulated worker has a file to hand over
-            HandOverFiles: lambda *_: ("", True),
+            HandOverFiles: lambda *_: Handed("", True),
             control.Attach: lambda link, attach: self._planners.attach(link, attach.number),
             control.Publish: self._publish,
             control.Conclude: lambda _, order: self._ownership.conclude(order),

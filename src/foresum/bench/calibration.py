@@ -3,6 +3,7 @@
 Each seed draws new samples and new probes of the same files. A run's coverage is the share of its
 headline cells whose bounds hold DuckDB's answer; its cells share a sample, so it is one trial.
 A row that is not in the exact answer, and is not marked as in doubt, counts as a miss.
+In the mode `pointed`, pointers are used whatever they cost, and the first snapshot is their first.
 """
 
 import tempfile
@@ -39,7 +40,7 @@ from foresum.system import spawning
 from foresum.tables import survey_here
 
 WAVE_MODES = (*calibration_shards.MODES, *calibration_slices.MODES)
-MODES = ("warm", "half warm", "cold", "slid", *WAVE_MODES)
+MODES = ("warm", "half warm", "cold", "slid", "pointed", *WAVE_MODES)
 ERROR, CONFIDENCE = 0.1, 0.95
 STEP = 0.15
 """The share of the unscanned chunks that finish between two looks."""
@@ -83,6 +84,7 @@ class Bench:
         self._truths = {case.name: self._truth(case) for case in self.cases}
         self._answers = {case.name: set(self._truth(case, case.cut)) for case in self.cases}
         self._slowness = {case.name: self._times(case) for case in self.cases}
+        self._blocks = int(self.table.summaries["blocks"].to_numpy().sum())
         self._summarised: dict[str, Synopsis] = {}
 
     def trials(self, seed: int, modes: Iterable[str] = MODES) -> Iterator[Trial]:
@@ -98,9 +100,14 @@ class Bench:
     def trial(self, case: Case, mode: str, synopsis: Synopsis | None, seed: int) -> Trial:
         job, first, ready = self.jobs[case.name], None, None
         estimator = job.estimator(synopsis, seed)
+        estimator.pointers.is_thrifty = mode != "pointed"
         for estimate, run in job.looks(estimator, self._slowness[case.name].__getitem__, STEP):
+            if mode == "pointed" and not (estimate.row_groups or estimate.answer.ready):
+                continue
             if estimate.answer.headline and (first is None or estimate.answer.ready):
                 score = self.score(case, estimate.answer, len(run.chunks))
+                read = sum(map(len, estimate.row_groups.values())) / self._blocks
+                score = score._replace(scanned=score.scanned + read)
                 first, ready = first or score, score if estimate.answer.ready else None
             if first and estimator.is_hopeless:
                 break
@@ -128,7 +135,7 @@ class Bench:
             return None
         for pack in self._store.on_disk():
             self._store.remove(pack)
-        count = len(self.table.chunks) // (1 if mode == "warm" else 2)
+        count = len(self.table.chunks) // (1 if mode in ("warm", "pointed") else 2)
         old = replace(
             self.table, chunks=self.table.chunks[:count], summaries=self.table.summaries[:count]
         )

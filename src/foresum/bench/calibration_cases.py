@@ -11,6 +11,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 
 from foresum.bench.calibration_auctions import AUCTIONS_SUITE
+from foresum.bench.calibration_bursts import BURSTS
 from foresum.bench.calibration_computed import COMPUTED
 from foresum.bench.calibration_ids import IDS
 from foresum.bench.calibration_journeys import JOURNEYS
@@ -209,6 +210,7 @@ _DEALT = [case._replace(modes=("shards", "keyless shards")) for case in TRAPS]
 SUITES = {
     "traps": _TRAPS,
     "dealt": _TRAPS._replace(cases=_DEALT, key="visitor"),
+    "bursts": BURSTS,
     "users": USERS_SUITE,
     "journeys": JOURNEYS,
     "auctions": AUCTIONS_SUITE,

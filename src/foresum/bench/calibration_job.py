@@ -17,9 +17,19 @@ from foresum.compiler import compile_query
 from foresum.engine import Engine
 from foresum.estimate import Estimate, Estimator, choose_blocks, measure
 from foresum.estimate.excerpt_measure import list_keys, read_excerpt
+from foresum.estimate.pointers.measure import read_blocks, read_pointers
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
-from foresum.model.messages.tasks import CoverRead, ExtremesRead, KeyProbe, KeyRead, Probe, Read
+from foresum.model.messages.tasks import (
+    BlockProbe,
+    CoverRead,
+    ExtremesRead,
+    KeyProbe,
+    KeyRead,
+    PointerRead,
+    Probe,
+    Read,
+)
 from foresum.model.snapshot import Run
 from foresum.model.synopses.excerpt import OWN_COLUMNS
 from foresum.model.synopses.synopsis import Synopsis
@@ -27,6 +37,7 @@ from foresum.model.table import Table
 from foresum.scan.source import ChunkSource
 from foresum.synopses.rollups import covers
 from foresum.synopses.samples import PackStore
+from foresum.synopses.samples.packfile import BLOCK
 
 IN_FLIGHT = 4
 """So many chunks are being scanned for each one that has finished at the next look."""
@@ -85,6 +96,14 @@ class Rehearsal:
         if isinstance(task, KeyRead | ExtremesRead):
             loan = self.store.lend(task.packs, (*columns, *OWN_COLUMNS))
             found = read_excerpt(engine, self.plan, task, loan, self.lookups)
+            self.store.take_back(loan.fresh)
+            return found
+        if isinstance(task, BlockProbe):
+            layout = self.table.layout
+            return read_blocks(engine, self.plan, layout, task, self.source, self.lookups)
+        if isinstance(task, PointerRead):
+            loan = self.store.lend(task.packs, (*columns, BLOCK))
+            found = read_pointers(engine, self.plan, self.table.layout, task, loan, self.lookups)
             self.store.take_back(loan.fresh)
             return found
         if isinstance(task, Read):

@@ -186,7 +186,18 @@ def check(answers: TextIO, data: Path, threads: int) -> None:
 @option(
     "--suite",
     type=click.Choice(
-        ["traps", "dealt", "users", "journeys", "auctions", "ids", "shops", "computed", "flights"]
+        [
+            "traps",
+            "bursts",
+            "dealt",
+            "users",
+            "journeys",
+            "auctions",
+            "ids",
+            "shops",
+            "computed",
+            "flights",
+        ]
     ),
     default="traps",
 )

@@ -4,6 +4,7 @@ A snapshot is a view of a manifest, and outlives its connection and its cluster.
 a large answer and the paths of a large table are left behind, to be fetched when first asked for.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property, partial
@@ -157,6 +158,15 @@ class Snapshot:
     def chunks(self) -> Chunks:
         """Of all its large tables. A chunk is scanned once no stage needs more of it."""
         return Chunks(**self.manifest.paths_by_state(self._by_id))
+
+    @cached_property
+    def row_groups(self) -> dict[str, list[int]]:
+        """By path, those that pointers chose in sampled chunks. An empty list is the whole file."""
+        found = defaultdict[str, set[int]](set)
+        for each in (self.manifest, *(stage.manifest for stage in self.manifest.stages)):
+            for id, blocks in each.row_groups.items():
+                found[self._by_id[each.table][id]].update(blocks)
+        return {path: sorted(blocks) for path, blocks in found.items()}
 
     @cached_property
     def stages(self) -> list[Stage]:

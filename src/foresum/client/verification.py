@@ -24,7 +24,7 @@ from foresum.model.codec import ChunkSet, decode, encode, table_from_bytes
 from foresum.model.errors import Error
 from foresum.model.job import STAGE_MARK
 from foresum.model.messages.api import Compiled
-from foresum.model.messages.tasks import Probe, Read, Scan, ShardRecount
+from foresum.model.messages.tasks import BlockProbe, Probe, Read, Scan, ShardRecount
 from foresum.model.snapshot import Answer, Manifest, Run, ShardList
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Chunk, Table
@@ -94,6 +94,8 @@ class Verification:
         estimate = estimator.estimate(run)
         if estimate.sampled != manifest.sampled:
             faults.append("it lists other chunks as sampled than its samples cover")
+        if estimate.row_groups != manifest.row_groups:
+            faults.append("it lists other row groups than its pointers choose")
         return estimate.answer, faults
 
     def _from_shards(
@@ -188,6 +190,8 @@ def differences(
 def _parts(task: Read | Probe) -> list[Task]:
     if isinstance(task, Read):
         return [replace(task, packs=[pack]) for pack in task.packs]
+    if isinstance(task, BlockProbe):
+        return [task.part([chunk]) for chunk in task.chunks]
     return [replace(task, chunks=[chunk]) for chunk in task.chunks]
 
 

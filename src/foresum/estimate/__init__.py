@@ -4,7 +4,8 @@
 
 On a worker, `measure` turns sampled rows into moments. In the planner, an `Estimator` goes
 `reads`, `probes` → `cells` → `tally` → `ranges`, `formulas` → `choice` → `readiness` → `answer`,
-and `ranking` orders the chunks. `distinct` and `extremes` add to the tally what excerpts tell.
+and `ranking` orders the chunks. `distinct` and `extremes` add to the tally what excerpts tell, and
+`pointers` what a few blocks do.
 Two rules hold throughout:
 
 - Which chunks are scanned, or read more deeply, never depends on the sample that estimates them.

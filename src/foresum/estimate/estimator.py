@@ -2,8 +2,8 @@
 
 It starts at the shallowest depth. If that is not ready, it goes straight to the depth at which the
 bounds are predicted to be narrow enough, for all unscanned chunks together. Only when the deepest
-will not do is the ranking sample read. It also says when such reads cost too much beside the exact
-answer. It does no input or output, and has no clock.
+will not do is the ranking sample read, and are `pointers` tried. It also says when such reads cost
+too much beside the exact answer. It does no input or output, and has no clock.
 """
 
 from typing import Any, NamedTuple
@@ -20,8 +20,9 @@ from foresum.estimate.depth import few_groups, met_once, next_step
 from foresum.estimate.distinct import KeyReads, Step
 from foresum.estimate.evidence import Coverage, Stack, places
 from foresum.estimate.extremes import ExtremeReads
-from foresum.estimate.gamma import Flags
+from foresum.estimate.gamma import Flags, Places
 from foresum.estimate.measure import key_names
+from foresum.estimate.pointers import Pointers, Pointing, Standing
 from foresum.estimate.prices import RIVAL_SHARE, Prices, Size
 from foresum.estimate.probes import PROBED, Probes
 from foresum.estimate.ranker import Ranker
@@ -35,7 +36,16 @@ from foresum.model import costs
 from foresum.model.codec import ChunkSet, decode, encode
 from foresum.model.errors import QueryError
 from foresum.model.job import Request
-from foresum.model.messages.tasks import CoverRead, ExtremesRead, KeyProbe, KeyRead, Probe, Read
+from foresum.model.messages.tasks import (
+    BlockProbe,
+    CoverRead,
+    ExtremesRead,
+    KeyProbe,
+    KeyRead,
+    PointerRead,
+    Probe,
+    Read,
+)
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Run
 from foresum.model.synopses.excerpt import KeySample
@@ -64,6 +74,8 @@ class Estimate(NamedTuple):
     """More is now wanted, for the same scanned set."""
     shortfall: float
     """How many times too wide the widest headline bound is."""
+    row_groups: dict[int, list[int]] = {}  # noqa: RUF012
+    """By chunk id, those that pointers chose. An empty list is the whole chunk."""
 
 
 class Basis(Struct, frozen=True):
@@ -81,6 +93,7 @@ class Basis(Struct, frozen=True):
     extremes: list[str] = []
     covers: list[str] = []
     """These two are the packs that were read."""
+    pointing: Pointing | None = None
 
 
 class Estimator:
@@ -114,6 +127,7 @@ class Estimator:
         self._contested: Flags | None = None
         """The chunks that could beat a headline extreme, while one holds up the answer."""
         self._ranker = Ranker(study, stored, seed, self._extremes)
+        self.pointers = Pointers(study, stored, seed)
         self._stack = Stack(engine, plan, table)
         self._by_chunk = False
         self._controls = study.controls.sql
@@ -149,6 +163,7 @@ class Estimator:
         tasks: list[Read | Probe] = [*self._reads.wants(live, like), *self._ranker.wants(live)]
         tasks += study.covers.wants(live)
         tasks += self._probes.wants(live)
+        tasks += self.pointers.wants(live)
         tasks += self._extremes.wants(live)
         tasks += [task for keys in self._keys.values() for task in keys.wants()]
         tasks = [replace(t, fanout=study.plan.fanout) if type(t) is Read else t for t in tasks]
@@ -193,15 +208,14 @@ class Estimator:
             tally.drawn |= keys.drawn(tally)
         if self._controls:
             tally.rests = study.controls.rests(tally, study.table, coverage, design, parts)
-        try:
-            wide = study.screen(tally, design, self._listed is not None)
-            verdict = judge(study.engine, study.request, wide)
-        except QueryError as error:  # such as the logarithm of an estimate of zero
-            verdict = no_rows(study.plan, f"the query fails on the estimates so far: {error}")
-        if self._listed is not None:
-            verdict = verdict.with_unseen(self._unseen)
-        elif scanned.is_closed:
-            verdict, self.is_hopeless = verdict.in_part(), True
+        shown = verdict = self._judge(tally, design)
+        pointing = None
+        if self._listed is None and scanned.is_closed:
+            shown, self.is_hopeless = verdict.in_part(), True
+        elif pointed := self.pointers.tally(tally):
+            other = self._judge(pointed[0], design)
+            if other.shortfall < verdict.shortfall or self.pointers.replayed:
+                shown, pointing = other, pointed[1]
 
         is_controlled = any(rest.trust.any() for rest in tally.rests.values())
         self._controls = self._controls if may_pay(tally.rests) or depths[PROBED] else ()
@@ -209,15 +223,23 @@ class Estimator:
         basis = Basis(depths, probes.seed, probes.stride, self._listed, self._unseen, is_controlled)
         steps = {column: list(keys.steps) for column, keys in self._keys.items()}
         basis = replace(
-            basis, key_steps=steps, extremes=self._extremes.read, covers=study.covers.read
+            basis,
+            key_steps=steps,
+            extremes=self._extremes.read,
+            covers=study.covers.read,
+            pointing=pointing,
         )
         self._by_chunk = len(tally.exact) <= few_groups(study.terms, tally.domain)
-        is_over, self._shortfall = verdict.answer.ready or self.is_hopeless, verdict.shortfall
+        is_over, self._shortfall = shown.answer.ready or self.is_hopeless, verdict.shortfall
         self._contested, self._size, self._gain, self._cells = None, _size_of(tally), SURE_GAIN, 0.0
+        is_deepest = depths.get(len(self._reads.rates) - 1) == live
         deepen = not is_over and self._go_on(tally, verdict, design, live)
+        if is_deepest and not (deepen or is_over or self.is_hopeless):
+            deepen = self._point(tally, verdict, design, run)
         is_keyed = any(keys.steps for keys in self._keys.values())
         sampled = live if is_keyed else ChunkSet().union(*depths.values())
-        return Estimate(verdict.answer, sampled, encode(basis), deepen, verdict.shortfall)
+        blocks = pointing.blocks if pointing else {}
+        return Estimate(shown.answer, sampled, encode(basis), deepen, shown.shortfall, blocks)
 
     def is_dear(self, tasks: list[Read | Probe], counted: ChunkSet) -> bool:
         """Whether the job had better go to its exact answer than make these further reads.
@@ -231,6 +253,7 @@ class Estimator:
             return False
         gain = SURE_GAIN if self.weighs_files else self._gain  # the reads cost little beside files
         price = sum(map(prices.of, tasks)) + self._cells * costs.MOMENT_ROW_CPU
+        price += prices.blocks(left, self.pointers.share_ahead)
         return gain * price > prices.exact(left, self._size)
 
     @np.errstate(all="ignore")
@@ -255,10 +278,33 @@ class Estimator:
             self._probes = Probes(self._study.table, was.depths[PROBED], was.seed, was.stride)
             self._listed, self._unseen = was.shortlist, was.unseen
             self._controls = self._controls if was.is_controlled else ()
+            self.pointers.replay(was.pointing, was.seed)
             self._extremes.keep_to(was.extremes)
             self._study.covers.keep_to(set(was.covers))
             for column, keys in self._keys.items():
                 keys.replay(was.key_steps.get(column, []))
+
+    def _judge(self, tally: Tally, design: Design) -> Verdict:
+        study = self._study
+        try:
+            wide = study.screen(tally, design, self._listed is not None)
+            verdict = judge(study.engine, study.request, wide)
+        except QueryError as error:  # such as the logarithm of an estimate of zero
+            verdict = no_rows(study.plan, f"the query fails on the estimates so far: {error}")
+        return verdict if self._listed is None else verdict.with_unseen(self._unseen)
+
+    def _point(self, tally: Tally, verdict: Verdict, design: Design, run: Run) -> bool:
+        """Whether pointers want more. Their blocks are weighed against the ranked scans."""
+
+        def shortfall(other: Tally) -> float:
+            return (verdict if other is tally else self._judge(other, design)).shortfall
+
+        def scans() -> Places:
+            ranking = self.rank(run)
+            return places(self._study.table, ChunkSet(ranking.order[: ranking.needed].tolist()))
+
+        rows, ranked, self._gain = len(verdict.answer.headline), self._ranker.whole_reads, SURE_GAIN
+        return self.pointers.go_on(Standing(tally, shortfall, scans, rows, self._listed, ranked))
 
     def _with_pruned(self, run: Run) -> Run:
         """A chunk that a cover pruned is as good as scanned, and adds nothing."""
@@ -275,6 +321,8 @@ class Estimator:
 
     def _reads_of(self, task: Read | Probe) -> Any:
         """What asked for it."""
+        if isinstance(task, PointerRead | BlockProbe) or getattr(task, "is_aiming", False):
+            return self.pointers
         if isinstance(task, KeyRead | KeyProbe):
             return self._keys[task.span.hashing.column]
         if isinstance(task, CoverRead):

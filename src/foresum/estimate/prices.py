@@ -17,7 +17,7 @@ from foresum.estimate.evidence import places
 from foresum.estimate.reach import summary
 from foresum.model import costs
 from foresum.model.codec import ChunkSet
-from foresum.model.messages.tasks import KeyProbe, Probe, Read
+from foresum.model.messages.tasks import BlockProbe, KeyProbe, Probe, Read
 from foresum.model.synopses.synopsis import Pack
 from foresum.model.table import BYTE_SECONDS, OPENING_BYTES
 from foresum.synopses.bids import Inquiry
@@ -91,11 +91,18 @@ class Prices:
         """Whether to scan these, which should make the job ready, and not to read the shards."""
         return SCAN_MARGIN * self.files(ranked) < self.shards_share() * self.files(self.laid)
 
+    def blocks(self, chunks: ChunkSet, share: float) -> float:
+        """Of reading this share of each one's row groups."""
+        return costs.BLOCK_SCANS * share * self.files(chunks)
+
     def of(self, task: Read | Probe) -> float:
         if isinstance(task, Read):
             timed = self.row_cpu * bool(self._evaluated.any())
             return reading_cpu(task.packs) + timed * sum(pack.rows for pack in task.packs)
-        at = places(self._table, ChunkSet(chunk.id for chunk in task.chunks))
+        chunks = ChunkSet(chunk.id for chunk in task.chunks)
+        if isinstance(task, BlockProbe):
+            return self.blocks(chunks, float(np.mean([task.share(c) for c in task.chunks])))
+        at = places(self._table, chunks)
         reading = self._reading[at] / task.stride
         if isinstance(task, KeyProbe):
             reading = reading + self._rows[at] * costs.HASHED_ROW_CPU

@@ -88,6 +88,10 @@ class Question:
             return Scanned(largest, run.state, is_closed=True, left_out=len(groups) - len(largest))
         return Scanned(groups, run.state)
 
+    def nothing(self, plan: Plan) -> Scanned:
+        run = fold.empty(self.engine, plan)
+        return Scanned(fold.groups(self.engine, plan, run), run.state)
+
     def screen(self, tally: Tally, design: Design, is_shortlisted: bool) -> Evaluator:
         """Bounds that hold for all groups at once."""
         self.engine.use_time_zone(self.plan.time_zone)

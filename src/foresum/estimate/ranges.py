@@ -218,6 +218,8 @@ class Arithmetic:
         x = bound_total(tally.known[t], tally.moments, t, tau, self.z, was_found)
         if t in tally.rests:
             x = self._with_rest(t, x, was_found)
+        if t in tally.pointed:
+            x = self._with_pointed(t, x)
         value, low, high = x.value, x.low - room.unread[t, 1], x.high + room.unread[t, 0]
         low, high = low - slack, high + slack
         is_alone = tally.terms.is_alone(t)
@@ -245,6 +247,14 @@ class Arithmetic:
         high = value + np.hypot(own * more, rest.trust * rest_less)
         mixed = np.where(rest.trust > 0, [value, low, high], [plain.value, plain.low, plain.high])
         return Range(mixed[0], mixed[1], mixed[2], plain.is_settled)
+
+    def _with_pointed(self, t: int, plain: Range) -> Range:
+        """The blocks' errors are signed, as each is its total less a guess."""
+        own = self.tally.pointed[t]
+        above, below = gamma.allowance(own.covariances[t], own.tau, self.z)
+        found = [own.total, own.total - below, own.total + above]
+        mixed = np.where(own.is_pointed, found, [plain.value, plain.low, plain.high])
+        return Range(mixed[0], mixed[1], mixed[2], plain.is_settled & ~own.is_pointed)
 
     def add(self, x: Range, y: Range) -> Range:
         low, high = np.fmax(x.low + y.low, -np.inf), np.fmin(x.high + y.high, np.inf)

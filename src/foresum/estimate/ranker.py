@@ -31,7 +31,6 @@ from foresum.fold.answer import MOST_POINTS
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
 from foresum.model.messages.tasks import Read
-from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
 from foresum.model.synopses.synopsis import Synopsis
 
@@ -92,6 +91,12 @@ class Ranker:
         if self._clues:
             wanted += self._clue_reads.wants(live, replace(self._like, clues=self._clues))
         return wanted
+
+    @property
+    def whole_reads(self) -> Reads | None:
+        """Its deep reads, if it makes them and they keep every group and chunk apart."""
+        like = None if self._is_scouting else self._like
+        return self._reads if like and like.by_group and like.only is None else None
 
     def reads_of(self, task: Read) -> Reads:
         if task.predict == 0:
@@ -155,7 +160,7 @@ class Ranker:
         study, plan, rates = self._study, self._plan, self._reads.rates
         coverage = self._coverage(live)
         design, cells = coverage.design(rates, 0), self._stack.cells(self._reads.parts(live))
-        tally = study.tally(plan, _nothing(study, plan), cells, coverage, design)
+        tally = study.tally(plan, study.nothing(plan), cells, coverage, design)
         few = few_groups(study.terms, tally.domain)
         if len(tally.exact) * (rates[-1] / rates[self._reads.depth]) ** met_once(tally) <= few:
             return like
@@ -165,7 +170,7 @@ class Ranker:
             return replace(like, only=tally.exact.select(key_names(plan)).take(groups))
         self._plan = replace(plan, keys=(), grouping_sets=None)
         self._stack = Stack(study.engine, self._plan, study.table)
-        self._as_one = _nothing(study, self._plan)
+        self._as_one = study.nothing(self._plan)
         return replace(like, by_group=False)
 
     @property
@@ -208,11 +213,6 @@ class Ranker:
             return wide, choose(study.engine, study.request, wide)
         except QueryError:  # the query fails on these estimates
             return None
-
-
-def _nothing(study: Study, plan: Plan) -> Scanned:
-    run = fold.empty(study.engine, plan)
-    return Scanned(fold.groups(study.engine, plan, run), run.state)
 
 
 def _from_summaries(tau: Floats, design: Design) -> Doubt:

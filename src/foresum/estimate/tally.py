@@ -6,6 +6,7 @@ bounds by the same arithmetic as the others.
 """
 
 from collections.abc import Sequence
+from copy import copy
 from typing import NamedTuple
 
 import numpy as np
@@ -46,6 +47,17 @@ class Rest(NamedTuple):
     tau: float
     trust: Floats
     """The weight of `whole - total` in the term's estimate."""
+
+
+class Pointed(NamedTuple):
+    """By group, a term's total by pointers. It stands in for the sample's where `is_pointed`."""
+
+    is_pointed: Flags
+    total: Floats
+    covariances: dict[int, Floats]
+    """By term, for those that are pointed. The sample is sure of any other that it meets."""
+    tau: Floats
+    """Side × group."""
 
 
 class Drawn(NamedTuple):
@@ -103,6 +115,8 @@ class Tally:
         """By term, the part that is not in doubt."""
         self.rests: dict[int, Rest] = {}
         """For the terms that are part of a known total, if that was measured."""
+        self.pointed: dict[int, Pointed] = {}
+        """By term."""
         self.drawn: dict[int, Drawn] = {}
         self.contests: dict[int, Contest] = {}
         """These two are by aggregate."""
@@ -116,9 +130,15 @@ class Tally:
         """The same, with variances that are safe at these scores. Those of many units are."""
         return self
 
+    def with_pointed(self, pointed: dict[int, Pointed]) -> "Tally":
+        tally = copy(self)
+        tally.pointed = pointed
+        return tally
+
     def group_tau(self, t: int) -> Floats:
         """Side × group."""
-        return np.broadcast_to(self.tau[t, :, None], (2, self.size))
+        tau, own = np.broadcast_to(self.tau[t, :, None], (2, self.size)), self.pointed.get(t)
+        return np.where(own.is_pointed, own.tau, tau) if own else tau
 
     def slack(self, t: int) -> Floats | float:
         """By group, how far `known` may be out, either way."""
@@ -129,12 +149,16 @@ class Tally:
         return float(self.moments[f"up{ROWS}"].sum() + np.nan_to_num(self.tau[ROWS, 0], posinf=0))
 
     def total(self, t: int) -> Floats:
-        return self.known[t] + self.moments[f"up{t}"] - self.moments.get(f"down{t}", 0)
+        total = self.known[t] + self.moments[f"up{t}"] - self.moments.get(f"down{t}", 0)
+        return np.where(own.is_pointed, own.total, total) if (own := self.pointed.get(t)) else total
 
     def covariance(self, s: int, t: int) -> Floats:
         if s == t:
-            return self.moments[f"upvar{t}"] + self.moments.get(f"downvar{t}", 0)
-        return self.moments[f"cov{min(s, t)}_{max(s, t)}"]
+            plain = self.moments[f"upvar{t}"] + self.moments.get(f"downvar{t}", 0)
+        else:
+            plain = self.moments[f"cov{min(s, t)}_{max(s, t)}"]
+        own = self.pointed.get(t)
+        return np.where(own.is_pointed, own.covariances.get(s, 0), plain) if own else plain
 
     def seen(self, i: int) -> pa.ChunkedArray:
         """By group, aggregate i over the scanned rows and, for an extreme, all that were met."""

@@ -29,6 +29,8 @@ SHARD_CALL_CPU, SEGMENT_CPU, SHARD_ROW_CPU = 0.002, 2e-5, 1e-9
 """For a read of shards, for each segment that it opens, and for each row of its chunks there."""
 STORED_BYTE_CPU = 3e-9
 """For each byte of the columns that are read. Wide columns cost more than their rows."""
+BLOCK_SCANS = 1.5
+"""A block that is read alone, against its part of a scan."""
 SHARE_READ = 0.15
 """Of a file's bytes, by a typical query."""
 MERGED_BYTE_CPU = 3e-9

@@ -10,7 +10,7 @@ from msgspec import Struct, field
 
 from foresum.model.arrow.export import distinct
 from foresum.model.arrow.scales import unmarked
-from foresum.model.codec import ChunkSet
+from foresum.model.codec import ChunkSet, decode
 from foresum.model.job import Request
 from foresum.model.synopses.rollup import Demand
 
@@ -105,6 +105,16 @@ class StageSnapshot(Struct, frozen=True):
     """Whether `manifest` keeps its answer, as it does a small exact one while the job runs."""
 
 
+class _Pointing(Struct):
+    blocks: dict[int, list[int]]
+
+
+class _Basis(Struct):
+    """As much of an estimator's as a client needs."""
+
+    pointing: _Pointing | None = None
+
+
 MOST_NAMED = 20
 
 
@@ -160,6 +170,12 @@ class Manifest(Struct, frozen=True):
     @property
     def chunks(self) -> ChunkStates:
         return ChunkStates(self.scanned, self.sampled, self.pruned)
+
+    @property
+    def row_groups(self) -> dict[int, list[int]]:
+        """By id, those that were read of sampled chunks. An empty list is the whole chunk."""
+        basis = decode(self.basis, _Basis) if self.basis and not self.fragments else _Basis()
+        return basis.pointing.blocks if basis.pointing else {}
 
     @property
     def table_names(self) -> dict[str, str]:

@@ -10,9 +10,11 @@ from typing import Literal
 import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec import Struct
+from msgspec.structs import replace
 
 from foresum.model.causes import Cause
 from foresum.model.codec import ChunkSet
+from foresum.model.errors import QueryError
 from foresum.model.job import Allowance
 from foresum.model.messages.exchange import FragmentTask, TaskOutput
 from foresum.model.plan import Plan
@@ -102,6 +104,8 @@ class Read(Struct, frozen=True, tag=True):
     """Expressions whose totals are known, to be added up by chunk too."""
     within: tuple[int, ...] = ()
     """The only conjuncts of the filter that apply to those."""
+    is_aiming: bool = False
+    """Whether it is for pointers, which read the ranking sample in shapes of their own."""
     inline_rows: int = ALL_ROWS
     """A result with more rows than this is held on the worker."""
     fanout: int = 0
@@ -119,6 +123,37 @@ class Probe(Struct, frozen=True, tag=True):
     """For each chunk. A probe that meets more gives nothing back."""
     unsigned: tuple[int, ...] = ()
     inline_rows: int = ALL_ROWS
+
+    def share(self, chunk: Chunk) -> float:
+        """Of its blocks, that are read."""
+        return 1 / self.stride
+
+
+class PointerRead(Read, frozen=True, kw_only=True):
+    """List the blocks that these packs' rows point at. See `estimate.pointers.measure`."""
+
+    seed: int
+
+
+class BlockProbe(Probe, frozen=True, kw_only=True):
+    """Total some groups in each of the blocks that pointers have chosen."""
+
+    only: pa.Table
+    blocks: dict[int, tuple[int, list[int]]]
+    """By chunk id: how many blocks it has, and those to read. With none listed, all are."""
+
+    def share(self, chunk: Chunk) -> float:
+        count, chosen = self.blocks.get(chunk.id, (1, []))
+        return len(chosen) / max(count, 1) or 1.0
+
+    def choose(self, chunk: Chunk, blocks: int) -> list[int]:
+        count, chosen = self.blocks.get(chunk.id, (1, []))
+        if chosen and (count != blocks or not 0 <= min(chosen) <= max(chosen) < blocks):
+            raise QueryError(f"{chunk.path} has other row groups than its summary says")
+        return chosen or list(range(blocks))
+
+    def part(self, chunks: list[Chunk]) -> "BlockProbe":
+        return replace(self, chunks=chunks, blocks={c.id: self.blocks[c.id] for c in chunks})
 
 
 class KeySpan(Struct, frozen=True):
@@ -299,7 +334,7 @@ class Reduce(Struct, frozen=True, tag=True):
     """A digest of all that its inputs depend on, if the job's next owner may take its outcome."""
 
 
-Measure = Read | KeyRead | ExtremesRead | CoverRead | Probe | KeyProbe
+Measure = Read | KeyRead | ExtremesRead | CoverRead | PointerRead | Probe | KeyProbe | BlockProbe
 """The tasks whose result is a table."""
 
 

@@ -82,7 +82,7 @@ class Allotment:
         """Probes give nothing until all are in, so they must not be what the money runs out on."""
         if self._most == inf or not (machines := self._scans.machines(now)):
             return True
-        work = sum(self._scans.cost(chunk.id) for chunk in task.chunks) / task.stride
+        work = sum(self._scans.cost(chunk.id) * task.share(chunk) for chunk in task.chunks)
         return work * _price_of_work(machines) <= self._tuning.first_stake * self._budget.money
 
     def excuse(self, now: float, *, is_ready: bool, is_published: bool) -> str:

@@ -10,7 +10,7 @@ late only once it has sent a part. What is left is then dealt with here.
 from collections.abc import Callable, Collection, Iterable, Mapping
 from itertools import chain, count
 from math import inf
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap
@@ -18,6 +18,7 @@ from pyroaring import AbstractBitMap, BitMap
 from foresum.model import costs
 from foresum.model.messages.tasks import (
     ALL_ROWS,
+    BlockProbe,
     Measured,
     Outcome,
     Probe,
@@ -97,7 +98,7 @@ class Reads(RacingSet):
         if isinstance(item := self._items[split], Pack):
             return costs.ITEM_CPU + item.rows * self._row_cpu
         assert isinstance(self._task, Probe)
-        return costs.ITEM_CPU + item.size * BYTE_SECONDS / self._task.stride
+        return costs.ITEM_CPU + item.size * BYTE_SECONDS * self._task.share(item)
 
     def holders(self, split: int) -> Collection[str]:
         return self._items[split].holders
@@ -160,4 +161,6 @@ def part_of(task: T, items: list[Item]) -> T:
     if isinstance(task, RollupRead) and task.files:
         ids = (pack.id for pack in items if isinstance(pack, Pack))
         task = replace(task, files={id: task.files[id] for id in ids})
+    if isinstance(task, BlockProbe):
+        return cast(T, task.part([chunk for chunk in items if isinstance(chunk, Chunk)]))
     return replace(task, chunks=items) if isinstance(task, Probe) else replace(task, packs=items)

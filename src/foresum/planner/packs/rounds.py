@@ -20,10 +20,12 @@ from foresum.estimate.prices import reading_cpu
 from foresum.model.codec import ChunkSet
 from foresum.model.messages.tasks import (
     ROW_BYTES,
+    BlockProbe,
     CoverRead,
     ExtremesRead,
     KeyProbe,
     KeyRead,
+    PointerRead,
     Probe,
     Read,
     weight,
@@ -170,7 +172,7 @@ class EstimationRounds:
         tasks, self._unsent, clock = self._unsent, [], self._context.shared.clock
         self._rows_read = 0
         self._unsettled += sum(map(_items, tasks))
-        self.is_cold = not any(isinstance(task, Read | KeyProbe) for task in tasks)
+        self.is_cold = not any(isinstance(task, Read | KeyProbe | BlockProbe) for task in tasks)
         for task in tasks:
             if isinstance(task, Probe) and not self._allotment.can_probe(task, now):
                 self._settle(task, None)
@@ -301,6 +303,11 @@ def _describe(task: Read | Probe) -> str:
         return f"reading {len(task.packs)} packs of {task.rollup.title}, to prune and rank"
     if isinstance(task, ExtremesRead):
         return f"reading {len(task.packs)} packs of extremes"
+    if isinstance(task, PointerRead):
+        return f"reading {len(task.packs)} packs of the estimating sample for pointers"
+    if isinstance(task, BlockProbe):
+        count = sum(len(chosen) or 1 for _, chosen in task.blocks.values())
+        return f"reading {count} row groups of {len(task.chunks)} chunks, by pointers"
     if isinstance(task, Probe):
         return f"probing {len(task.chunks)} chunks"
     sample = "estimating" if task.predict is None else "ranking"

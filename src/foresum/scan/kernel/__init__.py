@@ -11,6 +11,7 @@ might differ from DuckDB it declines the plan, and DuckDB scans for it.
 
 from foresum.scan.kernel.aggregation import Scattered
 from foresum.scan.kernel.listing import list_rows
+from foresum.scan.kernel.picking import pick_rows
 from foresum.scan.kernel.run import Kernel, aggregate_chunks, aggregate_table
 
 __all__ = [
@@ -19,4 +20,5 @@ __all__ = [
     "aggregate_chunks",
     "aggregate_table",
     "list_rows",
+    "pick_rows",
 ]

@@ -66,6 +66,11 @@ class Rows:
         self._kept: dict[Node, Vector] = {}
         self._last: tuple[Node, Rows | None] | None = None
 
+    @property
+    def places(self) -> Codes:
+        """In the batch."""
+        return counting(self.count) if self._chosen is None else self._chosen
+
     def column(self, name: str) -> Vector:
         whole = self.batch.column(name)
         return whole if self._chosen is None else whole.take(self._chosen)
@@ -93,9 +98,8 @@ class Rows:
         passes = values.astype(np.bool_, copy=False)
         if not has_nulls and passes[1:].all():
             return self
-        rows = counting(self.count) if self._chosen is None else self._chosen
         chosen = np.empty(self.count, np.uint32)
-        count = _select(codes, passes, rows, chosen) if passes.any() else 0
+        count = _select(codes, passes, self.places, chosen) if passes.any() else 0
         self._last = condition, Rows(self.batch, chosen[:count]) if count else None
         return self._last[1]
 

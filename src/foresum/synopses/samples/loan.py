@@ -9,9 +9,11 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from hashlib import blake2b
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
 import pyarrow as pa
 
 from foresum.engine import Engine, quote
@@ -20,9 +22,17 @@ from foresum.model.errors import NotFound
 from foresum.model.rows import Rows
 from foresum.model.synopses.synopsis import Pack
 from foresum.model.table import Layout
-from foresum.synopses.samples.packfile import OWN_TYPES, PackFile, cast_sql, unfiled
+from foresum.synopses.samples.packfile import (
+    BLOCK,
+    BLOCK_TYPE,
+    OWN_TYPES,
+    PackFile,
+    cast_sql,
+    unfiled,
+)
 
 DECODED_CELL_BYTES = 8
+SERIAL = "\x01serial"
 
 
 class UnreadablePack(NotFound):
@@ -65,11 +75,13 @@ class PackLoan:
         columns: Iterable[str],
         layout: Layout | None = None,
         numbers_packs: bool = False,
+        numbers_rows: bool = False,
     ) -> Iterator[Rows]:
         """`columns`, `_chunk` and `_weight`, over one or more packs. Raises `UnreadablePack`.
 
         Packs from before the table's columns changed are converted to `layout`. With
-        `numbers_packs`, one more column, `_pack`, tells their rows apart.
+        `numbers_packs`, one more column, `_pack`, tells their rows apart. With `numbers_rows` there
+        is `SERIAL`, which is different for each row and the same in any read.
         """
         names, alike = with_own(columns), defaultdict[tuple[str | None, ...], list[pa.Table]](list)
         for place, pack in enumerate(packs):
@@ -77,10 +89,14 @@ class PackLoan:
             stored = tuple(map(self.lent.outlines[pack.id].types.get, names))
             held = {f"c{i}": name for i, name in enumerate(names) if stored[i]}
             rows = pa.table(self.columns(pack.id, [*held.values()]), list(held))
+            if numbers_rows:
+                first = np.uint64(int.from_bytes(blake2b(pack.id.encode(), digest_size=8).digest()))
+                rows = rows.append_column(SERIAL, [first + np.arange(len(rows), dtype=np.uint64)])
             if numbers_packs:
                 rows = rows.append_column("_pack", pa.repeat(place, len(rows)))
             alike[stored].append(rows)
-        types = self.lent.outlines[packs[0].id].types
+        types = self.lent.outlines[packs[0].id].types | {BLOCK: BLOCK_TYPE}
+        numbers = ", _pack" * numbers_packs + f", {quote(SERIAL)}" * numbers_rows
         types = types | {column.name: column.type for column in (layout.columns if layout else ())}
         selects, tables = [], {}
         for number, (stored, parts) in enumerate(alike.items()):
@@ -89,7 +105,7 @@ class PackLoan:
                 for i, n in enumerate(names)
             )
             tables[relation := f"_packs{number or ''}"] = pa.concat_tables(parts)
-            selects.append(f"SELECT {', '.join(casts)}{', _pack' * numbers_packs} FROM {relation}")
+            selects.append(f"SELECT {', '.join(casts)}{numbers} FROM {relation}")
         yield Rows(f"({' UNION ALL '.join(selects)})", tables)
 
     def columns(self, pack_id: str, names: list[str]) -> list[pa.ChunkedArray]:

@@ -6,12 +6,14 @@ from foresum.engine import Engine
 from foresum.model.errors import ChunkError
 from foresum.model.messages.exchange import CopyOutput, FindOutputs, RunFragment
 from foresum.model.messages.tasks import (
+    BlockProbe,
     CoverRead,
     ExtremesRead,
     Gather,
     KeyProbe,
     KeyRead,
     Merge,
+    PointerRead,
     Probe,
     Read,
     Reduce,
@@ -27,7 +29,7 @@ from foresum.worker.kinds.folds import GatherKind, ReduceKind
 from foresum.worker.kinds.fragments import CopyKind, FindingKind, FragmentKind
 from foresum.worker.kinds.merges import MergeKind
 from foresum.worker.kinds.rollups import CoverKind, RollupKind
-from foresum.worker.kinds.samples import ProbeKind, ReadKind
+from foresum.worker.kinds.samples import BlockKind, PointerKind, ProbeKind, ReadKind
 from foresum.worker.kinds.scans import ScanKind
 from foresum.worker.kinds.shards import ShardKind
 from foresum.worker.work import Product
@@ -41,6 +43,8 @@ KINDS: dict[type, Kind[Any]] = {
     RollupRead: RollupKind(),
     CoverRead: CoverKind(),
     Probe: ProbeKind(),
+    PointerRead: PointerKind(),
+    BlockProbe: BlockKind(),
     KeyRead: ExcerptKind(),
     ExtremesRead: ExcerptKind(),
     KeyProbe: KeyProbeKind(),

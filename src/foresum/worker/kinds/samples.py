@@ -2,13 +2,23 @@
 
 from collections.abc import Callable, Sequence
 from functools import partial
+from typing import Any
 
 from foresum import estimate
 from foresum.engine import Engine
+from foresum.estimate.pointers.measure import read_blocks, read_pointers
 from foresum.model import costs
-from foresum.model.messages.tasks import Held, Measured, Outcome, Probe, Read
+from foresum.model.messages.tasks import (
+    Held,
+    JobSpec,
+    Measured,
+    Outcome,
+    Probe,
+    Read,
+)
 from foresum.model.synopses.synopsis import Pack
 from foresum.model.table import OPENING_BYTES, Chunk
+from foresum.synopses.samples.packfile import BLOCK
 from foresum.worker.kinds.base import Context, Kind, Order, T, send_or_hold
 from foresum.worker.work import Job, Product
 
@@ -47,9 +57,21 @@ class ReadKind(MeasureKind[Read]):
             return estimate.measure(engine, plan, rows, task, order.inputs.lookups)
 
 
+class PointerKind(ReadKind):
+    def columns(self, task: Read, spec: JobSpec) -> Sequence[str]:
+        return *spec.plan.columns, BLOCK
+
+    def perform(self, engine: Engine, context: Context, order: Order[Any]) -> Product:
+        spec, task, loan = order.spec, order.task, context.packs
+        found = read_pointers(engine, spec.plan, spec.layout, task, loan, order.inputs.lookups)
+        names = self.columns(task, spec)
+        context.bytes_read += sum(loan.stored_bytes(pack, names) for pack in task.packs)
+        return found
+
+
 class ProbeKind(MeasureKind[Probe]):
     def cost(self, task: Probe, job: Job) -> tuple[float, float]:
-        stored = sum(chunk.size for chunk in task.chunks) / task.stride
+        stored = sum(chunk.size * task.share(chunk) for chunk in task.chunks)
         return (stored + len(task.chunks) * OPENING_BYTES) * job.cpu_rate, stored * costs.SHARE_READ
 
     def describe(self, task: Probe) -> str:
@@ -73,3 +95,12 @@ class ProbeKind(MeasureKind[Probe]):
 
         with source.open(engine, layout, task.chunks, plan.columns, blocks) as rows:
             return estimate.measure(engine, plan, rows, task, order.inputs.lookups)
+
+
+class BlockKind(ProbeKind):
+    def perform(self, engine: Engine, context: Context, order: Order[Any]) -> Product:
+        plan, layout, task, source = order.spec.plan, order.spec.layout, order.task, context.source
+        for chunk in task.chunks:
+            size = source.stored_bytes(layout, chunk, plan.columns)
+            context.bytes_read += int(size * task.share(chunk))
+        return read_blocks(engine, plan, layout, task, source, order.inputs.lookups)

@@ -3,8 +3,9 @@
 import asyncio
 import gc
 import os
+import weakref
 
-from foresum.coordinator.memory import SLACK_BYTES, Tidier
+from foresum.coordinator.memory import SLACK_BYTES, Tidier, spare_survivors
 from foresum.executors.sizes import anonymous_bytes
 from foresum.model.caching import Loader
 
@@ -21,6 +22,25 @@ def test_rows_that_only_a_cycle_holds_are_given_back(monkeypatch):
     del cycle
     asyncio.run(tidier.tidy())
     assert anonymous_bytes(os.getpid()) - before < SLACK_BYTES
+
+
+def test_a_cycle_that_was_spared_is_collected_once_the_process_has_doubled(monkeypatch):
+    monkeypatch.setattr("pyarrow.set_memory_pool", lambda pool: None)
+    sizes = iter([0, 2 * SLACK_BYTES, 0])
+    monkeypatch.setattr("foresum.coordinator.memory.anonymous_bytes", lambda pid: next(sizes))
+    tidier, cycle = Tidier(), asyncio.Event()
+    cycle.itself, kept = cycle, weakref.ref(cycle)
+    spare_survivors()
+    try:
+        gc.collect()
+        del cycle
+        gc.collect()
+        assert kept()
+        asyncio.run(tidier.tidy())
+        assert not kept()
+    finally:
+        gc.callbacks.pop()
+        gc.unfreeze()
 
 
 def test_wide_schemas_make_way_and_are_loaded_once_for_all_who_wait():

@@ -1,6 +1,7 @@
 """The same question shares an answer, and neither job can harm the other."""
 
 import pytest
+from msgspec.structs import replace
 
 from foresum.model.codec import decode
 from foresum.model.job import Request
@@ -78,3 +79,15 @@ async def test_a_follower_says_what_its_leader_waits_for(node):
         await node.ownership.conclude(Conclude("a", 1, "running", message))
         await until(lambda said=message: node.store.status("b").progress.message == said)
     assert started(node) == ["a"]
+
+
+async def test_any_kept_job_may_lead_whatever_has_come_and_gone_with_its_text(node):
+    rough = replace(COUNT, error=0.5)
+    for id, request in ("a", rough), ("b", COUNT), ("c", replace(COUNT, error=0.4)):
+        await node.jobs.submit(id, ANN, replace(request, reuse=False))
+    await node.jobs.delete("c")
+    await node.jobs.submit("d", ANN, rough)
+    assert len(node.planner.starts) == 3
+    await node.jobs.delete("b")
+    await node.jobs.submit("e", ANN, COUNT)
+    assert len(node.planner.starts) == 4

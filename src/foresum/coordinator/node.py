@@ -38,6 +38,7 @@ from foresum.coordinator.jobs.service import Jobs
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.jobs.stories import Stories
 from foresum.coordinator.jobs.submitting import CROWD
+from foresum.coordinator.memory import spare_survivors
 from foresum.coordinator.planners.supervisor import Forked, Planners
 from foresum.coordinator.pool.broadcast import Spreading
 from foresum.coordinator.pool.cells import CellMap
@@ -398,4 +399,5 @@ def serve_coordinator(config: Config, name: str, folder: Path) -> None:
         forked = [Forked(config, member, number, folder / SPILL) for number in numbers]
         take_precedence()  # etcd shares it. Planners and gateways, whose work has no bound, do not
         sys.setswitchinterval(SWITCH_SECONDS)
+        spare_survivors()
         uvloop.run(main())

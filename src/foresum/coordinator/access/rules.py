@@ -213,7 +213,7 @@ class Access:
     def entry(self, name: str) -> Entry | None:
         """Whoever may read it."""
         record = self._view.get(key_of(name))
-        return record and decode(record.value, Entry)
+        return record and _entry_in(record.value)
 
     def _granted(self, name: str, guard: Guard) -> Mapping[tuple[str, str], Grant]:
         record, live = self._view.get(grants_key(name)), self._live_guard(name)
@@ -336,6 +336,11 @@ def seen_in(job: Job) -> Iterator[Seen]:
     for name, guard in tables_of(job):
         yield Seen(name, guard, _columns_read(job, name.lower()))
         yield from guard.shows
+
+
+@lru_cache(maxsize=16)
+def _entry_in(stored: bytes) -> Entry:
+    return decode(stored, Entry)
 
 
 @lru_cache(maxsize=1024)

@@ -16,6 +16,7 @@ import logging
 import time
 from collections.abc import Awaitable, Callable, Collection, Set
 from contextlib import suppress
+from itertools import filterfalse
 from math import inf
 
 from async_lru import alru_cache
@@ -36,6 +37,7 @@ from foresum.coordinator.files.refresher import Refresher, Unsettled
 from foresum.coordinator.files.remedies import in_brief
 from foresum.coordinator.files.source_state import expected
 from foresum.coordinator.files.worker_calls import stint_of
+from foresum.coordinator.pool.workers import Worker
 from foresum.model.catalog.entry import Entry, SourceState
 from foresum.model.errors import Error, HasDeletes, NotFound, TableError, Unavailable
 from foresum.model.table import Table
@@ -127,6 +129,8 @@ class Follower:
         self._noted = entry.survey
         """The survey that left them out."""
         self._asked: dict[str, tuple[float, Link | None]] = {}
+        self._all_asked: list[Worker] = []
+        """The connected workers, when none of them was last seen to be a newcomer."""
         self._stirred: set[str] = set()
         self._departures = Departures(looker.workers, refresher)
         self._reverted: dict[str, float] = {}
@@ -158,8 +162,8 @@ class Follower:
 
     @property
     def absent(self) -> tuple[str, ...]:
-        live = self._looker.workers.live
-        return tuple(name for name in self._listed if not (name in live or name in self._drained))
+        away = filterfalse(self._looker.workers.live.__contains__, self._listed)
+        return tuple(name for name in away if name not in self._drained)
 
     def has_checked(self, holders: Collection[str], since: float) -> bool:
         """Whether these holders' changes before that time have all been seen, whoever is away."""
@@ -179,7 +183,11 @@ class Follower:
         if not self.entry.source.startswith(ON_WORKERS):
             return []
         live, asked = self._looker.workers.live, self._asked
-        return [name for name, w in live.items() if asked.get(name, (0, None))[1] is not w.link]
+        if (workers := list(live.values())) == self._all_asked:  # each submit asks this
+            return []
+        names = [name for name, w in live.items() if asked.get(name, (0, None))[1] is not w.link]
+        self._all_asked = [] if names else workers
+        return names
 
     @property
     def has_regained_workers(self) -> bool:
@@ -202,8 +210,8 @@ class Follower:
         if is_noted and entry.survey == self.entry.survey:  # a refresh has failed
             self.stir(self._looker.holders(entry.source), is_loss=True)
         is_mended = self.entry.refresh_problem and not entry.refresh_problem
-        had_doubts = self.doubts or self.unchecked or self.absent or self.unclaimed or is_mended
-        if entry.surveys > self.entry.surveys and had_doubts:
+        had_doubts = self.doubts or self.unchecked or self.unclaimed or is_mended
+        if entry.surveys > self.entry.surveys and (had_doubts or self.absent):
             self.stir(list(self.doubts))
             self.doubts, self.relearnt = {}, time.monotonic()
             self.unchecked = self.unchecked if self.unchecked == self._absence else ""

@@ -370,10 +370,12 @@ class Following:
         if follower.entry.is_announced or not follower.entry.source.startswith(ON_WORKERS):
             return set()
         places, live = await self._refresher.places(follower.entry), self._looker.workers.live
-        digests = {} if follower.entry.pinned else places.digests
-        if struck := {name for name in live if digests.get(name) == UNKNOWN_LISTING}:
+        struck, new = set[str](), follower.newcomers()
+        if not follower.entry.pinned and UNKNOWN_LISTING in places.digests.values():
+            struck = {name for name in live if places.digests.get(name) == UNKNOWN_LISTING}
+        if struck:
             follower.stir(struck)
-        return struck | set(follower.newcomers()).difference(places.listed)
+        return struck | set(new).difference(places.listed) if new else struck
 
     def _pin(self, follower: Follower, entry: Entry, asked: float) -> Entry:
         if self._followers.get(entry.lineage) is not follower:

@@ -23,7 +23,7 @@ from foresum.model.shortcuts import REUSE
 from foresum.model.snapshot import Manifest
 from foresum.sql import may_read_clock
 
-PREFERENCE = {"exact": 0, "stopped": 1, "running": 2}
+PREFERENCE = "exact", "stopped", "running"
 
 
 def question(job: Job) -> bytes | None:
@@ -44,19 +44,27 @@ def _is_held_back(progress: Progress) -> bool:
 class Reuse:
     def __init__(self, store: JobStore, manifests: Manifests, ownership: Ownership) -> None:
         self._store, self._manifests, self._ownership = store, manifests, ownership
-        self._questions: dict[str, tuple[Job, bytes | None]] = {}
-        self._askers: dict[bytes | None, list[str]] = {}
+        self._jobs: dict[str, Job] = {}
+        self._questions: dict[str, bytes | None] = {}
+        self._askers: dict[bytes | None, dict[str, None]] = {}
         """In the order of their arrival."""
+        self._unlisted: dict[str, str] = {}
+        """By text, a job whose question is not yet worked out. Few texts ever come again."""
         store.listeners.append(self._follow)
 
     def leader(self, job: Job) -> str | None:
         """The job whose results this one may take."""
         if not job.request.reuse or (asked := question(job)) is None:
             return None
-        askers = ((id, self._store.jobs[id].progress) for id in self._askers.get(asked, ()))
-        states = {id: progress.state for id, progress in askers if not _is_held_back(progress)}
-        useful = [id for id, state in states.items() if state in PREFERENCE]
-        return min(useful, key=lambda id: PREFERENCE[states[id]], default=None)
+        if id := self._unlisted.pop(job.request.sql, None):
+            self._list(id)
+        first: dict[str, str] = {}
+        for id in self._askers.get(asked, ()):
+            if not _is_held_back(progress := self._store.jobs[id].progress):
+                first.setdefault(progress.state, id)
+            if "exact" in first:
+                break
+        return next((first[state] for state in PREFERENCE if state in first), None)
 
     def is_answered(self, leader: str) -> bool:
         return self._store.jobs[leader].progress.state == "exact"
@@ -106,11 +114,23 @@ class Reuse:
 
     def _follow(self, id: str) -> None:
         status = self._store.jobs.get(id)
-        if id in self._questions and (status is None or status.job is not self._questions[id][0]):
-            _, asked = self._questions.pop(id)
-            self._askers[asked].remove(id)
-            if not self._askers[asked]:
-                del self._askers[asked]
-        if status and id not in self._questions:
-            self._questions[id] = status.job, (asked := question(status.job))
-            self._askers.setdefault(asked, []).append(id)
+        if id in self._jobs and (status is None or status.job is not self._jobs[id]):
+            self._forget(id)
+        if status and id not in self._jobs:
+            self._jobs[id] = status.job
+            if earlier := self._unlisted.get(status.job.request.sql):
+                self._list(earlier)
+            self._unlisted[status.job.request.sql] = id
+
+    def _list(self, id: str) -> None:
+        asked = self._questions[id] = question(self._jobs[id])
+        self._askers.setdefault(asked, {})[id] = None
+
+    def _forget(self, id: str) -> None:
+        job = self._jobs.pop(id)
+        if id not in self._questions:
+            del self._unlisted[job.request.sql]
+            return
+        del self._askers[asked := self._questions.pop(id)][id]
+        if not self._askers[asked]:
+            del self._askers[asked]

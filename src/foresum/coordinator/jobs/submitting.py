@@ -48,7 +48,7 @@ from foresum.coordinator.restoring import CLOSED
 from foresum.coordinator.tables.service import Catalog
 from foresum.ledger import revision_of
 from foresum.model.catalog.access import Caller, Guard
-from foresum.model.catalog.entry import FENCE, Entry, grants_key, is_name
+from foresum.model.catalog.entry import FENCE, TABLES, Entry, grants_key, is_name
 from foresum.model.catalog.purge import PURGE_BEGUN
 from foresum.model.config import Limits
 from foresum.model.errors import (
@@ -381,7 +381,7 @@ class Submits:
     def _only_table(self, sql: str) -> list[str]:
         """The planner lets a lookup go unnamed, and does not look into a CTE that is not used."""
         words = set(filter(is_name, WORD.findall(sql.lower())))
-        names = [word for word in words if key_of(word) in self._view]
+        names = [w for w in words if (TABLES + w if w.isascii() else key_of(w)) in self._view]
         entry = self._catalog.access.entry(names[0]) if len(names) == 1 else None
         return names if entry and entry.table and "with" not in words else []
 

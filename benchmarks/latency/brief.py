@@ -220,8 +220,9 @@ def main():
             db.table("events").wait()
             uvloop.run(fill(cluster, keys, options.kept))
         texts = rolled(db, options.folder)
-        for sql in islice(texts, 30):
+        for sql in list(islice(texts, 1000))[:30]:  # to list them tries their shapes
             db.query(sql, reuse=False)
+        print(f"{len(db.jobs(limit=10**6)):,} jobs are kept", flush=True)
         for run in options.runs:
             if run == "alone":
                 alone(cluster, keys, db, texts, options.jobs)

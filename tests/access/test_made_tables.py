@@ -2,7 +2,6 @@
 
 import asyncio
 from contextlib import nullcontext, suppress
-from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pyarrow as pa
@@ -11,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 import foresum
-from foresum.coordinator.jobs.ownership import Ownership
+from foresum.coordinator.jobs.ownership import OwnedJob, Ownership
 from foresum.model.job import Job, Request
 from foresum.model.messages.control import Publish
 from foresum.model.snapshot import Manifest
@@ -91,7 +90,7 @@ def test_a_new_column_is_followed_through_a_table_between(ann, name):
 
 async def test_an_answer_that_outruns_its_jobs_record_is_kept_with_what_the_job_reads():
     job = Job("j", "ann", 0.0, Request("FROM staff"), "", None, makes=Mock())
-    owned = SimpleNamespace(job=job, epoch=1, turn=asyncio.Lock())
+    owned = OwnedJob(job, 1)
     ownership = AsyncMock(moves=None, _owned=lambda *_: owned, _failing=nullcontext)
     ownership._persist.return_value = "", None
     manifest = Manifest(**dict.fromkeys(Manifest.__struct_fields__) | {"exact": True})

@@ -2,14 +2,14 @@
 
     drive.py FOLDER STAGE...
 
-A stage is `add`, `first` (the time until the table gives a ready answer), `samples` (until they are
-stored), `wait` (for all its synopses), `scan,TIMES` (full scans, with no synopses), `idle`,
-`bare,NAME=GLOB` (adds a table with no synopses), `repair,SECONDS` (follows what is short of
-copies), `collect,SECONDS` (fetches the machines' logs, and their new usage at that grain), or a
-file of traffic with options, as in `steady.jsonl,patience=90,jobs=50`. That has lines of JSON with
-`at_seconds`, `analyst`, `kind` and `sql`. The options are `patience` in seconds, `jobs`, `speed` (a
-multiple of the rate), `clients` (processes), `connected` (beforehand), `at_once` and
-`stop_when_ready`. Each job's record is kept in FOLDER. Exact answers are checked against
+A stage is `add` or `add,announced`, `first` (the time until the table gives a ready answer),
+`samples` (until they are stored), `wait` (for all its synopses), `scan,TIMES` (full scans, with no
+synopses), `idle`, `bare,NAME=GLOB` (adds a table with no synopses), `repair,SECONDS` (follows what
+is short of copies), `collect,SECONDS` (fetches the machines' logs, and their new usage at that
+grain), or a file of traffic with options, as in `steady.jsonl,patience=90,jobs=50`. That has lines
+of JSON with `at_seconds`, `analyst`, `kind` and `sql`. The options are `patience` in seconds,
+`jobs`, `speed` (a multiple of the rate), `clients` (processes), `connected` (beforehand), `at_once`
+and `stop_when_ready`. Each job's record is kept in FOLDER. Exact answers are checked against
 truth.py's digests in FOLDER/truth.jsonl, if it is there, and bounds against exact answers.
 """
 
@@ -213,7 +213,8 @@ def main(folder, *stages):
         for stage, *options in (stage.split(",") for stage in stages):
             with watched(db, Path(stage).stem):
                 if stage == "add":
-                    db.add_table("events", SOURCE, seed=1, replace=True)
+                    follow = options[0] if options else "watched"
+                    db.add_table("events", SOURCE, seed=1, replace=True, follow=follow)
                 elif stage == "first":
                     time_first(db)
                 elif stage == "samples":

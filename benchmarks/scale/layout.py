@@ -2,8 +2,8 @@
 
     layout.py WORKERS CHUNKS FIRST COUNT    list the chunks that those workers hold
 
-Each chunk has two copies, placed in proportion to the classes' speeds. Every machine works this out
-alone.
+Each chunk has two copies, placed in proportion to the classes' speeds, and in two zones if the pool
+has any. Every machine works this out alone.
 """
 
 import heapq
@@ -13,6 +13,7 @@ from collections import Counter, defaultdict
 
 SPEEDS = {"fast": 1.0, "standard": 0.6, "slow": 0.3, "cheap": 0.15}
 TWENTY = "FSLCLCSLCLFSLCSLCSLC"
+ZONES = 10
 NAMES = {"F": "fast", "S": "standard", "L": "slow", "C": "cheap"}
 
 
@@ -20,11 +21,21 @@ def class_of(worker):
     return NAMES[TWENTY[worker % len(TWENTY)]]
 
 
+def zone_of(worker, workers):
+    """Each has every class. A small pool has none."""
+    return f"zone-{worker // len(TWENTY) % ZONES}" if workers >= 3 * len(TWENTY) else ""
+
+
 def holders(workers, chunks):
     chance, step = random.Random(1), [1 / SPEEDS[class_of(w)] for w in range(workers)]
     turns = sorted((step[w] * chance.random(), w, 0) for w in range(workers))
     for _ in range(chunks):
-        pair = [heapq.heappop(turns) for _ in range(2)]
+        drawn = [heapq.heappop(turns) for _ in range(2)]
+        while zone_of(drawn[0][1], workers) == zone_of(drawn[-1][1], workers) != "":
+            drawn.append(heapq.heappop(turns))
+        for turn in drawn[1:-1]:
+            heapq.heappush(turns, turn)
+        pair = drawn[0], drawn[-1]
         for _, worker, held in pair:
             heapq.heappush(turns, (step[worker] * (held + 1 + chance.random()), worker, held + 1))
         yield [worker for _, worker, _ in pair]

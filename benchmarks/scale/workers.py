@@ -50,7 +50,11 @@ def main(config, host, folder, data, *numbers):
         link_chunks(Path(folder, name, "chunks"), Path(data), held)
         if not (pid := os.fork()):
             meter.install(Path(folder, "served", meter.FILE.format(name)))
-            return launch.run_worker(config, name, Path(folder, name), machine, f"{host}:0")
+            facts, zone = (
+                (Path(folder, name), machine, f"{host}:0"),
+                layout.zone_of(worker, workers),
+            )
+            return launch.run_worker(config, name, *facts, zone=zone)
         names[pid] = name
     while names:
         pid, status = os.wait()

@@ -163,3 +163,24 @@ def test_a_new_file_whose_columns_conflict_holds_up_no_other(engine, tmp_path):
     write(tmp_path / "b.parquet", {"x": ["text"]})
     write(tmp_path / "c.parquet", {"x": [2], "y": [3]})
     assert contents(engine, add(engine, tmp_path, before)) == [(1, None), (2, 3)]
+
+
+@pytest.mark.parametrize("is_alike", [True, False])
+def test_large_copies_that_were_hashed_as_they_were_inspected_are_read_once(
+    engine, tmp_path, is_alike
+):
+    for worker in "xy":
+        text = b"x\n" + b"1\n" * storage.HASHED_WHOLE
+        odd = b"1\n" if is_alike or worker == "x" else b"2\n"
+        (tmp_path / worker).mkdir()
+        (tmp_path / worker / "a.csv").write_bytes(text[:3_000_000] + odd + text[3_000_000:])
+    found = Survey("t", {worker: list_files("workers:", tmp_path / worker) for worker in "xy"})
+    for worker in "xy":
+        order = Inspect(["a.csv"], is_hashed=True, is_patient=False)
+        found.receive(worker, inspect(engine, order, tmp_path / worker))
+    assert not found.to_compare()
+    if is_alike:
+        assert holders(found.table(engine)) == {"a.csv": (0, "xy")}
+    else:
+        with pytest.raises(TableError, match=r"copies of a\.csv on x, y differ"):
+            found.table(engine)

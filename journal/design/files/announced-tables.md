@@ -29,3 +29,19 @@ And a deletion on a disk that is then lost [cannot always be known](../../bugs/f
 On 496 workers, an add of 10,000 files was read by each coordinator in turn, as its client took a busy front for a silent one. A survey
 now outlasts its attempt, and renews a claim in the ledger, and other coordinators send the client back. To hand the result over through
 the ledger was not built: it needs blobs that no entry names. If the coordinator dies, the claim costs 5 to 30 s.
+
+## At 20,000 files on 1,000 workers
+
+A real catalog and repair ran against workers that only answer, with three copies in 25 zones, on a busy machine. So these are a front's own costs.
+
+| Step | At first: CPU, and longest stall of the loop | After |
+| --- | --- | --- |
+| Add | 19 s, 2.0 s | Not changed |
+| 40,000 first replicas | 98 s, **31 s** | 51 s, 1.4 s |
+| Announce one file | 7 s, 0.5 s | 2.7 s, 0.3 s |
+| Announce 1,000 | 127 s, **61 s** | 6.3 s, 0.6 s |
+| Repair a lost zone | It had not ended after 100 s | 8 s, 0.6 s |
+
+- The stalls were in `plan`. A file's lack of copies, hosts and zones was summed and asked for, so each file was offered to every worker for copies that it did not need.
+- The reckoning now passes over a file that has just its copies. It and the sweep still go through the whole table at each commit, which is most of an announcement's cost.
+- An add read every large file with two originals twice: once to inspect it, and once to compare the copies. It now compares the first hashes.

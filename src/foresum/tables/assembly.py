@@ -227,7 +227,7 @@ class Survey:
                 witnesses = [holder for holder in untouched if holder in self._listed]
                 holders = [*touched, witnesses[0]] if touched and witnesses else []
                 if not untouched and len({copy.fingerprint for copy in copies.values()}) == 1:
-                    holders = list(copies)
+                    holders = [] if _are_hashed(copies) else list(copies)
                 found += [(h, Listed(path, copies[h].size, copies[h].stamp)) for h in holders]
         return found
 
@@ -397,7 +397,8 @@ class Survey:
         if old and old.replicas and is_emptied and not self._is_rotated(old):
             raise TableError(f"{path} has been cut to no bytes: put it back, or delete it")
         contents = {(c.fingerprint, self._digest(h, path, c)) for h, c in copies.items()}
-        if not same and len(contents) > 1:
+        is_unlike = _are_hashed(copies) and len({c.content for c in copies.values()}) > 1
+        if not same and (len(contents) > 1 or is_unlike):
             raise TableError(f"the copies of {path} on {', '.join(sorted(copies))} differ")
         awaited = self._likenesses(old)[0] if old and path in self.put_off else []
         if same and (others := ", ".join(sorted(copies.keys() - {*same, *awaited}))):
@@ -487,6 +488,11 @@ class Survey:
         whole = whole.combine_chunks()
         table = Table(self._name, layout, chunks, whole, next_id=next_id, reader=self._reader)
         return replace(table, field_ids=field_ids(self._declared))
+
+
+def _are_hashed(copies: Mapping[str, _Copy]) -> bool:
+    """Whether each has just been read whole, as it was inspected."""
+    return all(copy.content and copy.row is not None for copy in copies.values())
 
 
 def _one_format(paths: set[str], stated: FileFormat | None) -> FileFormat:

@@ -47,12 +47,23 @@ class Safety:
 
     def lack(self, chunk: Chunk, holders: Iterable[str]) -> int:
         """How far from safe sound copies on these workers would leave the file. 0 is safe."""
-        names, goal, own = self.counted(holders), wanted(chunk, self._stated), disks(chunk)
+        return sum(self._lacks(chunk, holders))
+
+    def due(self, chunk: Chunk, holders: Iterable[str]) -> int:
+        """How many more copies would make it safe, if each went to the best place."""
+        return max(self._lacks(chunk, holders))
+
+    def _lacks(self, chunk: Chunk, holders: Iterable[str]) -> tuple[int, int, int]:
+        """Of copies, hosts and zones."""
+        names, goal = self.counted(holders), wanted(chunk, self._stated)
+        own = disks(chunk) if len(chunk.stamps) > 1 else {}
         copies, hosts = {own.get(n, n) for n in names}, {self._hosts[n] for n in names}
-        lack = max(goal - len(copies), 0) + max(min(goal, self._most_hosts) - len(hosts), 0)
-        if self._zones:
-            lack += max(min(goal, self._most_zones) - len({self._zones[n] for n in names}), 0)
-        return lack
+        zones = {self._zones[name] for name in names} if self._zones else ()
+        return (
+            max(goal - len(copies), 0),
+            max(min(goal, self._most_hosts) - len(hosts), 0),
+            max(min(goal, self._most_zones) - len(zones), 0),
+        )
 
     def can_be_mended(self, chunk: Chunk) -> bool:
         """Whether there is a copy to make more from, and another worker that would help."""

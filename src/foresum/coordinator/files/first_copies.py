@@ -100,7 +100,7 @@ class FirstCopies:
             Need(id, chunk.size, held, len(held) + lack, (), partial(helps, chunk), group)
             for id, chunk in chunks.items()
             for held in [safety.counted([*chunk.holders, *sorted(self._made[id])])]
-            if (lack := safety.lack(chunk, held))
+            if (lack := safety.due(chunk, held))
             for group in [groups.of(chunk, wanted(chunk, entry.copies))]
         ]
         return [chunks[need.key] for need in needs], list(plan(needs, sites))

@@ -235,10 +235,10 @@ class Following:
             follower.stir(self._looker.holders(follower.entry.source), is_loss=True)
             self.races.meet_loss(follower)
 
-    def hasten(self, lineage: str, holder: str) -> None:
-        """Have that holder's new files taken now."""
+    def hasten(self, lineage: str, *holders: str) -> None:
+        """Have these holders' files looked at now."""
         if follower := self._followers.get(lineage):
-            follower.stir([holder])
+            follower.stir(holders)
 
     def is_refused(self, lineage: str, holders: Collection[str], since: float) -> bool:
         """Whether a chunk's holder has since been looked at, and the table could take nothing.

@@ -141,6 +141,10 @@ def reckon(
         if not (is_short or is_copied):
             plain.append((old, live))
             continue
+        is_exact = not is_short and len(live) == len(old.holders) == wanted(old, entry.copies)
+        if is_exact and old.piece and pool.keepers.get(old.piece, set()).issubset(replicas):
+            plain.append((old, live))  # as nearly all are
+            continue
         chunk = with_piece(entry.name, old)
         unnamed = pool.keepers.get(chunk.piece, set()).difference(replicas)
         if is_short:

@@ -137,6 +137,8 @@ class FileRepair:
                 return Handed(in_brief(await self._unclaimed(member)), True)
             for entry in self._tables():
                 await self._catalog.refresher.note_drained(entry.name, name, is_so=False)
+                if entry.is_announced:  # nothing else tells at once of a copy that has gone
+                    self._catalog.following.hasten(entry.lineage, *self._members)
             self._restock(self._members)
         since = self._asked.setdefault(name, time.monotonic())
         while self._members.get(name) is member and time.monotonic() < deadline:
@@ -226,7 +228,7 @@ class FileRepair:
                 is_bug = not isinstance(error, Error)
                 log.warning("cannot repair the files of %s: %s", entry.name, error, exc_info=is_bug)
                 is_recorded = False
-        self._begin_copies(short + draining.set_aside(self._sweeper.aside, pool), pool)
+        await self._begin_copies(short + draining.set_aside(self._sweeper.aside, pool), pool)
         if is_idle and is_recorded and not any(m.queued for m in self._members.values()):
             self._begin_extra(extra)
         await self._sweep(tables)
@@ -239,7 +241,7 @@ class FileRepair:
 
     async def _sweep(self, tables: list[Entry]) -> None:
         stocks = {name: m.stock for name, m in self._members.items() if m.stock is not None}
-        is_watched = self._sweeper.aside and time.monotonic() // STOCK_SECONDS
+        is_watched = self._sweeper.has_unnamed and time.monotonic() // STOCK_SECONDS
         state = [(entry.table, entry.refresh_problem) for entry in tables], stocks, is_watched
         if state != self._swept or self._sweeper.is_waiting:
             changed = await self._sweeper.sweep(stocks, GRACE_SECONDS, SETTLED_SECONDS)
@@ -369,13 +371,13 @@ class FileRepair:
     def _need(self, file: Short, suspects: Iterable[str] = ()) -> Need:
         """A worker with an unsound original ranks last, as no replica there can be named yet."""
         chunk, sound = file.chunk, file.sound
-        most = len(file.safety.counted(sound)) + file.safety.lack(chunk, sound)
+        most = len(file.safety.counted(sound)) + file.safety.due(chunk, sound)
         most *= bool(self._sources(chunk.piece, sound, ""))
         shunned = set(chunk.holders).difference(sound).union(suspects)
         admits = partial(self._admits, file)
         return Need(chunk.piece, chunk.size, sound, most, shunned, admits, file.group)
 
-    def _begin_copies(self, short: list[Short], pool: Pool) -> None:
+    async def _begin_copies(self, short: list[Short], pool: Pool) -> None:
         """Whichever end fails a copy, the worker at fault is the one that fails the most."""
         now, members, files = time.monotonic(), self._members, {f.chunk.piece: f for f in short}
         self._short_since = {id: self._short_since.get(id, now) for id in files}
@@ -394,7 +396,10 @@ class FileRepair:
         needs.sort(
             key=lambda need: (set(need.holders) <= {*suspects}, not leaving & {*need.holders})
         )
-        for copy in islice(plan(needs, pool.sites), 4 * max(QUEUED_FILES, len(members))):
+        copies = islice(plan(needs, pool.sites), 4 * max(QUEUED_FILES, len(members)))
+        for number, copy in enumerate(copies, 1):
+            if not number % QUEUED_FILES:
+                await asyncio.sleep(0)  # a large pool's thousands would hold up the loop
             target, file = members.get(copy.target), files[copy.key]
             sizes = target.queued_from(copy.sources) if target else [QUEUED_BYTES]
             if target and len(sizes) < QUEUED_FILES and sum(sizes) < QUEUED_BYTES:

@@ -102,6 +102,10 @@ class Sweeper:
         self.is_waiting = False
         """Whether some replicas are yet to go, if nothing changes."""
 
+    @property
+    def has_unnamed(self) -> bool:
+        return bool(self._unnamed_since)
+
     async def sweep(self, stocks: Stocks, dropped_seconds: float, seconds: float) -> set[str]:
         """Gives the workers whose stocks have changed.
 
@@ -120,12 +124,13 @@ class Sweeper:
         for name, replica in rest:
             patience = seconds if replica.family in owners else dropped_seconds
             fate, owner = fates.get(replica.id, "unknown"), owners.get(replica.family)
-            patience = UNANNOUNCED_SECONDS if owner and owner[0].is_announced else patience
+            may_be_announced = bool(owner and owner[0].is_announced)
+            patience = UNANNOUNCED_SECONDS if may_be_announced else patience
             is_spare = is_settled(fate, replica.label, owner[1] if owner else None)
             if not (is_spare or _has_twin(replica, owners, held)):
                 aside[name].append(replica)
             elif fate != "deleted" and now < self._unnamed_since[replica.id] + patience:
-                self.is_waiting = True
+                self.is_waiting |= not may_be_announced
             elif replica.family in known:  # a new cluster may be about to be restored
                 verdicts[name][replica.id] = "deleted" if fate == "deleted" else "replaced"
         for name, own in aside.items():

@@ -6,6 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 
 import foresum
@@ -77,7 +78,7 @@ def test_a_compaction_is_taken_whole_or_not_at_all(pool):
     assert pool.db.table(pool.name).info.chunks == 2
     assert table.announce(day, remove=parts).info.chunks == 1
     assert table.refresh().info.chunks == 1 and pool.total() == 11
-    table.announce(f"{pool.name}/a.parquet")
+    table.announce(f"{pool.name}/a.parquet", accept_removed=True)
     assert table.refresh(remove="*/day*").info.chunks == 1 and pool.total() == 1
 
 
@@ -162,8 +163,8 @@ def test_a_purge_reaches_the_replicas_of_a_removed_file(pool):
     assert not files_with("zq7secret", pool.cluster.folder)
     put_text(pool, 1, "b.csv", text)
     with pytest.raises(foresum.TableError, match="accept_erased"):
-        table.announce(path)
-    table.announce(path, accept_erased=True)
+        table.announce(path, accept_removed=True)
+    table.announce(path, accept_removed=True, accept_erased=True)
     assert pool.total() == 11
 
 
@@ -176,3 +177,22 @@ def test_nothing_changes_until_the_new_files_have_their_copies(pool):
         table.announce(f"{pool.name}/day.parquet", remove="*")
     cut.unlink()
     assert pool.total() == 1 and len(pool.keepers()) == 1
+
+
+@pytest.mark.parametrize("old", [[10], pa.array([], pa.int64())])
+def test_replaced_bytes_on_another_worker_come_back_only_if_a_call_says_so(pool, old):
+    table, b = announced(pool), f"{pool.name}/b.parquet"
+    pool.put([1], "b.parquet", x=old)
+    table.announce(b)
+    pool.put([2], "b.parquet", x=[20])
+    table.announce(b, remove=b)
+    with pytest.raises(foresum.TableError, match="replaced already"):
+        table.announce(b, remove=b)
+    table.announce(b)
+    assert pool.total() == 21
+    table.announce(remove=b)
+    with pytest.raises(foresum.TableError, match="accept_removed"):
+        table.announce(b)
+    pool.put([3], "b.parquet", x=[30])
+    table.announce(b)
+    assert pool.total() == 31

@@ -17,6 +17,7 @@ And a deletion on a disk that is then lost [cannot always be known](../../bugs/f
   while the merged file had one copy, and a job could need a file whose only worker had died. So the call makes the replicas itself.
   The sweep leaves such unnamed replicas for an hour.
 - **Other bytes replace a file only if the call also removes it.** Otherwise a repeated call would bring back an old copy from a returning worker.
+  That was not enough: a tester repeated a replacement, and the old original, on another worker, was then the other bytes. So bytes with a tombstone need `accept_removed`.
 - **Paths, and no globs, are announced.** A glob cannot tell what an absent worker has, so its acknowledgement would mean little.
 - **Calls that only add do not fence each other.** A removal fences all, and all fence it. A fenced call keeps what it has read and copied.
 - **Every worker is asked,** so that a writer need not name its own. The call goes on 0.5 s after each path is found.

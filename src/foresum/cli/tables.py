@@ -125,6 +125,7 @@ def refresh(address: Address, name: str, **options: Any) -> None:
 @click.argument("name")
 @click.argument("paths", nargs=-1)
 @click.option("--remove", multiple=True, metavar="GLOB", help="Files that stop counting.")
+@click.option("--accept-removed", is_flag=True, help="Count files though a call removed them.")
 @click.option("--accept-erased", is_flag=True, help="Count files though a purge erased them.")
 @with_address
 def announce(address: Address, name: str, paths: Words, **options: Any) -> None:

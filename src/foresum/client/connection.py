@@ -112,15 +112,23 @@ class Table:
         return _warned(self._update(self._transport.write("POST", path)))
 
     def announce(
-        self, paths: Paths = (), *, remove: Paths = (), accept_erased: bool = False
+        self,
+        paths: Paths = (),
+        *,
+        remove: Paths = (),
+        accept_removed: bool = False,
+        accept_erased: bool = False,
     ) -> "Table":
         """Have these files of an announced table count, and return once they have their copies.
 
         Each path is from its worker's data folder. The paths or globs in `remove` stop counting at
-        the same moment. To replace a file, name it in both.
+        the same moment. To replace a file, name it in both. Bytes that have left a path count
+        there again only with `accept_removed`.
         """
         lists = {"paths": _listed(paths), "remove": _listed(remove)}
-        files = _checked(Announcement, **lists, accept_erased=accept_erased)
+        files = _checked(
+            Announcement, **lists, accept_removed=accept_removed, accept_erased=accept_erased
+        )
         path = route("tables", self.name, "files")
         return _warned(self._update(self._transport.write("POST", path, files)))
 

@@ -1,30 +1,35 @@
 """Works out an announced table's next version from a client's call. All of it is taken, or none.
 
 Only a call adds or removes a file. A file that counts is never replaced unless the same call
-removes it, as an old copy may lie at its path on any worker.
+removes it, and bytes that have left a path return only if the call says so. Their old copies may
+lie there on any worker.
 """
 
 import asyncio
 import dataclasses
 from collections import defaultdict
-from collections.abc import Collection, Set
+from collections.abc import Collection, Mapping, Set
 from dataclasses import dataclass, field
 from fnmatch import filter as matching
 from pathlib import PurePosixPath
 
 from msgspec.structs import replace
 
-from foresum.coordinator.files import inventory, orphan_replicas, reconcile
+from foresum.coordinator.files import inventory, orphan_replicas, reconcile, tombstones
 from foresum.coordinator.files.evidence import Terms
-from foresum.coordinator.files.listings import Listings, as_listings
+from foresum.coordinator.files.listings import Listings, as_listings, copy_of
 from foresum.coordinator.files.reconcile import Surveyed
 from foresum.coordinator.files.remedies import in_brief
+from foresum.coordinator.files.tombstones import Tombstone
+from foresum.coordinator.files.worker_calls import ask_each
 from foresum.coordinator.pool.workers import Workers
 from foresum.model.catalog.entry import Entry, SourceState
 from foresum.model.errors import TableError
 from foresum.model.messages.api import Announcement
-from foresum.model.table import Table
+from foresum.model.table import Chunk, Table
 from foresum.tables import ON_WORKERS, Findings, Listed
+from foresum.tables.erased import Identify
+from foresum.tables.replicas import copying_seconds
 from foresum.tables.sources.finding import FindFiles
 
 MOST_SOUGHT = 256
@@ -52,23 +57,52 @@ def paths_of(entry: Entry, asked: Announcement) -> set[str]:
 
 
 async def locate(
-    workers: Workers, entry: Entry, table: Table, paths: Set[str], asked: Announcement
+    workers: Workers, entry: Entry, table: Table, asked: Announcement, terms: Terms
 ) -> Listings:
-    """Where a file is to be replaced, every worker is waited for."""
+    """Where there may be old copies, every worker is waited for."""
+    paths = await asyncio.to_thread(paths_of, entry, asked)
     is_few = len(paths) <= MOST_SOUGHT
     order = FindFiles(entry.source, sorted(paths) if is_few else [], with_others=not is_few)
     await reconcile.await_workers(workers, ())
-    is_new = paths.isdisjoint(_removed(entry.name, table, asked.remove))
+    ended = await asyncio.to_thread(tombstones.at, terms.ended, paths)
+    removed = await asyncio.to_thread(_removed, entry.name, table, asked.remove)
     orders = dict.fromkeys(workers.live if paths else (), order)
-    found = await inventory.find(workers, orders, paths if is_new else ())
+    found = await inventory.find(workers, orders, () if ended or paths & removed else paths)
     files = {holder: [f for f in own if f.path in paths] for holder, own in found.files.items()}
-    if lacking := paths - {f.path for own in files.values() for f in own} - table.by_path.keys():
+    old = set() if asked.accept_removed else await _with_ended_bytes(workers, table, files, ended)
+    files = {
+        holder: [f for f in own if (holder, f.path) not in old] for holder, own in files.items()
+    }
+    lacking = paths - {f.path for own in files.values() for f in own} - table.by_path.keys()
+    if back := lacking.intersection(path for _, path in old):
+        raise TableError(
+            f"{in_brief(back)} has only bytes that were removed there, so nothing was announced. "
+            "To count them again, pass accept_removed"
+        )
+    if lacking:
         failed = [f"{holder}: {why}" for holder, why in found.failed.items()]
         raise TableError(
             f"no connected worker has {in_brief(lacking)}, so nothing was announced"
             + f" ({in_brief(failed, '; ')})" * bool(failed)
         )
     return {holder: own for holder, own in files.items() if own}
+
+
+async def _with_ended_bytes(
+    workers: Workers, table: Table, files: Listings, ended: Mapping[str, list[Tombstone]]
+) -> set[tuple[str, str]]:
+    """The holder and path of each such copy."""
+    copies = [
+        (holder, file)
+        for holder, own in files.items()
+        for file in own
+        if file.path in ended
+        and not ((held := copy_of(table, holder, file.path)) and held.is_like(file))
+    ]
+    asks = [(Identify([f.path], reads=f.size), [h], copying_seconds(f)) for h, f in copies]
+    replies = zip(copies, await ask_each(workers, asks, list[Chunk]), strict=True)
+    read = ((holder, now) for (holder, _), own in replies for now in own)
+    return {(h, now.path) for h, now in read if any(stone.is_of(now) for stone in ended[now.path])}
 
 
 async def announced(
@@ -95,9 +129,18 @@ async def announced(
     if lacking := paths - table.by_path.keys() - {file.path for _, file in new}:
         raise TableError(f"no connected worker has {in_brief(lacking)}, so nothing was announced")
     if unchanged := removed.intersection(paths) - {file.path for _, file in rivals}:
-        raise TableError(f"no connected worker has other bytes at {in_brief(unchanged)}")
+        raise TableError(
+            f"no connected worker has new bytes at {in_brief(unchanged)}, so nothing was changed. "
+            "If it has been replaced already, announce it without `remove`"
+        )
     terms = dataclasses.replace(terms, findings=work.findings)
-    return await _changed(workers, entry, table, places, new + rivals, removed, terms)
+    found = await _changed(workers, entry, table, places, new + rivals, removed, terms)
+    if not asked.accept_removed:  # another call may have come first
+        ended = await asyncio.to_thread(tombstones.at, terms.ended, paths)
+        taken = (c for p in ended if (c := found.table.by_path[p]).id >= table.next_id)
+        if back := [c.path for c in taken if any(stone.is_of(c) for stone in ended[c.path])]:
+            raise TableError(f"{in_brief(back)} has just been removed, so nothing was announced")
+    return found
 
 
 async def refreshed(

@@ -476,7 +476,9 @@ class Refresher:
         version = None if is_same else await self.with_table(surveyed, found.table, not attempt)
         places = await self._entries.store(found.places)
         history = await self.histories.after_refresh(surveyed.name, before, found.table)
-        history |= await self._ends_in(before, await self.places(surveyed), found)
+        history |= await self._ends_in(
+            before, await self.places(surveyed), found, surveyed.is_announced
+        )
         while True:
             entry, revision = await self._entries.require(surveyed.name)
             if entry.survey != surveyed.survey:
@@ -505,7 +507,7 @@ class Refresher:
                 return new
 
     async def _ends_in(
-        self, before: Table, places: SourceState, found: Surveyed
+        self, before: Table, places: SourceState, found: Surveyed, is_announced: bool
     ) -> dict[str, bytes]:
         """A file that was given up while in doubt may have been deleted, so it gets a tombstone."""
         after, given_up = found.table, found.given_up
@@ -515,7 +517,8 @@ class Refresher:
             for path in given_up
             if path in before.by_path and before.by_path[path].id not in places.doubted
         }
-        rows = await asyncio.to_thread(tombstones.between, before, after, found.witnesses, sure)
+        facts = before, after, found.witnesses, sure, is_announced
+        rows = await asyncio.to_thread(tombstones.between, *facts)
         new = [after.by_id[id] for id in after.everything - before.everything if after.is_local]
         sight = forgetting.sight_after(places, found.places) if before.is_local else Sight()
         reasons |= found.retired

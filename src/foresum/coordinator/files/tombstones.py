@@ -62,14 +62,20 @@ def rows_of(file: Known, originals: Mapping[str, int], witnesses: Mapping[str, s
     return np.array([*marks, (path, hash, 0, True)], ROW)
 
 
-def between(before: Table, after: Table, witnesses: Witnesses, given_up: Collection[str]) -> Rows:
+def between(
+    before: Table,
+    after: Table,
+    witnesses: Witnesses,
+    given_up: Collection[str],
+    with_empty: bool = False,
+) -> Rows:
     """Of the files that have ended. One with no rows changes no answer, and many are alike."""
     found, ids = [NO_ROWS], list(before.everything - after.everything) if before.is_local else []
     counts = before.summaries["rows"].take(np.searchsorted(before.ids, ids)) if ids else []
     for old, rows in zip((before.by_id[id] for id in ids), counts, strict=True):
         new = after.by_path.get(old.path)
         if (
-            rows.as_py() != 0
+            (with_empty or rows.as_py() != 0)
             and old.path not in given_up
             and not (new and has_same_bytes(old, new))
         ):

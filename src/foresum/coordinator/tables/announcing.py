@@ -24,7 +24,7 @@ from foresum.coordinator.files.remedies import in_brief
 from foresum.ledger import View
 from foresum.model.catalog.entry import Entry
 from foresum.model.errors import Fenced, NotFound, TableError
-from foresum.model.messages.api import Announcement, Waiver
+from foresum.model.messages.api import NO_WAIVER, Announcement, Waiver
 from foresum.model.table import Chunk
 from foresum.tables.replicas import copying_seconds, wanted
 from foresum.tables.safety import Safety
@@ -67,8 +67,8 @@ class Announcer:
         try:
             if work.files is None:
                 table = await self._refresher.table(entry)
-                paths = await asyncio.to_thread(announcements.paths_of, entry, asked)
-                work.files = await announcements.locate(self._workers, entry, table, paths, asked)
+                terms = await self._refresher.terms(entry, NO_WAIVER)
+                work.files = await announcements.locate(self._workers, entry, table, asked, terms)
             with noticing(self._workers, secrets.token_hex(8), entry.source, work.files) as tell:
                 tell()
                 await self._commit(attempt, entry, asked, work, copies)

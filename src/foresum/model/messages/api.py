@@ -152,6 +152,8 @@ class Announcement(Struct, frozen=True):
     remove: tuple[str, ...] = ()
     """Paths or globs."""
     accept_erased: bool = False
+    accept_removed: bool = False
+    """Whether bytes that a call has removed or replaced may count again at their path."""
 
 
 class Waiver(Struct, frozen=True):

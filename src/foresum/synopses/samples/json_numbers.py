@@ -49,8 +49,14 @@ class JsonNumbers:
 
 
 @native.helper
+def _byte(data: Any, at: Any) -> Any:
+    """A place with no sign is not checked for counting from the end."""
+    return data[np.uint64(at)]
+
+
+@native.helper
 def _past_blanks(data: Any, at: Any, end: Any) -> Any:
-    while at < end and data[at] <= _SPACE:
+    while at < end and _byte(data, at) <= _SPACE:
         at += 1
     return at
 
@@ -58,30 +64,30 @@ def _past_blanks(data: Any, at: Any, end: Any) -> Any:
 @native.helper
 def _digits(data: Any, at: Any, end: Any, value: Any) -> Any:
     """Gives where they end, and the value with them after it."""
-    while at < end and _ZERO <= data[at] <= _ZERO + 9:
-        at, value = at + 1, 10.0 * value + (data[at] - _ZERO)
+    while at < end and _ZERO <= _byte(data, at) <= _ZERO + 9:
+        at, value = at + 1, 10.0 * value + (_byte(data, at) - _ZERO)
     return at, value
 
 
 @native.helper
 def _number(data: Any, at: Any, end: Any) -> Any:
     """Gives the value that begins there, or NaN unless it is a number of a usual size."""
-    is_quoted = data[at] == _QUOTE
+    is_quoted = _byte(data, at) == _QUOTE
     at += is_quoted
-    is_negative = at < end and data[at] == _MINUS
+    is_negative = at < end and _byte(data, at) == _MINUS
     start = at + is_negative
     at, value = _digits(data, start, end, 0.0)
     has_whole, power = at > start, 0.0
-    if at < end and data[at] == _POINT:
+    if at < end and _byte(data, at) == _POINT:
         point = at + 1
         at, value = _digits(data, point, end, value)
         power = float(point - at)
     is_short = at - start <= _MOST_DIGITS
-    if at + 1 < end and data[at] | 32 == _E:
-        is_less = data[at + 1] == _MINUS
-        at, more = _digits(data, at + 1 + (is_less or data[at + 1] == _PLUS), end, 0.0)
+    if at + 1 < end and _byte(data, at) | 32 == _E:
+        is_less = _byte(data, at + 1) == _MINUS
+        at, more = _digits(data, at + 1 + (is_less or _byte(data, at + 1) == _PLUS), end, 0.0)
         power += -more if is_less else more
-    last = data[at] if at < end else 0
+    last = _byte(data, at) if at < end else 0
     is_ended = last <= _SPACE or last in (_COMMA, _BRACE, _BRACKET)
     if not (has_whole and is_short and (last == _QUOTE if is_quoted else is_ended)):
         return np.nan
@@ -100,20 +106,20 @@ def _scan(data: Bytes, offsets: Int64s, marks: Int64s, ends: Doubles) -> int:
     for row in range(len(offsets) - 1):
         at, end = offsets[row], offsets[row + 1]
         while at < end:
-            byte, at = data[at], at + 1
+            byte, at = _byte(data, at), at + 1
             if byte != _QUOTE:
                 if byte in (_SLASH, _APOSTROPHE):
                     return 0  # a lenient parser may take a comment, or other quotes
                 continue
             mark, is_escaped = 0, False
-            while at < end and data[at] != _QUOTE:
-                if data[at] == _ESCAPE:
+            while at < end and _byte(data, at) != _QUOTE:
+                if _byte(data, at) == _ESCAPE:
                     is_escaped, at = True, at + 1
                 else:
-                    mark = mark * MARK_FACTOR + int(data[at])
+                    mark = mark * MARK_FACTOR + int(_byte(data, at))
                 at += 1
             at = _past_blanks(data, at + 1, end)
-            if at >= end or data[at] != _COLON:
+            if at >= end or _byte(data, at) != _COLON:
                 continue
             if is_escaped:
                 return 0
@@ -125,7 +131,7 @@ def _scan(data: Bytes, offsets: Int64s, marks: Int64s, ends: Doubles) -> int:
             if keys > MOST_KEYS:
                 return 0
             marks[slot], at = mark, _past_blanks(data, at + 1, end)
-            is_null = at + 1 >= end or (data[at] == _N and data[at + 1] == _U)
+            is_null = at + 1 >= end or (_byte(data, at) == _N and _byte(data, at + 1) == _U)
             if not is_null and ends[2 * slot] > -np.inf:
                 value = _number(data, at, end)
                 is_open = value != value

@@ -309,3 +309,11 @@ def test_unread_chunks_are_bounded_by_their_footers(shop):
     assert float(row["v1"] / total) == pytest.approx(1, rel=0.05)
     assert not estimate.answer.ready
     assert row["lo1"] < total < row["hi1"]
+
+
+@pytest.mark.parametrize(("measure", "is_said"), [("sum(price)", True), ("count(*)", False)])
+def test_a_sum_says_when_it_waits_for_want_of_samples(shop, measure, is_said):
+    job = shop.job(f"SELECT {measure} FROM sales WHERE day = '2026-03-01' AND price > 50")
+    answer = job.estimator(None, 1).estimate(job.run([0])).answer
+    assert not answer.ready
+    assert ("have no samples" in answer.waiting_on) == is_said

@@ -43,6 +43,11 @@ class Verdict(NamedTuple):
     def with_unseen(self, unseen: float | None) -> "Verdict":
         return self._replace(answer=replace(self.answer, unseen=unseen))
 
+    def without_samples(self) -> "Verdict":
+        why = "the files left have no samples, and a skewed sum or mean cannot be early without"
+        reason = "; ".join(filter(None, (self.answer.waiting_on, f"{why} them")))
+        return self._replace(answer=replace(self.answer, waiting_on=reason))
+
     def in_part(self) -> "Verdict":
         """The same rows, when they were chosen from only some of the groups."""
         reason = "there are too many groups to estimate them all"

@@ -239,6 +239,8 @@ class Estimator:
         is_keyed = any(keys.steps for keys in self._keys.values())
         sampled = live if is_keyed else ChunkSet().union(*depths.values())
         blocks = pointing.blocks if pointing else {}
+        if live and not (is_over or live.intersect(self._reads.stored)) and study.terms.has_sums:
+            shown = shown.without_samples()
         return Estimate(shown.answer, sampled, encode(basis), deepen, shown.shortfall, blocks)
 
     def is_dear(self, tasks: list[Read | Probe], counted: ChunkSet) -> bool:

@@ -50,6 +50,10 @@ class Terms(NamedTuple):
     sizes: list[int]
     """The terms that say how large a group is."""
 
+    @property
+    def has_sums(self) -> bool:
+        return any(term.power != COUNT for term in self.totals)
+
     def is_alone(self, t: int) -> bool:
         """Whether it meets no other term in any expression."""
         return not any(t in pair for pair in self.pairs)

@@ -159,8 +159,8 @@ class _Tally:
         yield "nulls", pa.scalar(self._nulls)
         if self._longest is not None:
             yield "longest", pa.scalar(self._longest)
-        if self._numbers and (triples := self._numbers.finish()) is not None:
-            yield "numbers", pa.scalar(triples, KIND)
+        if self._numbers:
+            yield "numbers", pa.scalar(self._numbers.finish(), KIND)
         for name, end in zip(("min", "max"), self._range() if self._ends else (), strict=False):
             is_long = self._is_text and len((end.as_py() or "").encode()) > LONGEST_TEXT
             yield name, pa.scalar(None, end.type) if is_long else end

@@ -17,6 +17,7 @@ from foresum.estimate.pointers.guesses import Guesses, guess
 from foresum.estimate.terms import terms_of
 from foresum.model.codec import ChunkSet, decode
 from foresum.model.messages.tasks import BlockProbe, Read
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.scan import kernel
 from foresum.synopses.samples import packfile
 from tests.waiting import eventually
@@ -181,3 +182,9 @@ def test_the_samples_of_an_earlier_release_point_at_whole_chunks(shop):
     [row], [(truth,)] = estimate.answer.cells.to_pylist(), shop.truth(sql)
     assert ChunkSet([4, 11, 19]) <= ChunkSet(estimate.row_groups)
     assert not any(estimate.row_groups.values()) and row["lo0"] <= truth <= row["hi0"]
+
+
+def test_a_table_that_has_only_summaries_so_far_is_probed(shop):
+    job = shop.job("SELECT count(*) FROM sales WHERE shop = 'a'", 0.01)
+    estimate = job.look(job.estimator(Synopsis(shop.synopsis.summaries), 1), job.run([]))
+    assert len(estimate.sampled) == len(shop.table.chunks) and not estimate.deepen

@@ -232,7 +232,7 @@ class Estimator:
         self._by_chunk = len(tally.exact) <= few_groups(study.terms, tally.domain)
         is_over, self._shortfall = shown.answer.ready or self.is_hopeless, verdict.shortfall
         self._contested, self._size, self._gain, self._cells = None, _size_of(tally), SURE_GAIN, 0.0
-        is_deepest = depths.get(len(self._reads.rates) - 1) == live
+        is_deepest = bool(self._reads.rates) and depths.get(len(self._reads.rates) - 1) == live
         deepen = not is_over and self._go_on(tally, verdict, design, live)
         if is_deepest and not (deepen or is_over or self.is_hopeless):
             deepen = self._point(tally, verdict, design, run)
@@ -306,7 +306,10 @@ class Estimator:
             return places(self._study.table, ChunkSet(ranking.order[: ranking.needed].tolist()))
 
         rows, ranked, self._gain = len(verdict.answer.headline), self._ranker.whole_reads, SURE_GAIN
-        return self.pointers.go_on(Standing(tally, shortfall, scans, rows, self._listed, ranked))
+        live = self._study.wanted - run.chunks
+        exact = self.prices.exact(live, self._size) / self.prices.files(live)
+        standing = Standing(tally, shortfall, scans, exact, rows, self._listed, ranked)
+        return self.pointers.go_on(standing)
 
     def _with_pruned(self, run: Run) -> Run:
         """A chunk that a cover pruned is as good as scanned, and adds nothing."""

@@ -23,6 +23,7 @@ from foresum.estimate.pointers.tally import Reading, at_best
 from foresum.estimate.reads import Reads
 from foresum.estimate.study import Study
 from foresum.estimate.tally import Tally
+from foresum.model import costs
 from foresum.model.codec import ChunkSet
 from foresum.model.messages.tasks import BlockProbe, PointerRead, Probe, Read
 from foresum.model.synopses.synopsis import Synopsis
@@ -60,6 +61,8 @@ class Standing(NamedTuple):
     shortfall: Callable[[Tally], float]
     scans: Callable[[], Places]
     """Gives the chunks whose scans the ranking expects to make it ready."""
+    exact: float
+    """What its exact answer costs, against a scan of its live chunks. Shards make that less."""
     rows: int
     """How many headline rows its answer has."""
     only: pa.Table | None
@@ -205,7 +208,8 @@ class Pointers:
             return False
         reads = (1 + min(job.rows, MOST_GROUPS)) * self._first
         self._share = float(-np.expm1(-reads / self._frame.counts[plain.room.live].sum()))
-        is_small = 2 * self._share < 1 or not self.is_thrifty
+        most = min(1 / 2, job.exact / (FIRST_GAIN * costs.BLOCK_SCANS))
+        is_small = self._share < most or not self.is_thrifty
         return is_small and job.shortfall(at_best(plain, terms)) <= HOPE
 
     def _begin(self, job: Standing) -> bool:
@@ -223,7 +227,7 @@ class Pointers:
         return not self._is_over
 
     def _money(self, aim: Aim, job: Standing) -> float:
-        """The bulk of the scans that would make the job ready.
+        """The bulk of the scans that would make the job ready, unless its shards cost less.
 
         A ranking takes its sample's luck for knowledge, and may expect a third of what it needs.
         The guesses do not, but know only of the groups that are aimed at.
@@ -237,7 +241,8 @@ class Pointers:
         order = np.argsort(-shares / bulks, kind="stable")
         removed = shares.sum() * (1 - job.shortfall(job.plain) ** -2)
         guessed = order[: np.searchsorted(shares[order].cumsum(), removed)]
-        return float(max(bulks[guessed].sum(), bulks[job.scans()].sum()))
+        scans = max(bulks[guessed].sum(), bulks[job.scans()].sum())
+        return float(min(scans, job.exact * bulks[live].sum()))
 
     def _candidates(self, aim: Aim, live: Flags) -> tuple[Places, Floats]:
         """The live blocks, each with the least effort at which it is read."""

@@ -56,6 +56,7 @@ class Reading:
         values = values + np.array(plain.subtotals)[self._terms][:, self._groups]
         own = np.isfinite(values).all(axis=0) & np.isfinite(covariances).all(axis=(0, 1))
         own &= self._groups >= 0
+        tau = np.maximum(tau, plain.tau[self._terms, :, None])  # which a quantile still needs
         totals = Totals(values[:, own], covariances[..., own], tau[..., own])
         return _with(plain, self._terms, self._groups[own], totals)
 

@@ -281,6 +281,19 @@ def test_in_a_crowd_a_relays_orders_share_their_writes(pool, monkeypatch):
     assert writes["shared"] < writes["apart"] - 14 * 32 / 2 and shared[-1] < 1.15 * apart[-1]
 
 
+def test_a_members_beat_shares_the_write_of_its_ping(pool, monkeypatch):
+    cluster, post, writes = pool(), End.post, Counter()
+    cluster.world.run(cluster.world.now + 2)
+    monkeypatch.setattr(
+        End, "post", lambda e, data: (writes.update([(e.node, e.far.node)]), post(e, data))
+    )
+    cluster.world.run(cluster.world.now + 10)
+    [cell, *_], nodes = cluster.cells, cluster.world.nodes
+    name = min(m.name for m in cell.riders if m.name not in cluster.node.planner.pool.cells)
+    assert writes[nodes[name], nodes[cell.relay]] == pytest.approx(10 / CellTuning().beat, abs=1)
+    assert len(cluster.node.planner.pool.usable(cluster.world.now)) == 32
+
+
 def test_relays_learn_their_members_speeds_and_tell_the_planner(pool):
     cluster = pool(shards=128)
     known = cluster.node.planner.pool

@@ -322,6 +322,10 @@ class Worker:
     def has_jobs_from(self, line: Line) -> bool:
         return self.pieces.leases.has_jobs(id(line))
 
+    def report_with_next_write(self, line: Line) -> None:
+        if reporter := self._reporters.get(id(line)):
+            reporter.report_with_next_write()
+
     def follow(self, line: Line, is_retiring: Callable[[], bool] | None = None) -> None:
         """As `Follower` says. A relay always gets heartbeats, as it vouches for this worker."""
 

@@ -7,6 +7,7 @@ from math import inf
 from typing import Any
 
 from foresum.model.messages.tasks import Scanned, ShardsCounted
+from foresum.wire import Link
 from foresum.wire.flow import ROOM
 from foresum.wire.tunnel import Line, Tunnel
 
@@ -58,11 +59,16 @@ class Reporter:
             self._timer.cancel()
             self._pause, self._timer = pause, self._loop.call_later(pause, self._flush)
 
+    def report_with_next_write(self) -> None:
+        """The caller must write at once. If it does so at each beat, no beat needs its own."""
+        self._timer.cancel()
+        self._flush(is_riding=True)
+
     def _resume(self) -> None:
         if self._outcomes:
             self.hasten(0.0)
 
-    def _flush(self) -> None:
+    def _flush(self, is_riding: bool = False) -> None:
         link = self._link
         if link.closed.done():
             return
@@ -70,7 +76,7 @@ class Reporter:
             outcomes, self._outcomes = self._outcomes, []
             self._leaving, self._waiting = self._waiting, Counter()
             if report := self._build(outcomes):
-                link.send(report)
+                (link.gather if is_riding and isinstance(link, Link) else link.send)(report)
         else:
             if self._outcomes:
                 link.when_clear(self._resume)
@@ -79,4 +85,4 @@ class Reporter:
         idle_beat = inf if isinstance(link, Tunnel) else IDLE_BEAT
         self._pause = self.busy_beat if self._is_busy() or not link.is_clear else idle_beat
         if self._pause < inf:
-            self._timer = self._loop.call_later(self._pause, self._flush)
+            self._timer = self._loop.call_later(self._pause * (1 + is_riding / 2), self._flush)

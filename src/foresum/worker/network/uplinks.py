@@ -41,6 +41,8 @@ class Follower(Protocol):
 
     def has_jobs_from(self, line: Line) -> bool: ...
 
+    def report_with_next_write(self, line: Line) -> None: ...
+
 
 @dataclass(eq=False)
 class _Relay:
@@ -209,6 +211,7 @@ class Uplinks:
             self._review()
 
     async def _probe(self, relay: _Relay, link: Link) -> None:
+        self._follower.report_with_next_write(link)
         answer = link.begin_call(Ping(), type(None))
         answer.add_done_callback(lambda _: answer.cancelled() or answer.exception())
         with suppress(TimeoutError):

@@ -54,10 +54,9 @@ class Premises:
         return self._proof
 
     async def confirm(self, is_answered: bool) -> dict[str, int]:
-        """Gives those that are left for the commit to expect. The caller is asked after too."""
+        """Gives those that are left for the commit to expect."""
         if is_answered and self._timer and not self._proof:
             self._timer.cancel()
-            await self._require_caller()
             return self._seen
         if not await self.are_true():
             raise Fenced("the mirror was behind")

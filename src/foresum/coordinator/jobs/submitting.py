@@ -31,7 +31,7 @@ from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.admission import Admission
 from foresum.coordinator.jobs.client_liveness import while_wanted
 from foresum.coordinator.jobs.copy_to import outline_of_report
-from foresum.coordinator.jobs.ddl import Changes, Check, Settle, Statement, report
+from foresum.coordinator.jobs.ddl import Changes, Check, Settle, Statement, assume_waiting, report
 from foresum.coordinator.jobs.forecasts import Forecaster
 from foresum.coordinator.jobs.governor import Governor
 from foresum.coordinator.jobs.holds import Hold, Shown
@@ -83,7 +83,8 @@ TRIES = 3
 HEAVY_ROOM = 0.5
 """Users with jobs in line may fill this share of `running_jobs`. The rest is kept for others."""
 RECHECK_SECONDS = 0.25
-"""A first try asks after its client while it compiles, and again only if that took longer."""
+"""A first try asks after its client while it compiles, and again only if that took longer.
+One whose record may be held asks just before its commit."""
 RUSH, RUSH_SECONDS = 12, 0.5
 """So many users who submit here in so long are a crowd too, even if none of them has to wait."""
 CROWD, CROWD_SECONDS = 16, 2.0
@@ -397,7 +398,8 @@ class Submits:
             token = submission.caller.token  # the rest is what asking after its caller would check
             keys += CLOSED, *map(grants_key, names), *([REVOKED + token.id] if token else ())
         mirror = self._store.mirror
-        with closing(Premises(mirror, keys, submission.require_caller, may_wait)) as premises:
+        meanwhile = assume_waiting if submission.shown else submission.require_caller
+        with closing(Premises(mirror, keys, meanwhile, may_wait)) as premises:
             try:
                 await self._create(submission, names, premises)
             except QueryError:
@@ -456,7 +458,8 @@ class Submits:
             is_intact &= revision_of(self._view, PURGE_BEGUN) <= fence
             latest = revision_of(self._view, FENCE) if is_intact and is_recent else fence
             left = await premises.confirm(is_answered) if premises else {}
-            if not premises or latest != fence or time.monotonic() - began > RECHECK_SECONDS:
+            was_asked = premises and not given.shown and time.monotonic() - began <= RECHECK_SECONDS
+            if not was_asked or latest != fence:
                 await require_caller()
             if not is_answered:  # or else it never runs, and has no more need of another's work
                 self._admit(id, user)

@@ -1,0 +1,37 @@
+# Lanes: not yet built
+
+**Problem.** Each coordinator has one front process, and every job passes through it. On 496 workers a crowd's jobs spent 1.0 to 1.8 s before their first task, with a front at a whole core and the planners at a fifth.
+A *lane* would be a planner that takes connections, checks access and commits its own jobs. **None was built or measured.** The front's work was [cut instead](one-commit.md), and this entry says what is left of it.
+
+## What a front still does
+
+These are shares of its samples in crowds of 600 brief jobs, on four cores of a busy machine, before the last cuts.
+
+| Work | Share | With four lanes |
+| --- | --- | --- |
+| Its own jobs: the door, the submit, the commit, and messages to gateways and planners | about 40% | A quarter each, less the messages to planners |
+| Following everyone's commits: the watch, and a dozen listeners that decode each job | 18% | **Five times as much,** if each lane has a whole mirror |
+| Calls to etcd, with the beats and the patrol | 15% | More, as each lane's batches are smaller |
+| The loop, threads and upkeep | the rest | The same |
+
+So by arithmetic, lanes with whole mirrors leave about 10 + 18 + 15 of today's 73 in each process, which also runs a planner. They gain little unless lanes do not follow jobs.
+
+## What a lane needs from other jobs
+
+| Who reads `JobStore` during a submit | Could instead |
+| --- | --- |
+| Reuse, by the question | Be asked of the front, only for a text that it has told the lanes of |
+| The limits on running jobs, groups' turns and usage | Be sent to lanes by the front, as counts |
+| Admission's two queues | Stay in the front, which tells lanes when to refuse |
+| `Retention.named`, to excuse a sweep during a compile | Be dropped: the submit starts again |
+| Any read of a job that another lane ran | Go to the front, as now |
+
+A lane also needs `Following.for_job`, whose times are the front's. It would have to be sent each table's verdict, with an expiry.
+
+## The order to build it in
+
+1. Send `RunJob` from gateways straight to planners, for a text with one table of files. A lane has only the catalog's and the tokens' records.
+2. The lane commits a brief job as `Ownership._creation` does, expecting those records' revisions. Anything else it hands to the front, already compiled.
+3. `python -m faults answers` and the simulation's `--held` schedules apply as they are, once a blow kills and pauses lanes.
+
+First measure a large pool again. Its second before the first task also held the clients' and gateways' handshakes, and the compiles, which lanes do not shorten.

@@ -112,3 +112,23 @@ def test_explain_says_that_it_cannot_size_a_join_of_few_keys(shared_cluster, db)
     assert db.submit(f"EXPLAIN {keyed}").result()["cost"][0].is_valid
     shown = CliRunner().invoke(main, ["explain", RUNAWAY, "--url", shared_cluster.url])
     assert "cannot be told" in shown.output
+
+
+def test_any_kind_of_job_runs_once_its_turn_comes(db, member, true_answer):
+    queries = [
+        "SELECT count(*) AS n FROM events a JOIN events b USING (auction_id) WHERE a.won",
+        "PIVOT (SELECT region, device FROM events) ON device USING count(*) ORDER BY region",
+        "SELECT count(*) AS n FROM events WHERE bid_cpm > (SELECT avg(bid_cpm) FROM events)",
+        "SELECT max(r) AS r FROM (SELECT rank() OVER (ORDER BY auction_id) AS r FROM events)",
+    ]
+    db.set_group(member.name, running_jobs=1)
+    runaway, jobs = member.submit(RUNAWAY), [member.submit(sql, reuse=False) for sql in queries]
+    making = member.submit(f"CREATE TABLE in_turn AS {SCAN}")
+    assert {job.refresh().awaits for job in (*jobs, making)} == {"turn"}
+    runaway.cancel()
+    for job, sql in zip(jobs, queries, strict=True):
+        assert job.result().to_pylist() == true_answer(sql).to_pylist()
+        assert job.verify() == []
+    making.result()
+    assert member.table("in_turn").info.rows == 4
+    member.table("in_turn").drop()

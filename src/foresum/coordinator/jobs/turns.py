@@ -100,7 +100,8 @@ class Turns:
             if progress.awaits == "turn":
                 self.queued[id], keys = status, [("queued", name), ("waiting", job.user)]
             else:
-                is_unready = not (progress.first_ready or progress.awaits)
+                is_urgent = job.request.awaits_exact or not progress.first_ready
+                is_unready = is_urgent and not progress.awaits
                 keys = [("running", name)] + [("unready", job.user)] * is_unready
             self._counts.update(keys)
             self._counted[id] = keys

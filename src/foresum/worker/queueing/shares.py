@@ -14,7 +14,7 @@ from collections.abc import Iterable
 from foresum.model.catalog.access import EVERYONE
 from foresum.model.job import Allowance
 
-IDLE_DEBT, SMALL_DEBT, LIGHT_DEBT = 1.0, 0.1, 3.0
+IDLE_DEBT, SMALL_DEBT, LIGHT_DEBT = 2.5, 0.1, 3.0
 """Seconds of the machine: the most that an idle group is owed, and how much a group may be owed
 while others' work runs, and while their light work does."""
 
@@ -47,4 +47,4 @@ class Shares:
 
     def _clock(self, allowance: Allowance) -> float:
         earliest = self._now - IDLE_DEBT / allowance.weight
-        return max(self._clocks.get(allowance.group, earliest), earliest)
+        return max(self._clocks.get(allowance.group, 0.0), earliest)

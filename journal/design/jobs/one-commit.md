@@ -39,7 +39,10 @@ CPU of the three fronts and of etcd, in ms a job, with the idle cluster's. Other
 | --- | --- | --- | --- |
 | Before | 22 + 41 | 33 + 76 | 8.1 to 9.4 + 9.1 to 10.6 |
 | One commit, the patrol and the index | 14 + 16 | 17 + 21 | 7.2 to 7.6 + 5.3 to 6.6 |
-| And the collector, the workers and reuse's index | | | 6.0 + 4.6, in one round |
+| And the collector, the workers and reuse's index | 12 + 15 | 15 + 18 | 6.0 to 6.9 + 4.6 to 5.8 |
+
+A crowd lasts 7 s on those cores, so the idle cluster is a good part of these. In the last run, with 22,000 jobs kept, no collection in any process took over 81 ms.
+The longest reply of an idle front in 35 s was 44 ms, where it had been 206. Nothing was run on 200,000 chunks.
 
 ## How it is checked
 

@@ -28,3 +28,20 @@ Its earlier snapshots can still be verified if it had no synopsis at all.
 An add already reads a file on a disk whole, for its sums. It now also decodes the first two dates or timestamps, and holds them to their statistics. No new
 state is kept: every such file of this edition has been through it. Objects are not read at an add, so a query of one day in S3 still reads them all until
 they are sampled.
+
+## What it came to
+
+One run each on a busy machine, with four throttled workers and 1.85 GB. Runs of one commit differed by 10 s.
+
+| From `add_table` to the first early answer | Seconds |
+| --- | --- |
+| Alone, before these changes | 57 |
+| Alone | 60 to 70 |
+| With an analyst, the allowance spent only while the build has work on that worker | 88 |
+| With an analyst, the allowance running down on all workers together | 80 |
+
+The analyst's delay falls on the pilot and the trial. A worker's first chore is slow, which probably makes its allowance too large.
+
+The pass itself is no faster. A chunk takes twice as long as DuckDB takes to decode it, as before. Compiled ends of texts saved time, and the scan for JSON
+numbers took about as much. Of 460 ms, decoding is 200, the summaries 120, the witness 60, and decoding nested columns again for their proof 50. Half the time
+would need a faster decoder of nested columns. Sharing that proof, and the ends that both the summaries and the witness find, might save a fifth.

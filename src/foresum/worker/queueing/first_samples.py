@@ -26,7 +26,7 @@ class _Lead:
     """This worker should read about so many bytes for the samples."""
     built: float = 0.0
     passed: float = 0.0
-    """These two are the seconds that chores have had, and that scans have had ahead of them."""
+    """These two are the seconds that chores have had, and that scans have been charged."""
     is_holding: bool = False
 
 
@@ -57,10 +57,12 @@ class FirstSamples:
         chore, is_building = running.chore, self._queue.first_of(TABLE_WORK) is not None
         if chore and chore.reads and running.result:
             self._byte_seconds = max(running.paid, running.owed) / chore.reads
-        passing = {work.job.spec.awaits for work in running.works if work.is_scan and is_building}
+        passing = {work.job.spec.awaits for work in running.works if work.is_scan}
         for lineage, lead in self._leads.items():
             lead.built += seconds * (chore is not None)
-            lead.passed += seconds * (lineage in passing)
+            # The allowance runs down while the build works elsewhere too. Otherwise each of its
+            # steps could wait for that of another worker.
+            lead.passed += seconds * (lineage in passing and (is_building or not lead.is_holding))
             whole = max(lead.built, lead.size * self._byte_seconds)
             owed = self._tuning.ahead_of_samples * whole + TRICKLE * lead.built - lead.passed
             lead.is_holding = owed < LEAST_TURN * lead.is_holding

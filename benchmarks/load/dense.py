@@ -16,6 +16,7 @@ DuckDB's, and so is every bound.
 
 import argparse
 import json
+import os
 import random
 import re
 import time
@@ -53,7 +54,7 @@ def write_chunk(folder, fold, number):
 def make_table(folder, fold):
     if not folder.exists():
         (draft := folder.with_suffix(".draft")).mkdir(parents=True, exist_ok=True)
-        with ProcessPoolExecutor(4) as processes:
+        with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as processes:
             list(processes.map(partial(write_chunk, draft, fold), range(CHUNKS // fold)))
         draft.rename(folder)
 
@@ -89,7 +90,7 @@ def prepare(cluster, options):
             began = time.monotonic()
         db.table("events").wait()
         print(f"chosen again in {time.monotonic() - began:.0f} s")
-        print(*db.system("synopses"), sep="\n", flush=True)
+        print({row["kind"]: row["bytes"] >> 20 for row in db.system("synopses")}, flush=True)
 
 
 def play(cluster, seed, options):
@@ -112,7 +113,7 @@ def report(cluster, seed, jobs):
 
 
 def check(jobs, data):
-    oracle = Oracle(data, 4)
+    oracle = Oracle(data, len(os.sched_getaffinity(0)))
     jobs = [load.check(oracle, job) for job in jobs]
     right, held, bounds = (sum(j[n] or 0 for j in jobs) for n in ("is_right", "covered", "bounds"))
     print(f"{right} of {len(jobs)} answers are right, and {held} of {bounds} bounds held")
@@ -137,13 +138,14 @@ def main():
     folder = options.folder / "cluster"
     with foresum.LocalCluster(folder, 1, options.workers, True, tuning=tuning) as cluster:
         prepare(cluster, options)
-        play(cluster, 1, options)  # opens the segments
+        if options.seeds:
+            play(cluster, 1, options)  # opens the segments
         for seed in options.seeds:
             report(cluster, seed, jobs := play(cluster, seed, options))
             played += jobs
     if options.records:
         options.records.write_text("".join(json.dumps(job) + "\n" for job in played))
-    if not options.unchecked:
+    if played and not options.unchecked:
         check(played, options.data)
 
 

@@ -2,8 +2,13 @@
 
 from unittest.mock import Mock
 
+import numpy as np
+
+from foresum.bench.adlog import ranks
 from foresum.model.synopses.rollup import Measure
+from foresum.synopses.rollups import survey
 from foresum.synopses.rollups.survey import Survey
+from foresum.synopses.samples.draw import mix
 from tests.rollups.rig import MEASURES
 
 
@@ -23,3 +28,17 @@ def test_one_reading_gives_what_a_reading_for_each_would(rig):
 def test_a_measure_that_fails_leaves_out_no_other(rig):
     failing = Measure("avg", 'CAST(t."colour" AS INTEGER)')
     assert list(survey_of(rig, rig.source).measures([failing, *MEASURES])) == MEASURES
+
+
+def test_groups_are_projected_to_far_more_rows():
+    def hashes(count):
+        ids = (
+            ranks(chance, values, skew, count).astype(np.uint64)
+            for values, skew in [(3000, 1.1), (100, 0.8)]
+        )
+        return (mix(next(ids) * np.uint64(1000) + next(ids)) >> np.uint64(32)).astype(np.uint32)
+
+    chance = np.random.default_rng(1)
+    projected = survey._projected(hashes(200_000), np.array([0.1, 1, 20]))
+    counted = [len(np.unique(hashes(count))) for count in (20_000, 200_000, 4_000_000)]
+    assert np.allclose(projected, counted, rtol=0.2)

@@ -45,8 +45,16 @@ it scans the coarse chunks' files. `min(ts)` does too, and counts towards the 4%
 
 ## Choosing
 
-The forecast and the greedy choice are the chunks' rollups'. A candidate is sized on eight neighbouring chunks, from the groups that were met once and twice. On the ad log at full size
-that gave 6.5% of the rows for a day by campaign and publisher, where the prototype had counted 3.7% on a like table. A first span of each shows its true size.
+The forecast and the greedy choice are the chunks' rollups'. A candidate is sized on eight neighbouring chunks, from the groups that were met once, twice and three times.
+A first span of each then shows its true size. These are a day's groups as a share of its 500 million rows, projected from 5 million, beside what the generator's chances give:
+
+| Keys | True | With a constant power | With a falling one |
+| --- | --- | --- | --- |
+| Campaign, publisher | 1.5% | 2.4% | 1.4% |
+| Advertiser, publisher, country | 7.0% | 10.2% | 7.8% |
+| Publisher, country, device, format | 1.2% | 2.1% | 1.2% |
+| Campaign, latency, country, device, format | 3.0% | 3.7% | 2.4% |
+| Publisher, latency | 0.56% | 1.05% | 0.54% |
 
 The old candidates were each job's keys, alone or with every label. With unions of the usual keys they serve more. This is the modelled cost that is left of the misses, apart from those that read users:
 
@@ -56,7 +64,7 @@ The old candidates were each job's keys, alone or with every label. With unions 
 | 5% of the table | 23.8 | 22.7 |
 | 15% | 20.0 | 17.3 |
 
-Each rollup is one more pass over the files, at 150 to 400 ns a row, so there are eight. One pass for all would share about half of that.
+Each rollup is one more pass over the files, at 150 to 400 ns a row, so there are eight. One pass for all would share only the decoding, which is a sixth of that. The kernel for many groupings was no quicker for one.
 
 ## What I got wrong
 

@@ -170,15 +170,20 @@ def _count(hashes: Hashes) -> float:
 def _projected(hashes: Hashes, growths: np.ndarray) -> list[float]:
     """The groups that so many times the rows would have.
 
-    New ones come at the rate of those that were met once. That number grows as a power of the rows,
-    which those that were met twice reveal. The power in fact falls, so this errs on the high side.
+    New ones come at the rate of those that were met once. That number grows as a falling power of
+    the rows. Those that were met twice reveal the power, and those met three times its fall.
     """
     thin, factor = np.compress(hashes < 2**32 // THINNING, hashes), THINNING
     if len(sizes := np.unique(thin, return_counts=True)[1]) < FEW_GROUPS:
         sizes, factor = np.unique(hashes, return_counts=True)[1], 1
-    once, twice = (int(np.count_nonzero(sizes == times)) for times in (1, 2))
-    power = max(1 - 2 * twice / (once + 1), -1.0) or 1e-9
-    more = len(sizes) + once * (np.maximum(growths, 1) ** power - 1) / power
+    once, twice, thrice = (int(np.count_nonzero(sizes == times)) for times in (1, 2, 3))
+    power = 1 - 2 * twice / (once + 1)
+    fall = (
+        max((1 - power) * (2 - 3 * thrice / (twice + 1) - power), 0) if thrice > FEW_GROUPS else 0
+    )
+    logs = np.log(np.maximum(growths, 1))
+    steps = logs[:, None] * np.linspace(0, 1, 50)
+    more = len(sizes) + once * logs * np.exp(power * steps - fall * steps**2 / 2).mean(axis=1)
     times, groups = np.unique(sizes, return_counts=True)
     fewer = (1 - (1 - np.minimum(growths, 1)[:, None]) ** times) @ groups
     return list(map(float, factor * np.where(growths > 1, more, fewer)))

@@ -98,10 +98,15 @@ class _Dealer:
         self._append(shards, vectors)
 
     def add_totals(self, shards: np.ndarray, rows: pa.Table) -> None:
-        """The rows have the call's columns, and `_chunk`."""
+        """The rows have `_chunk`, and the call's columns but for those that are all zero."""
         if len(rows):
             named = zip(self.columns, self._texts, strict=True)
-            vectors = [from_arrow(rows[name], texts) for name, texts in named]
+            vectors = [
+                from_arrow(rows[name], texts)
+                if name in rows.column_names
+                else constant(0, len(rows))
+                for name, texts in named
+            ]
             flags = records.of_flags(np.zeros(len(rows), bool))
             self._append(shards, [*vectors, _by_row(rows["_chunk"].to_numpy()), flags])
 

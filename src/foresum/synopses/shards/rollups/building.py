@@ -80,6 +80,9 @@ def added_up(engine: Engine, span: Span, dealt: pa.Table) -> pa.Table:
     rows = in_columns(rollup, span.columns, merge_rows(engine, rollup, [state.drop(idle)], blocks))
     if name := rollup.bucketed:
         rows = rows.set_column(rows.column_names.index(name), name, _rounded(rollup, span, rows))
+    zeros = pa.array(np.zeros(len(rows), np.int64))
+    for name in [name for name in names if name not in rows.column_names]:
+        rows = rows.append_column(name, zeros)
     return rows.append_column(SPREAD, [np.zeros(len(rows), bool)]).combine_chunks()
 
 

@@ -58,7 +58,10 @@ def state_names(rollup: Rollup, columns: Sequence[Column]) -> dict[str, str]:
 
 
 def in_columns(rollup: Rollup, columns: Sequence[Column], state: pa.Table) -> pa.Table:
-    """Gives a rollup's rows in just these columns, and `_chunk`. Raises `Unsupported`."""
+    """Gives a rollup's rows in these columns and `_chunk`, leaving out some that are all zero.
+
+    Raises `Unsupported` if it needs others.
+    """
     state, names, made = settled(state), state_names(rollup, columns), dict[str, np.ndarray]()
     for j, measure in enumerate(rollup.measures):
         if f"{SHORT}{j}" in names.values() and f"n{j}" in state.column_names:
@@ -69,16 +72,13 @@ def in_columns(rollup: Rollup, columns: Sequence[Column], state: pa.Table) -> pa
     if made.keys() - names.values():
         raise Unsupported("a total that needs more limbs than were foreseen")
 
-    def values(name: str) -> pa.ChunkedArray | np.ndarray:
+    for name in names.values():
         if name.startswith(("k", "min", "max")):
-            return state[name]
-        if name in made or name.startswith("sum"):
-            return made.get(name, np.zeros(len(state), np.int64))
-        return integers(state, name)
-
-    return pa.table(
-        {own: values(name) for own, name in names.items()} | {"_chunk": state["_chunk"]}
-    )
+            made[name] = state[name]
+        elif name[0] == "n" or (name in state.column_names and not name.startswith("sum")):
+            made[name] = integers(state, name)
+    kept = {own: made[name] for own, name in names.items() if name in made}
+    return pa.table(kept | {"_chunk": state["_chunk"]})
 
 
 class Timeline(NamedTuple):

@@ -5,8 +5,9 @@
 What totals can save depends on the rows for each combination of keys, so an ordinary small table
 cannot show it. This one has a twelfth of the campaigns, advertisers and publishers, and 1/144 of
 the rows and users. A day then has the large table's rows for each pair of ids, and a chunk has its
-rows for each single id. Each of four throttled workers has about the rows that one of 500 would.
-Jobs ask for 2% times the root of the fold, which takes as many shards for one id as 2% would there.
+rows for each single id, but a day has only a twelfth of its rows for each. Each of four throttled
+workers has about the rows that one of 500 would. Jobs ask for 2% times the root of the fold, which
+takes as many shards for one id as 2% would there.
 
 The cluster chooses its own synopses from 600 other jobs, and is kept in FOLDER. Of each crowd of
 600, only the jobs that the chunks' rollups miss are played, unless `--all` is given: a large pool
@@ -27,6 +28,7 @@ from math import inf
 from pathlib import Path
 
 import pyarrow.parquet as pq
+from msgspec.structs import replace
 
 import foresum
 from foresum.bench import adlog, load
@@ -81,15 +83,15 @@ def prepare(cluster, options):
     with foresum.connect(cluster.url) as db:
         began = time.monotonic()
         if not db.tables():
-            db.add_table("events", options.data.absolute(), seed=1).wait()
+            table = db.add_table("events", options.data.absolute(), seed=1).wait()
             print(f"built in {time.monotonic() - began:.0f} s", flush=True)
             hasty = {"error": 0.9, "stop_when_ready": True}
             with ThreadPoolExecutor(8) as threads:
                 for job in crowd(1, options.fold):
                     threads.submit(load.run_in_turn, cluster.url, [job], **hasty)
             began = time.monotonic()
-        db.table("events").wait()
-        print(f"chosen again in {time.monotonic() - began:.0f} s")
+            table.wait()
+            print(f"chosen again in {time.monotonic() - began:.0f} s")
         print({row["kind"]: row["bytes"] >> 20 for row in db.system("synopses")}, flush=True)
 
 
@@ -134,7 +136,10 @@ def main():
     options = parser.parse_args()
     options.data = options.data or options.folder / "data"
     make_table(options.data, options.fold)
-    tuning, played = Tuning(rollups=RollupTuning(follows_traffic=False)), []
+    rollups = RollupTuning(follows_traffic=False)
+    if least := getattr(rollups, "least_dense_rows", 0):  # 0.5.0 has no such setting
+        rollups = replace(rollups, least_dense_rows=least // options.fold**2)
+    tuning, played = Tuning(rollups=rollups), []
     folder = options.folder / "cluster"
     with foresum.LocalCluster(folder, 1, options.workers, True, tuning=tuning) as cluster:
         prepare(cluster, options)

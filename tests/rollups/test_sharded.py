@@ -19,6 +19,7 @@ from foresum.sql import read_expressions
 from foresum.synopses.census import census
 from foresum.synopses.rollups.bins import bins_of, key_sql
 from foresum.synopses.rollups.forgetting import quoting, trimmed, without
+from foresum.synopses.shards.rollups.layout import Timeline
 from tests.rollups.rig import COLUMNS, ROWS
 from tests.rollups.sharded_rig import TUNING, ShardedRig
 from tests.rollups.test_answers import ALL, FILTERS, GROUPS, KEYS, OUTPUTS
@@ -124,6 +125,19 @@ def test_a_changed_column_ends_those_that_use_it(rig):
     rig.follow()
     assert rig.synopsis.shards.rollups == (other,)
     assert rig.check_totals(SPEND) == ALL
+
+
+def test_a_stray_time_does_not_thin_the_other_blocks():
+    starts = np.arange(24) * 21_600.0 + 1_800_057_600
+    line = Timeline(
+        Column("ts", "TIMESTAMP"),
+        np.arange(24, dtype="u4"),
+        np.full(24, 100),
+        starts,
+        starts + 21_599,
+    )
+    assert line.block_rows(86_400) == 400
+    assert line._replace(starts=np.append(86_400, starts[1:])).block_rows(86_400) == 400
 
 
 def test_a_purge_takes_those_that_quote_a_job(rig):

@@ -66,8 +66,44 @@ The old candidates were each job's keys, alone or with every label. With unions 
 
 Each rollup is one more pass over the files, at 150 to 400 ns a row, so there are eight. One pass for all would share only the decoding, which is a sixth of that. The kernel for many groupings was no quicker for one.
 
+## What it gains
+
+**The aim was a third of 0.5.0's p95 and half its cost to exact. Both were missed.** These are from `benchmarks/load/dense.py` on a quiet machine, in turn, on unseen seeds. The new
+code also had other changes to waves and queues. Every answer matched DuckDB's, and 1,579 of its 1,595 bounds held.
+
+| 0.5.0, and now | p95 to ready, s | Pool seconds to ready | To exact |
+| --- | --- | --- | --- |
+| Seed 11 | 9.11, 6.55 | 13.6, 11.3 | 19.0, 14.9 |
+| Seed 12 | 6.34, none | 9.4, none | 13.3, none |
+| Seed 13 | 9.49, 7.95 | 10.8, 10.7 | 13.7, 12.8 |
+| Choosing again, s | 103, 199 | | |
+
+The new code's run of seed 12 passed its limit of 200 s, where the others took 130 to 178, and its output was lost. Each later run then began by choosing again, which took the others 8 to 35 s.
+That is the likely cause, but it was not shown. The benchmark now chooses only once.
+
+**By themselves they saved a tenth of the bytes.** This is one cluster with and without them, on a busy machine, under a second kind of drill-downs. Costs in time differed by less than their noise.
+
+| A crowd's misses | Jobs | MB without | MB with |
+| --- | --- | --- | --- |
+| Served by a sharded rollup | 49.5 | 877 | 200 |
+| Distinct counts, and groups by user | 64 | 3,199 | 3,224 |
+| Other keys, or a constant of their own | 61.5 | 1,150 | 1,151 |
+| Other sums of `bid_cpm` | 9 | 1,126 | 1,126 |
+| `min(ts)`, from the files of coarse chunks in both | 0.5 | 208 | 209 |
+
+The prototype's 1.9 went to four things:
+
+- **Density.** No one table of 100 million rows is as dense as one of 15 billion for every set of keys. This one is for two ids, and is twelve times thinner for one id with labels. The prototype
+  made each rollup from other rows. Given chunks of full size, the chooser's model serves about 57 of 183 misses and halves the cost of those that read no users. That was not run.
+- **Room.** The rollups took 5 to 8% of the table, where the prototype's had 11%. An exact sum of doubles takes 75 bits a row, so it seldom fits. Once, a large one proved
+  a little too large and was dropped, which left about half of the room unused. Choosing once more after the first spans should mend that, and was not built.
+- **Hindsight.** The prototype's were picked for the crowds that it played.
+- **Users.** Half of the bytes are for jobs that no rollup can serve. They need bitmaps, which were not built.
+
+So tables get them only from a billion rows, and the benchmark scales that limit with its table. No real table of that size has had them yet.
+
 ## What I got wrong
 
 - **A block's first moment, as the time of its first bucket.** It has microseconds, so a column with two values took 25 to 38 bits a row. A round moment inside the block takes 2.
 - **Counts as their difference from the rows.** That is zero where nothing is null, but took 11 to 17 bits where most values are. Such measures keep their counts.
-- **A least share of the budget,** at the cost of any column. See the second row above.
+- **A least share of the budget,** at the cost of any column. See the second row under [the room](#the-room).

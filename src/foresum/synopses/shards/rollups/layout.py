@@ -112,11 +112,14 @@ class Timeline(NamedTuple):
         return next(able, None) if self.starts[at].all() else None
 
     def block_rows(self, width: int) -> float:
-        """Gives about how many rows one block has in one bucket."""
+        """Gives the rows in a bucket of the median row's block, as stray times stretch some."""
         blocks = self.blocks(chunk_set(self.ids), width)
         places = [self.ids.searchsorted(block.to_array()) for block in blocks]
         lengths = [self.ends[at].max() - self.starts[at].min() for at in places]
-        return float(self.rows.sum() / np.maximum(np.divide(lengths, width), 1).sum())
+        rows = np.array([self.rows[at].sum() for at in places])
+        each = rows / np.maximum(np.divide(lengths, width), 1)
+        order = np.argsort(each)
+        return max(1.0, float(each[order[rows[order].cumsum().searchsorted(rows.sum() / 2)]]))
 
 
 def timeline_of(table: Table, synopsis: Synopsis, time: Column | None) -> Timeline:

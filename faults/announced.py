@@ -128,6 +128,10 @@ class Trial:
             if kind == "drain" or ("wipe" in kind and not self._short(set(workers) - {*nodes}, 1)):
                 self._wipe(nodes)
             self.over.wait(dice.choice([1, 4, 12, 35]))
+        if not wait_until(
+            lambda: len(insist(self._db.pool).workers) == len(workers), PATIENCE, 0.5
+        ):
+            self.breaches.append("a worker did not return")
         self._closed = set()
         self.counts[kind] += 1
         wait_until(lambda: self.over.is_set() or self.is_sound(), PATIENCE, 0.5)

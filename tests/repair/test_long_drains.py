@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import time
 from itertools import count
 from pathlib import Path
 from types import SimpleNamespace
@@ -56,3 +57,20 @@ def test_it_shows_its_progress_and_outlasts_a_restart_of_its_coordinator(pool):
     assert "did not hand over" not in (pool.workers[0].folder / "node.log").read_text()
     pool.lose(drained=[0])
     assert pool.total() == 11
+
+
+def test_it_waits_long_for_old_files_but_not_for_one_that_the_table_refuses(pool):
+    pool.put([0], x=[1])
+    pool.add()
+    pool.path(0, "junk.parquet").write_bytes(b"PAR1 no footer PAR1")
+    phases = [Path(os.environ["PHASES"], name) for name in ("hasty", "cut-worker-0")]
+    for phase in phases:
+        phase.touch()
+    pool.db.drain("worker-0")
+    time.sleep(5)
+    assert pool.workers[0].is_running
+    phases[1].unlink()
+    eventually(lambda: not pool.workers[0].is_running)
+    phases[0].unlink()
+    told = (pool.workers[0].folder / "node.log").read_text().rpartition("did not hand over")[2]
+    assert "junk.parquet" in told and "a.parquet" not in told and len(pool.keepers()) == 1

@@ -11,6 +11,7 @@ While there is a file `ahead`, that clock is an hour ahead.
 While there is a file `slow-add`, an add waits after its survey, and makes the file `surveyed`.
 While there is a file `unnamed`, no repair tells a table of its replicas.
 While there is a file `young`, each file that cannot be read has only just been written.
+While there is a file `hasty`, a drain hardly waits for new files.
 While there is a file `missing`, no original is found for a copy. The first proof takes that file.
 While there is a file `forgetful`, a source keeps only four tombstones of each kind.
 """
@@ -43,7 +44,7 @@ from foresum.worker.storage.pieces import WorkerPieces
 
 repair.GRACE_SECONDS, repair.SETTLED_SECONDS, repair.REST_SECONDS = 0.5, 1.0, 1.0
 repair.ROUND_SECONDS, repair.LEAST_GAP, repair.STOCK_SECONDS = 0.1, 0.05, 2.0
-repair.RESTART_SECONDS = 3.0
+repair.RESTART_SECONDS, NEW_FILES_SECONDS = 3.0, repair.NEW_FILES_SECONDS
 first_copies.RESTART_SECONDS = first_copies.REST_SECONDS = 1.0
 reconcile.WORKER_WAIT_SECONDS = 0.5
 scrubbing.FIRST_PASS_SECONDS = scrubbing.PASS_SECONDS = 1.0
@@ -128,6 +129,12 @@ async def record(self, *args, real=repair.FileRepair._record):
     return not Path(os.environ["PHASES"], "unnamed").exists() and await real(self, *args)
 
 
+def hand_over(self, call, real=repair.FileRepair.hand_over):
+    is_hasty = Path(os.environ["PHASES"], "hasty").exists()
+    repair.NEW_FILES_SECONDS = 2.0 if is_hasty else NEW_FILES_SECONDS
+    return real(self, call)
+
+
 async def first_version(self, *args, real=refresher.Refresher.first_version):
     entry = await real(self, *args)
     while (hold := Path(os.environ["PHASES"], "slow-add")).exists():
@@ -145,7 +152,7 @@ async def adding(self, *args, real=retired_replicas.Retirements.adding):
 LIMITS = forgetting.MOST_KEPT, retired_replicas.RECENT_BYTES
 retired_replicas.Retirements.adding = adding
 refresher.Refresher.first_version = first_version
-repair.FileRepair._record = record
+repair.FileRepair._record, repair.FileRepair.hand_over = record, hand_over
 reconcile._is_settling = is_settling
 labels.time = SimpleNamespace(time=now)
 Shelf.remove, inventory.TemporaryFile = remove, temporary_file

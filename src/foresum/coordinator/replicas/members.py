@@ -32,6 +32,10 @@ class Member:
     can_send: asyncio.Event = field(default_factory=_set)
     can_receive: asyncio.Event = field(default_factory=_set)
     is_leaving: bool = False
+    first_new: dict[str, int] = field(default_factory=dict)
+    """By lineage, the id of the first chunk to come after its drain began."""
+    only_new_since: float = inf
+    """Since when its drain has waited for nothing but such files, and those that no table takes."""
 
     def queued_from(self, sources: tuple[str, ...]) -> list[int]:
         """The sizes of those. Sources that are stuck take no room from others."""

@@ -71,6 +71,8 @@ SETTLED_SECONDS = 30.0
 """A worker has been connected for so long before a replica is removed for its sake."""
 RESTART_SECONDS = 30.0
 """A drain that needs a worker which has just gone waits so long for it."""
+NEW_FILES_SECONDS = 60.0
+"""A drain waits no longer for files that its tables did not have. They may never end, or count."""
 STOCK_SECONDS, REST_SECONDS = 60.0, 10.0
 """Every worker is asked for its replicas so often. A full disk, or a pair of workers that has
 failed a copy, is not tried again for so long."""
@@ -144,12 +146,19 @@ class FileRepair:
         while self._members.get(name) is member and time.monotonic() < deadline:
             standing, judged = self._standing, self._judged
             if standing.began >= since and name in standing.left and member.stock is not None:
-                awaited, stuck = standing.left[name]
+                (awaited, stuck), untaken = standing.left[name], list[str]()
                 if not awaited:
                     new = await draining.untaken(self._catalog, name, standing.tables)
-                    awaited, stuck = new.awaited, stuck + new.stuck + await self._unclaimed(member)
-                    awaited += await self._unread(name, standing.tables, stuck)
+                    untaken, stuck = new.awaited, stuck + new.stuck + await self._unclaimed(member)
+                    awaited = await self._unread(name, standing.tables, stuck)
+                has_old = await self._has_old(member, standing.tables, awaited)
+                awaited, now = awaited + untaken, time.monotonic()
+                is_kept_by_new = awaited and not has_old
+                member.only_new_since = min(member.only_new_since, now) if is_kept_by_new else inf
                 told = in_brief({*awaited, *stuck}, most=MOST_NAMED)
+                if now > member.only_new_since + NEW_FILES_SECONDS:
+                    self._asked.pop(name, None)
+                    return Handed(told, True)
                 is_alone = all(other.is_leaving for other in self._members.values())
                 is_alone = is_alone and not self._restarting
                 if standing.is_recorded and (is_alone or not awaited):
@@ -164,6 +173,15 @@ class FileRepair:
         if awaited:
             await drains.note(self._mirror, member.worker.hello, len(set(awaited)))
         return Handed(told, False, len(set(awaited)))
+
+    async def _has_old(self, member: Member, tables: list[Entry], paths: list[str]) -> bool:
+        """Whether any is of a file from before its drain."""
+        old = set(paths)
+        for entry in tables:
+            table = await self._catalog.refresher.table(entry)
+            first = member.first_new.setdefault(entry.lineage, table.next_id)
+            old -= {path for path in old & table.by_path.keys() if table.by_path[path].id >= first}
+        return bool(old)
 
     async def _unread(self, name: str, tables: list[Entry], stuck: list[str]) -> list[str]:
         refresher, paths = self._catalog.refresher, []

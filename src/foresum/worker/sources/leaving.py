@@ -18,6 +18,8 @@ COORDINATOR_SECONDS = 15.0
 CUT_SECONDS, STALLED_SECONDS = 120.0, 900.0
 """It waits so long for one that does not answer, and so long for any more of its files or synopses
 to be handed over."""
+ADDS_SECONDS = 60.0
+"""It waits no longer for adds and announcements of its files, which may keep coming."""
 log = logging.getLogger(__name__)
 
 
@@ -35,6 +37,7 @@ class Departure:
         self._adds: dict[tuple[Link, str], str] = {}
         """The sources of the tables that are being added. No proof takes those in."""
         self._told, self._synopses_until = 0, 0.0
+        self._first_add = inf
         self._heard = self._progressed = self._fewest = inf
         """When a coordinator last answered, when fewer files were last left, and how many."""
 
@@ -68,12 +71,20 @@ class Departure:
             while True:
                 while held and (sources := self._being_added()):
                     self.problem = f"any files of {sources[0]}, as a table is being added there"
+                    if self._is_tired_of_adds():
+                        return
                     await asyncio.sleep(RETRY_SECONDS)
                 told = self._told
                 await self._ask(seconds, bool(held), is_last)
                 if not held or told == self._told:
                     return
                 self.problem = self.problem or "any files of a table that has just been added"
+                if self._is_tired_of_adds():
+                    return
+
+    def _is_tired_of_adds(self) -> bool:
+        self._first_add = min(self._first_add, now := time.monotonic())
+        return now > self._first_add + ADDS_SECONDS
 
     async def _ask(self, seconds: float, may_wait: bool, is_last: bool) -> None:
         """A later proof goes on from an earlier one's waits, so that none is sat out twice."""

@@ -1,8 +1,11 @@
 """Sampled rows choose the row groups to read, and the bounds hold however rows are bunched."""
 
+import os
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
@@ -11,15 +14,20 @@ from foresum.bench.calibration import Bench, misses_too_often
 from foresum.bench.calibration_cases import SUITES
 from foresum.estimate import gamma
 from foresum.estimate.estimator import Basis
-from foresum.estimate.pointers import measure
+from foresum.estimate.pointers import Pointing, frame, measure, pointers
 from foresum.estimate.pointers.fit import Aims, Blocks, Fit
 from foresum.estimate.pointers.guesses import Guesses, guess
 from foresum.estimate.terms import terms_of
-from foresum.model.codec import ChunkSet, decode
+from foresum.model.codec import ChunkSet, decode, encode
+from foresum.model.errors import QueryError
 from foresum.model.messages.tasks import BlockProbe, Read
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.scan import kernel
-from foresum.synopses.samples import packfile
+from foresum.synopses.local import build_here
+from foresum.synopses.samples import Sizes, draw, packfile
+from foresum.tables import survey_here
+from tests.estimate.expressions import Writer, check
+from tests.estimate.test_expressions import Shop
 from tests.waiting import eventually
 
 STEADY, GROUPS, SIGNED = "count: steady", "groups", "negative sum"
@@ -188,3 +196,33 @@ def test_a_table_that_has_only_summaries_so_far_is_probed(shop):
     job = shop.job("SELECT count(*) FROM sales WHERE shop = 'a'", 0.01)
     estimate = job.look(job.estimator(Synopsis(shop.synopsis.summaries), 1), job.run([]))
     assert len(estimate.sampled) == len(shop.table.chunks) and not estimate.deepen
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("FORESUM_ESTIMATE_SEEDS", "1"))))
+def test_random_expressions(tmp_path, monkeypatch, seed):
+    """Pointers are tried even where they cannot do, and shown whenever there are any."""
+    for module in (draw, frame):
+        monkeypatch.setattr(module, "UNDIVIDED_BYTES", 0)
+    monkeypatch.setattr(pointers, "HOPE", np.inf)
+    (shop := Shop(tmp_path, seed)).grow(6)
+    for path in tmp_path.glob("data/*"):
+        pq.write_table(pq.read_table(path), path, row_group_size=15)
+    shop.table = survey_here(shop.engine, "t", str(tmp_path / "data"))
+    sizes, writer, bounded = Sizes(budget=0.01, least_rows=50), Writer(seed), 0
+    synopsis = build_here(shop.engine, shop.source, shop.table, seed, shop.store, sizes)
+    for _ in range(10):
+        try:
+            truths = shop.truths(job := shop.job(writer.query()))
+        except QueryError:
+            continue
+        estimator, scanned = job.estimator(synopsis, seed), [0][: bounded % 2]
+        estimator.pointers.is_thrifty = False
+        basis = decode(play(job, estimator, scanned=scanned).basis, Basis)
+        if estimator.pointers._waves:
+            wave, aim = estimator.pointers._waves[-1], estimator.pointers._aim
+            again = job.estimator(synopsis, 0)
+            again.replay(encode(replace(basis, pointing=Pointing(aim, wave.effort, {}))))
+            answer = job.look(again, job.run(scanned)).answer
+            assert "Binder" not in answer.waiting_on
+            bounded += check(answer, *truths, job.plan.is_series)
+    assert bounded > 3

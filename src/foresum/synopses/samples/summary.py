@@ -204,7 +204,7 @@ def _by_chunk(bundle: Bundle, values: pa.Array, kind: str) -> Iterator[tuple[str
         lengths = _lengths(values).fill_null(0).to_numpy().astype(np.int64)
         yield "longest", pa.array(np.maximum.reduceat(lengths, bundle.starts))
     if kind in _TEXT:
-        yield from _numbers_by_chunk(bundle, values)
+        yield "numbers", _numbers_by_chunk(bundle, values)
     sizes = np.abs(as_floats(values)) if _MAGNITUDE.fullmatch(kind) else np.zeros(0)
     if kind == "VARCHAR" or _ORDERED.fullmatch(kind):
         ordered = pc.if_else(np.isnan(sizes), None, values) if _FLOAT.fullmatch(kind) else values
@@ -229,16 +229,16 @@ def _lengths(values: pa.Array) -> pa.Array:
     return (pc.list_value_length if pa.types.is_nested(values.type) else pc.binary_length)(values)
 
 
-def _numbers_by_chunk(bundle: Bundle, values: pa.Array) -> Iterator[tuple[str, pa.Array]]:
-    """A column whose first value is not JSON is left out, as it would cost a call a chunk."""
+def _numbers_by_chunk(bundle: Bundle, values: pa.Array) -> pa.Array:
+    """They are left unknown if the first value is not JSON, as they would cost a call a chunk."""
     (first := JsonNumbers()).add(values.drop_null()[:1])
     if first.finish() is None:
-        return
+        return pa.nulls(len(bundle.ids), KIND)
     found = []
     for start, count in zip(bundle.starts, bundle.counts, strict=True):
         (numbers := JsonNumbers()).add(values.slice(start, count).drop_null())
         found.append(numbers.finish())
-    yield "numbers", pa.array(found, KIND)
+    return pa.array(found, KIND)
 
 
 def _ends_by_chunk(bundle: Bundle, values: pa.Array) -> list[pa.Array]:

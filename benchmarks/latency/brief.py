@@ -64,7 +64,7 @@ def rolled(db, folder):
 
 
 class Analyst:
-    accept = "Accept: application/msgpack\r\n"
+    accept = "Accept: application/vnd.msgpack\r\n"
 
     def __init__(self, stream, token):
         (self._reader, self.writer), self._token = stream, token

@@ -1,6 +1,6 @@
 """A refresh takes back files that were set aside, so what was known of them is out of date."""
 
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 from msgspec.structs import replace
 
@@ -24,7 +24,7 @@ async def test_a_search_that_a_refresh_overtakes_is_made_again():
         follower.learn(NEW)
         return entry, Search([], [], {"w"}), {"b.parquet"} if entry == OLD else set()
 
-    follower = Follower(OLD, True, Mock(), Mock(), Mock(reclaim=reclaim))
+    follower = Follower(OLD, True, Mock(), MagicMock(), Mock(reclaim=reclaim))
     follower._holders = AsyncMock(return_value={"w"})
     await follower._reclaim({"w": Mock()})
     assert not follower.unclaimed

@@ -119,7 +119,7 @@ def test_the_least_weight_that_a_filter_implies(where, weight):
         ("sum(pow(price, 2))", (500_000, 3600, 0), (0, 0, 0)),
         ("sum(hour(ts)) FILTER (fraud)", (0.23, 0.23, 0), (0, 0, 0)),
         ("sum(1 / price)", (inf, inf, 0), (inf, inf, 0)),
-        ("sum(length(country))", (inf, inf, inf), (inf, inf, inf)),
+        ("sum(length(country))", (inf, inf, inf), (0, 0, 0)),
     ],
 )
 def test_the_most_that_one_sampled_row_can_add(call, up, down):

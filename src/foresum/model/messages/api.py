@@ -26,7 +26,7 @@ NO_ROOM = "the workers have no room for its shards"
 USER_HEADER = "Foresum-User"
 KEY_HEADER = "Idempotency-Key"
 SINCE_HEADER = "Foresum-Since"
-STORED = "application/msgpack"
+STORED = "application/vnd.msgpack"
 """A submit that accepts this is given `Answered` if its job ends at once."""
 TOKEN_BYTES = 32 << 10
 MaxAge = Annotated[float, Meta(ge=30)]

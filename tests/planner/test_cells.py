@@ -22,6 +22,7 @@ from foresum.planner.cells.scheduler import CellJob
 from foresum.planner.packs.collecting import RunCollector
 from foresum.planner.packs.merging import MergeTree
 from foresum.planner.shards import cells as shard_cells
+from foresum.scheduler.pool import DuplicateBudget
 from foresum.synopses.samples.holders import spread
 from foresum.wire import Link
 from foresum.worker.network.relay import Relay
@@ -268,6 +269,26 @@ def test_a_crowd_moves_the_shards_of_a_member_that_falls_behind(pool, monkeypatc
     cluster.machines[name].slow_until = inf
     assert crowd_on_shards(cluster)[7] < 4.5
     assert known.machines[name].stamina < 1
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_each_shard_counts_once_though_nodes_fail_while_shards_are_moved(pool, monkeypatch, seed):
+    monkeypatch.setattr(shard_cells, "LEAST_STANDING", 0)
+    cluster = pool(shards=64, seed=seed)
+    world, known = cluster.world, cluster.node.planner.pool
+    known.duplicates.spend(10**9)  # or duplicates may leave nothing to move
+    for name in world.random.sample(sorted(cluster.machines), 3):
+        cluster.machines[name].slow_until = world.now + 8
+    jobs = [cluster.submit(Request("scan"), f"user {n}") for n in range(12)]
+    while not any(machine.stamina < 1 for machine in known.machines.values()):
+        assert cluster.unfinished(), "nothing was moved"
+        world.run(world.now + 0.01)
+    if not seed % 2:
+        known.duplicates = DuplicateBudget(world.tuning.planner, known.machines)
+    world.nodes[world.random.choice(sorted(known.cells))].kill()
+    world.nodes[world.random.choice(sorted(cluster.machines.keys() - known.cells))].pause(2)
+    cluster.settle(300)
+    assert all(job.snapshots[job.progress.version].exact for job in jobs)
 
 
 def test_in_a_crowd_a_relays_orders_share_their_writes(pool, monkeypatch):

@@ -35,6 +35,8 @@ from foresum.scheduler.races import RacingSet
 
 WEIGHED_READERS, FEW_READERS = 512, 4
 """A read chooses among about so many holders in all, and at least so many for each pack."""
+QUICK_CPU = 0.25
+"""A longer read of a pack outlasts a crowd's messages, so a relay may have it even then."""
 
 PackTask = Read | RollupRead | Probe
 T = TypeVar("T", bound=PackTask)
@@ -62,8 +64,8 @@ class Reads(RacingSet):
         dispatcher, usable = self.dispatcher, self.machines(now)
         for split, item in enumerate(self._items):
             if isinstance(item, Pack):
-                pool = dispatcher.pool
-                names = pool.recruits.readers(item, usable, now, pool.is_crowded)
+                pool, is_quick = dispatcher.pool, self.cost(split) < QUICK_CPU
+                names = pool.recruits.readers(item, usable, now, pool.is_crowded and is_quick)
                 stride = max(1, len(names) // max(FEW_READERS, WEIGHED_READERS // len(self._items)))
                 self._preferred[split] = names[(split + int(now * 1e6)) % stride :: stride]
         if isinstance(self._task, RollupRead) and usable:

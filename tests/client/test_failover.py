@@ -187,6 +187,19 @@ def test_a_url_where_nothing_has_ever_listened_is_given_up_early(monkeypatch):
         foresum.connect(f"http://127.0.0.1:{hold.getsockname()[1]}", timeout=3600).tables()
 
 
+def test_a_coordinator_that_dies_during_the_first_call_is_waited_for(monkeypatch):
+    def die():
+        with server, server.accept()[0] as call:
+            call.recv(1)
+
+    monkeypatch.setattr(transport, "WRONG_ADDRESS", 1.0)
+    server = socket.create_server(("127.0.0.1", 0))
+    url = f"http://127.0.0.1:{server.getsockname()[1]}"
+    threading.Thread(target=die).start()
+    with pytest.raises(foresum.Unavailable, match="no coordinator could answer"):
+        foresum.connect(url, timeout=2).tables()
+
+
 def test_several_coordinators_that_may_be_restarting_are_waited_for(monkeypatch):
     monkeypatch.setattr(transport, "WRONG_ADDRESS", 0.0)
     with ports.reserve_any() as one, ports.reserve_any() as other:

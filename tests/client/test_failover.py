@@ -1,4 +1,5 @@
 import itertools
+import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
 

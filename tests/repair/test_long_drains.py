@@ -74,3 +74,23 @@ def test_it_waits_long_for_old_files_but_not_for_one_that_the_table_refuses(pool
     phases[0].unlink()
     told = (pool.workers[0].folder / "node.log").read_text().rpartition("did not hand over")[2]
     assert "junk.parquet" in told and "a.parquet" not in told and len(pool.keepers()) == 1
+
+
+@pytest.mark.parametrize("has_come", [False, True])
+def test_it_looks_again_if_its_synopses_outlast_its_last_proof(tmp_path, monkeypatch, has_come):
+    files, proved = [], asyncio.Event()
+
+    async def vouch(*_):
+        proved.set()
+        return Handed("".join(files), True)
+
+    async def synopses(*_):
+        await proved.wait()
+        files.extend(["b.parquet"] * has_come)
+
+    monkeypatch.setattr(leaving, "hand_over", synopses)
+    rig.write(tmp_path / "data/a.parquet", {"x": [1]})
+    host = Mock(data=tmp_path / "data", ask_coordinator=vouch)
+    host.pieces.store = PieceStore(tmp_path)
+    asyncio.run((departure := leaving.Departure(host)).hand_over(1, is_last=True))
+    assert departure.problem == "b.parquet" * has_come

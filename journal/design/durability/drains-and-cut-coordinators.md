@@ -34,4 +34,10 @@ A coordinator that was cut from a file's holders kept its jobs, whose p95 was 42
 The earlier figures are of a release with fewer synopses, and of up to 18 workers, so not all of each gain is from these changes.
 
 Of five drains, those amid a cut from the first coordinator, a cut of 35 s from all, a crashing peer and a loss of all coordinators exited with 0 and no file short.
-The fifth had a file arriving every 2 s. It exited with 0 and one file short, which is taken to have come after its last proof, but was not traced.
+The fifth had a file arriving every 2 s. It exited with 0 and one file short.
+
+**That file came after the last look.** In six traced drains on a busy machine, five ended so. Each short file was renamed into place 0.06 to 0.20 s after the last look,
+while the process was ending, which takes 0.5 to 0.7 s. All 12 files that came between SIGTERM and that look had their copies. No look can close that gap, so the manual says to stop
+writers first, and `benchmarks.failures.drains` still exits with 1 for this case.
+
+The gap could be far longer, though. The last proof ran beside the last hand-over of synopses, which may take 15 minutes. A worker now proves its files again if that ends later.

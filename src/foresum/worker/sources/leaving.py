@@ -56,6 +56,8 @@ class Departure:
             with suppress(TimeoutError):
                 left = self._synopses_until - time.monotonic()
                 await asyncio.wait_for(hand_over(self._host, seconds), max(left, ASK_SECONDS))
+            if is_last and not (self._turn.locked() or self.problem):
+                await self.prove(seconds)  # files may have come since its proof ended
 
         self._synopses_until = self._synopses_until or time.monotonic() + STALLED_SECONDS
         await asyncio.gather(synopses(), self.prove(seconds, is_last))

@@ -18,7 +18,7 @@ import time
 import traceback
 import warnings
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from math import inf
@@ -118,6 +118,7 @@ class Trial:
         nodes = workers[first % ZONES :: ZONES] if "zone" in kind else [workers[first]]
         self._closed = set(nodes)
         if kind == "drain":
+            self.await_workers()  # one that is starting would just die of the signal
             nodes[0].expect_exit(0)
             send([nodes[0].pid], signal.SIGTERM)
             if not wait_until(lambda: not nodes[0].is_running(), PATIENCE):
@@ -128,11 +129,8 @@ class Trial:
             if kind == "drain" or ("wipe" in kind and not self._short(set(workers) - {*nodes}, 1)):
                 self._wipe(nodes)
             self.over.wait(dice.choice([1, 4, 12, 35]))
-        if not wait_until(
-            lambda: len(insist(self._db.pool).workers) == len(workers), PATIENCE, 0.5
-        ):
-            self.breaches.append("a worker did not return")
         self._closed = set()
+        self.await_workers(but=nodes)  # the next blow may fall while these are starting
         self.counts[kind] += 1
         wait_until(lambda: self.over.is_set() or self.is_sound(), PATIENCE, 0.5)
 
@@ -143,6 +141,15 @@ class Trial:
         self.counts[f"{kind} coordinator"] += 1
         wait_until(self._cluster.fronts[node].is_fit, PATIENCE, 0.5)
         self.over.wait(dice.uniform(5, 15))
+
+    def await_workers(self, but: Collection[Node] = ()) -> None:
+        names = {node.name for node in self._cluster.workers if node not in but}
+
+        def absent() -> set[str]:
+            return names - {worker.name for worker in insist(self._db.pool).workers}
+
+        if not wait_until(lambda: not absent(), PATIENCE, 0.5):
+            self.breaches.append(f"{sorted(absent())} did not return")
 
     def is_sound(self) -> bool:
         return not self._short(set(self._cluster.workers), COPIES)
@@ -180,7 +187,8 @@ class Trial:
     def _wipe(self, nodes: list[Node]) -> None:
         with self._disks:
             for node in nodes:
-                shutil.rmtree(node.folder)
+                if node.folder.exists():  # it may not have started since its last wipe
+                    shutil.rmtree(node.folder)
                 shutil.rmtree(self._data(node), ignore_errors=True)
                 (self._data(node) / "logs").mkdir(parents=True, exist_ok=True)
 
@@ -189,7 +197,8 @@ class Trial:
         before = {path: file for own in self._files for path, file in list(own.items())}
         held = [set[bytes]() for _ in range(ZONES)]
         for node in nodes:
-            paths = *self._data(node).glob("logs/*"), *node.files("file-copies/all")
+            copies = (p for p in node.files("file-copies/all") if p.match("all/*/[!.]*"))
+            paths = *self._data(node).glob("logs/*"), *copies
             held[self._cluster.workers.index(node) % ZONES].update(map(_digest, paths))
         still = (path for path in before if any(path in own for own in self._files))
         return [p for p in still if sum(before[p].digest in each for each in held) < zones]
@@ -224,6 +233,7 @@ def breaches(trial: Trial, seed: int, seconds: float) -> Iterator[str]:
     trial.over.set()
     if not wait_until(lambda: not any(thread.is_alive() for thread in threads), 2 * PATIENCE):
         yield "a call hangs"
+    trial.await_workers()
     if not wait_until(trial.is_sound, PATIENCE, 0.5):
         yield "some files are not in three zones"
     trial.ask(random.Random(seed))

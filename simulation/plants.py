@@ -105,5 +105,8 @@ HOLD_PLANTS = {
     "an answer is acknowledged before its commit": Plant(
         Ownership, "publish", "async with owned.turn:", "if not owned.is_held:"
     ),
+    "a second attempt's answer replaces the first's": Plant(
+        rules, "then", "after.expect | change.expect", "{}"
+    ),
 }
 """These need jobs whose records wait for their answers."""

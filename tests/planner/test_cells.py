@@ -271,19 +271,23 @@ def test_a_crowd_moves_the_shards_of_a_member_that_falls_behind(pool, monkeypatc
     assert known.machines[name].stamina < 1
 
 
-@pytest.mark.parametrize("seed", range(2))
-def test_each_shard_counts_once_though_nodes_fail_while_shards_are_moved(pool, monkeypatch, seed):
+@pytest.mark.parametrize(("seed", "duplicates"), [(0, "later"), (1, "never"), (4, "always")])
+def test_each_shard_counts_once_though_nodes_fail_while_shards_are_moved(
+    pool, monkeypatch, seed, duplicates
+):
+    """A cell moves only its last member's reads, so the slow three must not all be in one."""
     monkeypatch.setattr(shard_cells, "LEAST_STANDING", 0)
     cluster = pool(shards=64, seed=seed)
     world, known = cluster.world, cluster.node.planner.pool
-    known.duplicates.spend(10**9)  # or duplicates may leave nothing to move
+    if duplicates != "always":
+        known.duplicates.spend(10**9)  # or duplicates may leave nothing to move
     for name in world.random.sample(sorted(cluster.machines), 3):
         cluster.machines[name].slow_until = world.now + 8
     jobs = [cluster.submit(Request("scan"), f"user {n}") for n in range(12)]
     while not any(machine.stamina < 1 for machine in known.machines.values()):
         assert cluster.unfinished(), "nothing was moved"
         world.run(world.now + 0.01)
-    if not seed % 2:
+    if duplicates == "later":
         known.duplicates = DuplicateBudget(world.tuning.planner, known.machines)
     world.nodes[world.random.choice(sorted(known.cells))].kill()
     world.nodes[world.random.choice(sorted(cluster.machines.keys() - known.cells))].pause(2)

@@ -82,15 +82,16 @@ def test_no_schedule_breaks_an_invariant_when_chunks_are_counted_from_shards():
 
 
 def test_no_schedule_breaks_an_invariant_when_records_wait_for_answers():
-    outcomes = [play(seed, held=True) for seed in COUNTING_SEEDS[:60]]
+    outcomes = [play(seed, held=True) for seed in COUNTING_SEEDS[:250]]
     assert {o.seed: o.problem for o in outcomes if o.problem} == {}
-    assert sum(o.seen["a job was recorded with its answer"] for o in outcomes) > 15
+    assert sum(o.seen["a job was recorded with its answer"] for o in outcomes) > 75
 
 
 @pytest.mark.parametrize("bug", HOLD_PLANTS)
 def test_a_planted_bug_in_a_job_that_is_held_is_caught(bug):
+    seeds = [327, 364, 556, *COUNTING_SEEDS]  # a replaced answer shows in only one schedule in 200
     with HOLD_PLANTS[bug].planted():
-        seed = next(seed for seed in COUNTING_SEEDS if play(seed, held=True).problem)
+        seed = next(seed for seed in seeds if play(seed, held=True).problem)
     assert play(seed, held=True).problem is None
 
 

@@ -47,7 +47,7 @@ The longest reply of an idle front in 35 s was 44 ms, where it had been 206. Not
 ## How it is checked
 
 `python -m faults answers` holds 24 queries from three clients at four steps, and strikes them with each of seven faults. All 168 clients' answers were kept, or they were told of none, and no id had two jobs.
-Its planted early reply is caught for each client. The simulation's `--held` schedules record about one job in two schedules with its answer, and catch two plants.
+Its planted early reply is caught for each client. The simulation's `--held` schedules record about two jobs in five schedules with their answers, and catch three plants.
 
 The harness's first run reported lost jobs, and both causes were its own. Postgres evaluates a `SELECT` with no table without any job, so those queries were never held. Waiting for them
 used up the round's patience, so one answer came after the jobs had been listed.

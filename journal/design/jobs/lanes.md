@@ -35,3 +35,18 @@ A lane also needs `Following.for_job`, whose times are the front's. It would hav
 3. `python -m faults answers` and the simulation's `--held` schedules apply as they are, once a blow kills and pauses lanes.
 
 First measure a large pool again. Its second before the first task also held the clients' and gateways' handshakes, and the compiles, which lanes do not shorten.
+
+## Where it stands without lanes
+
+`benchmarks/latency/brief.py` ran 0.5.0 and 86d92699 in turn on an idle machine of 32 cores, with 14 workers, 20,000 chunks of 300 rows and 10,660 to 16,120 kept jobs.
+Each figure is one run's median: of three crowds of 600, or of 100 lone jobs.
+
+| | 0.5.0 | Now | Aim |
+| --- | --- | --- | --- |
+| The coordinators' CPU a job in a crowd, ms | 43, 46, 45 | 24, 22, 22 | 12 |
+| The crowd's p95, s | 1.86, 1.54, 2.05 | 1.09, 1.02, 1.03 | 1 |
+| Alone from Python, ms | 92, 50, 85 | 37, 30, 34 | Half |
+| Over HTTP | 125, 42, 133 | 36, 29, 32 | Half |
+| Over Postgres | 153, 71, 187 | 54, 48, 48 | Half |
+
+The release's lone times vary threefold, perhaps by work that follows a restart. Against its best run the ratios are 0.61 to 0.69, so half is not shown. CPU includes idle work, which charges the slower one more.

@@ -27,6 +27,7 @@ from faults import frozen, sandbox
 from faults.crashes import crashes
 from faults.raw import Access, Failure
 from faults.record import Mishap, Record
+from foresum.cluster.processes import Session
 
 FORESUM = [sys.executable, "-m", "foresum"]
 TABLES = ["shared", "local", "plain"]
@@ -50,6 +51,7 @@ class Node:
     words: list[str]
     environment: dict[str, str]
     _starts: list[subprocess.Popen[bytes]] = field(default_factory=list)
+    _sessions: list[Session] = field(default_factory=list)
     _expected: dict[subprocess.Popen[bytes], set[int]] = field(default_factory=dict)
 
     @property
@@ -93,10 +95,11 @@ class Node:
                 stderr=log,
                 start_new_session=True,
             )
+        self._sessions.append(Session(process.pid))
         self._starts.append(process)
 
     def pids(self) -> list[int]:
-        sessions, found = {process.pid for process in self._starts}, []
+        sessions, found = {each.leader for each in self._sessions if each.may_have_members}, []
         for pid in psutil.pids():
             with contextlib.suppress(ProcessLookupError, psutil.NoSuchProcess):
                 if os.getsid(pid) in sessions and psutil.Process(pid).status() != "zombie":
@@ -135,7 +138,8 @@ def kill(nodes: Sequence[Node]) -> None:
     for node in nodes:
         node.expect_exit()
         with contextlib.suppress(ProcessLookupError):
-            os.killpg(node.pid, signal.SIGKILL)
+            if node.is_running():  # or else its pid may be another's by now
+                os.killpg(node.pid, signal.SIGKILL)
     while pids := [pid for node in nodes for pid in node.pids()]:
         send(pids, signal.SIGKILL)
         time.sleep(0.01)

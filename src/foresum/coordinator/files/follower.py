@@ -551,10 +551,12 @@ class Follower:
         try:
             taken = await self._refresher.take(entry, looks, listed, may_wait, busy, ended)
         except Unsettled:
-            self._unsettled_since = min(self._unsettled_since, self.began)
-            self._stirred.update(looks.seen)
+            self._try_again(looks)
             raise
         except TableError as error:
+            if may_wait and await self._has_later_commit(places, looks):
+                self._try_again(looks)
+                raise Unsettled(f"its files are changing: {error}") from error
             self.doubts |= dict.fromkeys(looks.seen, str(error))
             return looks._replace(seen={})
         finally:
@@ -567,6 +569,17 @@ class Follower:
             self._unsettled_since = inf
         self.doubts = {h: why for h, why in self.doubts.items() if h not in looks.seen}
         return looks
+
+    def _try_again(self, looks: Looks) -> None:
+        self._unsettled_since = min(self._unsettled_since, self.began)
+        self._stirred.update(looks.seen)
+
+    async def _has_later_commit(self, places: SourceState, looks: Looks) -> bool:
+        """Of a lake. The files of the commit that was listed may then have been vacuumed."""
+        if not ((seen := looks.seen.get(SHARED)) and seen.declared):
+            return False
+        later = (await self._look(places, {SHARED})).seen.get(SHARED)
+        return later is not None and later.digest != seen.digest
 
     async def _is_newest(self, entry: Entry) -> bool:
         newest, _ = await self._entries.read(entry.name)

@@ -68,7 +68,7 @@ Crowd 1 was played twice more, each time after a restart of the coordinators and
 | GB read to ready, and to exact | 100, 137 | 96, 130 |
 | Median, p95 | 4.6, 18.2 | 4.3, 16.4 |
 
-**The gain in p95 is within the noise:** the same crowd's first play, with them, took 20.0 s. A job that they serve still costs 0.08 to 0.10 pool seconds, or over half of what another job on shards does.
+**The gain in p95 is within the noise:** the same crowd's first play, with them, took 20.0 s. A job that they serve still costs 0.08 to 0.11 pool seconds, or about half or more of what another job on shards does.
 That is most likely the price of calling every holder.
 
 ## The bottleneck, and what to do next
@@ -94,4 +94,4 @@ None gave a wrong answer, and none was traced.
 - Sharded rollups at the density of 15 or 30 billion rows, or under faults, appends or purges.
 - The scheduling's gain by itself, as the old code was not run on these machines. Nor does it show a pool with more than five cells.
 - Most answers were not held against DuckDB. Queries with over 100,000 groups on a machine were left out, or over 400,000 for those picked afterwards, which were mostly sharded rollups' jobs.
-- The tunnel and the hosts' stealing belong to these virtual machines. Their speeds differ twofold.
+- The tunnel and the hosts' stealing belong to these virtual machines. Their speeds may differ twofold.

@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -17,7 +18,7 @@ from foresum.model.catalog.entry import Retired, retired_key
 from foresum.model.codec import decode, encode
 from foresum.model.table import Chunk
 from foresum.tables import Listed
-from foresum.tables.replicas import FindWitnessed
+from foresum.tables.replicas import FindWitnessed, ForgetWitnessed
 from foresum.worker.sources import witness
 from foresum.worker.sources.witness import Witness
 
@@ -154,3 +155,14 @@ def test_a_witness_forgets_the_oldest_files(tmp_path, monkeypatch):
     order = FindWitnessed({each.path: each.stamp for each in files})
     latest = [each.path for each in files[-10:]]
     assert own.find(order) == Witness("w", tmp_path, tmp_path).find(order) == latest
+
+
+def test_a_mark_that_is_forgotten_on_a_full_disk_is_not_back_after_a_restart(tmp_path, monkeypatch):
+    own = Witness("w", tmp_path, tmp_path)
+    own.note([file := listed(tmp_path)])
+    (tmp_path / file.path).unlink()
+    order = FindWitnessed({file.path: file.stamp})
+    assert own.find(order) == [file.path]
+    monkeypatch.setattr(witness, "drafted", Mock(side_effect=OSError("no space")))
+    own.forget(ForgetWitnessed(order.stamps))
+    assert own.find(order) == Witness("w", tmp_path, tmp_path).find(order) == []

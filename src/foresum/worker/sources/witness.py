@@ -91,6 +91,8 @@ class Witness:
             for path, stamp in order.stamps.items():
                 self._listed.pop(_mark(path, stamp), None)
                 self._lasting.pop(_mark(path, stamp, place_of(folder_of(path))), None)
+            with suppress(OSError):  # first, as a full disk would keep the old record
+                self._path.unlink()
             self._rewrite()
 
     def trace(self, order: Trace) -> list[Fate]:

@@ -168,6 +168,26 @@ def test_a_purge_reaches_the_replicas_of_a_removed_file(pool):
     assert pool.total() == 11
 
 
+def test_a_purge_names_the_originals_that_have_left_the_table_but_not_their_disks(pool):
+    put_text(pool, 0, "a.csv", b"x,who\n1,somebody\n")
+    removed = put_text(pool, 1, "b.csv", b"x,who\n10,zq7secret\n")
+    replaced = put_text(pool, 1, "c.csv", b"x,who\n100,zq7secret\n")
+    table = pool.add(follow="announced", copies=2)
+    put_text(pool, 2, "c.csv", b"x,who\n100,nobody\n")
+    put_text(pool, 2, "next.csv", b"x,who\n1000,not yet announced\n")
+    table.announce(c := f"{pool.name}/c.csv", remove=[c, f"{pool.name}/b.csv"])
+    info = pool.db.purge(pool.name)
+    assert info.old_originals == (f"{pool.name}/b.csv on worker-1", f"{c} on worker-1")
+    assert not info.is_clean
+    removed.unlink()
+    replaced = replaced.rename(replaced.with_name("old.csv"))
+    again = pool.db.purge(pool.name)
+    assert again.old_originals == (f"{pool.name}/old.csv on worker-1",)
+    replaced.unlink()
+    assert pool.db.last_purge(pool.name).is_clean
+    assert not files_with("zq7secret", pool.cluster.folder)
+
+
 def test_nothing_changes_until_the_new_files_have_their_copies(pool):
     table = announced(pool)
     pool.heal()

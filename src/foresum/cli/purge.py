@@ -54,9 +54,10 @@ def purge(address: Address, name: str, status: bool, yes: bool) -> None:
         say(f"Not clean: a COPY may have left its old rows in {', '.join(info.written_results)}.")
         say("Delete each, or move it away if it may be kept.")
         say("If one is missing, mount its volume on a worker, or make an empty folder at its path.")
+    if info.old_originals:
+        say(f"Not clean: delete these files, which have left it: {', '.join(info.old_originals)}.")
     if info.is_clean:
         say("Every node's disk is clean.")
     say("Earlier backups, and the nodes' logs, are yours to delete.")
-    left = info.made_tables, info.unseen_files, info.stray_folders, info.written_results
-    if not status and any(left):
+    if not status and info.names_leftovers:
         sys.exit(1)

@@ -110,6 +110,14 @@ class Beginning:
             paths = [chunk.path for chunk in table.chunks if chunk.id in purge.unseen]
         return (*(paths or [JUST_REMOVED]), *aside)[:MOST_NAMED]
 
+    async def old_originals(self, name: str) -> tuple[str, ...]:
+        entry, refresher = (await self.entries.read(name))[0], self.refresher
+        if not (entry and entry.is_announced):
+            return ()
+        table = await refresher.table(entry)
+        found = await erasing.old_originals(refresher.histories, refresher.looker, entry, table)
+        return tuple(sorted(found)[:MOST_NAMED])
+
     async def catch_up(
         self, purge: Purge, has_returned: bool, forgotten: Set[str]
     ) -> tuple[Set[str], ChunkSet]:

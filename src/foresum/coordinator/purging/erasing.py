@@ -18,7 +18,7 @@ from foresum.coordinator.files.deleted import deleted_in, united
 from foresum.coordinator.files.history import Histories
 from foresum.coordinator.files.listings import Looker, copy_of
 from foresum.coordinator.files.orphan_replicas import covers, is_settled, trace
-from foresum.model.catalog.entry import SourceState
+from foresum.model.catalog.entry import Entry, SourceState
 from foresum.model.catalog.purge import History, Purge
 from foresum.model.errors import Unavailable
 from foresum.model.table import Chunk, Table
@@ -152,13 +152,37 @@ def with_bars(
     return replace(purge, barred=barred | new, source=source)
 
 
+async def old_originals(
+    histories: Histories, looker: Looker, entry: Entry, table: Table
+) -> set[str]:
+    """The erased files that still lie at an announced table's source, which a call only unlists."""
+    screen = await histories.screen(entry.name, entry.source, table)
+    if not len(erased := np.setdiff1d(screen.erased, screen.departed)):
+        return set()
+    files, unread = await _others_at(looker, entry.source, table)
+    found = {f"(files on {holder}, which could not be read)" for holder in unread}
+    for holder, own in files.items():
+        among = set(np.intersect1d(matching(own), erased).tolist())
+        found |= {f"{f.path} on {holder}" for f in own if among.intersection(matching([f]))}
+    return found
+
+
 async def _found_at(looker: Looker, source: str, table: Table | None, on: str = "") -> list[Chunk]:
-    """The files there that are not the table's. What cannot be looked at is not found."""
+    """What cannot be looked at is not found."""
+    files, _ = await _others_at(looker, source, table, on)
+    return [chunk for own in files.values() for chunk in own]
+
+
+async def _others_at(
+    looker: Looker, source: str, table: Table | None, on: str = ""
+) -> tuple[dict[str, list[Chunk]], set[str]]:
+    """By holder, the files there that are not the table's. Then the holders that failed."""
     holders = [on] if on else looker.holders(source)
     looks = await looker.look(source, SourceState(), holders, 0, LIST_SECONDS, True)
     if on and isinstance(error := looks.failed.get(on), Unavailable):
         raise error
     earlier, known = _read.get(source, {}), dict[str, dict[Listed, Chunk]]()
+    failed = set(holders)
 
     async def ask(holder: str) -> None:
         files, only = looks.seen[holder].files, [holder] if holder else []
@@ -169,7 +193,8 @@ async def _found_at(looker: Looker, source: str, table: Table | None, on: str = 
         with suppress(Unavailable):
             chunks = await identified(looker.workers, list(unread.values()), only)
             own |= {unread[chunk.path]: chunk for chunk in chunks}
+            failed.discard(holder)
 
     await asyncio.gather(*map(ask, looks.seen))
     _read[source] = earlier | known
-    return [chunk for own in known.values() for chunk in own.values()]
+    return {holder: list(own.values()) for holder, own in known.items()}, failed

@@ -167,11 +167,17 @@ class PurgeInfo(Struct, frozen=True):
     Delete each."""
     written_results: tuple[str, ...] = ()
     """The first few folders in which earlier COPYs of it still lie. Delete or move each."""
+    old_originals: tuple[str, ...] = ()
+    """The first few files that have left an announced table, but not their disks. Delete each."""
+
+    @property
+    def names_leftovers(self) -> bool:
+        files = self.unseen_files, self.stray_folders, self.written_results, self.old_originals
+        return bool(self.made_tables) or any(files)
 
     @property
     def is_clean(self) -> bool:
-        left = self.made_tables, self.unseen_files, self.stray_folders, self.written_results
-        return not (self.working or self.absent or any(left))
+        return not (self.working or self.absent or self.names_leftovers)
 
 
 class PurgeTable(TableWrite[PurgeInfo], frozen=True):

@@ -98,6 +98,19 @@ def test_only_the_same_partition_makes_a_duplicate(engine, tmp_path):
     assert names(add(engine, tmp_path, before)) == ["a.parquet", "b.parquet"]
 
 
+def test_a_table_that_is_one_pair_says_so_until_either_goes(db, tmp_path):
+    for folder in "in", "done":
+        path = write(tmp_path / folder / "a.parquet", {"x": [1]})
+    with pytest.warns(UserWarning, match=r"in/a\.parquet has the same bytes as .*both count"):
+        table = db.add_table("pair", tmp_path, samples=False)
+    meant = db.add_table("meant", tmp_path, samples=False, accept_duplicates=True)
+    assert (meant.info.rows, meant.info.warnings) == (2, ())
+    meant.drop()
+    path.unlink()
+    assert (table.refresh().info.rows, table.info.warnings) == (1, ())
+    table.drop()
+
+
 def test_a_log_that_is_being_compressed_counts_once(db, tmp_path):
     (tmp_path / "a.csv").write_text("x\n1\n")
     table = db.add_table("packed", tmp_path, samples=False)

@@ -71,14 +71,21 @@ async def test_an_upload_can_still_be_repeated(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("value", "guard", "is_stale"),
-    [("md5('')::UUID", "g", True), ("md5('')", "g", False), ("md5('')::UUID", "", False)],
+    ("value", "guard", "lost"),
+    [
+        ("md5('')::UUID", "g", "UUID"),
+        ("md5('')", "g", ""),
+        ("md5('')::UUID", "", ""),
+        *((f"'{text}'::JSON", "g", "JSON") for text in ("12", "true", "null", "NaN", "[1,]")),
+        ("[{'a': '1.5'::JSON}]", "g", "JSON"),
+        ("unnest(['12', '012'])", "g", ""),
+    ],
 )
-async def test_a_made_tables_rows_that_lack_their_types(engine, tmp_path, value, guard, is_stale):
+async def test_a_made_tables_rows_that_lack_their_types(engine, tmp_path, value, guard, lost):
     """Only 0.1.0, which made no tables, gave no guard."""
     async with catalog_in(tmp_path) as (catalog, _):
         rows = engine.query(f"SELECT {value} AS x")
         old = await stored(catalog._entries, rows, guard=Guard(guard))
         for _ in range(2):
             new = await catalog.following.for_job(old, is_joined=True)
-            assert ("x (UUID)" in (new.refresh_problem or "")) == is_stale
+            assert f"x ({lost})" in new.refresh_problem if lost else not new.refresh_problem

@@ -14,7 +14,8 @@ def test_one_that_may_have_lost_a_type_is_stale_until_it_is_made_again():
         def stale(sql):
             return " ".join(db.submit(sql).wait_exact(60).stale)
 
-        assert stale("FROM uploaded") == stale("FROM whole") == ""
+        assert stale("FROM uploaded") == ""
+        assert "the types of code (JSON). Make" in stale("FROM whole")  # '12', and no other column
         for name in LOST:
             kind = "UUID" if name == "nested" else name.upper()
             assert f"may have lost the types of x ({kind})" in stale(f"FROM of_{name}")

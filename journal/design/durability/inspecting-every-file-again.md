@@ -48,5 +48,6 @@ attempt, and the first to finish ends the others'. The time of an upgrade was no
 0.2.0 stored a query's rows with no note of `UUID`, `JSON`, `ENUM`, `TIMETZ`, `BIT` or `HUGEINT`, and no mark that a query
 had made them. Calling every such table stale would hit each old upload. So a table is stale only if every value of some
 column is one that such a type leaves, it has no mark of pandas, and the audit log does not show it to be an upload. A
-plain `TIME` cannot be told from a `TIMETZ`, so it is doubted too. Two cases are missed: JSON that has only numbers, and a table
-whose rows 0.3.0 to 0.5.0 converted for another reason, which then looks like one of theirs.
+plain `TIME` cannot be told from a `TIMETZ`, so it is doubted too. Text is doubted if DuckDB would take all of it for JSON. The first
+rule also asked for a brace, bracket or quote, to spare codes such as `'12'`, and so missed JSON of numbers. One case is missed:
+a table whose rows 0.3.0 to 0.5.0 converted for another reason. Its entry and rows are then those of an upload to that release.

@@ -49,6 +49,7 @@ let any three or more count, and two that are the whole table. But a file that i
 then counted three times, at an add or at any later look. Now a look counts one of any that are alike. An add counts them all only
 if none is named after another, and they are the whole table or three or more in one folder, or in numbered ones. That is still a guess, and the manual lists it.
 It cannot go: `first/f.parquet` beside `second/f.parquet` is both a released use and a table's only file in the middle of a move.
+A move makes two of a file and never three, so that lone pair is the one case in doubt, and its table warns while both count.
 Only the number of counted files with some bytes may not grow, so each of a set of twins can still be renamed.
 
 A small change is surveyed against an extract of its table, which lacks the original. Rather than give every survey the whole

@@ -46,7 +46,7 @@ from foresum.model.catalog.entry import Entry, SourceState, key_of
 from foresum.model.errors import NotFound, TableError, Unavailable
 from foresum.model.messages.api import NO_WAIVER, Waiver
 from foresum.model.table import READER_EDITION, Table
-from foresum.tables import ON_WORKERS, amending, replicas
+from foresum.tables import ON_WORKERS, amending, duplicates, replicas
 from foresum.tables.erased import Screen
 from foresum.tables.parquet import proving
 from foresum.tables.replicas import Label
@@ -442,6 +442,7 @@ class Refresher:
         is_slow = is_many or size > EAGER_BYTES
         is_put_off = may_defer and is_slow and bool(entry.lookup or entry.is_deferred)
         lookup = None if is_put_off else await self._lookups.try_to_store(table)
+        notes = (note for _, note in table.layout.notes[:MOST_WARNINGS])
         return replace(
             entry,
             is_deferred=lookup is None and self._lookups.may_fit(table),
@@ -454,7 +455,7 @@ class Refresher:
             size=size,
             sampled=not table.chunks,
             problem=None,
-            warnings=tuple(note for _, note in table.layout.notes[:MOST_WARNINGS]),
+            warnings=(*duplicates.warnings(table), *notes),
         )
 
     async def _note(self, entry: Entry, problem: str) -> None:

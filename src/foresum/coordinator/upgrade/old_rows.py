@@ -4,11 +4,11 @@ import re
 from collections.abc import Iterator
 from contextlib import suppress
 
-import msgspec
 import pyarrow as pa
 
 from foresum.coordinator.catalog.uploads import categories
 from foresum.coordinator.catalog.uploads.retyping import converted
+from foresum.engine import Engine
 from foresum.executors.errands import errand
 from foresum.model.arrow.crossing import stored_types
 from foresum.model.arrow.intervals import with_intervals
@@ -44,22 +44,22 @@ def lost_types(data: memoryview) -> dict[str, str]:
     rows = table_from_bytes(bytes(data))
     if b"pandas" in (rows.schema.metadata or {}) or stored_types(rows.schema):
         return {}
-    columns = zip(rows.column_names, rows.columns, strict=True)
-    return {name: kind for name, column in columns for kind in _kinds(column.combine_chunks())}
+    engine, columns = Engine(), zip(rows.column_names, rows.columns, strict=True)
+    return {name: kind for name, each in columns for kind in _kinds(engine, each.combine_chunks())}
 
 
-def _kinds(values: pa.Array) -> Iterator[str]:
+def _kinds(engine: Engine, values: pa.Array) -> Iterator[str]:
     kind, values = values.type, values.drop_null()
     if not len(values):
         return
     if pa.types.is_struct(kind):
         for member in values.flatten():
-            yield from _kinds(member)
+            yield from _kinds(engine, member)
     elif pa.types.is_union(kind):
         for number in range(kind.num_fields):
-            yield from _kinds(values.field(number))
+            yield from _kinds(engine, values.field(number))
     elif pa.types.is_nested(kind):
-        yield from _kinds(values.values)
+        yield from _kinds(engine, values.values)
     elif pa.types.is_dictionary(kind) and not kind.ordered:
         yield "ENUM"
     elif kind == pa.time64("us"):
@@ -69,10 +69,10 @@ def _kinds(values: pa.Array) -> Iterator[str]:
     elif kind == pa.binary() and all(map(_is_bits, values.to_pylist())):
         yield "BIT"
     elif kind == pa.string():
-        texts = values.unique().to_pylist()
-        if all(map(UUID.fullmatch, texts)):
+        texts = values.unique()
+        if all(map(UUID.fullmatch, texts.to_pylist())):
             yield "UUID"
-        elif all(map(_is_json, texts)) and any(text.lstrip()[0] in '{["' for text in texts):
+        elif _are_json(engine, texts):
             yield "JSON"
 
 
@@ -81,9 +81,7 @@ def _is_bits(value: bytes) -> bool:
     return len(value) > 1 and value[0] < 8 and value[1] >> (8 - value[0]) == (1 << value[0]) - 1
 
 
-def _is_json(text: str) -> bool:
-    try:
-        msgspec.json.decode(text, type=msgspec.Raw)
-    except msgspec.DecodeError:
-        return False
-    return True
+def _are_json(engine: Engine, texts: pa.Array) -> bool:
+    """By DuckDB's reading, which takes bare numbers, `NaN` and `[1,]` too."""
+    found = engine.query("SELECT bool_and(json_valid(x)) FROM t", t=pa.table({"x": texts}))
+    return bool(found[0][0].as_py())

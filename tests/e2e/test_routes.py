@@ -1,6 +1,6 @@
 """Size, destination and owner do not change a query's rows or columns."""
 
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from itertools import count
 from unittest.mock import AsyncMock, Mock
 
@@ -11,12 +11,14 @@ from msgspec.structs import replace
 
 import foresum
 from foresum.engine import Engine
+from foresum.executors import Executors
 from foresum.model.config import Config, Limits
-from foresum.model.errors import Fenced, NeedsRows
+from foresum.model.errors import Fenced, NeedsRows, QueryError
 from foresum.model.job import Job, Request
 from foresum.model.messages.control import Start
+from foresum.planner.composite import routes, routing
 from foresum.planner.composite.graphs import PinnedTable
-from foresum.planner.composite.routes import Graph, Query, Stages, choose, nothing_more
+from foresum.planner.composite.routes import Graph, Leaf, Query, Stages, choose, nothing_more
 from foresum.planner.process.server import PlannerProcess
 from foresum.tables import survey_here
 from tests.sql.messy import difference
@@ -128,9 +130,9 @@ async def test_a_small_tables_rows_are_asked_for_whoever_starts_the_job(root, du
 def test_a_job_keeps_its_route_wherever_another_could_serve(db, root):
     by_slot = "(SELECT slot, sum(price) AS n FROM large GROUP BY 1)"
     stages = f"SELECT (SELECT count(*) FROM large) / max(n) FROM {by_slot}"
-    routes = {f"FROM {by_slot}": "leaf", stages: "stages"}
-    routes["SELECT count(*) FROM large JOIN large b USING (id)"] = "graph"
-    assert {sql: db.submit(sql).compiled().job.route for sql in routes} == routes
+    kinds = {f"FROM {by_slot}": "leaf", stages: "stages"}
+    kinds["SELECT count(*) FROM large JOIN large b USING (id)"] = "graph"
+    assert {sql: db.submit(sql).compiled().job.route for sql in kinds} == kinds
 
     pinned = PinnedTable("v", survey_here(engine := Engine(), "large", str(root / "large")), None)
     for sql, had, kind in [
@@ -142,6 +144,39 @@ def test_a_job_keeps_its_route_wherever_another_could_serve(db, root):
         job = Job("job", "ann", 0.0, Request(sql), "v", None, route=had)
         query = Query(job, [pinned], {}, 1, Config(()).tuning.planner)
         assert isinstance(choose(engine, query, nothing_more), kind)
+
+
+RATIO = "SELECT (SELECT count(*) FROM large) / (SELECT sum(price) FROM large WHERE slot = 1)"
+
+
+def _spin(*_):
+    while True:
+        pass
+
+
+@pytest.mark.parametrize(
+    ("tried", "sql", "kind"),
+    [
+        ((routes, "repeats_much"), "SELECT sum(price) FROM large", Leaf),
+        ((routing, "has_bulky_result"), RATIO, Stages),
+        ((routes, "plan_of"), "SELECT sum(price) FROM large", None),
+    ],
+)
+async def test_a_query_keeps_its_route_if_the_try_at_a_better_one_runs_out_of_cpu(
+    root, duck, tmp_path, monkeypatch, tried, sql, kind
+):
+    monkeypatch.setattr(*tried, _spin)
+    config = Config((), limits=Limits(compile_seconds=1.0))
+    pinned = PinnedTable("v", survey_here(Engine(), "large", str(root / "large")), None)
+    job = Job("job", "ann", 0.0, Request(sql), "v", None)
+    query = Query(job, [pinned], {}, 1, config.tuning.planner)
+    with closing(Executors(tmp_path, 1024, 512)) as executors:
+        choosing = PlannerProcess(config, executors)._route("", query, nothing_more)
+        if kind:
+            assert isinstance(await choosing, kind)
+        else:
+            with pytest.raises(QueryError, match="over the limit of 1 s while compiling"):
+                await choosing
 
 
 async def test_a_job_may_begin_again_as_fragments_before_its_first_start_has_returned():

@@ -10,7 +10,8 @@ A query is first compiled as a leaf, so that the usual job pays for nothing else
 | They are refused otherwise, or would hand on millions of groups | As a graph |
 | It is a leaf, but only slices can be early, or each scan would repeat much work | As a graph |
 
-Where several routes could serve, a job that has had one keeps it.
+Where several routes could serve, a job that has had one keeps it. A query whose choice outgrows its
+executor is chosen for again, and then `settles` for the first route that serves.
 """
 
 from collections.abc import Callable
@@ -50,6 +51,7 @@ class Query(NamedTuple):
     """As `prepare` takes it."""
     may_ask_for_rows: bool = False
     """Whether to wait for a small table's rows to be stored, as only they keep their order."""
+    settles: bool = False
 
     @property
     def source(self) -> Source:
@@ -128,7 +130,7 @@ def choose_over(engine: Engine, query: Query, whole: Whole, rows: pa.Table) -> S
     """It has the measures that it would have if the table were large."""
     question = query.question.over(rows)
     stage_plan = _attempt(engine, scripts.plan_stages, question, {})
-    if isinstance(stage_plan, StagePlan) and not query.job.unloads:
+    if isinstance(stage_plan, StagePlan) and not (query.job.unloads or query.settles):
         graph, measures = _try_graph(engine, query), []
         if isinstance(graph, PreparedGraph) and not graph.lists_values:
             measures = graph.outline.measures
@@ -147,7 +149,7 @@ def graph_of(engine: Engine, query: Query) -> PreparedGraph:
 def _instead_of(engine: Engine, query: Query, plan: Plan) -> Stages | Graph | None:
     """The better route of a query that one plan can hold, if it has one."""
     had, (_, table, synopsis) = query.job.route, query.tables[0]
-    if had == "leaf":
+    if had == "leaf" or query.settles:
         return None
     is_stacked = plan.steps[1:] and not routing.has_many_groups(engine, plan, table)
     if had == "stages" or (plan.outer is not None and not is_stacked):
@@ -189,7 +191,7 @@ def _staged(
 def _is_bulky(engine: Engine, query: Query, question: Question, stage_plan: StagePlan) -> bool:
     """Whether stages could answer the query, but fragments are faster."""
     job, tables = query.job, [each.table for each in query.tables]
-    if job.route == "stages":
+    if job.route == "stages" or query.settles:
         return False
     is_so = job.route == "graph" or (job.unloads and routing.is_copied_by_fragments(stage_plan))
     is_so = is_so or routing.has_bulky_result(engine, stage_plan, tables, query.lookup_mb << 20)

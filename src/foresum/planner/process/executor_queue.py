@@ -44,6 +44,10 @@ Meter = Callable[[float], None]
 """It is told a call's further seconds of CPU as the call runs, even in a try that is lost."""
 
 
+class OutOfCpu(QueryError):
+    """A call reached its limit."""
+
+
 @dataclass(eq=False)
 class Ticket:
     computation: Computation
@@ -206,7 +210,7 @@ class CallQueue:
             self._compiles.append(self._loop.time() - ticket.began)
         if isinstance(error, Crashed) and error.signum == signal.SIGPROF:
             limit, purpose = f"{ticket.seconds:g} s", ticket.computation.purpose
-            _fail(ticket, QueryError(f"the query took over the limit of {limit} while {purpose}"))
+            _fail(ticket, OutOfCpu(f"the query took over the limit of {limit} while {purpose}"))
         elif isinstance(error, Crashed | OutOfMemory | Unavailable):
             if not (isinstance(error, Unavailable) and self._wait_out(ticket, error)):
                 self._retry(ticket, error)

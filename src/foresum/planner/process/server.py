@@ -28,7 +28,7 @@ from foresum.model.catalog.versions import reusable
 from foresum.model.codec import ChunkSet
 from foresum.model.config import Config, Member
 from foresum.model.digests import Rerun
-from foresum.model.errors import Error, Fenced, NotFound, Overloaded
+from foresum.model.errors import Error, Fenced, NotFound, OutOfMemory, Overloaded
 from foresum.model.forecast import Predict
 from foresum.model.job import STAGE_MARK, Job
 from foresum.model.messages.api import Compiled, Outline
@@ -82,7 +82,7 @@ from foresum.planner.outlet import WorkerOrder
 from foresum.planner.partials import Recorder, keep
 from foresum.planner.passing import would_pass
 from foresum.planner.process.evaluating import evaluate
-from foresum.planner.process.executor_queue import COMPILING, CallQueue, Meter
+from foresum.planner.process.executor_queue import COMPILING, CallQueue, Meter, OutOfCpu
 from foresum.planner.process.forecasting import forecast
 from foresum.planner.process.graph_jobs import GraphJobs
 from foresum.planner.process.outlining import outline_of
@@ -254,6 +254,14 @@ class PlannerProcess:
         return Query(job, tables, lookups, config.limits.lookup_mb, config.tuning.planner, floors)
 
     async def _route(self, key: str, query: Query, of_leaf: OfLeaf[T]) -> Route[T]:
+        try:
+            return await self._choose(key, query, of_leaf)
+        except (OutOfCpu, OutOfMemory):
+            if query.job.route or query.floors:  # it must go on as it began
+                raise
+        return await self._choose(key, query._replace(settles=True), of_leaf)
+
+    async def _choose(self, key: str, query: Query, of_leaf: OfLeaf[T]) -> Route[T]:
         job = query.job
         route: Route[T] | Whole
         route = await self.compile(key, job.user, routes.choose, (query, of_leaf), query.reused)

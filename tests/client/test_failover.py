@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import pytest
+import urllib3
 
 import foresum
 from foresum.client import race, transport
@@ -186,6 +187,18 @@ def test_a_url_where_nothing_has_ever_listened_is_given_up_early(monkeypatch):
     monkeypatch.setattr(transport, "WRONG_ADDRESS", 0.1)
     with ports.reserve_any() as hold, pytest.raises(foresum.Unavailable, match="check the URL"):
         foresum.connect(f"http://127.0.0.1:{hold.getsockname()[1]}", timeout=3600).tables()
+
+
+def test_a_host_that_takes_no_connection_is_given_up_early_however_it_fails(monkeypatch):
+    def urlopen(*arguments, **options):
+        monkeypatch.setattr(urllib3.HTTPConnectionPool, "urlopen", real)
+        raise urllib3.exceptions.ConnectTimeoutError("timed out")
+
+    real = urllib3.HTTPConnectionPool.urlopen
+    monkeypatch.setattr(urllib3.HTTPConnectionPool, "urlopen", urlopen)
+    monkeypatch.setattr(transport, "WRONG_ADDRESS", 0.1)
+    with ports.reserve_any() as hold, pytest.raises(foresum.Unavailable, match="check the URL"):
+        foresum.connect(f"http://127.0.0.1:{hold.getsockname()[1]}", timeout=30).tables()
 
 
 def test_a_coordinator_that_dies_during_the_first_call_is_waited_for(monkeypatch):

@@ -35,6 +35,22 @@ def test_ctrl_c_is_not_lost_while_a_call_discards_the_last_response(
         assert db.tables() == []
 
 
+def test_ctrl_c_during_a_submit_cancels_its_job(db, monkeypatch, press_ctrl_c):
+    def urlopen(pool, method, path, *arguments, **options):
+        response = real(pool, method, path, *arguments, **options)
+        if method == "PUT" and not ids:
+            ids.append(path.rpartition("/")[2])
+            press_ctrl_c()
+        return response
+
+    real, ids = urllib3.HTTPConnectionPool.urlopen, []
+    monkeypatch.setattr(urllib3.HTTPConnectionPool, "urlopen", urlopen)
+    slow = "length(md5(repeat(user_id::VARCHAR, 20000)))"
+    with pytest.raises(KeyboardInterrupt):
+        db.query(f"SELECT max({slow}) FROM events")
+    assert db.job(ids[0]).progress.state == "cancelled"
+
+
 def test_the_command_ends_on_a_ctrl_c_that_falls_in_a_finalizer(press_ctrl_c):
     class Lock:
         def __del__(self):

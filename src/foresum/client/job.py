@@ -41,6 +41,8 @@ MOVED = (
     "files have gone, or there was an upgrade or a purge, so from here on it counts its table's "
     "new version, and its earlier bounds are void"
 )
+WITHDRAWAL_SECONDS = 3.0
+"""How long a Ctrl-C during a submit tries to cancel its job."""
 TOO_LATE = "it is too late to cancel job {}, so its write takes effect"
 
 
@@ -105,7 +107,12 @@ class Job:
                 reply = store.transport.call("PUT", path, request, is_urgent=True, is_copy=True)
         else:
             headers = {"Accept": STORED} if prefetch else None
-            reply = store.transport.call("PUT", path, request, is_urgent=True, headers=headers)
+            try:
+                reply = store.transport.call("PUT", path, request, is_urgent=True, headers=headers)
+            except KeyboardInterrupt:
+                with suppress(Error):
+                    cls._withdraw(store, path, request)
+                raise
             if prefetch and not reply.body.startswith(b"{"):
                 answered = _decoded(reply.body, Answered, id)
                 job = cls(store, answered.job, reply.coordinator)
@@ -113,6 +120,14 @@ class Job:
                 return job
         with noting_interrupts(path) if opens_a_write(request.sql) else nullcontext():
             return cls(store, reply.json(JobInfo), reply.coordinator)
+
+    @classmethod
+    def _withdraw(cls, store: Store, path: str, request: Request) -> None:
+        """Nobody has its id. A cancel could overtake the submit, so that is settled first."""
+        until = time.monotonic() + WITHDRAWAL_SECONDS
+        reply = store.transport.call("PUT", path, request, until=until)
+        if (job := cls(store, reply.json(JobInfo), reply.coordinator)).progress.state == "running":
+            job._call("POST", "/cancel", until)
 
     def refresh(self) -> Progress:
         self.progress = self._call("GET").json(JobInfo).progress

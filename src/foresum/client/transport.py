@@ -218,7 +218,7 @@ class Transport:
                 may_land &= is_submit or SINCE_HEADER in headers
                 raise (Denied(str(_doubt(path, error))) if may_land else error) from error.__cause__
             except Unavailable as error:
-                is_unsent = isinstance(error.__cause__, urllib3.exceptions.NewConnectionError)
+                is_unsent = isinstance(error.__cause__, urllib3.exceptions.ConnectTimeoutError)
                 self._exists |= is_in_doubt and is_unsent  # it took the call, and has died since
                 is_in_doubt |= bool(taken_at) or not is_unsent
                 may_land = is_in_doubt and (is_submit or SINCE_HEADER in headers)

@@ -2,15 +2,17 @@
 
     drive.py FOLDER STAGE...
 
-A stage is `add` or `add,announced`, `first` (the time until the table gives a ready answer),
-`samples` (until they are stored), `wait` (for all its synopses), `scan,TIMES` (full scans, with no
-synopses), `idle`, `bare,NAME=GLOB` (adds a table with no synopses), `repair,SECONDS` (follows what
-is short of copies), `collect,SECONDS` (fetches the machines' logs, and their new usage at that
-grain), or a file of traffic with options, as in `steady.jsonl,patience=90,jobs=50`. That has lines
-of JSON with `at_seconds`, `analyst`, `kind` and `sql`. The options are `patience` in seconds,
-`jobs`, `speed` (a multiple of the rate), `clients` (processes), `connected` (beforehand), `at_once`
-and `stop_when_ready`. Each job's record is kept in FOLDER. Exact answers are checked against
-truth.py's digests in FOLDER/truth.jsonl, if it is there, and bounds against exact answers.
+A stage is `add`, `add,announced` or `add,announced,COPIES`, `copies,COUNT` (until files have them),
+`first` (the time until the table gives a ready answer), `samples` (until they are stored), `wait`
+(for all its synopses), `scan,TIMES` (full scans, with no synopses), `idle`, `bare,NAME=GLOB` (adds
+a table with no synopses), `repair,SECONDS` (follows what is short of copies), `collect,SECONDS`
+(fetches the machines' logs, and their new usage at that grain), or a file of traffic with options,
+as in `steady.jsonl,patience=90,jobs=50`. That has lines of JSON with `at_seconds`, `analyst`,
+`kind` and `sql`. The options are `patience` in seconds, `jobs`, `speed` (a multiple of the rate),
+`clients` (processes), `connected` (beforehand), `at_once` and `stop_when_ready`. Each job's record
+is kept in FOLDER. Exact answers are checked against truth.py's digests in FOLDER/truth.jsonl, if it
+is there, and against earlier answers to the same text. Bounds are checked against exact answers. Of
+a long load, only some jobs' logs are kept and their answers compared.
 """
 
 import json
@@ -22,7 +24,7 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from datetime import datetime
-from math import inf
+from math import ceil, inf
 from pathlib import Path
 
 import collect
@@ -45,6 +47,7 @@ TIMES = [
 ]
 SOURCE = "workers:*.parquet"
 SHORTAGES = "chunks", "short_files", "unreachable_files", "short_shards", "build", "problem"
+MOST_STUDIED = 1000
 PLAIN = "SELECT country, sum(price_micros) AS spend FROM {} GROUP BY 1"
 
 
@@ -68,15 +71,19 @@ def play(
         url, arrivals, clients, bool(connected), patience=patience, stop_when_ready=stop
     )
     say(Path(path).stem, event="played")
+    studied = jobs[:: ceil(len(jobs) / MOST_STUDIED)]
     with ThreadPoolExecutor(32) as threads:
-        list(threads.map(lambda job: note_log(db, job), jobs))
+        list(threads.map(lambda job: note_log(db, job), studied))
     with suppress(foresum.Error):
         note_access(db, jobs)
-    check(folder, jobs)
+    check(folder, studied)
+    for job in jobs:
+        del job["answer"], job["early"]
     records = "".join(json.dumps(job) + "\n" for job in jobs)
     (folder / f"{Path(path).stem}-{time.time():.0f}.jobs").write_text(records)
     report(jobs)
-    timings.report(jobs)
+    report_trend(Path(path).stem, jobs)
+    timings.report(studied)
 
 
 def note_log(db, job):
@@ -98,20 +105,40 @@ def note_access(db, jobs):
 def check(folder, jobs):
     lines = (path := folder / "truth.jsonl").exists() and path.read_text().splitlines()
     digests, db = {e["sql"]: e for e in map(json.loads, lines or [])}, truth.connect()
+    earlier = json.loads(seen.read_text()) if (seen := folder / "seen.json").exists() else {}
     for job in jobs:
-        trial, right = load.answers_of(job), digests.get(truth.name_of(job["sql"]))
-        del job["answer"], job["early"]
-        if trial.answer is not None and right:
-            rows = db.from_arrow(trial.answer).filter(right.get("where", "true"))
-            job["digest"] = truth.digest(db, rows)
-            job["checked"], job["wrong"] = True, not truth.is_same(job["digest"], right["digest"])
-        if trial.answer is not None and trial.early:
+        trial, right = load.answers_of(job), digests.get(name := truth.name_of(job["sql"]), {})
+        if trial.answer is None:
+            continue
+        rows = db.from_arrow(trial.answer).filter(right.get("where", "true"))
+        job["digest"] = digest = truth.digest(db, rows)
+        if right:
+            job["checked"], job["wrong"] = True, not truth.is_same(digest, right["digest"])
+        if name in earlier:
+            job["repeated"], job["changed"] = True, not truth.is_same(digest, earlier[name])
+        earlier.setdefault(name, digest)
+        if trial.early:
             job["held"], job["bounds"] = coverage(*trial.early, trial.answer)
+    seen.write_text(json.dumps(earlier))
+
+
+def percentile(jobs, figure, percent):
+    """A job that never gets there counts as the slowest."""
+    times = sorted(job[figure] or inf for job in jobs)
+    return times[min(len(times) - 1, percent * len(times) // 100)]
+
+
+def report_trend(stage, jobs, parts=10):
+    """By when they were due. If the waits rise from part to part, a queue is growing."""
+    if jobs[-1]["at"] and len(jobs) >= parts:
+        cuts = [jobs[n * len(jobs) // parts : (n + 1) * len(jobs) // parts] for n in range(parts)]
+        waits = {f"ready{p}": [round(percentile(c, "ready", p), 2) for c in cuts] for p in (50, 95)}
+        say(stage, event="trend", **waits, lag=round(max(job["lag"] for job in jobs), 2))
 
 
 def report(jobs):
-    """A job that never gets there counts as the slowest."""
-    rows, counts = defaultdict(list), ["error", "checked", "wrong", "held", "bounds"]
+    rows = defaultdict(list)
+    counts = ["error", "checked", "wrong", "repeated", "changed", "held", "bounds"]
     for name in ("kind", "access"):
         for job in sorted(jobs, key=lambda job: job.get(name, "unknown")):
             rows[job.get(name, "unknown")].append(job)
@@ -124,10 +151,7 @@ def report(jobs):
     ]
     print(" " * 11, *(f"{name:>8}" for name in names))
     for name, some in [*rows.items(), ("all", jobs)]:
-        times = [
-            sorted(job[figure] or inf for job in some)[min(len(some) - 1, p * len(some) // 100)]
-            for figure, p in TIMES
-        ]
+        times = [percentile(some, *each) for each in TIMES]
         sums = [sum(v if type(v := job.get(c)) is int else bool(v) for job in some) for c in counts]
         costs = [sum(job[name] or 0 for job in some) for name in ("cost_at_ready", "cost")]
         cells = [
@@ -143,6 +167,17 @@ def time_first(db):
     say("first", event="timed", ready=trial.ready, is_early=not trial.exact, error=trial.error)
     note_log(db, job := {"id": trial.id})
     say("first", event="logged", log=job.get("log"))
+
+
+def add(db, follow="watched", copies=None):
+    copies = copies and int(copies)
+    db.add_table("events", SOURCE, seed=1, replace=True, follow=follow, copies=copies)
+
+
+def await_copies(db, count):
+    db.table("events").alter(copies=count)
+    while time.sleep(3) or any(row["short_files"] for row in db.system("tables")):
+        pass
 
 
 def await_samples(db):
@@ -213,8 +248,9 @@ def main(folder, *stages):
         for stage, *options in (stage.split(",") for stage in stages):
             with watched(db, Path(stage).stem):
                 if stage == "add":
-                    follow = options[0] if options else "watched"
-                    db.add_table("events", SOURCE, seed=1, replace=True, follow=follow)
+                    add(db, *options)
+                elif stage == "copies":
+                    await_copies(db, int(options[0]))
                 elif stage == "first":
                     time_first(db)
                 elif stage == "samples":

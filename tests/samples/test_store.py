@@ -2,6 +2,8 @@
 
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+from uuid import uuid4
 
 import pytest
 
@@ -60,6 +62,22 @@ def test_threads_read_right_with_no_room_to_cache(lab, packs):
     with ThreadPoolExecutor(4) as threads:
         counts = list(threads.map(lambda pack: count(store, [pack]), packs * 3))
     assert counts == [pack.rows for pack in packs * 3]
+
+
+def test_a_pack_that_a_task_waits_to_read_is_the_last_to_make_way(lab, packs, tmp_path):
+    store, data = PackStore(tmp_path / "other", memory_mb=1), lab.store.fetch_bytes(packs[0].id)
+
+    def flood():
+        for number in range(2 + 2**19 // len(data)):
+            store.keep(uuid4().hex + str(number), data)
+
+    store.reserve(task := Event(), packs[:1])
+    store.keep(packs[0].id, data)
+    flood()
+    assert store.has(packs[0].id) and store.size <= 2**19
+    del task
+    flood()
+    assert not store.has(packs[0].id)
 
 
 def test_only_the_columns_read_are_charged(lab, packs):

@@ -102,6 +102,27 @@ async def test_a_repair_leaves_a_newly_joined_id_to_the_next_review(scene):
     ]
 
 
+async def test_a_review_that_a_crowd_has_outdated_is_begun_again(scene, monkeypatch):
+    def play(jobs):
+        for job in jobs:
+            scene.first._traffic.note(str(job), 1.0 + job, Demand(key, (), (), 1.0, ()))
+
+    monkeypatch.setattr(upkeep, "BEAT_SECONDS", 0.001)
+    monkeypatch.setattr(upkeep, "speeds", lambda _: {"w": 1.0})
+    key = demand_key("t", scene.table.layout)
+    scene.builds[0].set_result("first")
+    await scene.look(scene.first, until=lambda entry: entry.sampled)
+    play(range(40))
+    await scene.look(scene.first, until=lambda _: scene.builds[1:])
+    play(range(40, 600))
+    await scene.look(scene.first, until=lambda _: scene.builds[2:])
+    scene.builds[1].set_result("outdated")
+    scene.builds[2].set_result("current")
+    await scene.look(scene.first, until=lambda entry: entry.reviewed)
+    assert [len(each.demands) for each in scene.wanted] == [0, 40, 600]
+    assert await scene.marks() == ["current"]
+
+
 @pytest.mark.parametrize(("only", "is_kept"), [(None, True), ("t.x <> 7", False)])
 async def test_a_build_that_outlasts_a_purge_commits_no_sql_of_its_jobs(scene, only, is_kept):
     measure = Aggregate("avg", 't."x"', "BIGINT", "DOUBLE", only)

@@ -137,11 +137,6 @@ PRUNING = Shortcut(Plan, safe=_AGGREGATION | ABOVE_THE_CUT | _JOINS | _LISTING, 
 
 _VARIANCES = features("Aggregate.function=", "var_pop var_samp")
 
-MINUTES = Shortcut(
-    Plan, safe=_AGGREGATION | ABOVE_THE_CUT | _JOINS, unsafe=_LISTING, name="minutes"
-)
-"""Shards give a time only to the minute. A listing may show the rest."""
-
 ROLLUPS = Shortcut(
     Plan,
     safe=_AGGREGATION - _VARIANCES | ABOVE_THE_CUT | _JOINS,

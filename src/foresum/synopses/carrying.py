@@ -73,7 +73,7 @@ def _fitted(shards: Shards, table: Table) -> Shards | None:
 
     present, key = set(table.layout.columns), shards.sharding.key
     spans = tuple(
-        replace(span, columns=same(span.columns), coarse=same(span.coarse))
+        replace(span, columns=same(span.columns))
         for span in shards.spans
         if span.chunks.intersect(table.everything) and same(span.columns)
     )

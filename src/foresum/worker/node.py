@@ -437,7 +437,8 @@ class Worker:
             try:
                 value = await transfer
             except Exception as error:
-                log.warning("a transfer failed: %r", error, extra={"job": work.job.name})
+                if work.state != "over":  # or it was only given up, as when a duplicate has won
+                    log.warning("a transfer failed: %r", error, extra={"job": work.job.name})
                 self._tell(self._core.failed, work, error)
             else:
                 self._tell(event, value)

@@ -174,7 +174,7 @@ class Exchange:
     async def _deal(self, chunks: list[Chunk], team: _Team, lane: Lane | None) -> bool:
         def ask(some: list[Chunk]) -> calls.Deal:
             is_bundle = len(some) > 1 and some[0] in bundler
-            build, columns = self._crew.build, self.span.stored
+            build, columns = self._crew.build, self.span.columns
             views = {} if is_bundle else crew.piggyback.views_for(some)
             rest = self._sharding, columns, shards, views, self.span.rollup
             return calls.Deal(build, table.layout, some, is_bundle, *rest)

@@ -7,6 +7,8 @@ no traffic while a purge has yet to delete its jobs.
 
 import time
 from collections import defaultdict
+from collections.abc import Callable
+from statistics import median
 
 from foresum.model.catalog.entry import Entry
 from foresum.model.catalog.purge import Purge
@@ -19,6 +21,9 @@ RECENT_JOBS = 2000
 LEAST_NEW, NEW_SHARE, KNOWN_JOBS = 30, 0.5, 500
 """A choice is due after so many new jobs, and this share of those that the last one knew, counting
 so many at most. So a shift in the traffic is met within a few hundred jobs."""
+OUTDATING = 4
+"""A choice from fewer than `KNOWN_JOBS` is not worth building once so many times as many have come.
+"""
 WAIT_SHARE = 0.05
 """For someone who waits on the table, this share is enough."""
 REST, LONGEST_REST_SECONDS = 9, 6 * 3600.0
@@ -63,13 +68,30 @@ class Traffic:
         """By all the jobs that are kept."""
         return texts_of(demand for _, demand in self._jobs.get(table.lower(), {}).values())
 
-    def is_due(self, entry: Entry) -> bool:
+    def is_due(self, entry: Entry, build_seconds: Callable[[], float] = float) -> bool:
+        """Unless someone waits, half of the new jobs must be as old as a build takes. Traffic that
+        has only begun would outdate its own choice before that was built."""
         if entry.reviewed is None:  # as in a table that was stored before there were views
             return True
-        is_awaited = self._insisted.get(entry.name.lower(), 0.0) > entry.reviewed
+        if self.is_awaited(entry):
+            return True
         is_settled = time.time() < entry.settled_until <= time.time() + LONGEST_REST_SECONDS
         is_free = self.tuning.follows_traffic and not is_settled
-        return is_awaited or (is_free and self._has_grown(entry, LEAST_NEW, NEW_SHARE))
+        if not (is_free and self._has_grown(entry, LEAST_NEW, NEW_SHARE)):
+            return False
+        new = [submitted for submitted, _ in self._of(entry) if submitted > entry.reviewed]
+        age = max(time.time() - median(new), 0.0)
+        return len(new) >= RECENT_JOBS or age >= min(build_seconds(), LONGEST_REST_SECONDS)
+
+    def is_awaited(self, entry: Entry) -> bool:
+        return self._insisted.get(entry.name.lower(), 0.0) > (entry.reviewed or 0.0)
+
+    def has_outdated(self, entry: Entry, known: int) -> bool:
+        """Whether a choice from so many jobs should be given up."""
+        return known < KNOWN_JOBS and self.count(entry) >= OUTDATING * known
+
+    def count(self, entry: Entry) -> int:
+        return len(self._of(entry))
 
     def insist(self, entry: Entry) -> float:
         """Make a choice due if it might differ. Gives the time that `reviewed` will then reach."""

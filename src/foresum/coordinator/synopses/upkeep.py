@@ -30,8 +30,8 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.pool.workers import Workers
-from foresum.coordinator.synopses.build_tasks import NO_WORKER_SECONDS
-from foresum.coordinator.synopses.build_workers import Troubles
+from foresum.coordinator.synopses.build_tasks import NO_WORKER_SECONDS, speeds
+from foresum.coordinator.synopses.build_workers import BUILD_BYTES_S, Troubles
 from foresum.coordinator.synopses.join_keys import Shared, SharedIds, is_news
 from foresum.coordinator.synopses.pack_holders import (
     Holdings,
@@ -74,6 +74,8 @@ PATIENCE_SECONDS = 60.0
 REST_SECONDS, REST_SECONDS_EACH = 2.0, 4e-4
 """After a build, and for each of the table's chunks, in which new files are left to scans. So those
 of a growing table are taken many at a time."""
+BUILD_READINGS = 10
+"""A build by a new choice takes about as long as so many readings of the table."""
 TRIES = 8
 """Of a write to an entry, as refreshes may come between it and its read."""
 log = logging.getLogger(__name__)
@@ -128,13 +130,15 @@ class _Watch:
         self.awaited = 0
         self.failing_since: float | None = None
         """Since when its builds have failed, with nothing committed."""
+        self.known_jobs = 0
+        """If only traffic has called for its running build, that was chosen from so many."""
 
     def patience(self) -> float:
         """With another's still beat. The longer its build has run, the more a takeover wastes."""
         self.claimed_since = self.claimed_since or self.beat[1]
         return STALE_SECONDS * min(1 + (self.beat[1] - self.claimed_since) / 60, MOST_STALE)
 
-    def is_due(self, entry: Entry, traffic: Traffic, has_news: bool = False) -> bool:
+    def is_due(self, entry: Entry, is_review_due: bool, has_news: bool = False) -> bool:
         now = time.monotonic()
         self.trouble.note({TROUBLE} if entry.sampled and (entry.delay or entry.problem) else set())
         if entry.sampled and not (entry.delay or entry.problem):
@@ -147,7 +151,7 @@ class _Watch:
         if (self.failing_since or entry.table == self.retry[0]) and now < self.retry[1]:
             return False
         is_lacking = bool(self.lack.due() or self.trouble.due()) or has_news
-        return not entry.sampled or is_lacking or traffic.is_due(entry)
+        return not entry.sampled or is_lacking or is_review_due
 
 
 class _Contents(NamedTuple):
@@ -238,12 +242,16 @@ class Upkeep:
         for lineage, entry in wanted.items():
             watch = self._watches.setdefault(lineage, _Watch())
             is_free = watch.build is None or watch.build.done()
-            if (
-                is_free
-                and can_try
-                and watch.is_due(entry, self._traffic, is_news(entry, shared.get(lineage, {})))
-            ):
+            has_news = is_news(entry, shared.get(lineage, {}))
+            if is_free and can_try and watch.is_due(entry, self._is_review_due(entry), has_news):
                 watch.build = asyncio.create_task(self._claim_and_build(entry, watch))
+
+    def _is_review_due(self, entry: Entry) -> bool:
+        def build_seconds() -> float:
+            pace = BUILD_BYTES_S * (sum(speeds(self._workers.live).values()) or 1.0)
+            return BUILD_READINGS * entry.size / pace
+
+        return self._traffic.is_due(entry, build_seconds)
 
     async def wait(self, name: str) -> Entry:
         """The entry, once the workers hold all that is wanted for the files and jobs it has now."""
@@ -338,11 +346,13 @@ class Upkeep:
             seen = {beat: other.revision if other else 0}
             if (claim := await self._ledger.commit(seen, {key: b"1", beat: b"1"})) is None:
                 return
-            fence, watch.claimed_since = {key: claim}, None
+            fence, watch.claimed_since, watch.known_jobs = {key: claim}, None, 0
             troubles, said, began = Troubles(), None, time.monotonic()
             work = asyncio.create_task(self._build_and_commit(entry, fence, watch, troubles))
             try:
                 while not (await asyncio.wait([work], timeout=BEAT_SECONDS))[0]:
+                    if watch.known_jobs and self._traffic.has_outdated(entry, watch.known_jobs):
+                        raise Fenced("many more jobs have come since the build's choice")
                     with suppress(Unavailable):  # an election need not waste the build
                         if await self._ledger.commit(fence, {beat: b"1"}) is None:
                             raise Fenced("another coordinator has taken over the build")
@@ -370,7 +380,9 @@ class Upkeep:
         demands, newest = self._traffic.recent(entry)
         keys = {demand_key(name, table.layout), *(previous.forebears if previous else ())}
         demands = [demand for demand in demands if demand.table in keys]
-        is_due, tuning = self._traffic.is_due(entry), self._traffic.tuning
+        is_due, tuning = self._is_review_due(entry), self._traffic.tuning
+        if is_due and entry.sampled and entry.reviewed is not None:
+            watch.known_jobs = 0 if self._traffic.is_awaited(entry) else self._traffic.count(entry)
         ids = set(shared := await self._shared(entry)).union(*(each.joined for each in demands))
         is_outgrown = previous is None or table.sizes.sum() > MOST_GROWTH * previous.chosen_at
         # An id that only jobs have joined on waits for a review, or a repair would read all files.
@@ -384,6 +396,7 @@ class Upkeep:
 
         async def commit(synopsis: Synopsis, is_final: bool = False) -> None:
             nonlocal base
+            watch.known_jobs *= not is_final
             done = built
             if is_final and wanted.review and demands and entry.built:
                 done = replace(built, settled_until=settled_until(time.monotonic() - began))

@@ -84,15 +84,13 @@ class Footprint(Struct, frozen=True, array_like=True):
 
     columns: tuple[str, ...]
     precise: tuple[str, ...]
-    """It could read no shards that had these times only to the minute."""
+    """This is no longer used. It keeps its place for the jobs that earlier releases stored."""
     conditions: tuple[tuple[str, str], ...]
     """The parts of its filter that read one column and cannot fail, each after that column."""
     share: float
     """This share of the table's chunks was not pruned."""
     unrolled: float = 1.0
     """No rollup served this share of those."""
-    rough: tuple[str, ...] = ()
-    """It needs these times only to the minute."""
 
 
 class Demand(Struct, frozen=True, array_like=True):

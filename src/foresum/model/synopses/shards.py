@@ -100,12 +100,6 @@ class Span(Struct, frozen=True):
     """A rollup's rows are added up in each of these sets. Their `_chunk` is the set's least."""
     starts: tuple[int | None, ...] = ()
     """While it is dealt, each block has a round second here that lies within it, if any does."""
-    coarse: tuple[Column, ...] = ()
-    """It has shed these times, but for their minutes. See `synopses.shards.minutes`."""
-
-    @property
-    def stored(self) -> tuple[Column, ...]:
-        return self.columns + self.coarse
 
 
 class Design(Struct, frozen=True):
@@ -117,10 +111,7 @@ class Design(Struct, frozen=True):
     """A stored row takes about so many bytes."""
     ranged: tuple[str, ...] = ()
     spare: tuple[tuple[str, float], ...] = ()
-    """The oldest chunks shed these columns in turn if room is short. Each has its bytes a row.
-    A time keeps its minutes."""
-    lent: float = 0.0
-    """Hardly any job would miss so many bytes a row, so sharded rollups may have their room."""
+    """The oldest chunks shed these columns in turn if room is short. Each has its bytes a row."""
 
     def without(self, shed: tuple[str, ...]) -> tuple[Column, ...]:
         return tuple(column for column in self.columns if column.name not in shed)

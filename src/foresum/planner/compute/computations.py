@@ -43,7 +43,6 @@ from foresum.sql import table_names
 from foresum.sql.syntax.mistake import pointing_into
 from foresum.sql.syntax.reads import columns_read
 from foresum.synopses.access import Paths, access_paths, pruned_by_summaries
-from foresum.synopses.shards.minutes import insisting
 
 T = TypeVar("T")
 PLANS = PlanCache()
@@ -245,14 +244,13 @@ def _prepare(
 
 
 def _prepare_listing(engine: Engine, source: Source, plan: Plan) -> Prepared:
-    """Its columns are not recorded, or `SELECT *` would draw every column into the shards."""
+    """Its demand is not recorded, or `SELECT *` would draw every column into the shards."""
     table, synopsis, paths = source.table, source.synopsis, Paths()
     pruned = pruned_by_summaries(engine, plan, table, synopsis)
     if plan.listing and not plan.listing.is_by_place:
         paths = access_paths(engine, plan, table, synopsis, table.everything - pruned, pruned)
     lineup, progress = line_up(engine, source, plan, pruned), Progress(None, [], True, False)
-    demand = insisting(table, synopsis, plan.columns) if paths.demand else None
-    return Prepared(plan, pruned, progress, paths._replace(demand=demand), lineup=lineup)
+    return Prepared(plan, pruned, progress, paths._replace(demand=None), lineup=lineup)
 
 
 def is_quick(plan: Plan, table: Table, chunks: AbstractBitMap, quick: Quick) -> bool:

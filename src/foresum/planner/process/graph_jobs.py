@@ -28,7 +28,7 @@ from foresum.model.messages.exchange import ShardRows
 from foresum.model.messages.tasks import fragment_spec
 from foresum.model.snapshot import Answer, ChunkStates, Manifest
 from foresum.model.synopses.rollup import Demand
-from foresum.model.table import NO_TABLE
+from foresum.model.table import NO_TABLE, Table
 from foresum.planner import Inputs, Planner
 from foresum.planner.composite.graphs import (
     Floors,
@@ -55,7 +55,6 @@ from foresum.planner.process.recutting import RecutExecution
 from foresum.scheduler import Execution, Host
 from foresum.scheduler.fragments import FragmentExecution, ShardedChunks, TableScan
 from foresum.synopses.rollups.layout import demand_key
-from foresum.synopses.shards.minutes import insisting
 
 T = TypeVar("T")
 
@@ -131,23 +130,18 @@ def _run_edges(
     return FragmentExecution(host.dispatcher, prepared.graph, scans, job.lookups, most, then)
 
 
-def _with_demands(
-    manifest: Manifest, prepared: PreparedGraph, tables: list[PinnedTable], wants_thin: bool
+def _asking_for_thin(
+    manifest: Manifest, prepared: PreparedGraph, tables: dict[str, Table]
 ) -> Manifest:
-    """The same snapshot, with a demand for whole times, and perhaps for thin shards by the columns
-    that each scan is cut by."""
-    stages, pinned = list(manifest.stages), {each.version: each for each in tables}
+    """The same snapshot, with a demand for thin shards by the columns that each scan is cut by."""
+    stages = list(manifest.stages)
     for place, scan in enumerate(prepared.scans):
-        if scan.fragment is None:
-            continue
-        _, table, synopsis = pinned[scan.version]
-        demand = insisting(table, synopsis, [column.name for column in scan.read.columns])
-        origins = prepared.graph.fragments[scan.fragment].output.origins
-        if joined := tuple(filter(None, origins if wants_thin else ())):
-            demand = demand or Demand(demand_key(table.name, table.layout), (), (), 0.0, ())
-            demand = replace(demand, joined=joined)
-        if demand:
-            stage = stages[place]
+        origins = (
+            () if scan.fragment is None else prepared.graph.fragments[scan.fragment].output.origins
+        )
+        if joined := tuple(filter(None, origins)):
+            table, stage = tables[scan.version], stages[place]
+            demand = Demand(demand_key(table.name, table.layout), (), (), 0.0, (), joined=joined)
             stages[place] = replace(stage, manifest=replace(stage.manifest, demand=demand))
     return replace(manifest, stages=stages)
 
@@ -263,9 +257,8 @@ class GraphJobs:
         def answering(host: Host, prepared: PreparedGraph) -> Execution:
             def finish(answer: Answer) -> None:
                 manifest = manifest_of(job, prepared, answer)
-                is_unstored = prepared.no_slices == UNSTORED
-                wants_thin = is_unstored and is_worth_slicing(host.dispatcher, scans)
-                manifest = _with_demands(manifest, prepared, tables, wants_thin)
+                if prepared.no_slices == UNSTORED and is_worth_slicing(host.dispatcher, scans):
+                    manifest = _asking_for_thin(manifest, prepared, by_version)
                 host.finish(manifest)
                 self._chunks[key] = ids, manifest.chunks
 

@@ -11,8 +11,10 @@ import zlib
 from collections import OrderedDict
 from collections.abc import Hashable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from itertools import chain
 from pathlib import Path
 from typing import Any
+from weakref import WeakKeyDictionary
 
 from foresum.engine import Engine
 from foresum.executors import Shared
@@ -53,7 +55,10 @@ class _Cache:
     def drop(self, key: Hashable) -> None:
         self.size -= self.entries.pop(key, (None, 0))[1]
 
-    def trim(self, limit: int) -> None:
+    def trim(self, limit: int, reserved: Iterable[Hashable] = ()) -> None:
+        """The `reserved` count as just used."""
+        for key in reserved if self.size > limit else ():
+            self.get(key)
         while len(self.entries) > (1 if self.size > limit else MOST_COLUMNS):
             self.drop(next(iter(self.entries)))
 
@@ -69,6 +74,7 @@ class PackStore:
         self._outlines: dict[str, Outline] = {}
         self._kept, self._decoded = _Cache(), _Cache()
         self._warm: set[str] = set()
+        self._reserved = WeakKeyDictionary[object, list[str]]()
         self.changes = 0
         """Rises whenever a pack comes or goes."""
 
@@ -170,6 +176,12 @@ class PackStore:
             for name in self._outlines.pop(pack_id, Outline({}, {})).types:
                 self._decoded.drop((pack_id, name))
 
+    def reserve(self, user: object, packs: Iterable[Pack]) -> None:
+        """Until `user` is collected, these are the last to make way. A task may wait its turn for
+        longer than a pack that nothing reads would stay."""
+        with self._lock:
+            self._reserved[user] = [pack.id for pack in packs]
+
     def can_keep(self, pack: Pack) -> bool:
         """Whether it is here, or fits without pushing another out."""
         return self.has(pack.id) or self._kept.size + pack.size <= self._limit // 2
@@ -241,7 +253,7 @@ class PackStore:
             raise NotFound(str(error)) from error
 
     def _trim(self) -> None:
-        self._kept.trim(self._limit // 2)
+        self._kept.trim(self._limit // 2, chain.from_iterable(self._reserved.values()))
         self._decoded.trim(self._limit - self._kept.size)
 
     def path(self, pack_id: str) -> Path:

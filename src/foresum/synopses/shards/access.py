@@ -29,7 +29,6 @@ from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.bids import Inquiry
 from foresum.synopses.rollups.needs import Fit
 from foresum.synopses.shards.effort import decoding_cpu, effort_of, share_met
-from foresum.synopses.shards.minutes import cut_chunks, rough_times
 from foresum.synopses.shards.rollups import access as sharded
 from foresum.synopses.shards.segments import serves, translate
 from foresum.synopses.shards.texts import long_texts
@@ -71,8 +70,7 @@ def footprint(inquiry: Inquiry, unrolled: ChunkSet) -> Footprint | None:
     conditions = _conditions_of(engine, plan, table.layout)
     short = tuple(pair for pair in conditions if len(pair[1]) <= MOST_CONDITION)
     shares = len(wanted) / len(table.chunks), len(unrolled) / len(wanted)
-    rough = tuple(time.name for time in rough_times(engine, plan, table.layout))
-    return Footprint(plan.columns, (), short, *shares, rough)
+    return Footprint(plan.columns, (), short, *shares)
 
 
 def choose(
@@ -84,14 +82,10 @@ def choose(
         return None, "" if inquiry.synopsis.ranged is None else "the table has no shards yet"
     if not SHARDS.applies_to(plan) or not serves(plan):
         return None, "shards are turned off, or not known to be safe for this query"
-    spans, listed = _serving(inquiry, shards, wanted)
-    chunks, limit = listed & wanted, ""
+    spans = [s for s in shards.serving(plan.columns) if s.chunks.intersect(wanted)]
+    chunks, limit = wanted & ChunkSet().union(ChunkSet(), *(span.chunks for span in spans)), ""
     if rest := wanted - chunks:
-        lean = [
-            span.stored if span.chunks.intersect(chunks) else span.columns
-            for span in shards.spans
-            if span.chunks.intersect(rest)
-        ]
+        lean = [span.columns for span in shards.spans if span.chunks.intersect(rest)]
         lacking = {n for own in lean for n in set(plan.columns) - {column.name for column in own}}
         limit = "some chunks are not in the shards yet"
         some = f" for the other {len(rest):,} chunks" if chunks else ""
@@ -108,7 +102,7 @@ def choose(
         return None, "the query lists rows that a few files should have"
     if _are_files_cheaper(inquiry, shards, chunks):
         return None, f"{len(chunks):,} files cost less than a call to every holder of shards"
-    return _path(inquiry, shards, spans, chunks, listed, named), limit
+    return _path(inquiry, shards, spans, chunks, named), limit
 
 
 def offer_of_totals(inquiry: Inquiry, fit: Fit, left: ChunkSet) -> sharded.Offer | None:
@@ -124,10 +118,12 @@ def edge(inquiry: Inquiry, wanted: ChunkSet, conditions: Conditions) -> ShardPat
     """As `choose`, for a job that calls every holder anyway. It lists no pruned chunk."""
     shards = inquiry.synopsis.shards
     assert shards
-    spans, listed = _serving(inquiry, shards, wanted)
-    if not (chunks := listed & wanted):
+    spans = [s for s in shards.serving(inquiry.plan.columns) if s.chunks.intersect(wanted)]
+    if not spans:
         return None
-    return _path(inquiry, shards, spans, chunks, chunks, _named(conditions))
+    chunks = wanted & ChunkSet().union(*(span.chunks for span in spans))
+    path = _path(inquiry, shards, spans, chunks, _named(conditions))
+    return path._replace(read=replace(path.read, chunks=chunks, sole_key=""))
 
 
 def with_totals(
@@ -138,9 +134,7 @@ def with_totals(
     assert shards
     totals, (rows, size, cpu) = sharded.take(inquiry, shards, offer, _named(conditions))
     read = edge.read if edge else ShardRead(shards.sharding.name, (), ChunkSet())
-    read = replace(
-        read, sole_key="", totals=totals, size=read.size + int(size), rows=read.rows + int(rows)
-    )
+    read = replace(read, totals=totals, size=read.size + int(size), rows=read.rows + int(rows))
     chunks = offer.chunks & inquiry.wanted | read.chunks
     return ShardPath(chunks, read, cpu + (edge.cpu if edge else 0.0), _files_cpu(inquiry, chunks))
 
@@ -160,22 +154,6 @@ def is_better(
     assert inquiry.synopsis.shards
     count = inquiry.synopsis.shards.sharding.count
     return LEAST_SAVING * seconds(path, rest) <= seconds(usual, left)
-
-
-def _serving(inquiry: Inquiry, shards: Shards, wanted: ChunkSet) -> tuple[list[Span], ChunkSet]:
-    """Gives the spans that can count some of these chunks, and those with any pruned ones."""
-    engine, plan, table, *_ = inquiry
-    own, spans, chunks = [s for s in shards.spans if s.chunks.intersect(wanted)], [], ChunkSet()
-    rough = rough_times(engine, plan, table.layout) if any(span.coarse for span in own) else {}
-    cuts = {time: cut_chunks(inquiry, time, terms) for time, terms in rough.items()}
-    for span in own:
-        times = [time for time in span.coarse if time in cuts]
-        able = span.chunks.difference(ChunkSet(), *map(cuts.__getitem__, times))
-        names = {each.name for each in (*span.columns, *times)}
-        if names.issuperset(plan.columns) and able.intersect(wanted):
-            spans.append(span)
-            chunks |= able & (wanted | inquiry.pruned)
-    return spans, chunks
 
 
 def _named(conditions: Conditions) -> set[str]:
@@ -237,12 +215,7 @@ def _needs_few_files(inquiry: Inquiry, share: float) -> bool:
 
 
 def _path(
-    inquiry: Inquiry,
-    shards: Shards,
-    spans: list[Span],
-    chunks: ChunkSet,
-    listed: ChunkSet,
-    named: set[str],
+    inquiry: Inquiry, shards: Shards, spans: list[Span], chunks: ChunkSet, named: set[str]
 ) -> ShardPath:
     plan, table, sharding = inquiry.plan, inquiry.table, shards.sharding
     summaries = Summaries(table.layout, inquiry.synopsis.summaries)
@@ -251,6 +224,7 @@ def _path(
     key = sharding.key.name if sharding.key and is_alone else ""
     is_grouped = any(each.sql == column("t", key).sql for each in plan.keys)
     key = key if plan.counts_distinct or (is_grouped and (race_of(plan) or floor_of(plan))) else ""
+    listed = chunks.union(*(span.chunks & inquiry.pruned for span in spans))
     read = ShardRead(
         sharding.name,
         tuple(span.name for span in spans),

@@ -88,6 +88,7 @@ class Transfers:
         if isinstance(task, CopyOutput):
             await _while_wanted(work, [self._keep_copy(work, task.source)])
         if packs := kind_of(task).packs(task):
+            self._host.packs.reserve(work, packs)
             lacking = await ensure_packs(self._host, packs, work.peers)
             if lacking:
                 raise PiecesMissing("some sample packs cannot be had", lacking)

@@ -25,7 +25,6 @@ from foresum.model.synopses.synopsis import Choice
 from foresum.model.table import Column
 from foresum.scan.decode import Texts, Unsupported, from_arrow
 from foresum.scan.source import ChunkSource
-from foresum.synopses.rollups.layout import is_time
 from foresum.synopses.samples.packfile import PackFile, conformed
 from foresum.synopses.samples.weights import names_a_thing
 from foresum.synopses.shards import dealing, segments
@@ -33,7 +32,6 @@ from foresum.synopses.shards.building import thin_choice, writer
 from foresum.synopses.shards.building.calls import Chosen, Lesson
 from foresum.synopses.shards.building.spans import new_name
 from foresum.synopses.shards.building.upkeep import SAMPLE_ROWS, STRETCH
-from foresum.synopses.shards.segments.forms import minute_of
 
 MOST_COLUMNS, MOST_HEAVY = 48, 256
 """Each heavy key adds a row of state to every group of a distinct count, so there are few."""
@@ -73,9 +71,6 @@ USUAL_OVERRUN, OLD_SHARE = 0.04, 0.25
 what jobs read is taken to be of any age, and the rest to be the newest chunks."""
 SCAN_WEIGHT = 3
 """To scan all of a table's files counts as losing so many jobs, as most read only a window."""
-MOST_PRECISE, LENT_SHARE = 0.04, 0.6
-"""If no greater share of jobs need the seconds of a time, this share of the chunks, the oldest, may
-shed those for the sake of sharded rollups."""
 _BY_ORDER = re.compile(r" ([<>]=?|BETWEEN) ")
 
 
@@ -86,8 +81,6 @@ class _Job(NamedTuple):
     ranged: frozenset[str]
     share: float
     """It read this share of the table's chunks."""
-    precise: frozenset[str]
-    """These are its columns, but for the times of which it needs only the minutes."""
 
 
 class _Id(NamedTuple):
@@ -127,15 +120,14 @@ def choose(
         }
         trial = Sharding("", None, 0), Span("", ChunkSet(), tuple(columns))
         thin = thin_choice.choose_thin(
-            choice, sharding, joined, _row_bytes(rows, *trial, ids, scratch)[0]
+            choice, sharding, joined, _row_bytes(rows, *trial, ids, scratch)
         )
         return Chosen(sharding, Design(), tuple(thin))
     needs = {column.name: _guessed_need(column, ids.get(column)) for column in columns}
     if times := [column.name for column in columns if is_moment(column.type)]:
         needs[max(times, key=lambda name: name in (choice.ranged or ()))] = TIME_NEED
     order = _order(columns, needs, sharding.key, jobs)
-    span = Span("", ChunkSet(), tuple(columns), order)
-    sizes, seconds = _row_bytes(rows, sharding, span, ids, scratch)
+    sizes = _row_bytes(rows, sharding, Span("", ChunkSet(), tuple(columns), order), ids, scratch)
     fixed = {"_chunk", *([sharding.key.name] if sharding.key else [])}
     old = lesson.present.design if lesson.present and lesson.present.sharding == sharding else None
     had = fixed.union(column.name for column in (old.columns if old else ()) if column in columns)
@@ -154,25 +146,13 @@ def choose(
     ranged = tuple(column.name for column in stored if _is_ranged(column, jobs))
     total = sum(map(sizes.__getitem__, kept))
     over = max(total - room / STRETCH, USUAL_OVERRUN * total)
-    freed = {name: sizes[name] * seconds.get(name, 1) for name in sorted(kept - fixed)}
-    needs |= dict.fromkeys(seconds, USUAL_NEED)
-    losses = {name: _scanned(name, size, over, jobs, needs) for name, size in freed.items() if size}
+    losses = {name: _scanned(name, sizes[name], over, jobs, needs) for name in sorted(kept - fixed)}
     names = sorted(losses, key=losses.__getitem__)[:-1]
-    if old and kept == had and (before := [name for name, _ in old.spare if name in losses]):
+    if old and kept == had and (before := [name for name, _ in old.spare if name in kept]):
         spared = SCAN_WEIGHT * (losses[before[0]] - min(losses.values()))
         names = names if _is_gain(spared, jobs) else before
-    wanted = {name for each in lesson.footprints for name in each.precise}
-    idle = [name for name in losses if name in seconds.keys() - wanted and _is_rough(name, jobs)]
-    spare = {name: freed[name] / (1 if scale else DENSITY) for name in (*idle, *names)}
-    lent = LENT_SHARE * sum(map(spare.__getitem__, idle))
-    return Chosen(sharding, Design(stored, order, total, ranged, tuple(spare.items()), lent))
-
-
-def _is_rough(time: str, jobs: list[_Job]) -> bool:
-    """Says whether many jobs have been seen, and hardly any needed more than its minutes."""
-    evidence = sum(job.weight for job in jobs)
-    precise = sum(job.weight for job in jobs if time in job.precise)
-    return evidence >= 4 * LEAST_JOBS and precise <= MOST_PRECISE * evidence
+    spare = tuple((name, sizes[name] / (1 if scale else DENSITY)) for name in names)
+    return Chosen(sharding, Design(stored, order, sum(map(sizes.__getitem__, kept)), ranged, spare))
 
 
 def _scanned(
@@ -185,7 +165,7 @@ def _scanned(
     shed = min(over / size, 1)
     found = GUESSED_JOBS * needs[name] * OLD_SHARE * shed
     for job in jobs:
-        if name in job.precise:
+        if name in job.columns:
             found += job.weight * max(job.share + shed - 1, OLD_SHARE * job.share * shed)
     return found * max(over / size, 1)
 
@@ -203,7 +183,6 @@ def _weighed(lesson: Lesson) -> list[_Job]:
             frozenset(name for name, _ in each.conditions),
             frozenset(name for name, sql in each.conditions if _BY_ORDER.search(sql)),
             each.share,
-            frozenset(each.columns).difference(each.rough),
         )
         for age, each in enumerate(reversed(lesson.footprints))
     ]
@@ -344,25 +323,18 @@ def _has_shifted(
 
 def _row_bytes(
     rows: pa.Table, sharding: Sharding, span: Span, ids: dict[Column, _Id], scratch: Path
-) -> tuple[dict[str, float], dict[str, float]]:
-    """Gives what each column adds to a stored row, and each time's share that is within minutes.
-
-    Keys repeat more in a shard than in a sample.
-    """
+) -> dict[str, float]:
+    """Gives what each column adds to a stored row. Keys repeat more in a shard than in a sample."""
     try:
         writer.write(scratch, sharding, span, rows.append_column(SPREAD, [[False] * len(rows)]))
-        stored = segments.Segment(scratch).footer.columns
-        sizes = {name: max(each.size, 1) / len(rows) for name, each in stored.items()}
+        stored = segments.Segment(scratch).sizes
+        sizes = {name: max(size, 1) / len(rows) for name, size in stored.items()}
     finally:
         scratch.unlink(missing_ok=True)
     if key := sharding.key:
         code = min(sizes[key.name], log2(ids[key].values / sharding.count + 2) / 8)
         sizes[key.name] = code + (sizes[key.name] - code) * min(1, 2 / (ids[key].repeats or 1))
-    return sizes, {
-        name: sum(p.pages.size for p in each.planes if p.unit < minute_of(each.kind)) / each.size
-        for name, each in stored.items()
-        if is_time(each.kind)
-    }
+    return sizes
 
 
 def _served(jobs: list[_Job], names: set[str]) -> float:

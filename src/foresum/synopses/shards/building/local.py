@@ -72,7 +72,9 @@ class LocalShards:
 
         parcels: list[list[records.Part]] = []
         table, slots = self._table, np.array(wanted, np.uint16).tobytes()
-        call = Deal("", table.layout, [table.by_id[id]], False, shards.sharding, span.stored, slots)
+        call = Deal(
+            "", table.layout, [table.by_id[id]], False, shards.sharding, span.columns, slots
+        )
         made = dealer.deal(self._engine, self._source, replace(call, rollup=span.rollup), put)
         return None if made.is_refused else [part for n in made.sizes for part in parcels[int(n)]]
 

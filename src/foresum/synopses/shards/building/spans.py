@@ -11,8 +11,6 @@ import numpy as np
 
 from foresum.model.codec import ChunkSet
 from foresum.model.synopses.shards import Design, Shards, Span
-from foresum.model.table import Column
-from foresum.synopses.rollups.layout import is_time
 from foresum.synopses.samples.layers import cut
 
 SEGMENT_ROWS, SEGMENT_CELLS, SEGMENT_BYTES = 1_600_000, 28_000_000, 64 << 20
@@ -42,12 +40,7 @@ def planned(design: Design, chunks: ChunkSet, rows: Rows, shed: tuple[str, ...] 
         total,
         ranged=design.ranged,
         shed=shed,
-        coarse=_coarse(design, shed),
     )
-
-
-def _coarse(design: Design, shed: tuple[str, ...]) -> tuple[Column, ...]:
-    return tuple(each for each in design.columns if each.name in shed and is_time(each.type))
 
 
 def most_rows(shards: Shards) -> float:
@@ -93,8 +86,7 @@ def to_shed(shards: Shards, rows: Rows, room: float) -> tuple[Span, ChunkSet, st
 
 
 def is_lacking(shards: Shards, span: Span) -> bool:
-    has_minutes = set(_coarse(shards.design, span.shed)) <= set(span.coarse)
-    return not (has_minutes and set(shards.design.without(span.shed)) <= set(span.columns))
+    return not set(shards.design.without(span.shed)) <= set(span.columns)
 
 
 def is_to_deal_again(shards: Shards, span: Span, rows: Rows, room: float) -> bool:

@@ -131,7 +131,7 @@ def keep_shards(
 
 def room_for_rollups(now: Synopsis, shards: Shards, choice: Choice) -> float:
     """Gives the bytes that one copy of the sharded rollups may take. No column goes for them."""
-    row_bytes = (spans.row_bytes(shards) or shards.design.row_bytes) - shards.design.lent
+    row_bytes = spans.row_bytes(shards) or shards.design.row_bytes
     free = _room(now, choice) - row_bytes * choice.rows
     return max(0.0, min(free, choice.tuning.sharded_budget * choice.size / COPIES))
 

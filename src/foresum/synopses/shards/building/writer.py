@@ -20,7 +20,6 @@ from foresum.scan.decode.arrow import values_to_arrow
 from foresum.scan.decode.vector import counting
 from foresum.synopses.shards import census, segments
 from foresum.synopses.shards.building import records
-from foresum.synopses.shards.minutes import floored
 from foresum.synopses.shards.rollups.building import added_up
 
 SPARE_SHARE, MOST_SPARE = 0.1, 4 << 30
@@ -39,7 +38,7 @@ def write_parts(
     engine: Engine, path: Path, sharding: Sharding, span: Span, parts: Iterable[memoryview]
 ) -> Facts:
     """Writes a segment from one shard's parts of parcels."""
-    rows = from_parts(engine, span.stored, parts)
+    rows = from_parts(engine, span.columns, parts)
     if span.rollup is None:
         return write(path, sharding, span, rows)
     totals = added_up(engine, span, rows)
@@ -52,9 +51,7 @@ def write(path: Path, sharding: Sharding, span: Span, rows: pa.Table) -> Facts:
     if key and sharding.is_census:
         size = segments.write(path, rows[:0], span.chunks, span.columns, key, {}).size
         return replace(census.count_keys(rows, key, (c.name for c in span.columns[1:])), size=size)
-    for name in (column.name for column in span.coarse):
-        rows = rows.set_column(rows.column_names.index(name), name, floored(rows[name]))
-    return segments.write(path, rows, span.chunks, span.stored, key, span.order, span.ranged)
+    return segments.write(path, rows, span.chunks, span.columns, key, span.order, span.ranged)
 
 
 def from_parts(engine: Engine, columns: Sequence[Column], parts: Iterable[memoryview]) -> pa.Table:
@@ -89,9 +86,9 @@ def from_segments(engine: Engine, span: Span, parts: Sequence[tuple[Span, Path]]
     tables = []
     for part, path in parts:
         footer, wanted = segments.Segment(path).footer, span.chunks & part.chunks
-        if wanted - footer.chunks or any(c.name not in footer.columns for c in span.stored):
+        if wanted - footer.chunks or any(c.name not in footer.columns for c in span.columns):
             raise segments.Damaged(path)
-        tables.append(segments.read(engine, path, span.stored, wanted))
+        tables.append(segments.read(engine, path, span.columns, wanted))
     return pa.concat_tables(tables)
 
 

@@ -304,6 +304,34 @@ def test_an_add_names_a_lone_file_that_an_earlier_table_lost_to_a_rollback(pool,
     pool.db.table(other).drop()
 
 
+@pytest.mark.parametrize("has_original", [True, False])
+def test_an_add_names_a_file_that_has_lost_its_replicas_since_a_drop(pool, has_original):
+    pool.put([0], "lost.parquet", x=[1])
+    pool.put([0, 1, 2, 3], "kept.parquet", x=[10])
+    table = pool.add(copies=2)
+    pool.heal()
+    if has_original:
+        table.drop()
+        eventually(lambda: not pool.keepers())
+        pool.workers[0].kill()
+        (pool.workers[0].folder / witness.FILE).unlink()
+        pool.path(0, "lost.parquet").unlink()
+    else:
+        pool.lose(0)
+        table.refresh(forget_absent=True)
+        pool.start_all()
+        pool.put([0], "kept.parquet", x=[10])
+        table.refresh().drop()
+        for keeper in set(pool.keepers()):
+            pool.workers[keeper].kill()
+            shutil.rmtree(pool.workers[keeper].folder / "file-copies")
+    pool.start_all()
+    with pytest.raises(foresum.TableError, match=r"^\w+/lost.parquet counted in an earlier table"):
+        pool.add()
+    pool.add(**{"accept": "*/lost.parquet"} if has_original else {"forget_absent": True})
+    assert pool.total() == 10
+
+
 @pytest.mark.parametrize("is_cleared", [False, True])
 def test_files_that_are_seen_to_change_between_a_drop_and_an_add_need_no_operator(pool, is_cleared):
     for number, name in enumerate(["deleted", "rewritten"]):

@@ -22,4 +22,4 @@ every reported deletion, and end none, was built first: it left the table stale 
 A lagging mirror gives an old entry, whose digests then differ. Repairs commit only on the survey that they read.
 
 **What is left.** Nobody can know of a deletion if its only witness is down, cut off or dead within milliseconds, and then loses its
-disk. A cut of under 8 s looks like a slow reply. On shared storage, a listing that reverts is noticed only by the worker that listed both.
+disk. A cut of under 8 s looks like a slow reply, so [partial deletions](../../design/files/life-of-a-file.md#a-deletion-on-only-some-holders) no longer go by cuts. On shared storage, a listing that reverts is noticed only by the worker that listed both.

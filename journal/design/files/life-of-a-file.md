@@ -65,6 +65,24 @@ name, or a replacement, asks the holders about those that it lacks.
 So the add is refused, until `accept` covers the path. A witness, a tombstone, retention, a rename or growth excuses a file.
 The cost: a machine that restarts between the drop and the deletion is no witness, as it has not listed the file since.
 
+The add was at first held only to files with no replica, on the guess that a replica would be there to take back. But a drop removes the
+replicas of a file whose original is in sight, and others can be lost. It is now held to every file of which no live worker has a sound replica.
+
+## A deletion on only some holders
+
+A compaction that failed to reach one holder counted twice, unless that worker had also lost its coordinators, which takes 8 s. The guess was
+that a worker which coordinators can reach is one that its users can reach.
+
+| Option | Why not |
+| --- | --- |
+| Notice shorter cuts | Any limit leaves a shorter cut, and the cut may be only between the user and that worker. |
+| Doubt every such deletion | A move, a tidied disk and a deletion that takes a second to reach all holders would each make a table stale. |
+| Doubt it if a new file came at about that time | A compaction may delete first and rename later, and in a busy table a file has always just come. |
+| **Doubt it once a later file may have its rows** | Chosen. Ranges that are apart prove that two files share no row, so logs with times seldom need an operator. |
+
+The cost: in a table whose files overlap in every column, a move between workers needs `keep_doubted` once another file comes. The add's own files are not
+held to each other, so that a table which never changes stays fresh when a copy is deleted. An add in mid-compaction is thus still a case that files cannot tell.
+
 ## What the search of sequences showed
 
 `tests/repair/test_lifecycle.py` tries every sequence of six of 24 events on two holders. It catches each of four planted
@@ -74,4 +92,4 @@ them was never seen. They now stay named. It also marked out what no rule can kn
 - Bytes that the table never had, at the path of a deleted file, are a new file.
 - A change to a copy that no survey has ever seen, or one that goes with its disk before any has, leaves no trace.
 - A file that is put back while it is still counted has been put back, even if that was a backup.
-- A holder that was only cut off, and is back before any survey sees the deletion that it missed, looks like one whose copy was meant to stay.
+- A holder that was only cut off, and is back before any survey sees the deletion that it missed, looks to `decide` like one whose copy was meant to stay. The rule above covers that.

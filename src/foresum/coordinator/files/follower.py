@@ -23,6 +23,7 @@ from async_lru import alru_cache
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.files import partial_deletions
 from foresum.coordinator.files.departures import Departures
 from foresum.coordinator.files.former_homes import returned
 from foresum.coordinator.files.listings import (
@@ -497,6 +498,8 @@ class Follower:
         if looks.seen and (entry.refresh_problem or places.pending) and self.began > self._retry_at:
             return True
         if not entry.refresh_problem and any(seen.doubt for seen in looks.seen.values()):
+            return True
+        if looks.seen and partial_deletions.is_overdue(places):
             return True
         listed, with_folder = set(places.listed), set(places.with_folder)
         return any(

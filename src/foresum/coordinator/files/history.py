@@ -104,7 +104,7 @@ class Histories:
         return await self._load_labels(history.originals) | await self.labels(history)
 
     async def last_originals(self, name: str) -> dict[str, Label]:
-        """Of just those others, which had no replica."""
+        """Of just the last table's files."""
         return await self._load_labels((await self.read(name)).originals)
 
     async def _load_labels(self, blob: str | None) -> dict[str, Label]:
@@ -123,7 +123,7 @@ class Histories:
         }
         own = await asyncio.to_thread(labels_in, table, places, live)
         replicated = {chunk.piece for chunk in table.chunks if chunk.replicas}
-        labels |= {id: own.pop(id) for id in replicated}
+        labels |= {id: own[id] for id in replicated}
         blobs = [await self._entries.put(encode(each)) if each else None for each in (labels, own)]
         return replace(history, labels=blobs[0], originals=blobs[1])
 

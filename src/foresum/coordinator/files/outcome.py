@@ -107,6 +107,18 @@ class Outcome:
                         stamps[holder][path] = file.stamp
         return {holder: ForgetWitnessed(own) for holder, own in stamps.items()}
 
+    def partly_deleted(self, after: Table) -> dict[int, str]:
+        """The chunks that go on, though a user may have deleted the original on that holder."""
+        found = {}
+        for path, old in self._counted.items():
+            _, facts = self._evidence.of(path)
+            gone = facts.those("deleted", "vanished") - facts.expired - facts.found.keys()
+            new = after.by_path.get(path)
+            is_kept = facts.accepts or path in self._untaken
+            if gone and new and not is_kept and has_same_bytes(old, new):
+                found[new.id] = min(gone)
+        return found
+
     def state(self, after: Table, listed: set[str], put_off: set[str]) -> SourceState:
         evidence, verdicts, old = self._evidence, self._verdicts, self._evidence.places
         seen, new = evidence.looks.seen, old

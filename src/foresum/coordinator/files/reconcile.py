@@ -21,7 +21,7 @@ from typing import NamedTuple
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.coordinator.files import remedies
+from foresum.coordinator.files import partial_deletions, remedies
 from foresum.coordinator.files.evidence import Evidence, Terms
 from foresum.coordinator.files.lifecycle import decide
 from foresum.coordinator.files.listings import (
@@ -122,6 +122,7 @@ async def survey(
     elif not source.startswith(ON_WORKERS):
         raise no_files(source)
     places = await asyncio.to_thread(outcome.state, table, set(seen), set())
+    places = replace(places, first_later_id=table.next_id)
     return Surveyed(table, places, left_out, _doubts(seen), is_overtaken=is_overtaken)
 
 
@@ -161,6 +162,10 @@ async def resurvey(
     await ask_all(workers, await asyncio.to_thread(outcome.outlived, table), type(None))
 
     places = await asyncio.to_thread(outcome.state, table, listed, found.put_off)
+    deleted = await asyncio.to_thread(outcome.partly_deleted, table)
+    places = await asyncio.to_thread(
+        partial_deletions.noted, places, previous, table, deleted, is_hasty
+    )
     left_out, unsure = outcome.told_refused(table.by_path)
     left_out += outcome.told_lost(places) + denied
     unsure += _doubts(seen) + remedies.for_doubted(table, places)

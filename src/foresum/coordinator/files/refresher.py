@@ -331,16 +331,14 @@ class Refresher:
             if old is None:
                 labels |= await self.histories.last_originals(new.name)
             elif old.table:
-                kept = {c.piece for c in (await self.table(old)).chunks if c.replicas}
-                own = await self._last_files(new.name, old)
-                labels |= {id: own[id] for id in own.keys() - kept}
+                labels |= await self._last_files(new.name, old)
         if labels:
             names = {new.name.lower(), *await names_over(self._entries, new.source)}
             table, ended = await self.table(new), await self._retired.ended(*names)
             await predecessors.refuse_unwitnessed(self._workers, new, table, labels, ended, waiver)
 
     async def _dropped_files(self, new: Entry) -> dict[str, Label]:
-        """Those in its source that had no replica when tables of other names were dropped."""
+        """Those in its source that tables of other names had when they were dropped."""
         labels = dict[str, Label]()
         for name in await names_over(self._entries, new.source) - {new.name.lower()}:
             with suppress(NotFound):

@@ -45,12 +45,15 @@ def for_lost(table: str, lost: Lost, places: SourceState, call: str = "refresh")
 
 
 def for_unwitnessed(paths: Mapping[str, Collection[str]]) -> list[str]:
-    """Of an earlier table's files that an add would lack, by a worker that had each."""
+    """Of an earlier table's files that an add would lack, by a worker that had each, if live."""
     return [
         f"{in_brief(own)} counted in an earlier table, and has gone or changed on {holder} with no "
         "witness, as when a disk is lost or rolled back (put it back or, to take what is there "
         f"now, add the table with --accept {shlex.quote(glob.escape(min(own)))}"
         f"{', or a glob that covers them all' * (len(own) > 1)})"
+        if holder
+        else f"{in_brief(own)} counted in an earlier table, and no live worker has a copy (put it "
+        "back or, if it is gone for good, add the table with forget_absent)"
         for holder, own in paths.items()
     ]
 

@@ -107,7 +107,8 @@ def without_workers(places: SourceState, forgotten: set[str]) -> SourceState:
 
 def renumbered(places: SourceState, before: Table, after: Table) -> SourceState:
     """For another account of the same files, in which some may have become new chunks."""
-    if not (places.doubted or places.given_up) or before.everything == after.everything:
+    has_ids = places.doubted or places.given_up or places.partly_deleted
+    if not has_ids or before.everything == after.everything:
         return places
     ids = {c.id: after.by_path[c.path].id for c in before.chunks if c.path in after.by_path}
     given_up = {
@@ -115,7 +116,8 @@ def renumbered(places: SourceState, before: Table, after: Table) -> SourceState:
         for name, own in places.given_up.items()
     }
     doubted = {ids[id]: holder for id, holder in places.doubted.items() if id in ids}
-    return replace(places, doubted=doubted, given_up=given_up)
+    partly = {ids[id]: own for id, own in places.partly_deleted.items() if id in ids}
+    return replace(places, doubted=doubted, given_up=given_up, partly_deleted=partly)
 
 
 def was_struck(places: SourceState, file: Listed) -> bool:

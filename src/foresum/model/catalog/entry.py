@@ -74,6 +74,12 @@ class GivenUp(Struct, frozen=True):
     is_disk: bool = False
 
 
+class PartialDeletion(Struct, frozen=True, array_like=True):
+    holder: str
+    since: float = 0.0
+    """A coordinator's time from which another file may have had its rows, if one may."""
+
+
 class SourceState(Struct, frozen=True):
     """What the last survey knew of a table's source, besides the files that count."""
 
@@ -113,6 +119,10 @@ class SourceState(Struct, frozen=True):
     given_up: dict[str, GivenUp] = {}
     doubted: dict[int, str] = {}
     """By id, the chunks that are counted though a user may have deleted them, and where."""
+    partly_deleted: dict[int, PartialDeletion] = {}
+    """By id, the chunks in no doubt that were deleted on one holder and are still on another."""
+    first_later_id: int = 0
+    """The chunks before it came with the add."""
 
 
 class View(Struct, frozen=True):

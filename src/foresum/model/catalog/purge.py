@@ -56,7 +56,7 @@ class History(Struct, frozen=True):
     labels: str | None = None
     """The blob of the labels of its ended tables' replicas. 0.4.0 put none beside them."""
     originals: str | None = None
-    """Likewise, of its last table's files that had no replica."""
+    """Likewise, of all its last table's files."""
     copies: str | None = None
     """The blob of the audit ids of the COPYs that may have written the last purge's old rows."""
 

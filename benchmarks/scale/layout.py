@@ -3,17 +3,19 @@
     layout.py WORKERS CHUNKS FIRST COUNT    list the chunks that those workers hold
 
 Each chunk has two copies, placed in proportion to the classes' speeds, and in two zones if the pool
-has any. Every machine works this out alone.
+has any. With ORIGINALS=1 in the environment it has one, and the cluster is to make the others.
+Every machine works this out alone.
 """
 
 import heapq
+import os
 import random
 import sys
-from collections import Counter, defaultdict
+from collections import Counter
 
 SPEEDS = {"fast": 1.0, "standard": 0.6, "slow": 0.3, "cheap": 0.15}
 TWENTY = "FSLCLCSLCLFSLCSLCSLC"
-ZONES = 10
+ZONES, ORIGINALS = 10, int(os.environ.get("ORIGINALS", "2"))
 NAMES = {"F": "fast", "S": "standard", "L": "slow", "C": "cheap"}
 
 
@@ -45,7 +47,7 @@ def held(workers, chunks, some):
     """The chunks of each of `some` workers."""
     found = {worker: [] for worker in some}
     for chunk, pair in enumerate(holders(workers, chunks)):
-        for worker in found.keys() & pair:
+        for worker in found.keys() & pair[:ORIGINALS]:
             found[worker].append(chunk)
     return found
 
@@ -63,21 +65,6 @@ def makers(workers, chunks):
             found[chunk] = min(pairs[chunk], key=work.__getitem__)
         work[found[chunk]] += 1
     return found
-
-
-def survivable(workers, chunks, count):
-    """Workers of each class in its share, drawn so that no chunk loses both its copies."""
-    partners, lost = defaultdict(set), []
-    for first, second in holders(workers, chunks):
-        partners[first].add(second)
-        partners[second].add(first)
-    turns = random.Random(2).sample(range(workers), workers)
-    quota = Counter(class_of(w) for w in range(count))
-    for worker in sorted(turns, key=lambda w: -SPEEDS[class_of(w)]):
-        if quota[class_of(worker)] and partners[worker].isdisjoint(lost):
-            quota[class_of(worker)] -= 1
-            lost.append(worker)
-    return lost
 
 
 if __name__ == "__main__":

@@ -35,6 +35,8 @@ from faults.inject import killed, paused
 
 ROWS, ZONES, COPIES, WRITERS = 100, 3, 3, 2
 SQL = "SELECT x, count(*) FROM t WHERE sin(x) < {} GROUP BY 1"
+STARTING = 2.0
+"""A blow may cut a start short only in its first seconds. A later one could hide a hung start."""
 PASSING = "no connected worker", "could not be given", "cannot read"
 now = time.monotonic
 
@@ -60,6 +62,7 @@ class Trial:
         self._files: list[dict[str, File]] = [{} for _ in range(WRITERS + 1)]
         """By writer, those that it has had acknowledged. The last one's file always stays."""
         self._disks, self._closed = threading.Lock(), set[Node]()
+        self._restarted = -inf
         self.breaches: list[str] = []
         self.counts, self.over = Counter[str](), threading.Event()
         self.batches[first := next(self._numbers)] = Batch(-inf, -inf)
@@ -117,8 +120,9 @@ class Trial:
         first = dice.randrange(len(workers := self._cluster.workers))
         nodes = workers[first % ZONES :: ZONES] if "zone" in kind else [workers[first]]
         self._closed = set(nodes)
-        if kind == "drain":
-            self.await_workers()  # one that is starting would just die of the signal
+        if kind == "drain" or now() > self._restarted + STARTING:
+            self.await_workers(but=() if kind == "drain" else set(workers) - {*nodes})
+        if kind == "drain":  # one that is starting would just die of the signal
             nodes[0].expect_exit(0)
             send([nodes[0].pid], signal.SIGTERM)
             if not wait_until(lambda: not nodes[0].is_running(), PATIENCE):
@@ -129,17 +133,19 @@ class Trial:
             if kind == "drain" or ("wipe" in kind and not self._short(set(workers) - {*nodes}, 1)):
                 self._wipe(nodes)
             self.over.wait(dice.choice([1, 4, 12, 35]))
-        self._closed = set()
+        self._closed, self._restarted = set(), now()
         self.await_workers(but=nodes)  # the next blow may fall while these are starting
         self.counts[kind] += 1
-        wait_until(lambda: self.over.is_set() or self.is_sound(), PATIENCE, 0.5)
+        if not wait_until(lambda: self.over.is_set() or self.is_sound(), PATIENCE, 0.5):
+            self.breaches.append(f"some files were not in three zones again after a {kind}")
 
     def strike_coordinator(self, dice: random.Random) -> None:
         node, kind = dice.choice(self._cluster.coordinators), dice.choice(["kill", "pause"])
         with killed([node]) if kind == "kill" else paused(node.pids()):
             self.over.wait(dice.choice([1, 4, 12]))
         self.counts[f"{kind} coordinator"] += 1
-        wait_until(self._cluster.fronts[node].is_fit, PATIENCE, 0.5)
+        if not wait_until(self._cluster.fronts[node].is_fit, PATIENCE, 0.5):
+            self.breaches.append(f"{node.name} did not return")
         self.over.wait(dice.uniform(5, 15))
 
     def await_workers(self, but: Collection[Node] = ()) -> None:

@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import cache
-from itertools import count
+from itertools import count, product
 from pathlib import Path
 
 import pyarrow as pa
@@ -52,6 +52,8 @@ class Model:
         """By path, the value in every row."""
         self._covered: dict[str, int] = {}
         """Likewise, the files with only replicas at whose paths this step has put another."""
+        self._wiped: dict[str, int] = {}
+        """Likewise, the files of a restored backup that had ended, and whose disk was then lost."""
         self._operator = Operator(self._cluster.url)
         self._changes = [self.add, self.add, self.rewrite, self.rename, self.delete]
         self._faults = [self.crash, self.pause, self.wipe, self.lose_host, self.drain, self.restart]
@@ -242,7 +244,7 @@ class Model:
         for path in uncovered:
             del self.files[path]
             self._db.table("t").refresh(remove=path)
-        self._covered, self._operator = {}, Operator(self._cluster.url)
+        self._covered, self._wiped, self._operator = {}, {}, Operator(self._cluster.url)
         self._until(self._is_fresh, "a fresh answer")
         self._until(lambda: not self._short(2), "two copies of each file")
 
@@ -260,16 +262,32 @@ class Model:
         try:
             last = self._answer()
         except foresum.JobStopped as failure:
-            named = set(PATH.findall(str(failure)))
-            if named and named <= self._operator.outdated:  # a restored table may need a lost file
-                return [self._db.table("t").info.stale or str(failure)]
-            raise
+            if not self._needs_wiped_file(str(failure)):
+                raise
+            if not (stale := self._db.table("t").info.stale):
+                raise Broken(f"the table is fresh, though {failure}") from None
+            return [stale]
         counts = {row["x"]: row["n"] for row in last.values.to_pylist()}
         wanted = dict.fromkeys(self.files.values(), ROWS)
         if not last.stale and counts != wanted:
             extra, missing = counts.items() - wanted.items(), wanted.items() - counts.items()
             raise Broken(f"a fresh answer has {extra} and lacks {missing}, of {self.files}")
         return last.stale
+
+    def _needs_wiped_file(self, failure: str) -> bool:
+        """No answer can count a file whose bytes are on no disk, or leave it out unasked."""
+        named = set(PATH.findall(failure))
+        if not (named and named <= self._wiped.keys() & self._operator.outdated):
+            return False
+        for path, worker in product(named, self._workers):
+            for data, replica in _copies_on(worker):
+                with suppress(FileNotFoundError):
+                    is_at_path = (
+                        self._is_of(replica, path) if replica else worker in self._homes(path)
+                    )
+                    if data == bytes_of(self._wiped[path]) and is_at_path:
+                        return False
+        return True
 
     def _lost(self) -> set[str]:
         """A file that another covers is needed too, until that one is accepted."""

@@ -186,13 +186,15 @@ class UnwatchedModel(Model):
         """The backup is older than some changes, and perhaps than the loss of their disk."""
         home = self._any_worker()
         paths = [self._settled_file([home]) for _ in range(3)]
+        backed_up = {path: self.files[path] for path in paths}
         with self._going_back():
             self._change_each(paths)
             self.add([home])
             self.settle()
-            if self._dice.random() < 0.5:
+            if is_wiped := self._dice.random() < 0.5:
                 wipe_disk(home)
                 self.settle()
+        self._wiped = backed_up if is_wiped else {}
 
     def settle(self) -> None:
         super().settle()

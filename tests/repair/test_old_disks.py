@@ -12,6 +12,8 @@ from tempfile import TemporaryDirectory
 import pytest
 
 import foresum
+from foresum.tables import Listed
+from foresum.tables.replicas import FindWitnessed
 from foresum.worker.folder import claim
 from foresum.worker.sources import witness
 from tests.repair import rig
@@ -20,6 +22,31 @@ from tests.waiting import eventually
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 cluster, pool = rig.cluster, rig.pool
+
+
+def test_only_a_folder_that_has_changed_since_a_file_came_shows_its_deletion(tmp_path):
+    """The files with later stamps are those that a disk lacks once it has gone back."""
+    for name in "logs", "linked", "targets", "earlier", "own":
+        (tmp_path / name).mkdir()
+    for name in "link", "late":
+        (tmp_path / "linked" / name).symlink_to(tmp_path / "targets" / name)
+    (tmp_path / "logs/old").touch()
+    time.sleep(0.02)  # a tick of the clock that stamps files
+    for name in "targets/link", "logs/deleted":
+        (tmp_path / name).touch()
+    stamps = {p: (tmp_path / p).stat().st_ctime_ns for p in ("linked/link", "logs/deleted")}
+    later = ["logs/new", "logs/day=2/new", "logs/old", "linked/late"]
+    stamps |= dict.fromkeys(later, time.time_ns() + 10**12)
+    files = [Listed(path, 0, stamp) for path, stamp in stamps.items()]
+    (worker := witness.Witness("w", tmp_path, tmp_path / "own")).note(files)
+    for name in "targets/link", "logs/deleted":
+        (tmp_path / name).unlink()
+    restarted = witness.Witness("w", tmp_path, tmp_path / "own")
+    for each in worker, restarted:
+        assert each.find(FindWitnessed(stamps)) == ["linked/link", "logs/deleted"]
+    (tmp_path / "logs").rename(tmp_path / "moved")
+    (tmp_path / "earlier").rename(tmp_path / "logs")
+    assert restarted.find(FindWitnessed({p: stamps[p] for p in stamps if "logs" in p})) == []
 
 
 @pytest.mark.parametrize("is_dropped", [False, True])

@@ -16,6 +16,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from functools import cache, lru_cache
 from hashlib import blake2b
+from itertools import islice
 from pathlib import Path
 
 import psutil
@@ -80,8 +81,12 @@ class Witness:
             return _mark(path, stamp, place_of(folder_of(path))) in self._lasting
 
         def has_changed(path: str, stamp: int) -> bool:
-            """Whoever deletes a file changes a folder that leads to it."""
-            return not all(_is_older(self._data / each, stamp) for each in with_parents([path]))
+            """Whoever deletes a file changes a folder that leads to it, or to a link's target."""
+            places = [self._data / each for each in with_parents([path])]
+            if os.path.islink(places[0]):  # noqa: PTH114
+                above = Path(os.path.realpath(places[0])).parents
+                places += islice(filter(os.path.exists, above), 1)
+            return not all(_is_older(place, stamp) for place in places)
 
         return [p for p, at in order.stamps.items() if has_listed(p, at) and has_changed(p, at)]
 

@@ -4,6 +4,7 @@ import shutil
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from foresum.coordinator.synopses import repair_loop, shard_moves
 from foresum.coordinator.synopses.shard_repair import ShardRepair
@@ -46,8 +47,8 @@ class Scene(test_repair.Scene):
     def disks(self):
         return {host.name: host.packs.on_disk() for host in self.pool.up()}
 
-    async def settle(self):
-        """Gives the shards that each worker holds. Each is on its two holders, and nowhere else."""
+    async def settle(self, copies_each=2):
+        """Gives the shards that each worker holds. Each is on its holders, and nowhere else."""
         for _ in range(5):
             busy = await self.round()
             self.repair._failed.clear()
@@ -55,7 +56,7 @@ class Scene(test_repair.Scene):
         for id, (_, shard) in shards.segments.items():
             copies = self.pool.copies(self.pool.hosts, id)
             assert copies == self.pool.copies(shards.holders[shard], id)
-            assert [path.read_bytes() for path in copies] == [self.bytes[id]] * 2
+            assert [path.read_bytes() for path in copies] == [self.bytes[id]] * copies_each
         assert not (
             busy or self.pool.served(calls.Deal) or count_short_shards(shards, self.disks())
         )
@@ -104,6 +105,13 @@ async def test_a_drain_hands_over_all_though_a_worker_dies_in_any_phase(scene, v
     for name in "ab":
         await scene.drain(name)
     assert (await scene.settle()).keys() == set("cde") - {victim} and host.is_frozen
+
+
+async def test_a_table_with_three_copies_of_its_files_has_three_of_its_shards(scene):
+    for copies in 3, 2:
+        entry, revision = await scene.entries.require("t")
+        await scene.entries.write(replace(entry, copies=copies), revision)
+        await scene.settle(copies)
 
 
 async def test_a_full_disk_is_passed_over(scene, monkeypatch):

@@ -8,7 +8,7 @@ import pytest
 from foresum.coordinator.pool.groups import Groups
 from foresum.coordinator.pool.placement import Need, plan
 from foresum.model.catalog.entry import SourceState
-from foresum.model.synopses.placement import Site, place_shards
+from foresum.model.synopses.placement import RINGS, Site, place_shards
 from foresum.model.table import Chunk, Layout, Table
 from foresum.tables import summaries
 from foresum.tables.safety import Safety
@@ -35,6 +35,22 @@ def test_no_zone_has_both_copies_of_a_shard(zones):
     assert any(pool[a].zone == pool[b].zone for a, b in crowded)
     for before in (), crowded:
         assert all(pool[a].zone != pool[b].zone for a, b in place_shards(256, pool, 1, before))
+
+
+@pytest.mark.parametrize("zones", [2, 3, 10])
+def test_three_copies_of_shards_begin_in_groups_and_stay_in_their_own_zones(zones):
+    dice, pool = random.Random(1), pool_of(200, zones)
+    pool = {name: site._replace(weight=dice.choice([1.0, 0.3])) for name, site in pool.items()}
+    held = place_shards(4096, pool, 1, copies=3)
+    assert held == place_shards(4096, pool, 1, held, copies=3)
+    assert zones < 3 or len(set(map(frozenset, held))) <= RINGS * len(pool)
+    each = 4096 * min(zones, 3) / sum(site.weight for site in pool.values())
+    load = Counter(name for names in held for name in names)
+    assert all(0.8 < load[name] / (each * site.weight) < 1.2 for name, site in pool.items())
+    sites, pool = pool, dict(dice.sample(sorted(pool.items()), 190))
+    for names in *held, *(after := place_shards(4096, pool, 1, held, copies=3)):
+        assert len({sites[name].zone for name in names}) == len(names) == min(zones, 3)
+    assert all(name in pool for names in after for name in names)
 
 
 def test_with_fewer_zones_than_copies_the_rest_go_to_other_hosts():

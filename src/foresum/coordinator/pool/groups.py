@@ -13,11 +13,9 @@ from collections.abc import Mapping
 from functools import cached_property
 from itertools import accumulate
 
-from foresum.model.synopses.placement import Site
+from foresum.model.synopses.placement import GROUPED_COPIES, Site, ring_order
 from foresum.model.table import Chunk, Table
 
-LEAST_COPIES = 3
-"""With two, a large pool has too many pairs however they are chosen, and groups only slow scans."""
 MOST_SHARES, FEW_FILES = 4.0, 8
 """A worker with so many times its share of the originals, and more than a few, has no group."""
 
@@ -28,7 +26,7 @@ class Groups:
     ) -> None:
         self._table = table
         names = [name for name in speeds if name in sites and sites[name].zone]
-        self._names = sorted(names, key=lambda name: (sites[name].zone, zlib.crc32(name.encode())))
+        self._names = ring_order(names, sites, 0)
         self._places = {name: place for place, name in enumerate(self._names)}
         self._starts = list(accumulate((speeds[name] for name in self._names), initial=0.0))
 
@@ -38,7 +36,7 @@ class Groups:
 
     def of(self, chunk: Chunk, copies: int) -> tuple[str, ...]:
         """The workers that should have its other copies, if any are to be preferred."""
-        if copies < LEAST_COPIES or (place := self._places.get(chunk.holders[0])) is None:
+        if copies < GROUPED_COPIES or (place := self._places.get(chunk.holders[0])) is None:
             return ()
         starts, length = self._starts, self._starts[-1]
         width = starts[place + 1] - starts[place]

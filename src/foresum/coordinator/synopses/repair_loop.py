@@ -46,6 +46,7 @@ class Facts(NamedTuple):
     sites: dict[str, Site]
     disks: dict[str, int]
     """The number of packs and segments on each worker's disk."""
+    copies: int | None
 
 
 class Rounds(ABC):
@@ -126,7 +127,7 @@ class Rounds(ABC):
         if not entry.wants_synopses:
             return None
         disks = {name: len(stock.on_disk) for name, stock in known_stocks(self._workers).items()}
-        facts = Facts(entry.synopsis, self._sites(), disks)
+        facts = Facts(entry.synopsis, self._sites(), disks, entry.copies)
         return facts if disks and facts != self._settled.get(entry.lineage) else None
 
     async def _amend(

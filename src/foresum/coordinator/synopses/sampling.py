@@ -31,6 +31,7 @@ from foresum.coordinator.synopses.sharding import PoolShards
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Unavailable
 from foresum.model.pieces import StagedRows
+from foresum.model.synopses.placement import COPIES
 from foresum.model.synopses.synopsis import Choice, Pack, Recipe, Synopsis, View
 from foresum.model.table import Chunk, Table
 from foresum.model.tuning import RollupTuning
@@ -75,18 +76,19 @@ async def build_synopsis(
     conclude: Commit = _ignore,
     troubles: Troubles | None = None,
     lineage: str = "",
+    copies: int = COPIES,
 ) -> Synopsis:
     """Chunks that cannot be read now are left without samples. Raises `Unavailable`.
 
     `commit` is given each part of the work as it becomes usable, and `conclude` the result. No
-    sweep takes their packs meanwhile.
+    sweep takes their packs meanwhile. Each shard gets so many `copies`.
     """
     if not workers.live:
         raise Unavailable("no worker is connected")
     await _await_holders(workers, published := Holdings.of([previous] if previous else []))
     crew = Crew(workers, troubles or Troubles(), lineage)
     publication = Publication(crew, published.packs)
-    executor = _Pool(crew, publication, table, commit, wanted.tuning)
+    executor = _Pool(crew, publication, table, commit, wanted.tuning, copies)
     try:
         synopsis = await executor.build(wanted, sizes, previous)
         for _ in range(ROUNDS):  # a worker may have died with the packs that it wrote
@@ -126,6 +128,7 @@ class _Pool:
         table: Table,
         commit: Commit | None,
         tuning: RollupTuning,
+        copies: int,
     ) -> None:
         self._crew, self._workers, self._id = crew, crew.workers, crew.build
         self._publication, self._table, self._commit = publication, table, commit
@@ -137,7 +140,7 @@ class _Pool:
         self._stage_again: Callable[[list[Chunk]], Awaitable[object]]
         """Stages some chunks' rows for the packs that come next."""
         self._staged: dict[int, Worker] = {}
-        self._shards = PoolShards(crew, table, self._wait, tuning.most_direct)
+        self._shards = PoolShards(crew, table, self._wait, tuning.most_direct, copies)
 
     async def build(self, wanted: Wanted, sizes: Sizes, previous: Synopsis | None) -> Synopsis:
         steps = partial(build, self, self._shards, self._table, wanted, sizes, previous)

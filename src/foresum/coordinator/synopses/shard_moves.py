@@ -40,6 +40,7 @@ def moves_for(
     disks: Disks,
     full: Collection[str] = (),
     chunks: Iterable[Chunk] = (),
+    wanted: int = COPIES,
 ) -> list[Move]:
     """The shards that need copying or new holders, those with the fewest copies first.
 
@@ -62,7 +63,7 @@ def moves_for(
     count, moves = shards.sharding.count, []
     size = sum(span.size for span in shards.all_spans) // count
     seed, files = int(shards.sharding.name, 36), (chunk.holders for chunk in chunks)
-    for shard, new in enumerate(place_shards(count, sites, seed, before, files)):
+    for shard, new in enumerate(place_shards(count, sites, seed, before, files, wanted)):
         old = shards.holders[shard]
         if not new or (len(found[shard]) < len(shards.all_spans) and disks.keys().isdisjoint(old)):
             continue
@@ -74,13 +75,13 @@ def moves_for(
     return sorted(moves, key=lambda move: move.copies)
 
 
-def batch_of(moves: list[Move]) -> list[Move]:
+def batch_of(moves: list[Move], wanted: int = COPIES) -> list[Move]:
     """The moves to make at once. Each asks its least busy source first.
 
     No shard is moved for the sake of even shares while another is short of copies.
     """
     sent, received, batch = Counter[str](), Counter[str](), []
-    for move in [move for move in moves if move.copies < COPIES] or moves:
+    for move in [move for move in moves if move.copies < wanted] or moves:
         lists = [having for own in move.fetches.values() for having in own.values()]
         for having in lists:
             having.sort(key=sent.__getitem__)

@@ -1,4 +1,4 @@
-"""Keeps each shard on two workers, and the workers' shares even, as the pool changes.
+"""Keeps each shard on two or three workers, and the workers' shares even, as the pool changes.
 
 A round has workers copy the segments that `resharding` chooses, and then commits the new holders of
 the shards that have arrived whole. So a job never looks for a shard where it has yet to be. The old
@@ -23,6 +23,7 @@ from foresum.coordinator.synopses.shard_moves import Move, batch_of, moves_for, 
 from foresum.ledger import Mirror
 from foresum.model.catalog.entry import Entry
 from foresum.model.errors import DiskFull, Error
+from foresum.model.synopses.placement import shard_copies
 from foresum.model.synopses.shards import Shards
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
@@ -52,16 +53,16 @@ class ShardRepair(Rounds):
     async def repair(self, entry: Entry) -> set[str]:
         if not ((facts := self._news(entry)) and entry.synopsis):
             return set()
-        busy, is_settled = set[str](), True
+        busy, is_settled, copies = set[str](), True, shard_copies(entry.copies)
         table = await self._entries.load(entry.table, Table)
         for shards in (await self._entries.load(entry.synopsis, Synopsis)).generations:
             stocks = known_stocks(self._workers)
             awaited = self._awaited_holders(shards, facts.sites)
             disks = {name: stock.on_disk for name, stock in stocks.items()}
-            facing = facts.sites | awaited, disks, set(self._full), table.chunks
+            facing = facts.sites | awaited, disks, set(self._full), table.chunks, copies
             due, name = await asyncio.to_thread(moves_for, shards, *facing), shards.sharding.name
             if moves := [move for move in due if (name, move.shard, move.new) not in self._failed]:
-                await self._move(entry, shards, batch_of(moves))
+                await self._move(entry, shards, batch_of(moves, copies))
             is_tidy = not moves and await self._drop_surplus(entry, shards, stocks)
             is_settled &= is_tidy and not (due or awaited)
             busy.update(*(move.givers for move in moves))

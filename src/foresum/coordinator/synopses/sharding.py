@@ -1,6 +1,6 @@
 """Building a table's shards on the workers.
 
-One holder of each shard writes its segment, and the other fetches that. A span is done once each of
+One holder of each shard writes its segment, and the others fetch that. A span is done once each of
 its segments is on at least one holder: repair makes the copies that are still lacking. Every call
 can be repeated, so the cure for any fault is another round of whatever is missing.
 """
@@ -56,14 +56,14 @@ class PoolShards:
 
     spans_at_once = 4
 
-    def __init__(self, crew: Crew, table: Table, wait: Wait, most_direct: int) -> None:
+    def __init__(self, crew: Crew, table: Table, wait: Wait, most_direct: int, copies: int) -> None:
         self._crew, self._table, self._wait, self._most_direct = crew, table, wait, most_direct
-        self._full: set[str] = set()
+        self._copies, self._full = copies, set[str]()
         """These workers have had no room."""
         self._homes: dict[Sharding, _Homes] = {}
 
     def _making(self, shards: Shards, span: Span) -> "_Making":
-        homes = self._homes.setdefault(shards.sharding, _Homes(shards, self._table))
+        homes = self._homes.setdefault(shards.sharding, _Homes(shards, self._table, self._copies))
         return _Making(self._crew, shards, span, self._full, homes)
 
     def choose(
@@ -157,8 +157,8 @@ class _Batch(NamedTuple):
 class _Homes:
     """The spans of one generation share this, as several are made at once."""
 
-    def __init__(self, shards: Shards, table: Table) -> None:
-        self.files = [chunk.holders for chunk in table.chunks]
+    def __init__(self, shards: Shards, table: Table, copies: int) -> None:
+        self.files, self.copies = [chunk.holders for chunk in table.chunks], copies
         self.holders = list(shards.holders or [()] * shards.sharding.count)
         self.placing, self.has_spans = asyncio.Lock(), bool(shards.spans)
         self.given, self.held = defaultdict[str, float](float), defaultdict[str, float](float)
@@ -225,7 +225,8 @@ class _Making:
             }
             before = [() if n in homeless else names for n, names in enumerate(self.holders)]
             seed, files = int(self._shards.sharding.name, 36), self._homes.files
-            placed = await asyncio.to_thread(place_shards, len(before), pool, seed, before, files)
+            facts = len(before), pool, seed, before, files, self._homes.copies
+            placed = await asyncio.to_thread(place_shards, *facts)
             for shard in homeless:
                 self.holders[shard] = placed[shard]
         if self._full and any(self._full >= live & set(self.holders[shard]) for shard in wanted):

@@ -19,7 +19,7 @@ from foresum.coordinator.synopses.store import SynopsisStore
 from foresum.ledger import Mirror
 from foresum.model.catalog.entry import Entry
 from foresum.model.errors import Error
-from foresum.model.synopses.placement import Site, place_shards
+from foresum.model.synopses.placement import Site, place_shards, shard_copies
 from foresum.model.synopses.shards import Shards
 from foresum.model.synopses.synopsis import Pack, Synopsis
 from foresum.model.table import Table
@@ -87,9 +87,10 @@ class StoreRepair(Rounds):
         packs = [pack for pack in synopsis.packs if pack.id in lost]
         absent = {name for pack in packs for name in pack.holders}.difference(sites)
         takers = dict(_takers_of_packs(packs, sites, self._awaited(absent).keys()))
+        copies = shard_copies(entry.copies)
         for shards in synopsis.generations:
             facts = shards, lost, sites, self._awaited_holders(shards, sites), table
-            takers |= await asyncio.to_thread(_takers_of_segments, *facts)
+            takers |= await asyncio.to_thread(_takers_of_segments, *facts, copies)
         self._full.update(dict.fromkeys(await self._store.withdraw(takers)))
         asks = dict.fromkeys(takers.values(), TakeStock())
         for name, stock in (await ask_all(self._workers, asks, Stock)).items():
@@ -112,13 +113,20 @@ def _takers_of_packs(
 
 
 def _takers_of_segments(
-    shards: Shards, lost: Set[str], sites: dict[str, Site], awaited: dict[str, Site], table: Table
+    shards: Shards,
+    lost: Set[str],
+    sites: dict[str, Site],
+    awaited: dict[str, Site],
+    table: Table,
+    copies: int,
 ) -> dict[str, str]:
     """Each goes to a worker that repair would choose for its shard."""
     if not (own := sorted((shards.segments[id][1], id) for id in shards.segments.keys() & lost)):
         return {}
     seed, files = int(shards.sharding.name, 36), (chunk.holders for chunk in table.chunks)
-    placed = place_shards(shards.sharding.count, sites | awaited, seed, shards.holders, files)
+    placed = place_shards(
+        shards.sharding.count, sites | awaited, seed, shards.holders, files, copies
+    )
     able = [[name for name in names if name in sites and sites[name].weight] for names in placed]
     return {
         id: able[shard][0]

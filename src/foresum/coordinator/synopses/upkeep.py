@@ -46,6 +46,7 @@ from foresum.model.catalog.entry import Entry
 from foresum.model.catalog.purge import PURGE_CLEARED
 from foresum.model.errors import ChunkError, Error, Fenced, NotFound, TableError, Unavailable
 from foresum.model.messages.api import NO_ROOM
+from foresum.model.synopses.placement import shard_copies
 from foresum.model.synopses.shards import Shards
 from foresum.model.synopses.synopsis import Pack, Synopsis
 from foresum.model.table import Table
@@ -415,6 +416,7 @@ class Upkeep:
             conclude=conclude,
             troubles=troubles,
             lineage=entry.lineage,
+            copies=shard_copies(entry.copies),
         )
 
     async def _build_and_commit(

@@ -36,10 +36,11 @@ def build_state(entry: Entry) -> BuildState:
 
 def count_short_shards(shards: Shards, disks: Mapping[str, Set[str]]) -> int:
     """How many shards are whole on fewer of their holders than the pool could give them."""
+    copies = max([COPIES, *map(len, shards.holders)])
     whole = [set(disks.keys() & names) for names in shards.holders]
     for id, (_, shard) in shards.segments.items():
         whole[shard] = {name for name in whole[shard] if id in disks[name]}
-    return sum(len(names) < min(COPIES, len(disks) or 1) for names in whole)
+    return sum(len(names) < min(copies, len(disks) or 1) for names in whole)
 
 
 class Censuses:

@@ -5,19 +5,25 @@ workers are within their quotas, and the others are dealt to the workers that ha
 
 A shard that loses both copies costs a reading of the whole table. So where the quotas allow, its
 holders are *partners*: two workers that have the only copies of one of the table's files. A fault
-that spares the files then spares the shards.
+that spares the files then spares the shards. Three copies in a pool with zones begin in small
+groups: see `ring_order`, and journal/design/files/zones.md.
 """
 
 import math
 import random
+from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterable, Mapping, Sequence, Set
-from itertools import permutations
+from hashlib import blake2b
+from itertools import accumulate, permutations
 from typing import NamedTuple
 
 from foresum.model.machine import Hello
 
-COPIES = 2
+COPIES, GROUPED_COPIES = 2, 3
+"""Budgets count the first number. A table with more `copies` of its files has the second."""
+RINGS = 3
+"""Fewer leave the load of a slow or lost worker to too few peers, and more are more often hit."""
 TRIES = 32
 """So many workers in line are tried for a copy that must lie apart from another."""
 
@@ -56,17 +62,30 @@ def domains_of(pool: Mapping[str, Site]) -> dict[str, str]:
     return {name: name for name in staying}
 
 
+def shard_copies(file_copies: int | None) -> int:
+    return GROUPED_COPIES if (file_copies or 0) >= GROUPED_COPIES else COPIES
+
+
+def ring_order(names: Iterable[str], pool: Mapping[str, Site], ring: int) -> list[str]:
+    """Zone by zone. If each has an arc that follows its speed, and copies lie evenly spaced round
+    the ring, there are only about as many sets of holders as workers."""
+    return sorted(
+        names, key=lambda name: (pool[name].domain, blake2b(f"{ring} {name}".encode()).digest())
+    )
+
+
 def place_shards(
     count: int,
     pool: Mapping[str, Site],
     seed: int,
     before: Sequence[Sequence[str]] = (),
     files: Iterable[Sequence[str]] = (),
+    copies: int = COPIES,
 ) -> list[tuple[str, ...]]:
     """The holders of each of `count` shards, the faster first.
 
-    A shard has two holders, in two zones, or on two hosts, if it can. It has fewer only if
-    fewer workers can take copies. A fast holder is paired with a slow one where there is a choice.
+    A shard has so many holders, each in its own zone, or else on its own host. It has fewer only if
+    there are too few of those. A fast holder is paired with a slow one where there is a choice.
     `before` gives each shard's holders until now. They are kept as far as the quotas allow, so a
     result that is passed back with the same pool does not change. `files` gives the holders of each
     of the table's files.
@@ -75,16 +94,32 @@ def place_shards(
     takers = sorted(name for name, site in pool.items() if site.weight and not site.is_leaving)
     draw.shuffle(takers)
     domains = domains_of(pool)
+    quotas, partners = _quotas(count, takers, pool, domains, copies), _partners(files, domains)
+    zones = {domains[name] for name in takers if pool[name].zone}
+    if not any(before) and len(zones) >= copies >= GROUPED_COPIES:
+        before = draw.sample(_groups(count, pool, quotas, copies), count)
     shards = [
-        list({domains[name]: name for name in held if name in domains}.values())[:COPIES]
+        list({domains[name]: name for name in held if name in domains}.values())[:copies]
         for held in before or [()] * count
     ]
-    quotas, partners = _quotas(count, takers, pool, domains), _partners(files, domains)
+    partners = partners if copies == COPIES else {}
     deal = _Deal(draw.sample(shards, count), pool, domains, quotas, partners)
-    deal.fill(draw)
+    deal.fill(draw, copies)
     while (partners and deal.level(to_partners=True)) or deal.level(False) or deal.unblock():
         pass
     return [tuple(sorted(held, key=lambda name: -pool[name].weight)) for held in shards]
+
+
+def _groups(
+    count: int, pool: Mapping[str, Site], quotas: Mapping[str, float], copies: int
+) -> list[list[str]]:
+    groups = []
+    for number in range(RINGS):
+        ring = ring_order(quotas, pool, number)
+        ends = list(accumulate(quotas[name] for name in ring[:-1]))
+        turns = (range(shard, copies * count, count) for shard in range(number, count, RINGS))
+        groups += [[ring[bisect(ends, point + 0.5)] for point in points] for points in turns]
+    return groups
 
 
 def _partners(files: Iterable[Sequence[str]], staying: Container[str]) -> dict[str, set[str]]:
@@ -97,15 +132,16 @@ def _partners(files: Iterable[Sequence[str]], staying: Container[str]) -> dict[s
 
 
 def _quotas(
-    count: int, takers: list[str], pool: Mapping[str, Site], domains: Mapping[str, str]
+    count: int, takers: list[str], pool: Mapping[str, Site], domains: Mapping[str, str], copies: int
 ) -> dict[str, float]:
-    """A domain holds at most one copy of a shard, so it weighs no more than the others together."""
+    """A domain holds at most one copy of a shard, so it weighs no more than one copy's share."""
     weights = defaultdict[str, float](float)
     for name in takers:
         weights[domains[name]] += pool[name].weight
-    total = math.fsum(weights.values())
-    capped = {domain: min(own, total - own) or own for domain, own in weights.items()}
-    each = min(COPIES, len(weights)) * count / (math.fsum(capped.values()) or 1)
+    copies, ranked = min(copies, len(weights)), sorted(weights.values(), reverse=True)
+    most = min((math.fsum(ranked[full:]) / (copies - full) for full in range(copies)), default=0.0)
+    capped = {domain: min(own, most) for domain, own in weights.items()}
+    each = copies * count / (math.fsum(capped.values()) or 1)
     scale = {domain: each * capped[domain] / own for domain, own in weights.items()}
     return {name: round(pool[name].weight * scale[domains[name]], 6) for name in takers}
 
@@ -125,12 +161,12 @@ class _Deal:
         self._shards, self._pool, self._domains, self._quotas = shards, pool, domains, quotas
         self._load = Counter(name for held in shards for name in held)
 
-    def fill(self, draw: random.Random) -> None:
+    def fill(self, draw: random.Random, wanted: int) -> None:
         """Give each shard its missing copies. The slowest holders get the fastest partners."""
-        seats = self._turns(-1)[: sum(COPIES - len(held) for held in self._shards)]
+        seats = self._turns(-1)[: sum(wanted - len(held) for held in self._shards)]
         draw.shuffle(seats)
         seats.sort(key=lambda name: self._pool[name].weight)
-        for copies in range(COPIES):
+        for copies in range(wanted):
             short = [held for held in self._shards if len(held) == copies]
             for held in sorted(short, key=lambda held: [self._pool[n].weight for n in held]):
                 if name := self._partner_for(held) or self._take_seat(seats, held):

@@ -287,6 +287,34 @@ def test_a_job_that_needs_most_shards_is_estimated_without_a_lost_one(monkeypatc
     assert max(rig.estimates, default=0) >= 120 and rig.last.answer.ready
 
 
+@pytest.mark.parametrize("needs", [127, inf])
+def test_all_the_other_shards_are_tried_before_the_files(monkeypatch, needs):
+    monkeypatch.setattr(WaveRig, "late", 16)
+    rig = with_a_lost_shard(WaveRig(monkeypatch, needs, share=2))
+    assert rig.estimates[-1] == 127 and rig.last.answer.ready == (needs == 127)
+    rig.wait(0.5)
+    rig.scan_all()
+    rig.require_exact()
+
+
+def test_a_job_that_loses_a_shard_on_its_way_is_ready_from_the_others(monkeypatch):
+    rig = WaveRig(monkeypatch, needs=100, rows=10**9, share=2, third="fast")
+    shards = replace(shards := rig.load.synopsis.shards, holders=(("third",), *shards.holders[1:]))
+    rig.load.synopsis = replace(rig.load.synopsis, shards=shards)
+    rig.start().answer("cheap")
+    assert rig.asked("third") == [0] and not rig.estimates
+    with rig.load.installed():
+        rig.planner.leave("third")
+    rig.wait()
+    assert not rig.scans("fast") + rig.scans("cheap")
+    for name in ("cheap", "fast") * 3:
+        rig.answer(name)
+    assert rig.last.answer.ready and not rig.last.scanned
+    rig.wait()
+    rig.scan_all()
+    rig.require_exact()
+
+
 @pytest.mark.parametrize(
     ("shards_share", "needed", "first_reads", "ends_on_shards"),
     [(0.5, 1, 0, True), (1.0, 1, 0, False), (1.0, 6, 16, False)],

@@ -13,6 +13,9 @@ The two counts then took 0.5 s each, in one run.
 A job that needed over three quarters of the shards still asked for them all. While a shard has no holder, it now has waves too,
 and a late wave holds the other shards back. Only the planner's rig has shown that.
 
-**Still open.** A job that the remaining samples and shards cannot make ready waits for the lost files, as every exact answer must.
+Two kinds of job still went to the files unready: one that was guessed to need more than all the shards, and one that had sent its reads when the holders
+died, as most of a crowd has. The first now has a last wave of every shard that is left. The second starts again, once, as what it has counted has no digests.
+
+**Still open.** Jobs on sharded rollups, and those that shards cannot bound, get no such estimate. A job that the remaining samples and shards cannot make ready waits for the lost files, as every exact answer must.
 
 **Test.** `test_a_cheap_job_has_a_wave_if_a_shard_has_lost_its_holders`.

@@ -21,7 +21,7 @@ below were weighed by reading the code. None of the losers was built or timed.
 **Damage.** A segment's pages are checked only as they are read. A damaged copy in the store would so be fetched, found bad, dropped and fetched again for ever. Each piece
 is therefore checked whole in both directions, and a bad one is deleted, which lets the build go on.
 
-**Not built.** While a shard is on its way back, its jobs still read the files, and are not ready from the other shards.
+**Not built.** While a shard is on its way back, exact answers still read the files. Early ones [use the other shards](../../bugs/synopses/lost-shard-and-quick-jobs.md).
 
 **Compiled loops are shipped, not fetched.** Code from the store or from a peer would let whoever can write there run code on every worker. So the image compiles for two
 levels of x86-64, and a machine takes the best that it can run.

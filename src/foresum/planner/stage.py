@@ -124,6 +124,7 @@ class RunningStage:
         self._checking = Pace(shared, self._tuning.checking_part)
         self._patience = self._tuning.direct_wait * (1 + shared.crowd() / self._tuning.crowd)
         self.first_ranking: Ranking | None = None
+        self._may_pass_gap = True
         self._assemble(prepared)
         if self._is_worth_salvage(inputs):
             self.salvage.take_over(shared.clock())
@@ -306,7 +307,11 @@ class RunningStage:
     def _do_without_shards(self) -> None:
         """State that has been mixed with theirs cannot be parted from it, and is made again."""
         why = f"counting {len(self.shards.chunks)} chunks from their files, as {self.shards.loss}"
-        if self.shards.is_awaited:
+        if self.shards.is_awaited and self._may_pass_gap and self._shard_waves.may_pass_gap:
+            self._may_pass_gap = False
+            why = f"estimating from the other shards, as {self.shards.loss}"
+            self._start_again(why, self._prepared.paths)
+        elif self.shards.is_awaited:
             self.scans.add(self.shards.drop())
             self.life.note(why)
         elif self.finishing.needs_scans:

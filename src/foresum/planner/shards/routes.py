@@ -110,6 +110,11 @@ class ShardRoutes:
         route = (
             self._by_need(prospect, least, now) if can_estimate else self._unbounded(prospect, now)
         )
+        if can_estimate and prospect.groups <= LONG_SHOT_GROUPS and self.has_gap():
+            way: Literal["samples", "waves"] = (
+                "samples" if route.way == "samples" else "waves"
+            )  # nothing else is quicker
+            return Route(way, route.why, route.share or 1.0, prospect.groups)
         if route.way != "samples" and self.is_quick(now, delay):  # they cost far less than a wave
             return Route("exact", QUICK)
         if not self._is_worth_scouting(prospect, now):

@@ -90,6 +90,8 @@ class ShardWaves:
         self._until = inf
         """The samples have until then to make the job ready."""
         self._routes, self._route = ShardRoutes(context, shards), Route("exact")
+        self._has_passed_gap = False
+        """Whether it has asked for every shard that still has a holder."""
         self._progress = 0
         """So many shards had been counted when the samples were last put off."""
         shards.listeners.append(self._hear)
@@ -103,6 +105,13 @@ class ShardWaves:
     def has_hope(self) -> bool:
         """Whether waves would follow, should the samples fail."""
         return self._phase == "samples" and self._route.share is not None and not self._waves
+
+    @property
+    def may_pass_gap(self) -> bool:
+        """Whether a new start might make the job ready from the shards that are left."""
+        is_able = not (self._shards.path.read.totals or self._context.source.job.is_input)
+        is_due = is_able and not (self._publisher.is_ready or self._has_passed_gap)
+        return is_due and self._can_estimate and self._routes.has_gap()
 
     def step(self, now: float, has_files: bool) -> None:
         """`has_files` says that much must be scanned from files, which only samples estimate."""
@@ -230,10 +239,20 @@ class ShardWaves:
             self._ask(more, now)
         elif forecast.late and self._waves <= MOST_WAVES and self._routes.has_gap():
             self._ask(forecast.late, now)  # to release the lost shard would give up all
+        elif not (self._has_passed_gap or self._is_released) and self._routes.has_gap():
+            self._pass_gap(now)
         elif forecast.late and self._may_wait_long(now):
             self._ask(forecast.late, now)
             self._release(now)
             self._waves = MOST_WAVES
+        else:
+            self._end(now, "no sample of the shards would make it ready")
+
+    def _pass_gap(self, now: float) -> None:
+        """The last wave has every shard that can be had, as all the files would be read next."""
+        self._has_passed_gap, shards, live = True, self._shards, self._routes.holders(now).keys()
+        if count := sum(not live.isdisjoint(shards.holders(shard)) for shard in shards.waiting):
+            self._ask(count, now)
         else:
             self._end(now, "no sample of the shards would make it ready")
 

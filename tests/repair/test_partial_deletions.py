@@ -44,6 +44,17 @@ def test_the_doubt_needs_no_refresh_and_is_settled_once(pool):
     assert pool.total() == 112
 
 
+def test_a_merged_file_may_come_in_one_survey_with_its_parts(pool):
+    pool.put([2], "old.parquet", x=[100])
+    table = pool.add(pinned=True)
+    pool.put([0, 1], "part.parquet", x=[1])
+    pool.put([1, 2], "day.parquet", x=[1, 10])
+    table.refresh()
+    pool.path(1, "part.parquet").unlink()
+    table.refresh()
+    assert DOUBT in str(pool.total())
+
+
 def summary(low, high, nulls=0, nan=False, rows=5):
     values = {"rows": rows, "nulls0": nulls, "nan0": nan, "min0": low, "max0": high}
     kinds = pa.int64(), pa.int64(), pa.bool_(), pa.float64(), pa.float64()

@@ -80,6 +80,8 @@ that a worker which coordinators can reach is one that its users can reach.
 | Doubt it if a new file came at about that time | A compaction may delete first and rename later, and in a busy table a file has always just come. |
 | **Doubt it once a later file may have its rows** | Chosen. Ranges that are apart prove that two files share no row, so logs with times seldom need an operator. |
 
+It was first held only to files with higher ids. But parts and their merged file may come in one survey, where ids go by name, and that gave 22 for 11.
+
 The cost: in a table whose files overlap in every column, a move between workers needs `keep_doubted` once another file comes. The add's own files are not
 held to each other, so that a table which never changes stays fresh when a copy is deleted. An add in mid-compaction is thus still a case that files cannot tell.
 

@@ -1,8 +1,8 @@
 """Doubts a file that was deleted on only some of its holders, once its rows may be in another.
 
 Its user may have meant to keep the other originals, or may have failed to reach them while
-compacting. No coordinator can see which. That matters unless the files' ranges prove that no later
-file has any of its rows, so each file that comes is held to it for as long as it counts.
+compacting. No coordinator can see which. That matters unless the files' ranges prove that no file
+since the add has any of its rows, so each that comes is held to it for as long as it counts.
 """
 
 import time
@@ -32,14 +32,15 @@ def noted(
     known |= {id: PartialDeletion(at) for id, at in deleted.items() if id not in known}
     known = {id: own for id, own in known.items() if id not in places.doubted}
     summaries = after.summaries.combine_chunks() if known else after.summaries
+    later = before.next_id if places.first_later_id is None else places.first_later_id
     for id, own in known.items():
-        first = max(id + 1, places.first_later_id, 0 if id in deleted else before.next_id)
-        place, start = np.searchsorted(after.ids, [id, first])
-        if not own.since and _may_share_rows(summaries.slice(place, 1), summaries.slice(start)):
+        place, start = np.searchsorted(after.ids, [id, later if id in deleted else before.next_id])
+        others = summaries[start : max(start, place)], summaries[max(start, place + 1) :]
+        if not own.since and any(_may_share_rows(summaries[place : place + 1], o) for o in others):
             known[id] = replace(own, since=time.time())
     due = {id: own.holder for id, own in known.items() if _is_due(own, PATIENCE * may_wait)}
     known = {id: own for id, own in known.items() if id not in due}
-    return replace(places, partly_deleted=known, doubted=places.doubted | due)
+    return replace(places, partly_deleted=known, doubted=places.doubted | due, first_later_id=later)
 
 
 def is_overdue(places: SourceState) -> bool:

@@ -121,8 +121,8 @@ class SourceState(Struct, frozen=True):
     """By id, the chunks that are counted though a user may have deleted them, and where."""
     partly_deleted: dict[int, PartialDeletion] = {}
     """By id, the chunks in no doubt that were deleted on one holder and are still on another."""
-    first_later_id: int = 0
-    """The chunks before it came with the add."""
+    first_later_id: int | None = None
+    """The chunks before it came with the add, or before the upgrade that began to note this."""
 
 
 class View(Struct, frozen=True):

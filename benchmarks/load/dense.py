@@ -28,7 +28,6 @@ from math import inf
 from pathlib import Path
 
 import pyarrow.parquet as pq
-from msgspec.structs import replace
 
 import foresum
 from foresum.bench import adlog, load
@@ -136,10 +135,7 @@ def main():
     options = parser.parse_args()
     options.data = options.data or options.folder / "data"
     make_table(options.data, options.fold)
-    rollups = RollupTuning(follows_traffic=False)
-    if least := getattr(rollups, "least_dense_rows", 0):  # 0.5.0 has no such setting
-        rollups = replace(rollups, least_dense_rows=least // options.fold**2)
-    tuning, played = Tuning(rollups=rollups), []
+    tuning, played = Tuning(rollups=RollupTuning(follows_traffic=False)), []
     folder = options.folder / "cluster"
     with foresum.LocalCluster(folder, 1, options.workers, True, tuning=tuning) as cluster:
         prepare(cluster, options)

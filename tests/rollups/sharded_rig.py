@@ -9,6 +9,7 @@ from foresum.model.snapshot import Run
 from foresum.model.synopses.rollup import Bins, Demand
 from foresum.model.synopses.shards import ShardedRollup
 from foresum.model.tuning import RollupTuning
+from foresum.model.units import shards_in
 from foresum.scan.columns import is_inexact
 from foresum.synopses.access import access_paths, pruned_by_summaries
 from foresum.synopses.carrying import carry_over
@@ -20,24 +21,26 @@ from foresum.synopses.shards.rollups import upkeep
 from foresum.synopses.shards.rollups.layout import columns_for
 from foresum.worker.kinds import Context, Order, perform
 from foresum.worker.work import Inputs
-from tests.rollups.rig import Rig, _rows
+from tests.rollups.rig import ROWS, Rig, _rows
 
 TUNING = RollupTuning(
     total_budget=1000,
     sharded_budget=900,
     budget=0,
-    least_shards=4,
+    least_shards=8,
     least_sharded_rows=0,
-    least_dense_rows=0,
+    sharded_payback=0,
 )
 BINS = Bins("score", 0.25, -4.0, 16.0)
 
 
 class ShardedRig(Rig):
-    def __init__(self, folder, monkeypatch, **options):
+    def __init__(self, folder, monkeypatch, dealt_rows=ROWS * 2, **options):
         super().__init__(folder, monkeypatch, **options)
         monkeypatch.setattr(access, "LEAST_SAVING", 0)
         monkeypatch.setattr(upkeep, "MOST_RATIO", 1)
+        monkeypatch.setattr(upkeep, "DEALT_ROWS", dealt_rows)
+        monkeypatch.setattr(upkeep, "PART_ROWS", dealt_rows / 3)
 
     def sharded(self, keys, bucketed="ts", width=86_400, limbs=range(-6, 5)):
         rollup = self.rollup(keys, bucketed, width)
@@ -78,7 +81,10 @@ class ShardedRig(Rig):
         if not path:
             return None
         runs = [scanned(rest)] if (rest := wanted - path.chunks) else []
-        for shards in [0], range(1, self.synopsis.shards.sharding.count):
+        runs += filter(None, [path.blank])
+        idle = shards_in(path.blank.chunks) if path.blank else ()
+        read = [shard for shard in range(self.synopsis.shards.sharding.count) if shard not in idle]
+        for shards in filter(None, [read[:1], read[1:]]):
             task = replace(path.read, shards=list(shards), sole_key="", inline_rows=2**40)
             order = Order(
                 "job", JobSpec("", 0.0, plan, table.layout, {}, 4), task, Inputs(lookups, [])

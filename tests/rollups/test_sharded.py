@@ -15,11 +15,13 @@ from msgspec.structs import replace
 from foresum.engine import Engine
 from foresum.model.synopses.rollup import WHOLE, Bins
 from foresum.model.table import Column
+from foresum.model.units import shards_in
 from foresum.sql import read_expressions
 from foresum.synopses.census import census
 from foresum.synopses.rollups.bins import bins_of, key_sql
 from foresum.synopses.rollups.forgetting import quoting, trimmed, without
 from foresum.synopses.shards.rollups.layout import Timeline
+from foresum.synopses.shards.rollups.placing import grouped
 from tests.rollups.rig import COLUMNS, ROWS
 from tests.rollups.sharded_rig import TUNING, ShardedRig
 from tests.rollups.test_answers import ALL, FILTERS, GROUPS, KEYS, OUTPUTS
@@ -97,11 +99,31 @@ def test_small_spans_become_one(rig):
 
 def test_a_lost_segment_is_made_again(rig):
     (first,) = rig.store_sharded(rig.sharded("colour paid"))
-    rig.store.remove(rig.synopsis.shards.sharding.segment_id(first.spans[0].name, 2))
+    sharding, lost = rig.synopsis.shards.sharding, first.spans[0]
+    rig.store.remove(sharding.segment_id(lost.name, lost.homes[0][0]))
     (second,) = rig.keep()
     assert first.spans[0] not in second.spans and first.spans[1] in second.spans
     assert rig.check_totals(SPEND) == ALL
-    assert census(rig.synopsis)["sharded rollups"] == (4 * len(second.spans), second.size, 12)
+    count = sum(len(span.shards_of(sharding)) for span in second.spans)
+    assert census(rig.synopsis)["sharded rollups"] == (count, second.size, 12)
+
+
+def test_a_job_reads_only_the_few_shards_that_have_its_days(rig):
+    def shards(where):
+        path = rig.check_shards(f"SELECT sum(price) FROM t WHERE {where}")
+        return set(range(8)) - set(shards_in(path.blank.chunks) if path.blank else ())
+
+    rig.store_sharded(replace(rig.sharded(f"{KEYS} score", "ts", 3600), dealt=0.7))
+    days = [
+        shards(f"ts >= '2026-10-{day} 06:00' AND ts < '2026-10-{day} 18:00'") for day in (23, 25)
+    ]
+    assert all(0 < len(own) <= 2 for own in days) and days[0].isdisjoint(days[1])
+    assert len(shards("ts >= '2026-10-23 09:41'")) == 8
+
+
+def test_a_block_has_as_few_segments_as_it_fills():
+    groups = grouped([0.4, 0.4, 0.4, 2.5, 0.1, 0.0, 1.0])
+    assert list(map(list, groups)) == [[0], [0], [1], [2, 3, 4], [5], [5], [6]]
 
 
 def test_a_chunk_whose_totals_do_not_fit_is_left_to_the_shards(rig):

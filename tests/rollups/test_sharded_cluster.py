@@ -37,7 +37,7 @@ def data(tmp_path_factory):
 @pytest.fixture(scope="module")
 def cluster():
     """Its workers form cells, and hold all but the smallest runs."""
-    sizes = {"least_sharded_rows": 0, "least_dense_rows": 0, "least_shards": 4}
+    sizes = {"least_sharded_rows": 0, "sharded_payback": 0, "least_shards": 4}
     rollups = RollupTuning(
         total_budget=9, sharded_budget=2, budget=0, follows_traffic=False, **sizes
     )

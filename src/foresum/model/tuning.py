@@ -390,10 +390,9 @@ class RollupTuning(Section, frozen=True):
     sharded_budget: float = 0.15
     """The most that both copies of its sharded rollups may take, as a share of its bytes. They have
     only what the shards leave of the total budget."""
-    least_dense_rows: int = 1_000_000_000
-    """A smaller table gets none. On 100 million rows they saved a tenth of the shards' reads, and
-    doubled the time to choose again. Lower it for a table with few combinations of keys, whose
-    traffic seldom changes. See journal/design/synopses/sharded-rollups.md."""
+    sharded_payback: float = 50.0
+    """One is built only if it should repay its build within so many times the jobs that it was
+    chosen from. 0 waives that. See journal/design/synopses/sharded-rollups.md."""
     budget: float = 0.045
     """The most that a table's rollups may take, as a share of its bytes."""
     first_share: float = 0.4

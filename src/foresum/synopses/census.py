@@ -45,7 +45,8 @@ def census(synopsis: Synopsis) -> dict[str, KindTotals]:
             size = sum(span.size for each in own for span in each.spans)
             parts[kind] = KindTotals(segments, size, len(own[0].chunks & read))
     if spans := [span for each in whole for span in each.all_spans if span.rollup]:
-        segments, size = whole[0].sharding.count * len(spans), sum(span.size for span in spans)
+        segments = sum(len(span.shards_of(whole[0].sharding)) for span in spans)
+        size = sum(span.size for span in spans)
         chunks = read & ChunkSet().union(*(span.chunks for span in spans))
         parts["sharded rollups"] = KindTotals(segments, size, len(chunks))
     return parts

@@ -9,7 +9,7 @@ only in what is found to be there already, so each costs only what is missing.
 4. Draw the samples from the candidates, by weights that come from all the summaries.
 5. Merge the rollups of neighbouring chunks.
 6. Meanwhile, bring the shards up to date. They are chosen from the samples.
-7. Bring the sharded rollups up to date. They are chosen for the jobs that the others miss.
+7. Bring the sharded rollups up to date, while the others are merged.
 
 Each part is published as soon as it exists. A long first build leaves the views until the samples
 are stored, and derives them in the reading that deals the shards. A very long one does steps 2 and
@@ -19,7 +19,8 @@ read.
 
 import logging
 from collections.abc import Callable, Iterator
-from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, CancelledError, Future, ThreadPoolExecutor, wait
+from contextlib import suppress
 from functools import partial
 from hashlib import blake2b
 from operator import is_
@@ -179,10 +180,14 @@ class _Build:
             self._executor.derive_while_dealing(self._read, self._views)
 
         def finish_views() -> None:
-            if is_long_review:  # the shards are sorted meanwhile, as a choice takes one worker
-                self._adopt(choose(), size)
-            if deferred or is_long_review:
-                self._read_all(self._readings(ChunkSet(), None), shows_samples=False)
+            try:
+                if is_long_review:  # the shards are sorted meanwhile, as a choice takes one worker
+                    self._adopt(choose(), size)
+                if deferred or is_long_review:
+                    self._read_all(self._readings(ChunkSet(), None), shows_samples=False)
+                packed.set_result(None)
+            finally:
+                packed.cancel()
             packs = [pack for pack in self._now.packs if not pack.spans] + self._merged_rollups()
             self._now, self._outgoing = replace(self._now, packs=packs), None
 
@@ -191,10 +196,14 @@ class _Build:
                 self._shard(shards, now, choice, is_review)
             finally:
                 self._executor.derive_while_dealing((), {})
+            with suppress(CancelledError):
+                packed.result()  # as sharded rollups are for the jobs that the views miss
+            if not packed.cancelled():
+                args = self._whole(), self._choice(size), is_review, self._show_shards
+                self._sharded = keep_rollups(shards, table, *args)
 
+        packed = Future[None]()
         self._side_by_side(finish_views, partial(shard, self._now, self._choice(size)))
-        args = shards, table, self._whole(), self._choice(size), is_review, self._show_shards
-        self._sharded = keep_rollups(*args)
         taken = sum(pack.size for pack in self._now.packs)
         taken += COPIES * sum(s.size for each in self._sharded.generations for s in each.all_spans)
         if self._sharded.shards and taken > self._wanted.tuning.total_budget * size:

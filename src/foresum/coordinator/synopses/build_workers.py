@@ -229,7 +229,6 @@ class Crew:
         choice: Choice,
         asks: Sequence[Callable[[Choice], object]],
         reply: type[T],
-        pick: Callable[[list[Chunk]], list[Chunk]] = spread_few,
     ) -> list[T | None]:
         """Each on one fast worker, by the chunks that it can read. None where that is refused.
 
@@ -240,7 +239,7 @@ class Crew:
 
         async def run(number: int, worker: Worker) -> None:
             own = [c for c in chunks if worker.hello.name in c.holders or not c.holders]
-            ask = asks[number](replace(choice, chunks=pick(own)))
+            ask = asks[number](replace(choice, chunks=spread_few(own)))
             chosen.setdefault(number, await self.call(worker, ask, reply))
 
         able = [worker.hello.name for worker in _fastest(self.workers.live, chunks, self._lineage)]

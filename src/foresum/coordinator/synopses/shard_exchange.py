@@ -126,7 +126,7 @@ class Exchange:
         """The span loses the chunks that cannot be read or are refused."""
         self.rows = self._size = 0
         self._batches, self._most_direct = batches, most_direct
-        self._starts = list(accumulate(map(len, batches), initial=0))
+        self._starts = list(accumulate((len(batch) * span.fan for batch in batches), initial=0))
         self._teams = [_Team(span.chunks)]
         self._mending: asyncio.Task[None] | None = None
         self._stored = defaultdict[str, list[str]](list)
@@ -176,8 +176,8 @@ class Exchange:
             is_bundle = len(some) > 1 and some[0] in bundler
             build, columns = self._crew.build, self.span.columns
             views = {} if is_bundle else crew.piggyback.views_for(some)
-            rest = self._sharding, columns, shards, views, self.span.rollup
-            return calls.Deal(build, table.layout, some, is_bundle, *rest)
+            rest = self._sharding, columns, shards, views
+            return calls.Deal(build, table.layout, some, is_bundle, *rest).of_span(self.span)
 
         def collect(some: list[Chunk], worker: Worker, parcels: calls.Parcels) -> None:
             if not parcels.is_refused:

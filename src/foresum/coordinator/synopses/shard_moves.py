@@ -61,11 +61,12 @@ def moves_for(
         for shard, names in enumerate(shards.holders)
     ]
     count, moves = shards.sharding.count, []
+    counts = Counter(shard for _, shard in shards.segments.values())
     size = sum(span.size for span in shards.all_spans) // count
     seed, files = int(shards.sharding.name, 36), (chunk.holders for chunk in chunks)
     for shard, new in enumerate(place_shards(count, sites, seed, before, files, wanted)):
         old = shards.holders[shard]
-        if not new or (len(found[shard]) < len(shards.all_spans) and disks.keys().isdisjoint(old)):
+        if not new or (len(found[shard]) < counts[shard] and disks.keys().isdisjoint(old)):
             continue
         new = old if set(new) == set(old) else new
         fetches = {name: lacking for name in new if (lacking := lacks(name, shard))}

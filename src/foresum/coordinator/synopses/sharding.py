@@ -29,7 +29,6 @@ from foresum.model.table import Chunk, Table
 from foresum.synopses.samples.calls import KeepPacks
 from foresum.synopses.shards.building import calls
 from foresum.synopses.shards.building.upkeep import Stored
-from foresum.synopses.shards.rollups.choosing import neighbours
 
 T = TypeVar("T")
 
@@ -84,7 +83,7 @@ class PoolShards:
         def ask(own: Choice) -> calls.ChooseRollups:
             return calls.ChooseRollups(self._crew.build, own, lesson)
 
-        work = self._crew.choose(chunks, choice, [ask], list[ShardedRollup], neighbours)
+        work = self._crew.choose(chunks, choice, [ask], list[ShardedRollup])
         (chosen,) = self._wait(work)
         return [each for each, *_ in lesson.present] if chosen is None else chosen
 
@@ -173,7 +172,8 @@ class _Making:
     ) -> None:
         self._crew, self._live, self._full = crew, crew.workers.live, full
         self._shards, self._id = shards, partial(shards.sharding.segment_id, span.name)
-        self._rows = span.rows / shards.sharding.count + 1
+        self._all = span.shards_of(shards.sharding)
+        self._rows = span.rows / len(self._all) + 1
         self._homes, self.holders, self._lane = homes, homes.holders, lane_for(crew, span)
         self._batches: list[_Batch] = []
         self._copies = defaultdict[int, list[Worker]](list)
@@ -181,7 +181,7 @@ class _Making:
 
     async def plan(self, only: list[int] | None, cost: float) -> list[_Batch]:
         """Shares out the writing of these shards, or of all, so that holders end together."""
-        wanted, live = only or list(range(len(self.holders))), self._live
+        wanted, live = only or self._all, self._live
         await self._place(wanted)
         homes, rows, writers = self._homes, self._rows, dict[int, str]()
 

@@ -219,6 +219,14 @@ class RollupRead(Struct, frozen=True, tag=True):
     """By pack, those of the chunks that any worker can check to be unchanged, with a `stat`."""
 
 
+class TotalledSpan(Struct, frozen=True, array_like=True):
+    name: str
+    chunks: ChunkSet
+    """These are whole blocks of the span."""
+    shards: ChunkSet
+    """These have all their rows."""
+
+
 class ShardedTotals(Struct, frozen=True):
     """The rows of a sharded rollup that stand for some chunks."""
 
@@ -227,10 +235,16 @@ class ShardedTotals(Struct, frozen=True):
     derivations: list[Derivation]
     columns: tuple[Column, ...]
     """The job reads these of its segments."""
-    spans: tuple[str, ...]
-    chunks: ChunkSet
-    """These are whole blocks of the spans."""
+    spans: tuple[TotalledSpan, ...]
     program: bytes = b""
+
+    @property
+    def chunks(self) -> ChunkSet:
+        return ChunkSet().union(*(span.chunks for span in self.spans))
+
+    @property
+    def shards(self) -> ChunkSet:
+        return ChunkSet().union(*(span.shards for span in self.spans))
 
 
 class ShardRead(Struct, frozen=True, tag=True):

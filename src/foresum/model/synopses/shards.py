@@ -7,7 +7,7 @@ catalog lists shards and spans, never segments: their ids follow from the two.
 from array import array
 from collections.abc import Iterable, Sequence, Set
 from functools import cached_property
-from itertools import chain, product
+from itertools import chain
 from math import inf
 
 import numpy as np
@@ -73,7 +73,7 @@ def segment_id(generation: str, span: str, shard: int) -> str:
 
 
 class Span(Struct, frozen=True):
-    """A span has one segment in every shard, even if that has no rows."""
+    """A span of the table's own rows has one segment in every shard, even if that is empty."""
 
     name: str
     """The name is letters and digits, and is never used again."""
@@ -98,8 +98,16 @@ class Span(Struct, frozen=True):
     """If this is set, it has the rollup's rows, and `shed` names the columns that are all zero."""
     blocks: tuple[ChunkSet, ...] = ()
     """A rollup's rows are added up in each of these sets. Their `_chunk` is the set's least."""
+    homes: tuple[tuple[int, ...], ...] = ()
+    """For each block, the few shards that have its rows. The span has no segment in any other."""
     starts: tuple[int | None, ...] = ()
     """While it is dealt, each block has a round second here that lies within it, if any does."""
+    fan: int = 1
+    """A segment's rows are dealt in so many parts, each of which is added up by itself."""
+
+    def shards_of(self, sharding: Sharding) -> list[int]:
+        """Gives the shards in which it has a segment."""
+        return sorted(set(chain(*self.homes)) if self.rollup else range(sharding.count))
 
 
 class Design(Struct, frozen=True):
@@ -118,7 +126,7 @@ class Design(Struct, frozen=True):
 
 
 class ShardedRollup(Struct, frozen=True, dict=True):
-    """A rollup of whole days or hours, whose rows are dealt among the shards by their keys' hash.
+    """A rollup of whole days or hours, each of which is dealt among a few of the shards.
 
     Its segments lie beside those of the table's own rows. See `synopses.shards.rollups`.
     """
@@ -129,6 +137,8 @@ class ShardedRollup(Struct, frozen=True, dict=True):
     """These are its segments' columns: the keys, and then the state."""
     dealt: float = 1.0
     """Chunks that are rolled up alone are expected to keep this share of their rows."""
+    kept: float = 1.0
+    """Whole blocks are expected to keep this share."""
     spans: tuple[Span, ...] = ()
     refused: ChunkSet = field(default_factory=ChunkSet)
     """These chunks have a total that its columns cannot hold."""
@@ -219,7 +229,7 @@ class Shards(Struct, frozen=True, dict=True):
 
     @property
     def all_spans(self) -> list[Span]:
-        """These are its own and its rollups'. Each has a segment on every shard's holders."""
+        """These are its own and its rollups'."""
         return [*self.spans, *(span for each in self.rollups for span in each.spans)]
 
     @cached_property
@@ -272,5 +282,5 @@ class Shards(Struct, frozen=True, dict=True):
     @cached_property
     def segments(self) -> dict[str, tuple[str, int]]:
         """By the id of each segment, its span's name and its shard."""
-        pairs = product((span.name for span in self.all_spans), range(self.sharding.count))
+        pairs = ((s.name, shard) for s in self.all_spans for shard in s.shards_of(self.sharding))
         return {self.sharding.segment_id(*pair): pair for pair in pairs}

@@ -93,6 +93,10 @@ class ShardReads(RacingSet):
         self._inline_rows = 0
         self.total = self.catalog.sharding.count if path else 0
         self.add(range(self.total))
+        if blank := self.path.blank:
+            self._count_done(blank)
+        self._places = {shard: n for n, shard in enumerate(self.waiting)} if blank else None
+        """The shards that are read, by their turns at checking the files."""
 
     @property
     def catalog(self) -> Shards:
@@ -145,11 +149,14 @@ class ShardReads(RacingSet):
         shards = BitMap(shards_in(run.chunks))
         if len(shards) < len(run.chunks) or not shards <= self.wanted - self.done:
             return False
-        self.runs.take(run)
-        self.done |= shards
-        self.waiting -= shards
+        self._count_done(run)
         self._drop_needless(shards)
         return True
+
+    def _count_done(self, run: Run | Held) -> None:
+        self.runs.take(run)
+        self.done |= (shards := BitMap(shards_in(run.chunks)))
+        self.waiting -= shards
 
     def forget(self, worker: str) -> None:
         """Read again the shards whose runs that worker held, unless the stage has those."""
@@ -239,13 +246,15 @@ class ShardReads(RacingSet):
     def task(self, splits: list[int], machine: Machine) -> ShardRead:
         read, source, count = self.path.read, self._context.source, len(splits)
         ids = self.chunks.to_array() if checks_files(source, len(self.chunks)) else ()
+        turns = [self._places[shard] for shard in splits] if self._places else splits
+        step = len(self._places) if self._places else self.total
         return replace(
             read,
             shards=splits,
             is_apart=splits[0] in self._apart,
             digest=self.catalog.sharding if splits[0] in self._asked else None,
             inline_rows=self._inline_rows,
-            files=[source.table.by_id[id] for s in splits if ids for id in ids[s :: self.total]],
+            files=[source.table.by_id[id] for turn in turns if ids for id in ids[turn::step]],
             size=count * read.size,
             rows=count * read.rows,
             work=self.cost(0),

@@ -33,8 +33,9 @@ PACK_OVERHEAD = 8000
 LEAST_IMPROVEMENT = 0.04
 FIXED_ROWS, MOST_FIXED = 500_000, 0.01
 """Any job costs as much as a scan of so many rows, but at most this share of a small table's."""
-SHARD_WORK = 0.2
-"""A read of shards costs this share of a scan of their files."""
+SHARD_WORK, SHARD_CALLS = 0.2, 0.025
+"""A read of shards costs this share of a scan of their files. To call all their holders costs the
+second share, however few chunks are read."""
 WINDOW_SECONDS, MERGING = 2 * 86_400, 0.7
 """Merged rows serve a window in spans of about this width. A merge of n chunks that follow each
 other in time divides their rows by n to this power."""
@@ -126,8 +127,9 @@ def _prices(choice: Choice, ratios: Mapping[Shape, float]) -> Prices:
         merged = min(min(shape.width, WINDOW_SECONDS) / max(span, 1.0), chunks / 16)
         return float(ratios[shape] * tuning.row_work / max(merged, 1.0) ** MERGING)
 
-    unaided = SHARD_WORK if choice.rows >= tuning.least_sharded_rows else 1.0
-    return Prices(min(FIXED_ROWS / choice.rows, MOST_FIXED), unaided, {s: read(s) for s in ratios})
+    prices = Prices(min(FIXED_ROWS / choice.rows, MOST_FIXED), 1.0, {s: read(s) for s in ratios})
+    has_shards = choice.rows >= tuning.least_sharded_rows
+    return prices._replace(unaided=SHARD_WORK, calls=SHARD_CALLS) if has_shards else prices
 
 
 def _trial_size(

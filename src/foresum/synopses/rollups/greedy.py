@@ -3,12 +3,13 @@
 A job's cost is the square root of the share of a full scan that it still needs. That lies between
 the pool's load, which a few long jobs decide, and the time that most analysts wait.
 
-A move adds a rollup, or measures to one that has been picked, and the best move is made until the
-budget is spent. A rollup that later picks have made nearly useless then gives its bytes back.
+A move adds a rollup, or measures or keys to one that has been picked, and the best move is made
+until the budget is spent. A rollup that later picks have made nearly useless then gives its bytes back.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -35,6 +36,9 @@ class Shape(NamedTuple):
     width: int
 
 
+Picks = dict[Shape, Measures]
+
+
 class Prices(NamedTuple):
     """Each is a share of a scan of all the table's files."""
 
@@ -46,6 +50,8 @@ class Prices(NamedTuple):
     """A read of a whole rollup costs this."""
     row_bytes: float = ROW_BYTES
     """This alone is no share, but what a stored row takes beside its keys and measures."""
+    calls: float = 0.0
+    """A job that no rollup serves costs this too, however little it reads."""
 
 
 @dataclass
@@ -63,6 +69,10 @@ class _Candidate:
     def size(self, measures: Measures) -> float:
         return self.base + sum(self.sizes[measure] for measure in measures)
 
+    def serves(self, measures: Measures) -> npt.NDArray[np.bool_]:
+        """Says for each of its jobs whether these would do."""
+        return np.array([need <= measures for need in self.needs], bool)[self.need]
+
 
 class Chooser:
     def __init__(
@@ -78,7 +88,7 @@ class Chooser:
         self._weights = np.array(list(weights.values()))
         self._is_asked = np.array([bool(demand.table) for demand in demands])
         self._shares = np.array([demand.share for demand in demands])
-        self._unaided = np.sqrt(self._shares * prices.unaided + 2 * prices.fixed)
+        self._unaided = np.sqrt(self._shares * prices.unaided + prices.calls + 2 * prices.fixed)
         self._keys, self._key_of = _numbered([frozenset(demand.keys) for demand in demands])
         self._aggregates, self._aggregates_of = _numbered([d.aggregates for d in demands])
         self._left = {
@@ -97,27 +107,33 @@ class Chooser:
         """It leaves out the jobs that are only guessed from the columns."""
         return float((self._weights * self._is_asked) @ self._costs(picks))
 
+    def saving(self, picks: Mapping[Shape, Measures], shape: Shape, least_ratio: float) -> float:
+        """The work that one of the picks saves, in the jobs that it makes so many times cheaper."""
+        others = {each: measures for each, measures in picks.items() if each != shape}
+        before, after = self._costs(others) ** 2, self._costs(picks) ** 2
+        return float(self._weights @ ((before - after) * (before >= least_ratio * after)))
+
     def size(self, picks: Mapping[Shape, Measures]) -> float:
         return sum(self._candidates[shape].size(measures) for shape, measures in picks.items())
 
-    def choose(self, budget: float, most: int) -> dict[Shape, Measures]:
+    def choose(self, budget: float, most: int) -> Picks:
         """The most useful first. `budget` is in bytes for each row of the table."""
         tries = [self._fill(budget, most, toll * budget / most) for toll in TOLLS]
         picks = min(tries, key=self.cost)
         losses = self._losses(picks)
         return dict(sorted(picks.items(), key=lambda p: -losses[p[0]] / self.size(dict([p]))))
 
-    def _fill(self, budget: float, most: int, toll: float) -> dict[Shape, Measures]:
-        picks: dict[Shape, Measures] = {}
+    def _fill(self, budget: float, most: int, toll: float) -> Picks:
+        picks: Picks = {}
         least = LEAST_GAIN * self.cost({})
         for _ in range(3):
             while move := self._best_move(picks, budget - self.size(picks), most, least, toll):
-                picks |= move
+                picks = move
             while picks and min((losses := self._losses(picks)).values()) < least:
                 del picks[min(losses, key=losses.__getitem__)]
         return picks
 
-    def _losses(self, picks: dict[Shape, Measures]) -> dict[Shape, float]:
+    def _losses(self, picks: Picks) -> dict[Shape, float]:
         now = self.cost(picks)
         return {s: self.cost({t: m for t, m in picks.items() if t != s}) - now for s in picks}
 
@@ -125,15 +141,23 @@ class Chooser:
         costs: Floats = self._unaided.copy()
         for shape, measures in picks.items():
             each = self._candidates[shape]
-            served = np.array([need <= measures for need in each.needs], bool)[each.need]
+            served = each.serves(measures)
             jobs = each.jobs[served]
             costs[jobs] = np.minimum(costs[jobs], each.costs[served])
         return costs
 
-    def _best_move(
-        self, picks: dict[Shape, Measures], room: float, most: int, least: float, toll: float
-    ) -> dict[Shape, Measures]:
-        costs, best, move = self._costs(picks), 0.0, {}
+    def _best_move(self, picks: Picks, room: float, most: int, least: float, toll: float) -> Picks:
+        """Gives the picks after the move that gains most for each byte, or none."""
+        costs = self._costs(picks)
+        moves = chain(
+            self._additions(picks, costs, room, most, least, toll),
+            self._widenings(picks, costs, room, least),
+        )
+        return max(moves, default=(0.0, {}), key=lambda move: move[0])[1]
+
+    def _additions(
+        self, picks: Picks, costs: Floats, room: float, most: int, least: float, toll: float
+    ) -> Iterator[tuple[float, Picks]]:
         for shape, each in self._candidates.items():
             is_new = shape not in picks
             if is_new and (len(picks) >= most or each.base > room):
@@ -147,10 +171,25 @@ class Chooser:
                 more = measures | each.needs[place]
                 if (size := each.size(more) - spent) <= room:
                     measures, gain = more, gain + gains[place]
-                    worth = gain / (size + toll * is_new + 1e-9)
-                    if worth > best and (gain >= least or not is_new):
-                        best, move = worth, {shape: measures}
-        return move
+                    if gain >= least or not is_new:
+                        yield gain / (size + toll * is_new + 1e-9), picks | {shape: measures}
+
+    def _widenings(
+        self, picks: Picks, costs: Floats, room: float, least: float
+    ) -> Iterator[tuple[float, Picks]]:
+        """A pick gives its place and its measures to a rollup with more keys, or finer buckets."""
+        now = float(self._weights @ costs)
+        for old, measures in picks.items():
+            others = {shape: own for shape, own in picks.items() if shape != old}
+            without, freed = self._costs(others), self._candidates[old].size(measures)
+            lost = float(self._weights @ without) - now
+            for shape, each in self._candidates.items():
+                if shape in picks or not _is_within(old, shape):
+                    continue
+                if (size := each.size(measures) - freed) <= room:
+                    saved = np.maximum(without[each.jobs] - each.costs, 0) * each.serves(measures)
+                    if (gain := self._weights[each.jobs] @ saved - lost) >= least / 4:
+                        yield gain / max(size, 1e-9), others | {shape: measures}
 
     def _candidate(
         self,
@@ -167,10 +206,15 @@ class Chooser:
         jobs = np.flatnonzero(fits)
         left, shares = self._left[shape[1:]][jobs], self._shares[jobs]
         fixed, read = self._prices.fixed, self._prices.reads[shape]
-        work = fixed + left + fixed * (left > 0) + (shares - left) * read
+        work = fixed + left + fixed * (left > 0) + np.maximum(shares - left, 0) * read
         base = overhead + ratio * (self._prices.row_bytes + KEY_BYTES * len(shape.keys))
         need = need_of[self._aggregates_of[jobs]]
         return _Candidate(jobs, np.sqrt(work), need, needs, sizes, base)
+
+
+def _is_within(shape: Shape, wider: Shape) -> bool:
+    has_buckets = shape.bucketed in ("", wider.bucketed) and wider.width <= shape.width
+    return has_buckets and shape.keys <= wider.keys
 
 
 def left_by(demand: Demand, shape: Shape, measures: Measures) -> float:

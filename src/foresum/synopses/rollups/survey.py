@@ -29,7 +29,8 @@ MOST_CELLS, MEASURED_ROWS = 48_000_000, 65_536
 """The hashes that are kept of all chunks together, and the rows that a measure is tried on."""
 THINNING, COMPARED_ROWS, MEASURED_AT_ONCE = 8, 30_000, 64
 FEW_GROUPS = 64
-"""If thinning leaves fewer, all are counted."""
+PROJECTED_THINNINGS = (32, 4000), (THINNING, FEW_GROUPS), (1, 0)
+"""Each is tried until one leaves so many groups."""
 ROW_BYTES, KEY_BYTES, COUNT_BYTES = 1.0, 0.15, 0.6
 """What a stored row takes for its count and place, for each key, and for one more count."""
 
@@ -42,12 +43,18 @@ class Survey:
         layout: Layout,
         chunks: list[Chunk],
         keys: list[str],
+        sample: pa.Table | None = None,
     ) -> None:
-        """`keys` is the SQL of all that may be grouped by."""
+        """`keys` is the SQL of all that may be grouped by. They are tried on the `sample`, if there
+        is one, and then only measures are tried on the chunks."""
         self._engine, self._source, self._layout, self._chunks = engine, source, layout, chunks
         hashed = [f"(hash({sql}, {i}) >> 32)::UINTEGER AS h{i}" for i, sql in enumerate(keys)]
         most = MOST_CELLS // len(chunks) // max(len(keys), 1)
-        tables = [self._select(chunk, ", ".join([*hashed, "true"]), most) for chunk in chunks]
+        outputs = ", ".join([*hashed, "true"])
+        if sample is None:
+            tables = [self._select(chunk, outputs, most) for chunk in chunks]
+        else:
+            tables = [engine.query(f"SELECT {outputs} FROM _sample AS t", _sample=sample)]
         self.rows = max(1, sum(map(len, tables)))
         self._hashes = [
             {key: table[i].to_numpy() for i, key in enumerate(keys)} for table in tables
@@ -61,15 +68,10 @@ class Survey:
             self._known[keys] = self._known.get(keys, 0) + (_count(hashes) if keys else 1)
         return {each: min(1.0, self._known[each] / self.rows) for each in sets}
 
-    def pool(self) -> None:
-        """From now on the chunks are taken as one."""
-        parts, self._known = self._hashes, {}
-        self._hashes = [{k: np.concatenate([own.pop(k) for own in parts]) for k in [*parts[0]]}]
-
     def projected(
         self, sets: Iterable[frozenset[str]], counts: list[float]
     ) -> dict[frozenset[str], list[float]]:
-        """As `ratios` of a pooled survey, if it had each of these numbers of rows."""
+        """As `ratios` of a sample, if it had each of these numbers of rows."""
         return {
             keys: [min(1.0, groups / max(count, 1)) for groups, count in pairs]
             for keys, hashes in self._sums(set(sets))
@@ -173,9 +175,10 @@ def _projected(hashes: Hashes, growths: np.ndarray) -> list[float]:
     New ones come at the rate of those that were met once. That number grows as a falling power of
     the rows. Those that were met twice reveal the power, and those met three times its fall.
     """
-    thin, factor = np.compress(hashes < 2**32 // THINNING, hashes), THINNING
-    if len(sizes := np.unique(thin, return_counts=True)[1]) < FEW_GROUPS:
-        sizes, factor = np.unique(hashes, return_counts=True)[1], 1
+    for factor, least in PROJECTED_THINNINGS:
+        thin = np.compress(hashes <= (2**32 - 1) // factor, hashes)
+        if len(sizes := np.unique(thin, return_counts=True)[1]) >= least:
+            break
     once, twice, thrice = (int(np.count_nonzero(sizes == times)) for times in (1, 2, 3))
     power = 1 - 2 * twice / (once + 1)
     fall = (

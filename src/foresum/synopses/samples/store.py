@@ -65,7 +65,7 @@ class _Cache:
 
 class PackStore:
     def __init__(self, folder: Path, memory_mb: int = 768) -> None:
-        self._folder, self._limit = folder, memory_mb << 20
+        self.folder, self._limit = folder, memory_mb << 20
         folder.mkdir(parents=True, exist_ok=True)
         for unfinished in folder.glob(f"*{DRAFT}"):
             unfinished.unlink()
@@ -136,7 +136,7 @@ class PackStore:
     def receiving(self, pack_id: str) -> Iterator[Path]:
         """A path at which to write another worker's pack or segment. Raises `DiskFull`."""
         try:
-            self._folder.mkdir(exist_ok=True)
+            self.folder.mkdir(exist_ok=True)
             with drafted(self.path(pack_id)) as draft:
                 yield draft
         except OSError as error:
@@ -154,7 +154,7 @@ class PackStore:
 
     def save(self, pack_id: str, data: bytes | memoryview) -> None:
         """Hold a pack on disk. It is not synced: a torn one fails its checksum and is rebuilt."""
-        self._folder.mkdir(exist_ok=True)
+        self.folder.mkdir(exist_ok=True)
         with drafted(self.path(pack_id)) as draft:
             draft.write_bytes(filed(pack_id, data))
         self.register(pack_id)
@@ -236,7 +236,7 @@ class PackStore:
             yield rows
 
     def _list(self) -> set[str]:
-        names = [entry.name for entry in os.scandir(self._folder)] if self._folder.is_dir() else []
+        names = [entry.name for entry in os.scandir(self.folder)] if self.folder.is_dir() else []
         return {name.removesuffix(SUFFIX) for name in names if name.endswith(SUFFIX)}
 
     def _source(self, pack_id: str) -> Path | Shared:
@@ -259,4 +259,4 @@ class PackStore:
     def path(self, pack_id: str) -> Path:
         if not pack_id.isalnum():
             raise NotFound(f"{pack_id!r} is no pack's id")
-        return self._folder / f"{pack_id}{SUFFIX}"
+        return self.folder / f"{pack_id}{SUFFIX}"

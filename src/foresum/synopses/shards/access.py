@@ -10,17 +10,18 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from foresum.engine import Engine
-from foresum.fold import floor_of, race_of
+from foresum.fold import empty, floor_of, race_of
 from foresum.model import costs
 from foresum.model.codec import ChunkSet
 from foresum.model.messages.tasks import RollupRead, ShardRead
 from foresum.model.plan import Plan
 from foresum.model.shortcuts import PRUNING
+from foresum.model.snapshot import Run
 from foresum.model.sql.types import FLOATS
 from foresum.model.synopses.rollup import Footprint
 from foresum.model.synopses.shards import Shards, Span
 from foresum.model.table import BYTE_SECONDS, OPENING_BYTES, Layout
-from foresum.model.units import places_of
+from foresum.model.units import places_of, shards_in, units_of
 from foresum.sql import Expr, read_expressions
 from foresum.sql.expressions.ends import only_column
 from foresum.sql.expressions.expression import column, conjuncts
@@ -44,13 +45,13 @@ WARM_ROWS, COLD_ROW_CPU = 5_000_000, 1e-7
 BYTE_CPU = 6e-9
 """Most classes of machine read a byte in the time that they compute for so long."""
 LEAST_SAVING = 1.5
-"""A sharded rollup is read if the other ways would cost so many times as much."""
+"""A sharded rollup is read if the other ways would cost so many times as much, but for calls."""
 WHOLE_CALL_CPU = costs.SHARD_CALL_CPU + costs.QUERY_CPU
 Conditions = Sequence[tuple[str, str]]
 
 
 class ShardPath(NamedTuple):
-    """A job counts some of its chunks by reading every shard."""
+    """A job counts some of its chunks by reading every shard that has rows or totals of them."""
 
     chunks: ChunkSet
     read: ShardRead
@@ -60,6 +61,8 @@ class ShardPath(NamedTuple):
     """The seconds of a full core that one shard should take."""
     files_cpu: float
     """The same, for scanning all the chunks' files instead."""
+    blank: Run | None = None
+    """This is the run of the shards that have nothing for the job. They are not read."""
 
 
 def footprint(inquiry: Inquiry, unrolled: ChunkSet) -> Footprint | None:
@@ -106,7 +109,7 @@ def choose(
 
 
 def offer_of_totals(inquiry: Inquiry, fit: Fit, left: ChunkSet) -> sharded.Offer | None:
-    """Gives the best of the sharded rollups, if these chunks are worth a call to every holder."""
+    """Gives the best of the sharded rollups, unless these chunks are few enough to scan."""
     shards = inquiry.synopsis.shards
     if not (shards and shards.rollups and SHARDS.applies_to(inquiry.plan)):
         return None
@@ -115,15 +118,10 @@ def offer_of_totals(inquiry: Inquiry, fit: Fit, left: ChunkSet) -> sharded.Offer
 
 
 def edge(inquiry: Inquiry, wanted: ChunkSet, conditions: Conditions) -> ShardPath | None:
-    """As `choose`, for a job that calls every holder anyway. It lists no pruned chunk."""
-    shards = inquiry.synopsis.shards
-    assert shards
-    spans = [s for s in shards.serving(inquiry.plan.columns) if s.chunks.intersect(wanted)]
-    if not spans:
+    """As `choose`, for what a sharded rollup leaves. It lists no pruned chunk."""
+    if not (path := choose(inquiry, wanted, conditions)[0] if wanted else None):
         return None
-    chunks = wanted & ChunkSet().union(*(span.chunks for span in spans))
-    path = _path(inquiry, shards, spans, chunks, _named(conditions))
-    return path._replace(read=replace(path.read, chunks=chunks, sole_key=""))
+    return path._replace(read=replace(path.read, chunks=path.chunks, sole_key=""))
 
 
 def with_totals(
@@ -132,11 +130,15 @@ def with_totals(
     """Gives the path that counts the offer's chunks, and those of the `edge` from their rows."""
     shards = inquiry.synopsis.shards
     assert shards
-    totals, (rows, size, cpu) = sharded.take(inquiry, shards, offer, _named(conditions))
+    totals, effort = sharded.take(inquiry, shards, offer, _named(conditions))
+    count, blank = shards.sharding.count, None
+    if idle := ChunkSet() if edge else ChunkSet(range(count)) - totals.shards:
+        blank = Run(units_of(idle), empty(inquiry.engine, inquiry.plan).state)
+    rows, size, cpu = (each * count / (count - len(idle)) for each in effort)
     read = edge.read if edge else ShardRead(shards.sharding.name, (), ChunkSet())
     read = replace(read, totals=totals, size=read.size + int(size), rows=read.rows + int(rows))
-    chunks = offer.chunks & inquiry.wanted | read.chunks
-    return ShardPath(chunks, read, cpu + (edge.cpu if edge else 0.0), _files_cpu(inquiry, chunks))
+    chunks, cpu = offer.chunks & inquiry.wanted | read.chunks, cpu + (edge.cpu if edge else 0.0)
+    return ShardPath(chunks, read, cpu, _files_cpu(inquiry, chunks), blank)
 
 
 def is_better(
@@ -147,13 +149,17 @@ def is_better(
     Each path comes with the chunks that the other rollups leave beside it.
     """
 
-    def seconds(own: ShardPath | None, chunks: ChunkSet) -> float:
+    def seconds(own: ShardPath | None, chunks: ChunkSet, margin: float) -> float:
         files = _files_cpu(inquiry, chunks - own.chunks if own else chunks)
-        return files + (count * max(own.cpu, own.read.size * BYTE_CPU) if own else 0.0)
+        if not own:
+            return files
+        count = shards.sharding.count - len(shards_in(own.blank.chunks) if own.blank else ())
+        calls = min(count, len(shards.held)) * WHOLE_CALL_CPU
+        return calls + margin * (files + count * max(own.cpu, own.read.size * BYTE_CPU))
 
     assert inquiry.synopsis.shards
-    count = inquiry.synopsis.shards.sharding.count
-    return LEAST_SAVING * seconds(path, rest) <= seconds(usual, left)
+    shards = inquiry.synopsis.shards
+    return seconds(path, rest, LEAST_SAVING) <= seconds(usual, left, 1.0)
 
 
 def _named(conditions: Conditions) -> set[str]:

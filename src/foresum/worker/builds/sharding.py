@@ -105,6 +105,20 @@ def _write(
     return facts
 
 
+def _add_up(
+    engine: Engine, staging: Staging, call: calls.Write, path: Path, own: LocalPiece
+) -> int:
+    with storing(staging, call.build, "shards"):
+        return writer.add_up_part(engine, path, call.span, (data for _, data in own.parts()))
+
+
+def _write_totals(
+    _: Engine, staging: Staging, call: calls.Write, path: Path, parts: list[Path], dealt: int
+) -> Facts:
+    with storing(staging, call.build, "shards"):
+        return writer.write_totals(path, call.span, parts, dealt)
+
+
 def _merge(
     engine: Engine, staging: Staging, call: calls.Merge, parts: list[Path], path: Path
 ) -> Facts:
@@ -159,7 +173,7 @@ class ShardBuilder:
     async def _choose_rollups(self, link: Link, call: calls.ChooseRollups) -> list[ShardedRollup]:
         self._builds.join(link, call.build)
         host, size = self._host, sum(chunk.size for chunk in call.choice.chunks)
-        args = host.source, call.choice, call.lesson
+        args = host.source, call.choice, call.lesson, self._store.folder
         return await host.background(choose_rollups, *args, reads=size)
 
     async def _deal(self, link: Link, call: calls.Deal) -> calls.Parcels:
@@ -189,7 +203,8 @@ class ShardBuilder:
             if failed:
                 return calls.Written(failed=failed)
             async with self._turn:
-                facts = await self._write_fetched(call, written, fetched)
+                write = self._total_fetched if call.span.rollup else self._write_fetched
+                facts = await write(call, written, fetched)
         return await asyncio.to_thread(_written, dict(zip(call.shards, facts, strict=True)))
 
     async def _write_fetched(
@@ -209,6 +224,29 @@ class ShardBuilder:
                 facts += await self._host.background(_write, staging, call, some)
                 for path in some:
                     self._store.register(path.stem)
+        return facts
+
+    async def _total_fetched(
+        self, call: calls.Write, written: set[str], fetched: list[LocalPiece]
+    ) -> list[Facts]:
+        """A rollup's segment may have been dealt far more rows than memory holds."""
+        parts, count = _interleaved(fetched, call.sources.parts.first), len(fetched)
+        run, staging, fan, facts = self._host.background, self._builds.staging, call.span.fan, []
+        for place, shard in enumerate(call.shards):
+            id, paths, dealt = call.sharding.segment_id(call.span.name, shard), list[Path](), 0
+            try:
+                for slot in range(place * fan, (place + 1) * fan):
+                    await self._builds.give_way()
+                    paths.append(self._parcels(call.build).create())
+                    own = parts.select(Parts(slot * count, (slot + 1) * count))
+                    dealt += await run(_add_up, staging, call, paths[-1], own)
+                with self._builds.adding(call.build, written, id):
+                    path = self._store.path(id)
+                    facts.append(await run(_write_totals, staging, call, path, paths, dealt))
+                    self._store.register(id)
+            finally:
+                for path in paths:
+                    path.unlink(missing_ok=True)
         return facts
 
     @asynccontextmanager

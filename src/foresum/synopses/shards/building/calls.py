@@ -2,7 +2,9 @@
 
 import pyarrow as pa
 from msgspec import Struct
+from msgspec.structs import replace
 
+from foresum.model.codec import ChunkSet
 from foresum.model.pieces import Parts
 from foresum.model.synopses.rollup import Footprint, Rollup
 from foresum.model.synopses.shards import Design, Facts, ShardedRollup, Sharding, Span
@@ -39,7 +41,14 @@ class RollupLesson(Struct, frozen=True):
 
     time: Column | None
     block_rows: dict[int, float]
-    """By width of bucket, the rows that are added up in one."""
+    """By width of bucket, the widest first, the rows that are added up in one."""
+    sample: list[tuple[ChunkSet, int]]
+    """Candidates are sized on some of these widest blocks, each of which has so many rows."""
+    blocks: dict[int, list[ChunkSet]]
+    """By width, the blocks that those consist of."""
+    spans: list[Span]
+    """These spans of the table's own rows have them."""
+    holders: int
     present: list[tuple[ShardedRollup, float, float]]
     """Each comes without its spans, but with its rows and its bytes for each row of the table."""
     room: float
@@ -48,7 +57,10 @@ class RollupLesson(Struct, frozen=True):
 
 
 class ChooseRollups(Struct, frozen=True):
-    """Reply: a list of `ShardedRollup` with no spans, the most useful first."""
+    """Choose by the segments that this worker has.
+
+    Reply: a list of `ShardedRollup` with no spans, the most useful first.
+    """
 
     build: str
     choice: Choice
@@ -82,6 +94,16 @@ class Deal(Struct, frozen=True):
     """These are derived from the same reading and staged, as by `ReadChunk`."""
     rollup: Rollup | None = None
     """If this is set, each chunk's rows of it are dealt in place of the chunk's own."""
+    homes: dict[int, tuple[int, ...]] = {}
+    """Those go only to these shards, by the chunk's id."""
+    fan: int = 1
+    """Each shard has so many parts in a row."""
+
+    def of_span(self, span: Span) -> "Deal":
+        ids = ChunkSet(chunk.id for chunk in self.chunks)
+        pairs = zip(span.blocks, span.homes, strict=True)
+        homes = {id: shards for block, shards in pairs for id in block & ids}
+        return replace(self, rollup=span.rollup, homes=homes, fan=span.fan)
 
 
 class Parcels(Struct, frozen=True):

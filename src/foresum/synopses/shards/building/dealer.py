@@ -64,9 +64,9 @@ class _Dealer:
         self._call, self._put, self._chunk = call, put, call.chunks[0]
         self.columns = [column.name for column in call.columns]
         shards = np.frombuffer(call.shards, np.uint16)
-        self._parts = len(shards)
-        self._slots = np.full(call.sharding.count, self._parts, np.uint32)
-        self._slots[shards] = np.arange(self._parts)
+        self._parts, fan = len(shards) * call.fan, call.fan
+        self._slots = np.full(call.sharding.count * fan, self._parts, np.uint32)
+        self._slots.reshape(-1, fan)[shards] = np.arange(self._parts).reshape(-1, fan)
         self._most_rows = min(PARCEL_ROWS, PARCEL_CELLS // (len(self.columns) + 2))
         self._done = Parcels()
         self._begin_parcel()
@@ -98,7 +98,10 @@ class _Dealer:
         self._append(shards, vectors)
 
     def add_totals(self, shards: np.ndarray, rows: pa.Table) -> None:
-        """The rows have `_chunk`, and the call's columns but for those that are all zero."""
+        """The rows have `_chunk`, and the call's columns but for those that are all zero.
+
+        `shards` has each row's shard times the call's fan, plus its part there.
+        """
         if len(rows):
             named = zip(self.columns, self._texts, strict=True)
             vectors = [

@@ -19,7 +19,7 @@ from foresum.synopses.samples.store import PackStore
 from foresum.synopses.shards.building import choosing, dealer, records, writer
 from foresum.synopses.shards.building.calls import Chosen, Deal, Lesson, RollupLesson
 from foresum.synopses.shards.building.upkeep import Stored
-from foresum.synopses.shards.rollups.choosing import choose_rollups, neighbours
+from foresum.synopses.shards.rollups.choosing import choose_rollups
 
 
 class LocalShards:
@@ -41,25 +41,35 @@ class LocalShards:
     def choose_rollups(
         self, chunks: list[Chunk], choice: Choice, lesson: RollupLesson
     ) -> list[ShardedRollup]:
-        choice = replace(choice, chunks=neighbours(chunks))
-        return choose_rollups(self._engine, self._source, choice, lesson)
+        choice = replace(choice, chunks=spread_few(chunks))
+        return choose_rollups(self._engine, self._source, choice, lesson, self._store.folder)
 
     def lost(self, shards: Shards) -> set[tuple[str, int]]:
         return {shards.segments[id] for id in shards.segments.keys() - self._store.on_disk()}
 
     def deal(self, shards: Shards, span: Span, only: list[int] | None = None) -> Stored:
-        wanted = only or list(range(shards.sharding.count))
+        wanted = only or span.shards_of(shards.sharding)
         parts, refused = defaultdict[int, list[memoryview]](list), ChunkSet()
         for id in span.chunks:
             if (dealt := self._deal_chunk(shards, span, wanted, id)) is None:
                 refused |= ChunkSet([id])
             for slot, part in dealt or ():
-                parts[wanted[slot]].append(part)
+                parts[slot].append(part)
         span = replace(span, chunks=ChunkSet() if only and refused else span.chunks - refused)
         facts = {}
-        for shard in wanted if span.chunks else ():
-            path, own = self._path(shards, span, shard), parts.pop(shard, [])
-            facts[shard] = writer.write_parts(self._engine, path, shards.sharding, span, own)
+        for place, shard in enumerate(wanted if span.chunks else ()):
+            path, engine = self._path(shards, span, shard), self._engine
+            own = {
+                self._scratch / f"part{n}": parts.pop(place * span.fan + n, [])
+                for n in range(span.fan)
+            }
+            if span.rollup:
+                rows = sum(writer.add_up_part(engine, at, span, each) for at, each in own.items())
+                facts[shard] = writer.write_totals(path, span, list(own), rows)
+            else:
+                facts[shard] = writer.write_parts(
+                    engine, path, shards.sharding, span, *own.values()
+                )
             self._store.register(path.stem)
         return Stored(span.chunks, refused, facts, (("here",),) * shards.sharding.count)
 
@@ -75,7 +85,7 @@ class LocalShards:
         call = Deal(
             "", table.layout, [table.by_id[id]], False, shards.sharding, span.columns, slots
         )
-        made = dealer.deal(self._engine, self._source, replace(call, rollup=span.rollup), put)
+        made = dealer.deal(self._engine, self._source, call.of_span(span), put)
         return None if made.is_refused else [part for n in made.sizes for part in parcels[int(n)]]
 
     def merge(self, shards: Shards, span: Span, parts: Sequence[Span]) -> dict[int, Facts] | None:

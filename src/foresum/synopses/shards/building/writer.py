@@ -38,12 +38,24 @@ def write_parts(
     engine: Engine, path: Path, sharding: Sharding, span: Span, parts: Iterable[memoryview]
 ) -> Facts:
     """Writes a segment from one shard's parts of parcels."""
+    return write(path, sharding, span, from_parts(engine, span.columns, parts))
+
+
+def add_up_part(engine: Engine, path: Path, span: Span, parts: Iterable[memoryview]) -> int:
+    """Keeps one part of a rollup's segment at that path. Gives the rows that it was dealt."""
     rows = from_parts(engine, span.columns, parts)
-    if span.rollup is None:
-        return write(path, sharding, span, rows)
     totals = added_up(engine, span, rows)
-    facts = segments.write(path, totals, span.chunks, span.columns, None, span.order, span.ranged)
-    return replace(facts, merged=len(rows) - len(totals), peaks=None)
+    with pa.ipc.new_stream(str(path), totals.schema) as stream:
+        stream.write_table(totals)
+    return len(rows)
+
+
+def write_totals(path: Path, span: Span, parts: Sequence[Path], dealt: int) -> Facts:
+    """Writes a rollup's segment from what `add_up_part` has kept."""
+    tables = [pa.ipc.open_stream(pa.memory_map(str(part))).read_all() for part in parts]
+    rows = pa.concat_tables([*filter(len, tables)] or tables[:1], promote_options="permissive")
+    facts = segments.write(path, rows, span.chunks, span.columns, None, span.order, span.ranged)
+    return replace(facts, merged=dealt - len(rows), peaks=None)
 
 
 def write(path: Path, sharding: Sharding, span: Span, rows: pa.Table) -> Facts:

@@ -8,7 +8,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
-from foresum.model.messages.tasks import ShardedTotals
+from foresum.model.costs import SEGMENT_CPU
+from foresum.model.messages.tasks import ShardedTotals, TotalledSpan
 from foresum.model.shortcuts import ROLLUPS
 from foresum.model.synopses.rollup import Derivation
 from foresum.model.synopses.shards import ShardedRollup, Shards, Span
@@ -76,12 +77,12 @@ def _offer(inquiry: Inquiry, source: ShardedRollup, fit: Fit) -> Offer | None:
 def take(
     inquiry: Inquiry, shards: Shards, offer: Offer, named: Collection[str]
 ) -> tuple[ShardedTotals, Effort]:
-    """Gives the read, and what it should take in each shard."""
+    """Gives the read, and what it should take for each of the table's shards."""
     (source, derivations, spans, chunks), plan = offer, inquiry.plan
     idle = set(spans[0].shed).intersection(*(span.shed for span in spans))
     columns = tuple(each for each in source.columns if each.name not in idle)
-    names = tuple(span.name for span in spans)
-    totals = ShardedTotals(source.name, source.rollup, derivations, columns, names, chunks)
+    read = tuple(_totalled(span, chunks, inquiry.wanted) for span in spans)
+    totals = ShardedTotals(source.name, source.rollup, derivations, columns, read)
     keys, text = (
         key_names(plan, source.rollup, derivations).values(),
         rewritten(plan, totals)[0].text,
@@ -97,5 +98,13 @@ def take(
     program = translate(inquiry.engine, *rewritten(plan, totals)[1:])
     known = Summaries(inquiry.table.layout, inquiry.synopsis.summaries)
     rows, size, cpu = effort_of(plan, known, shards, spans, chunks & inquiry.wanted, named)
+    cpu -= len(spans) * SEGMENT_CPU * (1 - len(totals.shards) / shards.sharding.count)
     effort = Effort(rows, ROW_WORK * size, ROW_WORK * cpu + decoding_cpu(program, rows))
     return replace(totals, program=program), effort
+
+
+def _totalled(span: Span, chunks: ChunkSet, wanted: ChunkSet) -> TotalledSpan:
+    """A block that is all pruned adds nothing, so its shards are not read for it."""
+    pairs, own = zip(span.blocks, span.homes, strict=True), chunks & wanted
+    homes = (shard for block, shards in pairs if block.intersect(own) for shard in shards)
+    return TotalledSpan(span.name, span.chunks & chunks, ChunkSet(homes))

@@ -1,4 +1,4 @@
-"""A sharded rollup's rows: each chunk's, as they are dealt, and each shard's, once added up."""
+"""A sharded rollup's rows: each chunk's, as they are dealt, and each part's, once added up."""
 
 from collections.abc import Iterator
 
@@ -25,7 +25,7 @@ from foresum.synopses.shards.rollups.layout import in_columns, state_names
 def rolled_up(
     engine: Engine, source: ChunkSource, call: Deal
 ) -> Iterator[tuple[np.ndarray, pa.Table]]:
-    """Gives the chunks' rows in the call's columns, after their shards. Raises `Unsupported`."""
+    """Gives the chunks' rows in the call's columns, after their parts. Raises `Unsupported`."""
     rollup = call.rollup
     assert rollup
     engine.use_time_zone("UTC")
@@ -35,7 +35,17 @@ def rolled_up(
         rows, hashed = in_columns(rollup, call.columns, state), np.zeros(len(state), np.uint64)
         for key in rollup.keys:  # without the time, so that a job's groups are in fewer shards
             hashed = mix(hashed + _hashes(rows[key.name].combine_chunks()))
-        yield dealing.homes(call.sharding, hashed), rows
+        yield _parts(call, rows["_chunk"].to_numpy(), hashed), rows
+
+
+def _parts(call: Deal, chunks: np.ndarray, hashed: np.ndarray) -> np.ndarray:
+    """Gives each row one of the parts of its chunk's homes."""
+    parts, tops = np.empty(len(chunks), np.uint32), hashed >> np.uint64(32)
+    for chunk, homes in call.homes.items():
+        own = np.add.outer(np.multiply(homes, call.fan), np.arange(call.fan)).ravel()
+        at = slice(None) if len(call.homes) == 1 else chunks == chunk
+        parts[at] = own.take((tops[at] * np.uint64(len(own)) >> np.uint64(32)).view(np.int64))
+    return parts
 
 
 def _states(
@@ -68,7 +78,7 @@ def _hashes(keys: pa.Array) -> np.ndarray:
 
 
 def added_up(engine: Engine, span: Span, dealt: pa.Table) -> pa.Table:
-    """Gives one shard's rows, with one for each combination of a block and its keys."""
+    """Gives one part's rows, with one for each combination of a block and its keys."""
     rollup = span.rollup
     assert rollup
     if not len(dealt):
@@ -83,7 +93,7 @@ def added_up(engine: Engine, span: Span, dealt: pa.Table) -> pa.Table:
     zeros = pa.array(np.zeros(len(rows), np.int64))
     for name in [name for name in names if name not in rows.column_names]:
         rows = rows.append_column(name, zeros)
-    return rows.append_column(SPREAD, [np.zeros(len(rows), bool)]).combine_chunks()
+    return rows.append_column(SPREAD, [np.zeros(len(rows), bool)]).select(dealt.column_names)
 
 
 def _rounded(rollup: Rollup, span: Span, rows: pa.Table) -> pa.Array:

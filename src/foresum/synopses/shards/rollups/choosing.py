@@ -2,7 +2,7 @@
 
 They are for the jobs that the chunks' own rollups miss, which would otherwise read the shards. The
 forecast, the candidates and the greedy choice are those of `rollups.choosing`, with other prices. A
-candidate is sized on a few neighbouring chunks, by how fast it still finds new groups there.
+candidate is sized on a sample of whole blocks, by how fast it still finds new groups there.
 """
 
 from collections import Counter, defaultdict
@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator
 from functools import reduce
 from itertools import combinations
 from operator import or_
+from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -18,7 +19,6 @@ from foresum.fold.state import read_limbs
 from foresum.model.synopses.rollup import WHOLE, Bins, Demand, Measure, Rollup
 from foresum.model.synopses.shards import ShardedRollup
 from foresum.model.synopses.synopsis import Choice
-from foresum.model.table import Chunk
 from foresum.scan.columns import is_inexact
 from foresum.scan.source import ChunkSource
 from foresum.synopses.rollups import choosing, forecast
@@ -28,65 +28,68 @@ from foresum.synopses.rollups.greedy import Chooser, Measures, Prices, Shape, le
 from foresum.synopses.rollups.survey import Measured, Survey
 from foresum.synopses.shards.building.calls import RollupLesson
 from foresum.synopses.shards.building.spans import new_name
-from foresum.synopses.shards.rollups.access import ROW_WORK
+from foresum.synopses.shards.rollups.costs import LEAST_SPEEDUP, Costs
 from foresum.synopses.shards.rollups.layout import columns_for
+from foresum.synopses.shards.rollups.sampling import Sample, draw
 from foresum.synopses.shards.segments import can_store
 
-NEIGHBOURS, MOST_COUNT, MOST_LIMBS = 8, 8, 8
+MOST_COUNT, MOST_LIMBS = 8, 8
 """Each rollup costs a build one more pass over the table."""
 MOST_CORES, MOST_LABELS, MOST_SETS = 20, 5, 500
-MOST_RATIO = 1 / 6
-CALL_ROWS, MOST_FIXED = 100_000, 0.02
-"""Reading a shard at all costs as much as so many rows, but at most this share of a small one's."""
+MOST_RATIO, NARROWING = 1 / 6, 8
+"""Narrower buckets are tried if there is room for so many times the rows."""
 BINNED_SHARE, BINNED_JOBS = 0.95, 3
 """A float's bins serve this share of the jobs that compare it, if there are so many."""
-SEGMENT_BYTES = 4000
-"""A segment takes so many for its dictionaries and its footer."""
 WIDENING = 1.3
 """Until some have been measured, they are taken to need so many times the forecast bytes."""
 ROW_BYTES = 3.0
 """A row takes so many for its count, its time, its block and its largest key."""
 
 
-def neighbours(chunks: list[Chunk]) -> list[Chunk]:
-    """Gives a few to size candidates on, which stay the same while a table grows a little."""
-    usual = sorted(chunk.size for chunk in chunks)[len(chunks) // 2]
-    able = [chunk for chunk in chunks if 2 * chunk.size >= usual]
-    end = 1 << len(able).bit_length() - 1
-    return able[:end][-NEIGHBOURS:] if end >= NEIGHBOURS else able
-
-
 def choose_rollups(
-    engine: Engine, source: ChunkSource, choice: Choice, lesson: RollupLesson
+    engine: Engine, source: ChunkSource, choice: Choice, lesson: RollupLesson, folder: Path
 ) -> list[ShardedRollup]:
-    """Gives the most useful first. To keep one, it gives it back unchanged."""
+    """Gives the most useful first. To keep one, it gives it back unchanged.
+
+    It samples the segments in that folder, and raises `NotFound` if there are none.
+    """
     engine.use_time_zone("UTC")
+    sample = draw(engine, folder, lesson)
     with source.reading(choice.chunks) as source:
-        return _Choice(engine, source, choice, lesson).run()
+        return _Choice(engine, source, choice, lesson, sample).run()
 
 
 class _Choice:
     def __init__(
-        self, engine: Engine, source: ChunkSource, choice: Choice, lesson: RollupLesson
+        self,
+        engine: Engine,
+        source: ChunkSource,
+        choice: Choice,
+        lesson: RollupLesson,
+        sample: Sample,
     ) -> None:
         self._engine, self._source, self._choice, self._lesson = engine, source, choice, lesson
-        self._time = lesson.time.name if lesson.time else ""
+        self._time, self._sample = lesson.time.name if lesson.time else "", sample
+        self._costs = Costs(choice.rows, lesson.holders)
         self._bins = _bins(choice.demands, [b for r, *_ in lesson.present for b in r.rollup.bins])
         self._demands = list(filter(None, (without_bins(d, self._bins) for d in choice.demands)))
         binned = [c for c in choice.layout.columns if any(b.column == c.name for b in self._bins)]
-        keys = [c for c in choosing.possible_keys(choice) if can_store(c.type)] + binned
+        keys = [c for c in choosing.possible_keys(choice) + binned if c.name in sample.names]
         keys = [c for c in keys if c != lesson.sharding.key]  # shards count it with no shuffle
         self._sql = {column.name: key_sql(column, self._bins) for column in keys}
-        self._survey = Survey(engine, source, choice.layout, choice.chunks, [*self._sql.values()])
-        self._survey.pool()
-        rows = self._survey.rows
-        self._values = {c.name: rows * self._ratios([[c.name]], [rows])[0][0] for c in keys}
+        asked = [*self._sql.values(), *sample.blocks.values(), *sample.chunks.values()]
+        self._survey = Survey(engine, source, choice.layout, choice.chunks, asked, sample.rows)
+        alone = self._survey.ratios(frozenset([sql]) for sql in self._sql.values())
+        self._values = {
+            name: self._survey.rows * alone[frozenset([sql])] for name, sql in self._sql.items()
+        }
         self._keys = sorted(keys, key=lambda column: self._values[column.name])
 
-    def _ratios(self, sets: list[Iterable[str]], rows: list[float]) -> list[list[float]]:
-        named = [frozenset(map(self._sql.__getitem__, names)) for names in sets]
-        found = self._survey.projected(named, rows)
-        return [found[each] for each in named]
+    def _ratios(self, sets: Iterable[Iterable[str]], within: str) -> list[float]:
+        """Gives the share of the rows that each set of keys would keep, beside one more."""
+        named = [frozenset([within, *map(self._sql.__getitem__, names)]) for names in sets]
+        found = self._survey.projected(named, [self._sample.whole])
+        return [found[each][0] for each in named]
 
     def run(self) -> list[ShardedRollup]:
         lesson, rows, labels = self._lesson, self._choice.rows, self._labels()
@@ -97,24 +100,21 @@ class _Choice:
             if self._is_current(each.rollup)
         }
         old = {s: frozenset(map(Measure.of, r.rollup.measures)) for s, (r, _, _) in present.items()}
-        ratios, dealt = self._sized(weights, labels)
+        ratios = self._sized(weights, labels)
         ratios |= {shape: ratio for shape, (_, ratio, _) in present.items()}
         if not (weights and ratios):
             return []
         usable, places = self._measures(choosing.measures_for(weights, self._demands, old))
         old = {shape: frozenset(usable).intersection(each) for shape, each in old.items()}
-        fixed = min(CALL_ROWS * lesson.sharding.count / rows, MOST_FIXED)
-        prices = Prices(
-            fixed, 1.0, {shape: ROW_WORK * ratio for shape, ratio in ratios.items()}, ROW_BYTES
-        )
-        costs = {measure: found[1:] for measure, found in usable.items()}
-        chooser = Chooser(
-            weights, ratios, costs, SEGMENT_BYTES * lesson.sharding.count / rows, prices
-        )
+        sizes = {measure: found[1:] for measure, found in usable.items()}
+        reads = {shape: self._costs.read(ratio) for shape, ratio in ratios.items()}
+        prices = Prices(self._costs.job / 2, 1.0, reads, ROW_BYTES, self._costs.calls)
+        chooser = Chooser(weights, ratios, sizes, 0.0, prices)
         widening = (
             sum(size for _, _, size in present.values()) / chooser.size(old) if old else WIDENING
         )
         picks = chooser.choose(lesson.room / rows / widening, MOST_COUNT)
+        picks = self._paying(chooser, picks, old)
         if old and chooser.cost(picks) > (1 - choosing.LEAST_IMPROVEMENT) * chooser.cost(old):
             return [each for each, _, _ in present.values()]
 
@@ -132,9 +132,22 @@ class _Choice:
             limbs = {j: places[each] for j, each in enumerate(measures) if each in places}
             sparse = [j for j, each in enumerate(measures) if usable[each][2] < 1]
             columns = columns_for(rollup, limbs, sparse)
-            return ShardedRollup(new_name(), rollup, columns, dealt.get(shape, 1))
+            (dealt,) = self._ratios([shape.keys], self._sample.chunks[shape.width])
+            return ShardedRollup(new_name(), rollup, columns, dealt, ratios[shape])
 
         return [defined(*pick) for pick in picks.items()]
+
+    def _paying(
+        self, chooser: Chooser, picks: dict[Shape, Measures], old: dict[Shape, Measures]
+    ) -> dict[Shape, Measures]:
+        """Leaves out the new ones that would not repay their builds, the worst first."""
+        least, picks = self._costs.least_saving(self._choice.tuning), dict(picks)
+        while new := [shape for shape in picks if picks[shape] != old.get(shape)]:
+            savings = {shape: chooser.saving(picks, shape, LEAST_SPEEDUP) for shape in new}
+            if savings[worst := min(savings, key=savings.__getitem__)] >= least:
+                break
+            del picks[worst]
+        return picks
 
     def _is_current(self, rollup: Rollup) -> bool:
         has_keys = all(column.name in self._sql for column in rollup.keys)
@@ -142,22 +155,22 @@ class _Choice:
 
     def _labels(self) -> list[str]:
         """Gives the keys that have few values, and few groups together."""
-        labels, rows = list[str](), max(self._lesson.block_rows.values())
+        labels, widest = list[str](), self._sample.blocks[max(self._sample.blocks)]
         for name in (column.name for column in self._keys):
             is_binned = any(bins.column == name for bins in self._bins)
             if self._values[name] <= choosing.LABEL_VALUES and not is_binned:
-                ratio = self._ratios([[*labels, name]], [rows])[0][0]
+                (ratio,) = self._ratios([[*labels, name]], widest)
                 labels += [name] * (ratio <= choosing.LABELS_RATIO)
         return labels
 
     def _misses(self, weights: Counter[Demand]) -> dict[Demand, float]:
-        """Gives those that the chunks' rollups miss, with the shares that blocks would leave."""
+        """Gives those that the chunks' rollups miss, with the cost of what blocks would leave."""
         rollups = [view for view, _ in self._choice.views if isinstance(view, Rollup)]
         served = [(choosing.shape_of(r), frozenset(map(Measure.of, r.measures))) for r in rollups]
         misses = defaultdict[Demand, float](float)
         for demand, weight in weights.items():
             if all(2 * left_by(demand, *each) > demand.share for each in served):
-                left = ("", WHOLE, demand.share), *self._left(demand)
+                left = ("", WHOLE, self._costs.rest(demand.share)), *self._left(demand)
                 misses[replace(demand, left=left, cuts=())] += weight
         return misses
 
@@ -168,21 +181,17 @@ class _Choice:
         for width, rows in self._lesson.block_rows.items():
             count = cuts.get((self._time, width), 0)
             edges = count * rows / 2 / self._choice.rows if 0 <= count <= 2 else demand.share
-            yield self._time, width, min(edges, demand.share)
+            yield self._time, width, self._costs.rest(min(edges, demand.share))
 
-    def _sized(
-        self, weights: dict[Demand, float], labels: list[str]
-    ) -> tuple[dict[Shape, float], dict[Shape, float]]:
-        """Gives the candidates' rows as a share of the table's, and the same for single chunks."""
-        sizes = self._lesson.block_rows
-        shapes = [Shape(keys, self._time, w) for keys in self._sets(weights, labels) for w in sizes]
-        chunk = self._choice.rows * self._choice.chunks[0].size / self._choice.size
-        rows = [*sizes.values(), *(min(chunk, each) for each in sizes.values())]
-        ratios, dealt = {}, {}
-        for shape, found in zip(shapes, self._ratios([s.keys for s in shapes], rows), strict=True):
-            if (ratio := found[place := list(sizes).index(shape.width)]) <= MOST_RATIO:
-                ratios[shape], dealt[shape] = ratio, found[len(sizes) + place]
-        return ratios, dealt
+    def _sized(self, weights: dict[Demand, float], labels: list[str]) -> dict[Shape, float]:
+        """Gives the candidates' rows as a share of the table's."""
+        sets, ratios = self._sets(weights, labels), dict[Shape, float]()
+        most = min(MOST_RATIO, self._lesson.room / self._choice.rows / ROW_BYTES)
+        for width, block in self._sample.blocks.items():
+            found = dict(zip(sets, self._ratios(sets, block), strict=True))
+            ratios |= {Shape(keys, self._time, width): r for keys, r in found.items() if r <= most}
+            sets = [keys for keys in sets if found[keys] <= most / NARROWING]
+        return ratios
 
     def _sets(self, weights: dict[Demand, float], labels: list[str]) -> list[frozenset[str]]:
         """Gives the keys of the candidates. Few are built, so each must serve many kinds of job.

@@ -9,6 +9,7 @@ from foresum import fold
 from foresum.engine import Engine
 from foresum.fold.runs import combined, state_of
 from foresum.fold.sections import padded
+from foresum.model.codec import ChunkSet
 from foresum.model.messages.tasks import ShardedTotals, ShardRead
 from foresum.model.plan import Plan
 from foresum.model.table import Layout
@@ -42,27 +43,33 @@ class TotalsScan:
         totals = task.totals
         assert totals
         self._engine, self._plan = engine, query.plan
+        self._rewrite, self._asked, layout = rewritten(query.plan, totals)
+        own = Query(self._asked, layout, (), ChunkSet(), totals.program, query.lookups)
         self._shelves = [shelf_of(engine, folder, task.generation, room, totals.name)]
         self._shelves += [shelf_of(engine, folder, task.generation, room)] if query.spans else []
-        self._rewrite, self._asked, layout = rewritten(query.plan, totals)
-        own = Query(self._asked, layout, totals.spans, totals.chunks, totals.program, query.lookups)
-        pairs = zip(self._shelves, (own, query), strict=False)
-        self._scans = [ShardScan(engine, shelf, each, shards, meter) for shelf, each in pairs]
+        self._totals = [
+            (homes, ShardScan(engine, self._shelves[0], asked, list(homes), meter))
+            for span in totals.spans
+            if (homes := span.shards & ChunkSet(shards))
+            for asked in [own._replace(spans=(span.name,), chunks=span.chunks)]
+        ]
+        self._edges = [ShardScan(engine, each, query, shards, meter) for each in self._shelves[1:]]
+        self._scans = [scan for _, scan in self._totals] + self._edges
 
     @property
     def is_compiled(self) -> bool:
         return all(scan.is_compiled for scan in self._scans)
 
     def pieces(self, shards: Sequence[int]) -> Iterator[pa.Table]:
-        totals, *edges = self._scans
-        for piece in filter(len, totals.pieces(shards)):
-            yield self._rewrite.state(state_of(self._asked, piece))
-        for scan in edges:
+        for homes, scan in self._totals:
+            for piece in filter(len, scan.pieces([shard for shard in shards if shard in homes])):
+                yield self._rewrite.state(state_of(self._asked, piece))
+        for scan in self._edges:
             yield from (scan.gather([piece]) for piece in filter(len, scan.pieces(shards)))
 
     def gather(self, pieces: list[pa.Table]) -> pa.Table:
         blank = fold.empty(self._engine, self._plan).state
-        if len(pieces) == 1 and len(self._scans) == 1 and self.is_compiled:
+        if len(pieces) == 1 and not self._edges and self.is_compiled:
             return pieces[0]
         states = [padded(piece, blank) for piece in pieces]
         return combined(self._engine, self._plan, states) if states else blank

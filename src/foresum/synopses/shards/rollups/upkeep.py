@@ -9,6 +9,7 @@ would fit. Those that it replaces serve until it is whole.
 import logging
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, as_completed
+from math import ceil
 
 import numpy as np
 from msgspec.structs import replace
@@ -25,7 +26,9 @@ from foresum.synopses.samples.layers import cut
 from foresum.synopses.shards.building import spans
 from foresum.synopses.shards.building.calls import RollupLesson
 from foresum.synopses.shards.building.upkeep import ShardExecutor, Stored, room_for_rollups
+from foresum.synopses.shards.rollups.costs import Costs
 from foresum.synopses.shards.rollups.layout import main_time, timeline_of
+from foresum.synopses.shards.rollups.placing import Placer, grouped
 
 LEEWAY = 1.1
 """They are chosen to fit their room with so much to spare, and are then kept while they fit."""
@@ -35,8 +38,11 @@ LEAST_NEW, FEW_SPANS = 1 / 64, 8
 """Chunks wait until they have this share of the table's rows. So many small spans become one."""
 LEAST_WHOLE = 7 / 8
 """A span is dealt again once a smaller share of its remaining chunks is in whole blocks."""
-TRIAL_SHARE = 1 / 8
+TRIAL_SHARE = 1 / 16
 """A new one's first span has at most this share of the table's rows, unless it is one block."""
+DEALT_ROWS, PART_ROWS, MOST_SEGMENTS = 30_000_000, 750_000, 400
+"""One segment is dealt at most so many rows, and a part of it so many. A span has so many."""
+SAMPLED_BLOCKS = 6
 
 log = logging.getLogger(__name__)
 
@@ -53,10 +59,12 @@ def keep_rollups(
         return now
     thin = sum(span.size for each in now.thin for span in each.spans)
     room = room_for_rollups(now, shards, choice) - thin
-    if room <= 0 or choice.rows < choice.tuning.least_dense_rows:
+    costs = Costs(choice.rows, len(shards.held))
+    may_pay = choice.demands and costs.may_pay(len(choice.demands), choice.tuning)
+    if room <= 0 or not (shards.rollups or may_pay):
         return replace(now, shards=replace(shards, rollups=()))
     keeper = _Keeper(executor, table, now, room, publish)
-    keeper.run(keeper.choose(choice) if is_review and choice.demands else [*keeper.shards.rollups])
+    keeper.run(keeper.choose(choice) if is_review and may_pay else [*keeper.shards.rollups])
     return replace(now, shards=keeper.shards)
 
 
@@ -77,16 +85,36 @@ class _Keeper:
         lost = {name for name, _ in executor.lost(self.shards)} if self.shards.rollups else set()
         for each in self.shards.rollups:
             self._put(replace(each, spans=tuple(s for s in each.spans if s.name not in lost)))
+        self._placer = Placer(self.shards)
 
     def choose(self, choice: Choice) -> list[ShardedRollup]:
         line, had = self._line, {each.name: each for each in self.shards.rollups}
         present = [(replace(r, spans=()), *self._per_row(r)) for r in had.values() if r.spans]
-        sizes = {
-            width: line.block_rows(width) for width in (BLOCK_WIDTHS if line.time else [WHOLE])
-        }
-        lesson = RollupLesson(line.time, sizes, present, self._room / LEEWAY, self.shards.sharding)
+        widths = BLOCK_WIDTHS if line.time else [WHOLE]
+        if not (sample := self._typical_blocks(widths[0])):
+            return list(had.values())
+        sampled, shards = ChunkSet().union(*sample), self.shards
+        lesson = RollupLesson(
+            line.time,
+            {width: line.block_rows(width) for width in widths},
+            [(block, line.rows_of(block)) for block in sample],
+            {width: line.blocks(sampled, width) for width in widths},
+            [replace(span, peaks=None) for span in shards.spans if span.chunks.intersect(sampled)],
+            len(shards.held),
+            present,
+            self._room / LEEWAY,
+            shards.sharding,
+        )
         chunks = [self._table.by_id[id] for id in self._read]
         return [had.get(r.name, r) for r in self._executor.choose_rollups(chunks, choice, lesson)]
+
+    def _typical_blocks(self, width: int) -> list[ChunkSet]:
+        """Gives a few that the shards have, the newest first, and none that has only begun."""
+        blocks = self._line.blocks(self._read & self.shards.chunks, width)
+        rows = list(map(self._line.rows_of, blocks))
+        least = max(0.75 * sum(count**2 for count in rows) / max(sum(rows), 1), 1)
+        typical = [block for block, count in zip(blocks, rows, strict=True) if count >= least]
+        return typical[::-1][:SAMPLED_BLOCKS]
 
     def run(self, wanted: list[ShardedRollup]) -> None:
         names = [each.name for each in wanted]
@@ -133,10 +161,14 @@ class _Keeper:
         whole, live = len(self._whole_blocks(span)), len(span.chunks & self._table.everything)
         return whole >= max(spans.LEAST_LIVE * len(span.chunks), LEAST_WHOLE * live)
 
-    def _most_rows(self, source: ShardedRollup) -> float:
-        """Gives the table's rows in a full span."""
+    def _segment_rows(self, source: ShardedRollup) -> float:
+        """Gives the table's rows for a full segment."""
         most = min(spans.SEGMENT_CELLS / (len(source.columns) + 2), spans.SEGMENT_ROWS)
-        return min(most, self.shards.segment_rows) * self.shards.sharding.count / source.dealt
+        return min(min(most, self.shards.segment_rows) / source.kept, DEALT_ROWS / source.dealt)
+
+    def _most_rows(self, source: ShardedRollup) -> float:
+        """Gives the table's rows in a full span. Its segments are half full at least."""
+        return self._segment_rows(source) * min(self.shards.sharding.count, MOST_SEGMENTS) / 2
 
     def _trial(self, source: ShardedRollup) -> Span | None:
         most = min(self._most_rows(source), TRIAL_SHARE * self._rows)
@@ -174,13 +206,18 @@ class _Keeper:
         )
         for run in reversed(cut(rows, most)) if rows.any() else ():
             own, dealt = tuple(blocks[run]), int(source.dealt * rows[run].sum())
+            loads = rows[run] / self._segment_rows(source)
+            while (groups := grouped(loads))[-1].stop > self.shards.sharding.count:
+                loads = loads * 0.9
+            fan = ceil(min(2 * dealt / groups[-1].stop, dealt, DEALT_ROWS) / PART_ROWS) or 1
             span = Span(spans.new_name(), ChunkSet().union(*own), source.columns, order, dealt)
             starts = tuple(line.start_of(block, rollup.width) for block in own)
-            yield replace(span, ranged=ranged, rollup=rollup, blocks=own, starts=starts)
+            span = replace(span, ranged=ranged, rollup=rollup, blocks=own, starts=starts)
+            yield replace(span, homes=self._placer.homes(groups), fan=fan)
 
     def _deal(self, due: list[tuple[str, Span]]) -> None:
         """Jobs lose only time without a span, so the build goes on if one cannot be made."""
-        with ThreadPoolExecutor(min(self._executor.spans_at_once, 2)) as threads:
+        with ThreadPoolExecutor(self._executor.spans_at_once) as threads:
             deal, shards = self._executor.deal, self.shards
             begun = {threads.submit(deal, shards, span): (name, span) for name, span in due}
             try:
@@ -189,7 +226,7 @@ class _Keeper:
                     try:
                         self._take(source, span, future.result())
                     except OutOfMemory:
-                        self._put(replace(source, dealt=2 * source.dealt))
+                        self._put(replace(source, dealt=2 * source.dealt, kept=2 * source.kept))
                     except DiskFull as error:
                         log.warning("some chunks are left out of %s: %s", source.title, error)
             finally:
@@ -199,15 +236,16 @@ class _Keeper:
         source = replace(source, refused=source.refused | stored.refused)
         if stored.chunks:
             total = sum(stored.facts.values(), Facts())
-            blocks = tuple(filter(None, (block & stored.chunks for block in span.blocks)))
-            span = replace(
-                span, chunks=stored.chunks, blocks=blocks, shed=tuple(_zeros(span, total))
-            )
-            span = replace(span, rows=total.rows, size=total.size, starts=())
+            pairs = zip((block & stored.chunks for block in span.blocks), span.homes, strict=True)
+            blocks, homes = zip(*(pair for pair in pairs if pair[0]), strict=True)
+            span = replace(span, chunks=stored.chunks, blocks=blocks, homes=homes, starts=())
+            span = replace(span, rows=total.rows, size=total.size, shed=tuple(_zeros(span, total)))
             sent = total.rows + sum(each.merged for each in stored.facts.values())
-            dealt = (sent + 1) / (self._line.rows_of(span.chunks) + 1)
+            rows = self._line.rows_of(span.chunks) + 1
+            dealt = max((sent + 1) / rows, source.dealt / 2)
+            kept = max((total.rows + 1) / rows, source.kept / 2)
             others = [s for s in source.spans if not s.chunks.intersect(span.chunks)]
-            source = replace(source, spans=(*others, span), dealt=max(dealt, source.dealt / 2))
+            source = replace(source, spans=(*others, span), dealt=dealt, kept=kept)
             self.shards = replace(self.shards, holders=stored.holders)
         self._put(source)
         if stored.chunks:

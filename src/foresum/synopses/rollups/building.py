@@ -27,6 +27,8 @@ from foresum.synopses.rollups.ordering import sort_keys
 
 MOST_BYTES = 64 << 20
 """Of one chunk's rollup, in memory. A chunk that needs more is left to scans."""
+DEALT_FACTOR = 3
+"""One that is dealt is made alone, so it may be so many times as large."""
 OWNER = Column("_chunk", "UINTEGER")
 
 
@@ -90,7 +92,13 @@ def _parents(rollups: list[Rollup]) -> dict[int, int]:
 
 
 def roll_up(
-    engine: Engine, source: ChunkSource, layout: Layout, chunk: Chunk, rollups: list[Rollup]
+    engine: Engine,
+    source: ChunkSource,
+    layout: Layout,
+    chunk: Chunk,
+    rollups: list[Rollup],
+    *,
+    is_packed: bool = True,
 ) -> list[pa.Table | None]:
     """The chunk's rows of each rollup, or None where one of its measures fails."""
     plans = _plans(layout, rollups)
@@ -100,7 +108,7 @@ def roll_up(
         if len(rollups) == 1:
             return [None]
         return [roll_up(engine, source, layout, chunk, [rollup])[0] for rollup in rollups]
-    return _tables(engine, [chunk], rollups, plans, raws)
+    return _tables(engine, [chunk], rollups, plans, raws, is_packed=is_packed)
 
 
 def of_bundle(
@@ -140,6 +148,7 @@ def _tables(
     plans: list[Plan],
     raws: list[pa.Table],
     is_keyed: bool = False,
+    is_packed: bool = True,
 ) -> list[pa.Table | None]:
     """`is_keyed` if each plan's last key is the chunk."""
 
@@ -152,7 +161,9 @@ def _tables(
     ends, *states = map(state_of, plans)
     starts = {column.name: ends[f"min{i}"] for i, column in enumerate(_ranged(rollups))}
     return [
-        _rows(rollup, state, starts, ends["_chunk"]) if state.nbytes <= MOST_BYTES else None
+        _rows(rollup, state, starts, ends["_chunk"], is_packed)
+        if state.nbytes <= MOST_BYTES * (1 if is_packed else DEALT_FACTOR)
+        else None
         for rollup, state in zip(rollups, states, strict=True)
     ]
 
@@ -170,17 +181,21 @@ def _plan(layout: Layout, keys: tuple[Key, ...], measures: tuple[Aggregate, ...]
 
 
 def _rows(
-    rollup: Rollup, state: pa.Table, starts: dict[str, pa.ChunkedArray], chunks: pa.ChunkedArray
+    rollup: Rollup,
+    state: pa.Table,
+    starts: dict[str, pa.ChunkedArray],
+    chunks: pa.ChunkedArray,
+    is_packed: bool,
 ) -> pa.Table:
-    """Rows are put in the order of their keys, in which they compress best.
+    """Packed rows are put in the order of their keys, in which they compress best.
 
     `starts` has where each of `chunks` begins in each ranged column.
     """
     keys = [f"k{i}" for i in range(len(_keys(rollup)))]
     order = ["_chunk"] * (len(chunks) > 1) + keys
     others = [name for name in state.column_names if name.startswith(("k", "min", "max", "_chunk"))]
-    state = narrow(state, others)
-    if order:
+    state = narrow(state, others) if is_packed else state
+    if order and is_packed:
         state = pc.take(state, sort_keys(state.select(order).columns)[0], boundscheck=False)
     columns = dict(zip(state.column_names, state.columns, strict=True))
     owners = columns.pop("_chunk")

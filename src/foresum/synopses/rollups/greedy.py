@@ -4,7 +4,8 @@ A job's cost is the square root of the share of a full scan that it still needs.
 the pool's load, which a few long jobs decide, and the time that most analysts wait.
 
 A move adds a rollup, or measures or keys to one that has been picked, and the best move is made
-until the budget is spent. A rollup that later picks have made nearly useless then gives its bytes back.
+until the budget is spent. A rollup that later picks have made nearly useless then gives its bytes
+back.
 """
 
 from collections.abc import Collection, Iterator, Mapping

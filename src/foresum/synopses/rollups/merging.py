@@ -17,6 +17,7 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from foresum.engine import Engine
+from foresum.fold.numbering import Positions, has_integers, number_rows
 from foresum.fold.state import add_up, combine, narrow, stack
 from foresum.model.codec import ChunkSet
 from foresum.model.synopses.rollup import WHOLE, Rollup
@@ -128,7 +129,12 @@ def _rows(packs: list[Pack]) -> int:
 
 
 def merge_rows(
-    engine: Engine, rollup: Rollup, parts: Iterable[pa.Table], wanted: tuple[ChunkSet, ...]
+    engine: Engine,
+    rollup: Rollup,
+    parts: Iterable[pa.Table],
+    wanted: tuple[ChunkSet, ...],
+    *,
+    in_order: bool = True,
 ) -> pa.Table:
     """Each span's rows, from those of its chunks or of the spans in it."""
     keys = [f"k{i}" for i in range(len(rollup.keys) + len(rollup.ranged))]
@@ -142,15 +148,15 @@ def merge_rows(
     if not len(rows := rows.filter(owners.is_valid()) if owners.null_count else rows):
         return rows
     named = _with_shared_buckets(rollup, rows).select(["_chunk", *keys]).combine_chunks()
-    order, ranks = sort_keys(named.columns)
-    is_first, groups = np.append(True, ranks[1:] != ranks[:-1]), np.empty(len(rows), np.intp)
-    groups[order] = is_first.cumsum() - 1
-    merged = pc.take(named, order[is_first], boundscheck=False)
+    chosen, groups = _number_in_order(named) if in_order else number_rows(named.columns)
+    merged = pc.take(named, chosen, boundscheck=False)
     for name in rows.drop_columns(named.column_names).column_names:  # singly, as each is widened
-        if name not in extremes:
-            total = narrow(pa.table(add_up(rows.select([name]), groups, len(merged))), ())
+        if name not in extremes or has_integers(rows[name].type):
+            total = narrow(pa.table(add_up(rows.select([name]), groups, len(merged))), extremes)
             merged = merged.append_column(name, total[name])
-    if extremes:
+    if extremes := {
+        name: kind for name, kind in extremes.items() if name not in merged.schema.names
+    }:
         engine.use_time_zone("UTC")
         own = rows.select(list(extremes)).append_column("g", [groups])
         best = combine(engine, own, {"g": "BIGINT"}, extremes)
@@ -158,6 +164,14 @@ def merge_rows(
         for name in extremes:
             merged = merged.append_column(name, best[name])
     return merged.drop_columns("_chunk").append_column("_chunk", merged["_chunk"])
+
+
+def _number_in_order(keys: pa.Table) -> tuple[Positions, Positions]:
+    """As `number_rows`, with the groups in the order in which they compress best."""
+    order, ranks = sort_keys(keys.columns)
+    is_first, groups = np.append(True, ranks[1:] != ranks[:-1]), np.empty(len(keys), np.intp)
+    groups[order] = is_first.cumsum() - 1
+    return order[is_first], groups
 
 
 def _with_shared_buckets(rollup: Rollup, rows: pa.Table) -> pa.Table:

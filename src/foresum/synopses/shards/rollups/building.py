@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from foresum.engine import Engine
+from foresum.fold.state import narrow
 from foresum.model.errors import QueryError
 from foresum.model.synopses.rollup import Rollup
 from foresum.model.synopses.shards import SPREAD, Span
@@ -16,10 +17,11 @@ from foresum.scan.source import ChunkSource
 from foresum.synopses.rollups import building
 from foresum.synopses.rollups.buckets import TICKS
 from foresum.synopses.rollups.merging import merge_rows
-from foresum.synopses.samples.draw import mix
 from foresum.synopses.shards import dealing
 from foresum.synopses.shards.building.calls import Deal
 from foresum.synopses.shards.rollups.layout import in_columns, state_names
+
+STIR = np.uint64(0x9E3779B97F4A7C15)
 
 
 def rolled_up(
@@ -34,7 +36,7 @@ def rolled_up(
             raise Unsupported("a chunk that cannot be rolled up")
         rows, hashed = in_columns(rollup, call.columns, state), np.zeros(len(state), np.uint64)
         for key in rollup.keys:  # without the time, so that a job's groups are in fewer shards
-            hashed = mix(hashed + _hashes(rows[key.name].combine_chunks()))
+            hashed = hashed * STIR + _hashes(rows[key.name].combine_chunks())
         yield _parts(call, rows["_chunk"].to_numpy(), hashed), rows
 
 
@@ -62,12 +64,14 @@ def _states(
             yield None
     for place, chunk in enumerate(() if call.is_bundle else call.chunks):
         with source.reading([chunk], call.chunks[place + 1 :]) as own:
-            yield from building.roll_up(engine, own, call.layout, chunk, [rollup])
+            yield from building.roll_up(engine, own, call.layout, chunk, [rollup], is_packed=False)
 
 
 def _hashes(keys: pa.Array) -> np.ndarray:
     """They follow from the values alone, as a chunk that is dealt again must be dealt alike."""
-    keys = keys.dictionary_decode() if pa.types.is_dictionary(keys.type) else keys
+    if pa.types.is_dictionary(keys.type):
+        places = keys.indices.cast(pa.int64()).fill_null(-1).to_numpy()
+        return np.asarray(np.append(_hashes(keys.dictionary), np.uint64(0)).take(places))
     is_valid = keys.is_valid().to_numpy(zero_copy_only=False)
     if pa.types.is_floating(keys.type):
         keys = pa.array((keys.fill_null(0).to_numpy().astype(np.float64) + 0.0).view(np.int64))
@@ -87,13 +91,19 @@ def added_up(engine: Engine, span: Span, dealt: pa.Table) -> pa.Table:
     state = dealt.drop_columns(SPREAD).rename_columns(names)
     idle = [name for name in names.values() if ":" in name and not state[name].to_numpy().any()]
     blocks = tuple(filter(None, (block & span.chunks for block in span.blocks)))
-    rows = in_columns(rollup, span.columns, merge_rows(engine, rollup, [state.drop(idle)], blocks))
+    merged = merge_rows(engine, rollup, [state.drop(idle)], blocks, in_order=False)
+    rows = in_columns(rollup, span.columns, merged)
     if name := rollup.bucketed:
         rows = rows.set_column(rows.column_names.index(name), name, _rounded(rollup, span, rows))
-    zeros = pa.array(np.zeros(len(rows), np.int64))
+    rows = narrow(rows, [name for name in rows.column_names if not _adds(names.get(name, "k"))])
+    zeros = pa.array(np.zeros(len(rows), np.int8))
     for name in [name for name in names if name not in rows.column_names]:
         rows = rows.append_column(name, zeros)
     return rows.append_column(SPREAD, [np.zeros(len(rows), bool)]).select(dealt.column_names)
+
+
+def _adds(name: str) -> bool:
+    return not name.startswith(("k", "min", "max"))
 
 
 def _rounded(rollup: Rollup, span: Span, rows: pa.Table) -> pa.Array:

@@ -7,8 +7,8 @@ would fit. Those that it replaces serve until it is whole.
 """
 
 import logging
-from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor, as_completed
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from math import ceil
 
 import numpy as np
@@ -42,6 +42,8 @@ TRIAL_SHARE = 1 / 16
 """A new one's first span has at most this share of the table's rows, unless it is one block."""
 DEALT_ROWS, PART_ROWS, MOST_SEGMENTS = 30_000_000, 750_000, 400
 """One segment is dealt at most so many rows, and a part of it so many. A span has so many."""
+NARROWNESS = 2
+"""Totals are written from narrow columns, so a segment may have so many times the usual rows."""
 SAMPLED_BLOCKS = 6
 
 log = logging.getLogger(__name__)
@@ -120,10 +122,11 @@ class _Keeper:
         names = [each.name for each in wanted]
         for each in wanted:
             self._put(each)
-        firsts = [(r.name, self._trial(r)) for r in map(self._get, names) if not r.spans]
-        self._deal([(name, span) for name, span in firsts if span])
-        names = list(self._fitting(names))
-        self._deal([(name, span) for name in names for span in self._due(self._get(name))])
+        with ThreadPoolExecutor(self._executor.spans_at_once) as threads:
+            try:
+                names = self._deal(names, threads)
+            finally:
+                threads.shutdown(cancel_futures=True)
         kept = (self._without_needless(self._get(name)) for name in self._fitting(names))
         self.shards = replace(self.shards, rollups=tuple(kept))
 
@@ -142,7 +145,7 @@ class _Keeper:
         )
         return sum(span.rows for span in source.spans) / max(rows, 1), source.size / max(rows, 1)
 
-    def _fitting(self, names: list[str]) -> Iterator[str]:
+    def _fitting(self, names: Iterable[str]) -> Iterator[str]:
         """One that could not be dealt at all stays, for the next build to try."""
         room = self._room
         for source in map(self._get, names):
@@ -150,8 +153,6 @@ class _Keeper:
             if ratio <= MOST_RATIO and size * self._rows <= room:
                 room -= size * self._rows
                 yield source.name
-            else:
-                log.info("%s proves too large, with %.1f%% of the rows", source.title, 100 * ratio)
 
     def _whole_blocks(self, span: Span) -> ChunkSet:
         blocks = (block for block in span.blocks if block <= self._table.everything)
@@ -163,7 +164,7 @@ class _Keeper:
 
     def _segment_rows(self, source: ShardedRollup) -> float:
         """Gives the table's rows for a full segment."""
-        most = min(spans.SEGMENT_CELLS / (len(source.columns) + 2), spans.SEGMENT_ROWS)
+        most = NARROWNESS * min(spans.SEGMENT_CELLS / (len(source.columns) + 2), spans.SEGMENT_ROWS)
         return min(min(most, self.shards.segment_rows) / source.kept, DEALT_ROWS / source.dealt)
 
     def _most_rows(self, source: ShardedRollup) -> float:
@@ -215,22 +216,38 @@ class _Keeper:
             span = replace(span, ranged=ranged, rollup=rollup, blocks=own, starts=starts)
             yield replace(span, homes=self._placer.homes(groups), fan=fan)
 
-    def _deal(self, due: list[tuple[str, Span]]) -> None:
+    def _deal(self, names: list[str], threads: ThreadPoolExecutor) -> list[str]:
+        """Each goes on once it and all before it have shown their sizes. Gives those that fit."""
+
+        def begin(name: str, spans: Iterable[Span | None]) -> None:
+            for span in filter(None, spans):
+                begun[threads.submit(self._executor.deal, self.shards, span)] = name, span
+
+        begun, waiting, fitting = dict[Future[Stored], tuple[str, Span]](), [*names], list[str]()
+        for source in (each for each in map(self._get, names) if not each.spans):
+            begin(source.name, [self._trial(source)])
+        while begun or waiting:
+            if waiting and all(name != waiting[0] for name, _ in begun.values()):
+                source = self._get(waiting.pop(0))
+                if source.name in self._fitting([*fitting, source.name]):
+                    fitting.append(source.name)
+                    begin(source.name, self._due(source))
+                else:
+                    log.info("%s proves too large", source.title)
+            else:
+                for future in wait(begun, return_when=FIRST_COMPLETED).done:
+                    self._settle(future, *begun.pop(future))
+        return fitting
+
+    def _settle(self, future: Future[Stored], name: str, span: Span) -> None:
         """Jobs lose only time without a span, so the build goes on if one cannot be made."""
-        with ThreadPoolExecutor(self._executor.spans_at_once) as threads:
-            deal, shards = self._executor.deal, self.shards
-            begun = {threads.submit(deal, shards, span): (name, span) for name, span in due}
-            try:
-                for future in as_completed(begun):
-                    source, span = self._get(begun[future][0]), begun[future][1]
-                    try:
-                        self._take(source, span, future.result())
-                    except OutOfMemory:
-                        self._put(replace(source, dealt=2 * source.dealt, kept=2 * source.kept))
-                    except DiskFull as error:
-                        log.warning("some chunks are left out of %s: %s", source.title, error)
-            finally:
-                threads.shutdown(cancel_futures=True)
+        source = self._get(name)
+        try:
+            self._take(source, span, future.result())
+        except OutOfMemory:
+            self._put(replace(source, dealt=2 * source.dealt, kept=2 * source.kept))
+        except DiskFull as error:
+            log.warning("some chunks are left out of %s: %s", source.title, error)
 
     def _take(self, source: ShardedRollup, span: Span, stored: Stored) -> None:
         source = replace(source, refused=source.refused | stored.refused)

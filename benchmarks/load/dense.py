@@ -37,6 +37,8 @@ from foresum.bench.traffic import Arrival
 from foresum.model.tuning import RollupTuning, Tuning
 
 CHUNKS, CHUNK_ROWS, USERS, CROWD = 10_000, 1_500_000, 10_000_000, 600
+BUDGET = 1.1
+"""Small chunks' rollups and shards take a tenth more of their table. This leaves the same room."""
 FULL = adlog.CAMPAIGNS, adlog.ADVERTISERS
 
 
@@ -135,7 +137,7 @@ def main():
     options = parser.parse_args()
     options.data = options.data or options.folder / "data"
     make_table(options.data, options.fold)
-    tuning, played = Tuning(rollups=RollupTuning(follows_traffic=False)), []
+    tuning, played = Tuning(rollups=RollupTuning(total_budget=BUDGET, follows_traffic=False)), []
     folder = options.folder / "cluster"
     with foresum.LocalCluster(folder, 1, options.workers, True, tuning=tuning) as cluster:
         prepare(cluster, options)

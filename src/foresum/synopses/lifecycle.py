@@ -207,7 +207,9 @@ class _Build:
         taken = sum(pack.size for pack in self._now.packs)
         taken += COPIES * sum(s.size for each in self._sharded.generations for s in each.all_spans)
         if self._sharded.shards and taken > self._wanted.tuning.total_budget * size:
-            self._shard(shards, self._whole(), self._choice(size), False)  # the views proved larger
+            args = self._whole(), self._choice(size), False, self._show_shards
+            self._sharded = keep_rollups(shards, table, *args)  # the views proved larger
+            self._shard(shards, self._whole(), self._choice(size), False)
         return self._whole()
 
     def _read_all(self, readings: dict[int, Reading], shows_samples: bool) -> None:

@@ -37,8 +37,8 @@ from foresum.bench.traffic import Arrival
 from foresum.model.tuning import RollupTuning, Tuning
 
 CHUNKS, CHUNK_ROWS, USERS, CROWD = 10_000, 1_500_000, 10_000_000, 600
-BUDGET = 1.1
-"""Small chunks' rollups and shards take a tenth more of their table. This leaves the same room."""
+BUDGET = 1.08
+"""Small chunks' rollups and shards take more of their table. This leaves the same room."""
 FULL = adlog.CAMPAIGNS, adlog.ADVERTISERS
 
 

@@ -1,5 +1,7 @@
 """What a table's shards are, and how they follow its files, its columns and its traffic."""
 
+from threading import Lock
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -7,9 +9,10 @@ import pytest
 from foresum.model.errors import OutOfMemory
 from foresum.synopses.census import census
 from foresum.synopses.shards import dealing
-from foresum.synopses.shards.building import choosing, dealer, spans, writer
+from foresum.synopses.shards.building import choosing, dealer, spans, upkeep, writer
+from foresum.synopses.shards.building.local import LocalShards
 from tests.samples.lab import SMALL
-from tests.sharding.rig import ROWS, VISITS, Rig, job
+from tests.sharding.rig import ROWS, TUNING, VISITS, Rig, job
 
 
 @pytest.fixture
@@ -151,6 +154,38 @@ def test_new_traffic_sorts_segments_again_but_reads_no_file(rig, dealt):
     assert after.sharding == before.sharding and after.spans[0].order["shop_id"] > 0.8
     assert rig.update([*by_shop, job("price", filters=["colour"])]).spans == after.spans
     assert len(dealt) == 3
+
+
+def test_spans_are_sorted_again_only_so_many_at_once_as_the_disks_peak_allows(
+    tmp_path, monkeypatch
+):
+    def merge(executor, shards, span, parts):
+        """Replaced segments are swept only once the turn after theirs has ended."""
+        with lock:
+            facts = merge_alone(executor, shards, span, parts)
+            if not turns or turns[-1] is not shards:
+                turns.append(shards)
+                wanted = set().union(*(each.segments for each in turns[-2:]))
+                made = {shards.sharding.segment_id(span.name, shard) for shard in facts}
+                for id in on_disk().keys() - wanted - made:
+                    rig.store.remove(id)
+            peaks.append(2 * sum(on_disk().values()))
+        return facts
+
+    def on_disk():
+        return {path.stem: path.stat().st_size for path in rig.packs.glob("shard*.pack")}
+
+    rig, lock, merge_alone, turns, peaks = Rig(tmp_path, 8), Lock(), LocalShards.merge, [], []
+    monkeypatch.setattr(spans, "SEGMENT_ROWS", ROWS // 8 + 1)
+    before, at_rest = rig.update(), 2 * sum(on_disk().values())
+    most = 1.55 * at_rest
+    peak = most + sum(pack.size for pack in rig.synopsis.packs)
+    monkeypatch.setattr(upkeep, "PEAK", peak / rig.table.sizes.sum() / TUNING["total_budget"])
+    monkeypatch.setattr(LocalShards, "spans_at_once", 8)
+    monkeypatch.setattr(LocalShards, "merge", merge)
+    after = rig.update([job("price", filters=["colour"])] * 100)
+    assert after.segments.keys().isdisjoint(before.segments) and len(peaks) == 8
+    assert 1.3 * at_rest < max(peaks) <= most
 
 
 def test_the_key_changes_only_for_an_id_that_is_counted_far_more(rig):

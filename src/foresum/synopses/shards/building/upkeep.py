@@ -7,8 +7,9 @@
 5. Merge small spans. Write again, on their holders, those that are mostly masked or badly sorted.
 6. If the shards overrun their room, take the least useful column from the oldest chunks.
 
-Each span is published as soon as it is stored. So jobs are served throughout, the disks hold a
-few spans' parcels at most, and a build that is cut off loses only the spans that it was at.
+Each span is published as soon as it is stored. So jobs are served throughout, and a build that is
+cut off loses only the spans that it was at. Only so many are made at once as keep the disks within
+`PEAK`.
 """
 
 import logging
@@ -17,6 +18,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from itertools import accumulate
 from math import inf
 from typing import NamedTuple, Protocol, TypeVar
 
@@ -43,6 +45,9 @@ MERGED_SHARE, VIEWS_SHARE = 0.5, 0.04
 built are guessed to take the second share of the table's."""
 STRETCH = 1.15
 """A design may need this much of the room. The oldest chunks then shed a column to fit."""
+PEAK, PARCEL_RATIO = 2.0, 1.35
+"""While they are built, synopses may take so many times the table's bytes, or their budget if that
+is more. A span's parcels take the second number times one copy of its segments."""
 log = logging.getLogger(__name__)
 
 
@@ -104,7 +109,7 @@ def keep_shards(
     tuning, room = choice.tuning, _room(now, choice)
     if now.ranged is None or room <= 0 or choice.rows < max(tuning.least_sharded_rows, 1):
         return replace(now, shards=None, next_shards=None)
-    keeper = Keeper(executor, table.everything, now, room, publish)
+    keeper = Keeper(executor, table.everything, now, room, publish, _peak(choice))
     shards, most = now.next_shards or now.shards, STRETCH * room / choice.rows
     if not (shards or is_review or choice.size > 2 * now.unsharded_at):
         return now
@@ -136,6 +141,12 @@ def room_for_rollups(now: Synopsis, shards: Shards, choice: Choice) -> float:
     return max(0.0, min(free, choice.tuning.sharded_budget * choice.size / COPIES))
 
 
+def _peak(choice: Choice) -> float:
+    """It leaves room for new rollups, which are built meanwhile."""
+    tuning = choice.tuning
+    return (PEAK * max(tuning.total_budget, 1) - (1 + MERGED_SHARE) * tuning.budget) * choice.size
+
+
 def _room(now: Synopsis, choice: Choice) -> float:
     """Gives the bytes that packs leave of the budget, for each copy."""
     tuning = choice.tuning
@@ -164,8 +175,9 @@ class Keeper:
         now: Synopsis,
         room: float,
         publish: Callable[[Synopsis], object],
+        peak: float = inf,
     ) -> None:
-        self._executor, self.now, self._publish = executor, now, publish
+        self._executor, self.now, self._publish, self._peak = executor, now, publish, peak
         ids, rows = (now.summaries[name].to_pylist() for name in ("id", "rows"))
         self.rows = {id: count for id, count in zip(ids, rows, strict=True) if id is not None}
         self._everything, self.room = everything, room
@@ -188,22 +200,21 @@ class Keeper:
     def _advance(self, most_row_bytes: float) -> bool:
         """Takes steps 3 to 6. If a span is too large for memory, it lowers the limit and fails."""
         try:
-            waiting, at_once = spans.to_deal(self._shards, self.rows), self._executor.spans_at_once
-            for start in range(0, len(waiting), at_once):
-                self._add(waiting[start : start + at_once])
+            dealt = COPIES + PARCEL_RATIO
+            for sets in self._in_turns(spans.to_deal(self._shards, self.rows), lambda c: c, dealt):
+                self._add(sets)
                 if spans.row_bytes(self._shards) > most_row_bytes:
                     return True
             lacking = [s for s in reversed(self._shards.spans) if spans.is_lacking(self._shards, s)]
             lacking = list(filter(self._is_to_deal_again, lacking))
             others = [span for span in self._shards.spans if span not in lacking]
-            for start in range(0, len(lacking), at_once):
-                some = lacking[start : start + at_once]
+            for some in self._in_turns(lacking, lambda span: span.chunks, dealt):
                 self._add([self._live([span]) for span in some], instead_of=some)
             for span in filter(self._is_to_deal_again, reversed(others)):  # each takes some room
                 self._add([self._live([span])], instead_of=[span])
             runs = list(filter(self._live, spans.to_merge(self._shards, self.rows)))
-            for start in range(0, len(runs), at_once):
-                self._merge_each(runs[start : start + at_once])
+            for turn in self._in_turns(runs, self._live, COPIES):
+                self._merge_each(turn)
             while (due := spans.to_shed(self._shards, self.rows, self.room)) and self._shed(*due):
                 pass
         except OutOfMemory:
@@ -213,6 +224,31 @@ class Keeper:
             self._take(replace(shards, refused=refused, segment_rows=rows))
             return False
         return True
+
+    def _in_turns(
+        self, due: list[T], chunks_of: Callable[[T], ChunkSet], copies: float
+    ) -> Iterator[list[T]]:
+        """Gives the new spans to make together. Each takes so many copies' room meanwhile.
+
+        What the last turn has replaced is still on the disks. One is made even if it does not fit,
+        so a turn leaves room for the next one's first.
+        """
+        before = self._stored()
+        while due:
+            now, shards = self._stored(), self._shards
+            row_bytes = copies * (spans.row_bytes(shards) or shards.design.row_bytes)
+            some = map(chunks_of, due[: self._executor.spans_at_once + 1])
+            needs = accumulate(row_bytes * sum(self.rows.get(id, 0) for id in own) for own in some)
+            free = self._peak - sum((before | now).values())
+            count, before = sum(need <= free for need in needs), now
+            count = min(max(count - (count < len(due)), 1), self._executor.spans_at_once)
+            yield due[:count]
+            due = due[count:]
+
+    def _stored(self) -> dict[str, int]:
+        """Gives the bytes of each pack and span."""
+        own = (span for each in self.now.generations for span in each.all_spans)
+        return {p.id: p.size for p in self.now.packs} | {s.name: COPIES * s.size for s in own}
 
     def _begin(self, chunks: ChunkSet, shed: tuple[str, ...] = ()) -> Span:
         self._show()

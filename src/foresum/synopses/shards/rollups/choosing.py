@@ -40,8 +40,6 @@ MOST_RATIO, NARROWING = 1 / 6, 8
 """Narrower buckets are tried if there is room for so many times the rows."""
 BINNED_SHARE, BINNED_JOBS = 0.95, 3
 """A float's bins serve this share of the jobs that compare it, if there are so many."""
-WIDENING = 1.3
-"""Until some have been measured, they are taken to need so many times the forecast bytes."""
 ROW_BYTES = 3.0
 """A row takes so many for its count, its time, its block and its largest key."""
 
@@ -110,9 +108,7 @@ class _Choice:
         reads = {shape: self._costs.read(ratio) for shape, ratio in ratios.items()}
         prices = Prices(self._costs.job / 2, 1.0, reads, ROW_BYTES, self._costs.calls)
         chooser = Chooser(weights, ratios, sizes, 0.0, prices)
-        widening = (
-            sum(size for _, _, size in present.values()) / chooser.size(old) if old else WIDENING
-        )
+        widening = sum(size for _, _, size in present.values()) / chooser.size(old) if old else 1.0
         picks = chooser.choose(lesson.room / rows / widening, MOST_COUNT)
         picks = self._paying(chooser, picks, old)
         if old and chooser.cost(picks) > (1 - choosing.LEAST_IMPROVEMENT) * chooser.cost(old):

@@ -1,0 +1,58 @@
+# The promises, checked from outside while nodes fail
+
+**The question.** Does the system keep what the brief and the manual promise, in the features that came after 0.5.0 too? A model that
+wrote none of the product listed the promises, recorded clients under faults, and checked the record. It began with what the
+[fault harness](../../docs/internals/testing.md#what-the-harness-does-not-check) and earlier checks had left out.
+
+## The method
+
+Three coordinators and six workers in three zones ran on four cores of a busy machine, each with its own address, TLS and tokens. A SeaweedFS
+server was both a table's source and the `synopsis_store`. The tuning gave a table of 600,000 rows shards, waves and sharded rollups. Its files were
+added, rewritten and deleted throughout. Nine clients ran at once: two readers in Python, one over Postgres and one over plain HTTP, a writer and a reader
+of an announced table, a changer of files, a granter and a purger.
+
+Faults were dealt from a deck of 21. A coordinator or a worker was killed, paused, cut off, cut off one way, cut from half of its peers, or given an old or an
+empty disk. A zone was cut off with a coordinator, or lost with its disks and files. All workers lost their synopses, and all nodes were killed. S3 hung,
+reset every connection or dropped a tenth of its traffic, for 12 s or for longer than `max_age`.
+
+The oracle was DuckDB, over each state that the files had had. Floats were summed as 128-bit integers and rounded once, so they were compared bit for bit.
+
+## The promises, and the outcome
+
+These are the totals of three runs, with 49 faults, between 13080e6b and 1dfc9dac. One run had cells. **No promise was broken in them.**
+
+| Promise | What was checked | Count |
+| --- | --- | --- |
+| A snapshot lists each chunk once | Its paths were those of one state of the files | 3,161 snapshots |
+| Versions only rise, and ready stays ready | In Python's streams. HTTP streams were resumed on random coordinators, which were also asked for the newest. | 4,516 snapshots |
+| An acknowledged snapshot stays | Read back after all the faults | 1,313 |
+| The last answer is exact, and a float sum has the same bits by any route | By Python, Postgres and HTTP. 944 of Python's came from sharded rollups. | 3,577 |
+| Late or refused, never wrong; a repeated `PUT` makes one job | Every accepted job became exact, no node ended by itself, and `wait()` returned in the end | All jobs |
+| An answer is at most 30 s or `max_age` old, or says so; it heeds `checked` and each refresh | Against the times of 60 changes | All answers; 6 were stale |
+| `on_limit="best"` gives an estimate that says so, or an error | Postgres's answers with no notice had to be exact | 273 in Python, 358 over Postgres |
+| An announced file counts, and outlives its zone | No answer lacked one, and none was short of copies in the end | 164 files, 734 answers |
+| A revoke holds at once on every coordinator, for columns, groups, views, cached plans and earlier jobs | By HTTP, and by prepared statements over Postgres | 7,617 probes |
+| A clean purge leaves nothing, in the store too | The store was searched after each clean one, and every node in the end. Files over 200 KB were not. | 19 purges, 14 clean at once |
+| The audit log has each submit once, and each read | For every job that Python or HTTP read | All |
+
+Left to the project's own harness: cancels, backups and restores, `COPY`, lakes, revoked tokens, full disks and skewed clocks. Not checked here: power loss,
+the shares that groups get, and any promise of speed.
+
+## Bounds
+
+Jobs share their table's samples, so one run's misses are not independent. Ready answers from samples missed in 3.4%, 2.5% and 8.2% of their cells in those runs.
+Nearly all of the last came from seven filters that were asked again and again, and none was off by more than 1.6 half-widths. So coverage was counted again with new data
+and a new seed for each of 57 tables of 2.7 million rows. They had heavy and null ids, skewed sums, bursts and changed files. The stated confidence was 95%.
+
+| First ready answers from | Jobs | Cells | Missed |
+| --- | --- | --- | --- |
+| Samples | 1,490 | 6,334 | 3.4% |
+| Waves of shards | 178 | 1,472 | 0.9% |
+| Waves, with two of five workers dead and six ids of huge values | 72 | 446 | 0.2% |
+| Pointers, about half of them forced | 208 | 528 | 0.9% |
+
+## What was found by reading and then trying
+
+| Fault | Mended in |
+| --- | --- |
+| A file that was deleted on one of two holders counted twice, in a fresh answer, if its merged file came in the same survey and sorted first | 5e70e94f |

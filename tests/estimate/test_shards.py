@@ -261,3 +261,12 @@ def test_no_query_that_has_an_answer_fails_in_an_estimate(tmp_path, seed):
             assert "Binder" not in estimate.answer.waiting_on, query.sql
             estimated += 1
     assert estimated > 10
+
+
+def test_one_vast_key_does_not_leave_larger_ones_unfollowed():
+    rows = 2000 / np.arange(1, 3000) ** 0.5
+    alone, beside = (
+        sizes[0, ~peaks._is_large(sizes)].max()
+        for sizes in (np.append([1, *vast], rows.round())[None] for vast in ([], [100_000]))
+    )
+    assert beside < 1.1 * alone

@@ -2,6 +2,8 @@
 
 import dataclasses
 from math import inf
+from random import Random
+from unittest.mock import Mock
 
 import numpy as np
 import pyarrow as pa
@@ -17,6 +19,7 @@ from foresum.model.tuning import PlannerTuning
 from foresum.planner.compute import computations
 from foresum.planner.shards import routes as shard_routes
 from foresum.planner.shards import waves as shard_waves
+from foresum.planner.shards.drawing import Drawing
 from tests.planner.rig import KEY
 from tests.planner.test_shards import ShardRig
 
@@ -348,3 +351,14 @@ def test_ranked_files_take_the_place_of_dear_shards(
     else:
         rig.scan_all()
     rig.require_exact()
+
+
+@pytest.mark.parametrize(("is_crowded", "workers"), [(False, 64), (True, 32)])
+def test_a_wave_in_a_crowd_calls_few_workers(is_crowded, workers):
+    machines = {f"w{n}": Mock(wait=lambda *_: 0.0) for n in range(128)}
+    held = {name: list(range(8 * n, 8 * n + 8)) for n, name in enumerate(machines)}
+    shards = Mock(total=1024, seconds=lambda _: 0.1, holders=lambda shard: (f"w{shard // 8}",))
+    shards.catalog.held = held
+    (drawing := Drawing(shards, machines, Random(1), 0.0, False)).draw(64, (), 10, is_crowded)
+    assert len(drawing.shares) == workers
+    assert len(set().union(*drawing.shares.values())) == 64

@@ -235,3 +235,24 @@ def test_very_many_texts_are_decoded_unless_they_are_the_key(tmp_path, monkeypat
         events.compare(f"SELECT count(DISTINCT s), count(s) FROM events WHERE {test}")
         events.compare(f"SELECT count(DISTINCT s) FILTER ({test}), count_if({test}) FROM events")
     events.compare("SELECT count(DISTINCT s) FROM events WHERE s LIKE '%5'", is_compiled=False)
+
+
+@pytest.mark.parametrize("groups", ["id % 3", "id % 900", "id", "id, x"])
+@pytest.mark.parametrize("key", ["user", "name"])
+def test_heavy_keys_count_once_in_any_number_of_shards_and_groups(tmp_path, key, groups):
+    random, rows = np.random.default_rng(3), 30_000
+    for number in range(2):
+        users = pa.array(random.zipf(1.2, rows) % 400, mask=random.random(rows) < 0.1)
+        columns = {"user": users, "name": users.cast(pa.string())}
+        columns |= {"x": random.integers(-3, 4, rows), "id": random.integers(0, 9000, rows) * 997}
+        pq.write_table(pa.table(columns), tmp_path / f"{number}.parquet")
+    heavy = [n if key == "user" else str(n) for n in range(1, 140, 2)]
+    table = Sharded(tmp_path, key, heavy, bits=2, span_chunks=1)
+    counts = f"count(DISTINCT {key}), count(DISTINCT {key}) FILTER (x > 0), sum(x)"
+    sql = f"SELECT {groups}, {counts} FROM events GROUP BY ALL"
+    table.compare(sql)
+    state = table.scan(plan := table.plan(sql)).state(table.shards)
+    assert len(fold.runs.combined(table.engine, plan, [state])) == len(state)
+    sent = fold.narrowed(plan, Run(table.chunks, state))
+    assert table.rows(plan, sent) == table.from_files(plan)
+    assert sent.state.nbytes < 0.7 * state.nbytes

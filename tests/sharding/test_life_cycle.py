@@ -246,3 +246,21 @@ def test_a_tight_budget_keeps_the_columns_that_jobs_use(rig):
     lean = rig.update([job("score", "ts")] * 40, total_budget=budget)
     assert {"user_id", "score", "ts"} <= names(lean.design.columns) < names(whole.design.columns)
     assert share_taken(rig) <= budget
+
+
+@pytest.mark.parametrize("is_rekeyed", [False, True])
+def test_heavy_keys_are_ranked_by_a_deeper_sample_than_the_rest(tmp_path, monkeypatch, is_rekeyed):
+    """Ten buyers have 60 rows each, of which the shallow sample should have under two."""
+    buyer = "if(n % 30 = 0, n // 30 % 10, 10 + hash(n) % 4000)::BIGINT"
+    rig = Rig(tmp_path, 6, f"n, {buyer} AS buyer, (hash(n, 1) % 3000)::BIGINT AS user_id")
+    monkeypatch.setattr(upkeep, "SAMPLE_ROWS", 200)
+    monkeypatch.setattr(upkeep, "DEEP_SHARE", 1)
+    monkeypatch.setattr(choosing, "HEAVY_SIGHTINGS", 0.5)
+    monkeypatch.setattr(choosing, "HEAVY_RATIO", 0)
+    monkeypatch.setattr(choosing, "MOST_HEAVY", 14)
+    monkeypatch.setattr(choosing, "LEAST_KEYS", 1)
+    if is_rekeyed:
+        assert rig.update([job("user_id", counts="user_id")]).sharding.key.name == "user_id"
+    sharding = rig.update([job("buyer", counts="buyer")] * 9).sharding
+    assert sharding.key.name == "buyer"
+    assert dealing.is_heavy(sharding, dealing.hashes(pa.array(range(10)))).sum() >= 8

@@ -10,7 +10,7 @@ from foresum.model.errors import DiskFull, OutOfMemory
 from foresum.model.pieces import FetchBackground
 from foresum.synopses.samples.calls import ReadChunk, Stock, TakeStock
 from foresum.synopses.samples.layers import chunks_of
-from foresum.synopses.shards.building import calls, dealer, spans, writer
+from foresum.synopses.shards.building import calls, choosing, dealer, spans, writer
 from foresum.wire import WHILE_ALIVE
 from tests.samples import test_pool
 from tests.samples.lab import SMALL
@@ -213,3 +213,19 @@ def test_a_commit_keeps_the_holders_that_a_repair_has_changed(tmp_path):
     (rig := Rig(tmp_path, 1)).update()
     made, base, stored = held_by("ab", "xy"), held_by("ab", "cd"), held_by("ae", "cf")
     assert upkeep._with_shard_moves(made, base.generations, stored).shards.holders == ("ae", "xy")
+
+
+@pytest.mark.parametrize("fails", [False, True])
+async def test_the_deep_sample_for_heavy_keys_is_fetched_or_done_without(pool, monkeypatch, fails):
+    def resurveyed(*args, real=choosing._resurveyed):
+        tries.append(args)
+        if fails:
+            raise OutOfMemory("the sample is too large")
+        return real(*args)
+
+    tries = []
+    monkeypatch.setattr(choosing, "_resurveyed", resurveyed)
+    monkeypatch.setattr("foresum.synopses.shards.building.upkeep.SAMPLE_ROWS", 800)
+    monkeypatch.setattr("foresum.synopses.shards.building.upkeep.DEEP_SHARE", 1)
+    shards = await pool.update([job("user_id", counts="user_id")])
+    assert tries and shards.sharding.heavy

@@ -19,7 +19,7 @@ from foresum.fold.blocks import Block, Extent, select
 from foresum.fold.floors import floor_of
 from foresum.fold.leaders import race_of
 from foresum.fold.reducing import Partition, finish_digests, has_twins, stages_of, step_at
-from foresum.fold.runs import empty, merge, run_of
+from foresum.fold.runs import empty, merge, narrowed, run_of
 from foresum.fold.spill import Spill
 from foresum.fold.stages import Shuffle, find_brackets, listed, split, thinnable
 from foresum.fold.values import groups
@@ -42,6 +42,7 @@ __all__ = [
     "headline",
     "listed",
     "merge",
+    "narrowed",
     "order_sql",
     "race_of",
     "run_of",

@@ -7,7 +7,7 @@ import pyarrow as pa
 from foresum.engine import Engine
 from foresum.fold import doubles, limbs
 from foresum.fold.limbs import Floats, Integers
-from foresum.fold.state import combine, limb_columns, stack
+from foresum.fold.state import combine, limb_columns, narrow, stack
 from foresum.model.codec import ChunkSet
 from foresum.model.messages.tasks import Held
 from foresum.model.plan import Plan
@@ -22,6 +22,9 @@ from foresum.scan.columns import (
     value_numbers,
     value_types,
 )
+
+LEAST_NARROWED = 200
+"""Fewer rows would spare less than the passes cost."""
 
 
 def empty(engine: Engine, plan: Plan) -> Run:
@@ -81,6 +84,15 @@ def merge(engine: Engine, plan: Plan, runs: list[Run]) -> Run:
     chunks = disjoint_union(runs)
     states = [run.state for run in runs if len(run.state)] or [runs[0].state]
     return Run(chunks, states[0] if len(states) == 1 else combined(engine, plan, states))
+
+
+def narrowed(plan: Plan, run: Run) -> Run:
+    """The same run in about a third of the bytes, to be sent."""
+    if len(run.state) < LEAST_NARROWED or plan.listing:
+        return run
+    return Run(
+        run.chunks, narrow(run.state, key_types(plan) | value_types(plan) | extreme_types(plan))
+    )
 
 
 def disjoint_union(runs: Sequence[Run | Held]) -> ChunkSet:

@@ -42,10 +42,15 @@ class Drawing:
             name = min(self._shards.holders(shard), key=self._finish, default="")
             self.shares.setdefault(name, []).append(shard)
 
-    def draw(self, count: int, but: Iterable[int], rows: float) -> None:
-        """Adds so many at random. Each worker's digest should have about so many rows."""
+    def draw(self, count: int, but: Iterable[int], rows: float, is_frugal: bool) -> None:
+        """Adds so many at random. Each worker's digest should have about so many rows.
+
+        A call and its digest cost about what three shards do. So a wave that `is_frugal` gives each
+        worker as many as a read of them all would.
+        """
         chance, taken = self._chance, set(but)
-        width = min(max(MOST_CELLS // rows, LEAST_WORKERS), MOST_WORKERS)
+        frugal = count * len(self._machines) / self._shards.total if is_frugal else inf
+        width = max(min(MOST_CELLS // rows, MOST_WORKERS, frugal), LEAST_WORKERS)
         place = chance.getrandbits(16) if len(self._machines) > WEIGHED else 0
         some = sorted(sample(self._machines, max(WEIGHED, 2 * count), place))
         others = sorted(

@@ -310,10 +310,10 @@ class ShardWaves:
 
     def _ask(self, count: int, now: float) -> None:
         shards, machines = self._shards, self._routes.holders(now)
-        is_blind, rows = self._request.order == "random", most_rows(self._context.plan)
-        drawing = Drawing(shards, machines, self._chance, now, is_blind)
+        drawing = Drawing(shards, machines, self._chance, now, self._request.order == "random")
         drawing.give(self._first - self._asked)
-        drawing.draw(count, self._asked | self._first, min(rows, self._route.groups))
+        rows = min(most_rows(self._context.plan), self._route.groups)
+        drawing.draw(count, self._asked | self._first, rows, self._routes.is_busy(now))
         taken = self._asked.union(*map(ChunkSet, (shares := drawing.shares).values()))
         self._missing, self._asked = taken - self._asked, taken
         count, self._waves = len(self._missing), self._waves + 1

@@ -35,6 +35,8 @@ FOLLOWED_SHARE = 0.4
 """The largest keys, which have this share of the rows, are followed from value to value. So is any
 with an unusual total. The *small* ones that are left are taken to have all their rows in each
 value. See journal/design/estimates/shard-bounds.md."""
+MOST_KEY_SHARE = 0.01
+"""No key counts for more towards that. A span's small keys are as large as any segment's."""
 MOST_DIMENSIONS, MOST_MEASURES = 12, 16
 """Further columns have no peaks, so that a wide table is not much dearer to build."""
 ROWS = "_rows"
@@ -168,7 +170,8 @@ def _buckets(values: pa.Array) -> Buckets:
 @np.errstate(all="ignore")
 def _is_large(sizes: Doubles) -> Flags:
     """Says which keys to follow. `sizes` is measure × key, and first has the largest spread row."""
-    rows = np.bincount(sizes[0].astype(np.int64), sizes[0]).cumsum()
+    counts = np.minimum(sizes[0], max(MOST_KEY_SHARE * sizes[0].sum(), _FEW_ROWS))
+    rows = np.bincount(sizes[0].astype(np.int64), counts).cumsum()
     most = max(int(rows.searchsorted((1 - FOLLOWED_SHARE) * rows[-1])) - 1, _FEW_ROWS)
     others = np.flatnonzero(sizes[0] <= most)
     usual = np.quantile(sizes[:, others[:: len(others) // 4096 + 1]], 0.99, 1, method="higher")

@@ -131,7 +131,7 @@ def send_or_hold(
     """A run or a read's table is held if it weighs more than the task's `inline_rows`."""
     rows = made.state if isinstance(made, Run) else made
     if not len(rows) or weight(rows) <= order.task.inline_rows:
-        return made
+        return fold.narrowed(order.spec.plan, made) if isinstance(made, Run) else made
     shuffle = shuffle_of(engine, context, order)
     if isinstance(made, Run):
         return shuffle.hold(made)

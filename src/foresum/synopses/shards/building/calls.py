@@ -34,6 +34,9 @@ class Lesson(Struct, frozen=True):
     """The present design has proved to take so many bytes a row, if that is known."""
     joined: tuple[str, ...] = ()
     """If it names any columns, the choice is of thin shards by those."""
+    deeper: int = 0
+    deeper_rate: float = 0.0
+    """The last so many packs serve only to rank the heavy keys, and raise the rate to this."""
 
 
 class RollupLesson(Struct, frozen=True):

@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
@@ -108,12 +109,16 @@ def choose(
     jobs = _weighed(lesson)
     if not (columns := _storable(choice, jobs)):
         return None
-    rows = _sample(engine, source, choice, lesson.rate, packs, [c.name for c in columns])
+    shallow = packs[: len(packs) - lesson.deeper]
+    rows = _sample(engine, source, choice, lesson.rate, shallow, [c.name for c in columns])
     columns = [column for column in columns if _fits(rows[column.name])]
     if not (len(rows) and columns):
         return None
     ids = {c: _survey(rows, c.name, choice.rows) for c in columns if c.type in dealing.KEY_TYPES}
     sharding = _sharding(choice, ids, lesson.present.sharding if lesson.present else None)
+    if lesson.deeper and sharding.key and sharding != (lesson.present and lesson.present.sharding):
+        key = _resurveyed(ids[sharding.key], engine, choice, lesson, packs, sharding.key.name)
+        sharding = replace(sharding, heavy=_heavy(key, sharding.bits))
     if lesson.joined:
         joined = {
             c: _as_thin_key(id, len(rows)) for c, id in ids.items() if c.name in lesson.joined
@@ -240,6 +245,26 @@ def _survey(sample: pa.Table, name: str, table_rows: int) -> _Id:
     repeats, gaps = len(hashed) / share / max(values, 1), np.abs(chunks - chunks[first[numbers]])
     recurs = repeats >= LEAST_REPEATS and 4 * gaps.sum() >= (len(rows) - len(first)) * chunks.std()
     return _Id(dealing.marks(distinct), sightings, values, repeats, bool(recurs))
+
+
+def _resurveyed(
+    id: _Id,
+    engine: Engine,
+    choice: Choice,
+    lesson: Lesson,
+    packs: Sequence[bytes | memoryview],
+    name: str,
+) -> _Id:
+    """Counts sightings in all the packs. Each counts for less, as chance gives more of them."""
+    marks, shares, rate = list[np.ndarray](), list[np.ndarray](), lesson.deeper_rate
+    for data in packs:
+        file = PackFile(conformed(engine, choice.layout, data))
+        rows = file.read([name, "_weight"], keep_dictionaries=False).drop_null()
+        marks.append(dealing.marks(dealing.hashes(rows[0].combine_chunks())))
+        shares.append(rate / np.minimum(1, rate * rows[1].to_numpy().astype(np.float64)))
+    distinct, numbers = np.unique(np.concatenate(marks), return_inverse=True)
+    sightings = np.bincount(numbers, np.concatenate(shares)) * (lesson.rate / rate) ** 0.5
+    return id._replace(marks=distinct, sightings=sightings)
 
 
 def _sharding(choice: Choice, ids: dict[Column, _Id], present: Sharding | None) -> Sharding:

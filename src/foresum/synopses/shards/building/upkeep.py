@@ -40,6 +40,9 @@ T = TypeVar("T")
 
 SAMPLE_ROWS = 250_000
 """Shards are chosen from as many layers of the ranking sample as it takes to have about so many."""
+MOST_DEEP_ROWS, MOST_DEEP_BYTES, DEEP_SHARE = 2_500_000, 160 << 20, 0.01
+"""A large table's heavy keys are ranked by more rows, as the largest that is missed widens every
+early answer. See journal/design/estimates/the-largest-light-key.md."""
 MERGED_SHARE, VIEWS_SHARE = 0.5, 0.04
 """Merged rollups are guessed to add the first share to the views' bytes. Views that may yet be
 built are guessed to take the second share of the table's."""
@@ -119,7 +122,8 @@ def keep_shards(
             present = Chosen(shards.sharding, shards.design) if shards else None
             proved = spans.row_bytes(shards) if shards else 0.0
             lesson = Lesson(*lesson_sample(now), footprints, present, room, proved)
-            chosen = executor.choose([table.by_id[id] for id in keeper.rows], choice, lesson)
+            choose = partial(executor.choose, [table.by_id[id] for id in keeper.rows], choice)
+            chosen = _choose(choose, lesson, *lesson_sample(now, DEEP_SHARE * choice.rows))
             if chosen is None:
                 return replace(now, shards=None, next_shards=None, unsharded_at=choice.size)
             if shards is None or shards.sharding != chosen.sharding:
@@ -157,14 +161,30 @@ def _room(now: Synopsis, choice: Choice) -> float:
     return (tuning.total_budget * choice.size - taken) / COPIES
 
 
-def lesson_sample(now: Synopsis) -> tuple[list[Pack], float]:
+def lesson_sample(now: Synopsis, deep_rows: float = 0) -> tuple[list[Pack], float]:
     """Gives some packs, and the rate at which they hold the rows."""
     packs, rate = list[Pack](), 0.0
-    for layer, rate in enumerate(now.recipe.rates["rank"] if now.recipe else ()):  # noqa: B007
-        packs += [pack for pack in now.packs_of("rank") if pack.layer == layer]
-        if 2 * sum(pack.rows for pack in packs) >= SAMPLE_ROWS:
+    for layer, own in enumerate(now.recipe.rates["rank"] if now.recipe else ()):
+        more = packs + [pack for pack in now.packs_of("rank") if pack.layer == layer]
+        if deep_rows and sum(pack.size for pack in more) > MOST_DEEP_BYTES:
+            break
+        packs, rate = more, own
+        if 2 * sum(pack.rows for pack in packs) >= max(SAMPLE_ROWS, min(deep_rows, MOST_DEEP_ROWS)):
             break
     return packs, rate
+
+
+def _choose(
+    choose: Callable[[Lesson], Chosen | None], lesson: Lesson, deep: list[Pack], rate: float
+) -> Chosen | None:
+    """Only a new sharding needs the deep sample, and a table's first can do without."""
+    if (more := len(deep) - len(lesson.sample)) <= 0:
+        return choose(lesson)
+    deeper = replace(lesson, sample=deep, deeper=more, deeper_rate=rate)
+    if not (present := lesson.present):
+        return choose(deeper) or choose(lesson)
+    chosen = choose(lesson)
+    return choose(deeper) if chosen and chosen.sharding != present.sharding else chosen
 
 
 class Keeper:

@@ -69,10 +69,6 @@ class Keys:
             return self._only_entries().take(pa.array(numbers - 1, mask=is_null)).cast(kind)
         return values_to_arrow(numbers, is_null, kind, self._texts)
 
-    def heavy_array(self, numbers: Int64s, kind: pa.DataType) -> pa.Array:
-        known = sorted(self.heavy)
-        return pa.array([self.heavy[n] for n in known], kind).take(np.searchsorted(known, numbers))
-
     def unpaid_bytes(self, count: int) -> int:
         """Gives what `array` reads for so many keys, which the loop has not charged for."""
         if self.only is None:

@@ -1,11 +1,14 @@
 """The pairs of a group and a key that one shard has, for a distinct count of the shards' key.
 
 The loop lists pairs until a bitmap for each group would be the smaller. A light key is in no other
-shard, so its pairs need only be counted. Those of heavy keys are given back, to be merged.
+shard, so its pairs need only be counted. Heavy keys are in many, so theirs are kept.
 """
+
+from collections.abc import Mapping
 
 import numpy as np
 
+from foresum.fold.numbering import changes
 from foresum.native import Codes, Int64s, address_of, compiled
 from foresum.native.memory import count_bits, prefetch
 from foresum.synopses.shards.segments import machine as m
@@ -50,11 +53,17 @@ class PairSet:
             out = np.empty(_count_bitmaps(bitmaps, listed, counts), np.int64)
             if len(out):
                 _list_bitmaps(bitmaps, len(listed), out)
+            return out >> 32, out & _LOW
+        pairs = self._pairs[: self.record[m.PAIR_COUNT]]
+        dealt = np.empty(len(pairs), np.uint32)
+        if 64 * len(listed) < len(counts):
+            ends, last = np.zeros(64 * len(listed) + 2, np.uint32), np.zeros(len(counts), np.uint32)
+            _deal(pairs, 0, ends, dealt)
+            out = pairs[: _count_by_key(dealt, ends, listed, counts, last, pairs)]
         else:
-            pairs = self._pairs[: self.record[m.PAIR_COUNT]]
             ends, seen = np.zeros(len(counts) + 2, np.uint32), np.zeros(len(listed), np.int64)
-            keys = np.empty(len(pairs), np.uint32)
-            out = pairs[: _count_pairs(pairs, listed, counts, ends, keys, seen)]
+            _deal(pairs, 32, ends, dealt)
+            out = pairs[: _count_by_group(dealt, ends, listed, counts, seen, pairs)]
         return out >> 32, out & _LOW
 
     def _use_bitmaps(self) -> None:
@@ -64,6 +73,29 @@ class PairSet:
             self._bitmaps = np.zeros(self._needed + self._needed // 8, np.int64)
         _set_bits(self._pairs[: record[m.PAIR_COUNT]], int(record[m.WORDS]), self._bitmaps)
         record[m.BITMAPS], record[m.PAIR_COUNT] = address_of(self._bitmaps), 0
+
+
+class HeavyPairs:
+    """The pairs of several shards that have a heavy key. Most are in every one of them."""
+
+    def __init__(self) -> None:
+        self._places: dict[int | str, int] = {}
+        self._words = [np.zeros(0, np.int64)]
+
+    def __len__(self) -> int:
+        return sum(map(len, self._words))
+
+    def add(self, groups: Int64s, numbers: Int64s, heavy: Mapping[int, int | str]) -> None:
+        """`heavy` has the keys for which those numbers stand in one shard."""
+        places, known = np.empty(max(heavy, default=0) + 1, np.int64), self._places
+        places[list(heavy)] = [known.setdefault(key, len(known)) for key in heavy.values()]
+        self._words.append(groups << 32 | places.take(numbers))
+
+    def distinct(self) -> tuple[Int64s, Int64s, list[int | str]]:
+        """Gives the group of each pair, the place of its key, and the keys."""
+        (words := np.concatenate(self._words)).sort()
+        words = words.compress(changes(words))
+        return words >> 32, words & _LOW, list(self._places)
 
 
 @compiled
@@ -103,22 +135,27 @@ def _list_bitmaps(bitmaps: Int64s, words: int, out: Int64s) -> None:
 
 
 @compiled
-def _count_pairs(
-    pairs: Int64s, listed: Int64s, counts: Int64s, ends: Codes, keys: Codes, seen: Int64s
-) -> int:
-    """Sorts the pairs by group, and then passes each group's keys through one bitmap.
+def _deal(pairs: Int64s, shift: int, ends: Codes, out: Codes) -> None:
+    """Sorts the pairs by their half at that shift, and gives their other halves.
 
-    It puts those that are to be listed first in `pairs`, and counts them.
+    It is far quicker by the half that has the fewer values, as each has a place in the cache.
     """
     for i in range(len(pairs)):
-        ends[np.uint64((pairs[i] >> 32) + 2)] += 1
-    for group in range(2, len(ends)):
-        ends[group] += ends[group - 1]
+        ends[np.uint64((pairs[i] >> shift & _LOW) + 2)] += 1
+    for value in range(2, len(ends)):
+        ends[value] += ends[value - 1]
     for i in range(len(pairs)):
-        at = np.uint64((pairs[i] >> 32) + 1)
+        at = np.uint64((pairs[i] >> shift & _LOW) + 1)
         place = ends[at]
-        keys[place], ends[at] = pairs[i], place + 1
-        prefetch(np.int64(keys.ctypes.data) + 4 * place + m.LINE)  # a missed store stalls
+        out[place], ends[at] = pairs[i] >> 32 - shift, place + 1
+        prefetch(np.int64(out.ctypes.data) + 4 * place + m.LINE)  # a missed store stalls
+
+
+@compiled
+def _count_by_group(
+    keys: Codes, ends: Codes, listed: Int64s, counts: Int64s, seen: Int64s, out: Int64s
+) -> int:
+    """Passes each group's keys through one bitmap. Counts the pairs that it lists in `out`."""
     done = 0
     for group in range(len(counts)):
         own, counted = keys[ends[group] : ends[group + 1]], 0
@@ -129,8 +166,25 @@ def _count_pairs(
             seen[word] |= 1 << shift
             counted += is_new
             if listed[word] >> shift & is_new:
-                pairs[done], done, counted = group << 32 | own[i], done + 1, counted - 1
+                out[done], done, counted = group << 32 | own[i], done + 1, counted - 1
         for i in range(len(own)):
             seen[np.uint64(own[i] >> 6)] = 0
         counts[group] += counted
+    return done
+
+
+@compiled
+def _count_by_key(
+    groups: Codes, ends: Codes, listed: Int64s, counts: Int64s, last: Codes, out: Int64s
+) -> int:
+    """Does the same by noting the `last` key that each group has met."""
+    done = 0
+    for key in range(1, len(ends) - 2):
+        own, is_listed = groups[ends[key] : ends[key + 1]], listed[key >> 6] >> (key & 63) & 1
+        for i in range(len(own)):
+            is_new, last[own[i]] = np.int64(last[own[i]] != key), key
+            if is_listed:
+                out[done], done = np.int64(own[i]) << 32 | key, done + is_new
+            else:
+                counts[own[i]] += is_new
     return done

@@ -15,6 +15,7 @@ from foresum import fold, scan
 from foresum.engine import Engine
 from foresum.fold.runs import combined, state_of
 from foresum.fold.sections import padded
+from foresum.fold.state import stack
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
 from foresum.model.table import Layout
@@ -70,6 +71,8 @@ class ShardScan:
         self._begin = partial(Pass, self._source, plan, self._program, key, *uses)
         self._passes: dict[int | None, Pass] = {}
         """This is empty once the loop has declined the plan."""
+        self._are_apart = False
+        """Whether no two of the latest `pieces` have a row with the same keys and values."""
         if self._program.is_whole and shards:
             with suppress(Unsupported):
                 self._passes = {j: self._begin(j) for j in passes_of(self._program, key)}
@@ -85,13 +88,15 @@ class ShardScan:
 
     def pieces(self, shards: Sequence[int]) -> Iterator[pa.Table]:
         """Gives the same as `scan.stream_rows` would, for state that may not fit in memory."""
-        left = [self._selections[number] for number in shards]
+        left, self._are_apart = [self._selections[number] for number in shards], False
         while left and self._passes:
             try:
                 taken, pieces = self._by_loop(left)
             except Unsupported:
                 self._passes = {}
             else:
+                first, *others = self._passes.values()
+                self._are_apart = taken == len(shards) and first.lists_once and not others
                 yield from pieces
                 left = left[taken:]
         if left:
@@ -100,14 +105,16 @@ class ShardScan:
                 yield _aggregate(self._engine, query.plan, query.layout, rows, dict(query.lookups))
 
     def gather(self, pieces: list[pa.Table]) -> pa.Table:
-        """Gives the state that has all these pieces."""
+        """Gives the state that has these of the latest `pieces`."""
         engine, plan = self._engine, self._query.plan
         states = pieces if self._passes else [state_of(plan, piece) for piece in pieces]
         if len(states) == 1:
             return states[0]
         blank = fold.empty(engine, plan).state
         states = [padded(s, blank) if self._program.values else s for s in states if len(s)]
-        return combined(engine, plan, states) if states else blank
+        if not states:
+            return blank
+        return stack(states) if self._are_apart else combined(engine, plan, states)
 
     def _by_loop(self, selections: list[Selection]) -> tuple[int, list[pa.Table]]:
         first, *others = self._passes

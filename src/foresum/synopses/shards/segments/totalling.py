@@ -22,7 +22,7 @@ from foresum.synopses.shards.segments.assembly import Assembly, Source
 from foresum.synopses.shards.segments.grouping import Grouping
 from foresum.synopses.shards.segments.keys import Keys
 from foresum.synopses.shards.segments.measures import MOST_ROWS, WIDTHS, Columns, Measures
-from foresum.synopses.shards.segments.pairs import PairSet
+from foresum.synopses.shards.segments.pairs import HeavyPairs, PairSet
 from foresum.synopses.shards.segments.programs import Program
 from foresum.synopses.shards.segments.shelf import Selection
 
@@ -99,6 +99,11 @@ class Pass:
         self._kinds = {name: arrow_type(engine, kind, zone) for name, kind in kinds.items()}
         self._names = [*key_types(plan), *([] if grouped is None else [f"d{grouped}"])]
 
+    @property
+    def lists_once(self) -> bool:
+        """Whether the tables of one `run` have no row in common."""
+        return self._owns_keys
+
     def run(self, selections: Sequence[Selection]) -> tuple[int, list[pa.Table]]:
         """Counts as many of the first shards as make one piece, and says how many those were.
 
@@ -107,6 +112,7 @@ class Pass:
         self._groups.clear()
         self._totals: Int64s = np.zeros(0, np.int64)
         self._counts = {j: np.zeros(0, np.int64) for j in self._pairs}
+        self._heavy = {j: HeavyPairs() for j in self._pairs}
         taken = rows = self._spared = 0
         listed: list[pa.Table] = []
         for selection in selections:
@@ -114,10 +120,8 @@ class Pass:
                 break
             listed += self._add(selection)
             taken, size = taken + 1, len(self._groups) * self._width * (not self._groups.is_dense)
-            if (
-                self._groups.is_by_shard
-                or size + 4 * sum(map(len, listed)) > self._cells // PIECE_PART
-            ):
+            size += 4 * (sum(map(len, listed)) + sum(map(len, self._heavy.values())))
+            if self._groups.is_by_shard or size > self._cells // PIECE_PART:
                 break
         if not taken:
             raise Unsupported("a shard with more rows than a total can count")
@@ -128,7 +132,9 @@ class Pass:
             groups, columns = self._totalled()
         elif self._spared:
             columns[SPARED] = pa.array(np.zeros(len(groups), np.int8))
-        return taken, [self._table(groups, columns, selections[0].shard.keys), *listed]
+        keys = selections[0].shard.keys
+        listed += [self._heavy_table(j, keys) for j, pairs in self._heavy.items() if pairs]
+        return taken, [self._table(groups, columns, keys), *listed]
 
     def _can_spare(self, columns: Columns) -> bool:
         groups, filled = self._groups, np.count_nonzero(columns["_rows"])
@@ -183,10 +189,15 @@ class Pass:
         if not len(groups):
             return None
         if self._owns_keys:
-            values = keys.heavy_array(numbers, self._kinds[f"d{j}"])
-        else:
-            self._code.source.meter.bytes_read += keys.unpaid_bytes(len(numbers))
-            values = keys.array(numbers, None, self._kinds[f"d{j}"])
+            self._heavy[j].add(groups, numbers, keys.heavy)
+            return None
+        self._code.source.meter.bytes_read += keys.unpaid_bytes(len(numbers))
+        values = keys.array(numbers, None, self._kinds[f"d{j}"])
+        return _table(self._keys(groups, keys) | {f"d{j}": values})
+
+    def _heavy_table(self, j: int, keys: Keys) -> pa.Table:
+        groups, places, heavy = self._heavy[j].distinct()
+        values = pa.array(heavy, self._kinds[f"d{j}"]).take(places)
         return _table(self._keys(groups, keys) | {f"d{j}": values})
 
     def _keys(self, groups: Int64s, keys: Keys) -> Columns:

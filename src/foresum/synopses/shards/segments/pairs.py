@@ -182,7 +182,7 @@ def _count_by_key(
     for key in range(1, len(ends) - 2):
         own, is_listed = groups[ends[key] : ends[key + 1]], listed[key >> 6] >> (key & 63) & 1
         for i in range(len(own)):
-            is_new, last[own[i]] = np.int64(last[own[i]] != key), key
+            is_new, last[own[i]] = last[own[i]] != key, key
             if is_listed:
                 out[done], done = np.int64(own[i]) << 32 | key, done + is_new
             else:

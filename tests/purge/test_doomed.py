@@ -90,7 +90,7 @@ async def test_an_earlier_releases_job_is_on_the_tables_of_its_unused_ctes(named
     records[key_of("pay")] = Record(encode(Entry(name="pay")), 1)
     store = Mock(jobs={j.id: (j, None) for j in (unused, plain)}, mirror=Mock(records=records))
     assert await Beginning(Mock(), store, Mock(), frozenset(), Mock()).jobs_on("pay") == [unused]
-    renewed = await Repinning(Mock(), Mock(), ()).renewed(unused)
+    renewed = await Repinning(Mock(), Mock(), (), Mock()).renewed(unused)
     for each, readers in (unused, ["ann"]), (renewed, ["ann"]), (plain, ["ann", "bob"]):
         callers = (Caller(user, False, False) for user in ("ann", "bob"))
         assert [c.user for c in callers if Access(records).may_read_job(c, each)] == readers

@@ -27,7 +27,7 @@ async def test_the_main_process_has_only_its_bytes(values, is_for_a_job):
     if is_for_a_job:
         catalog = Mock(**{"columns.errands": errands, "access.entry.return_value": entry})
         job = Job("j", "ann", 0.0, Request("FROM old"), "", None, {"old": "rows"}, edition=0)
-        await Repinning(catalog, blobs, ())._with_lookup(job, "old")
+        await Repinning(catalog, blobs, (), None)._with_lookup(job, "old")
     else:
         entries = Entries(Mock(), blobs, errands)
         entries.require, entries.write = AsyncMock(return_value=(entry, 1)), AsyncMock()

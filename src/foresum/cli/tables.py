@@ -113,6 +113,7 @@ def describe(address: Address, name: str) -> None:
 @click.option("--remove-doubted", is_flag=True, help="Remove files that may have been deleted.")
 @click.option("--keep-doubted", is_flag=True, help="Keep files that may have been deleted.")
 @click.option("--accept", default="", metavar="GLOB", help="Count files that are in dispute.")
+@click.option("--set-aside", default="", metavar="GLOB", help="Do without files until they change.")
 @with_address
 def refresh(address: Address, name: str, **options: Any) -> None:
     """Pick up new, removed and rewritten files."""

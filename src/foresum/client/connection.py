@@ -94,6 +94,7 @@ class Table:
         accept: str = "",
         remove_doubted: bool = False,
         keep_doubted: bool = False,
+        set_aside: str = "",
     ) -> "Table":
         """Pick up new, removed and rewritten files. Running jobs keep their version.
 
@@ -101,12 +102,14 @@ class Table:
         `accept_erased`, files count though a purge erased them. `remove` is a glob for files to
         remove, of those that no worker is seen to have. `accept` is one for files to count, though
         they are in doubt or left out. `remove_doubted` and `keep_doubted` settle all the doubts.
+        `set_aside` is a glob for files to do without, until they change or are accepted.
         """
         options = {"forget_absent": forget_absent, "accept_erased": accept_erased, "remove": remove}
         options |= {
             "remove_doubted": remove_doubted,
             "keep_doubted": keep_doubted,
             "accept": accept,
+            "set_aside": set_aside,
         }
         path = f"{route('tables', self.name, 'refresh')}?{urlencode(options)}"
         return _warned(self._update(self._transport.write("POST", path)))

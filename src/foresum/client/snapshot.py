@@ -111,6 +111,8 @@ class Snapshot:
         self.omitted = answer.omitted
         """How many groups were seen, and left out since an early answer is cut at 10,000 rows."""
         self.num_rows = manifest.num_rows
+        self.set_aside = manifest.aside
+        """By table, how many files it lacks because an operator has set them aside."""
         self.stale = manifest.stale
         """A sentence for each table of the query that is known to differ from its files."""
         self.checked = manifest.checked

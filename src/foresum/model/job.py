@@ -135,6 +135,8 @@ class Job(Struct, frozen=True):
     """When its tables' files were last checked, as Unix time."""
     absent: tuple[str, ...] = ()
     """The workers whose own disks count for those tables, and could not be seen."""
+    aside: dict[str, int] = {}
+    """By table, how many of its files an operator has set aside."""
     moves: int = 0
     """How often it has moved to a newer version of a table."""
     left: tuple[str, ...] = ()

@@ -181,7 +181,7 @@ CACHED_PLANS = Shortcut(Plan, safe=PRUNING.safe - _JOINS, unsafe=_JOINS, name="c
 REUSE = Shortcut(
     Job,
     safe=features("Job.", "id user submitted request table synopsis lookups edition format stale")
-    | features("Job.", "guards lineage checked absent moves follows began_cold")
+    | features("Job.", "guards lineage checked absent aside moves follows began_cold")
     | features("Job.", "groups visible reads route")
     | features("Job.", "others whole written originals loans")
     | features("Loan.", "takers givers")

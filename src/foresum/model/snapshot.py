@@ -151,7 +151,8 @@ class Manifest(Struct, frozen=True):
     """In a job's first snapshot, if a rollup could serve it."""
     checked: float | None = None
     absent: tuple[str, ...] = ()
-    """These two are the job's own, like `stale`."""
+    aside: dict[str, int] = {}
+    """These three are the job's own, like `stale`."""
     reused: bool = False
     """Whether it is a copy of another job's."""
     laid: ChunkSet = field(default_factory=ChunkSet)
@@ -212,7 +213,8 @@ class Manifest(Struct, frozen=True):
         """What every client is told with its rows."""
         names = ", ".join(self.absent[:MOST_NAMED]) + " and more" * (len(self.absent) > MOST_NAMED)
         unseen = f"it lacks any file that has come only to workers which are absent: {names}"
-        return (*self.stale, unseen) if self.absent and not self.stale else self.stale
+        aside = (f"it lacks files of {t} that were set aside: {n}" for t, n in self.aside.items())
+        return *self.stale, *[unseen] * bool(self.absent and not self.stale), *aside
 
     @property
     def num_rows(self) -> int:

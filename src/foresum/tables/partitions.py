@@ -17,7 +17,7 @@ from msgspec import DecodeError, json
 from foresum.engine import Engine
 from foresum.model.errors import TableError
 from foresum.model.sql.types import INTEGERS, is_moment
-from foresum.model.table import Chunk, Column, Quirk, Shape
+from foresum.model.table import Chunk, Column, Layout, Quirk, Shape
 from foresum.model.unload import KEY_TYPE, KEY_TYPES
 from foresum.tables.conversion import NULL_WORDS, given_column, has_odd_times
 from foresum.tables.schema import UNTYPED, is_instant, stays_typed
@@ -27,6 +27,7 @@ from foresum.tables.sources.listing import root_of
 HIVE_NULL, FLINK_NULL = "__HIVE_DEFAULT_PARTITION__", "__DEFAULT_PARTITION__"
 PADDED, MOST_PADDED_DIGITS = re.compile(r"0\d+"), 3
 """Months, hours and days of the year have no more. A longer one is a code, as zip codes are."""
+MANY_ROWS = 1 << 40
 FOLDER_TYPES = {
     "BIGINT": re.compile(r"\d{1,18}|-[1-9]\d{0,17}"),
     "DATE": re.compile(r"\d{4}-\d\d-\d\d"),
@@ -109,6 +110,25 @@ def folder_values(
         kind = _noted_type(engine, column, noted, old := before.get(key.lower()))
         found[Column(key, kind or _folder_type(engine, column, old))] = column
     return found
+
+
+def summaries_by_folders(engine: Engine, layout: Layout, paths: Sequence[str]) -> pa.Table:
+    """Of files that cannot be read. A key is known only if all the table's files go by their
+    folders for it, and the folder plainly has a value of its type."""
+    shapes, texts = layout.shapes, [_texts(path) for path in paths]
+    columns, outputs = {"rows": pa.array([MANY_ROWS] * len(paths))}, ['"rows"']
+    for i, column in enumerate(layout.columns):
+        kind = "BIGINT" if column.type in INTEGERS else column.type
+        form = re.compile(".+") if kind == "VARCHAR" else FOLDER_TYPES.get(kind)
+        if form and shapes and all(column.name in shape.partitions for shape in shapes):
+            given = (unquote(own.get(column.name, "")) for own in texts)
+            odd = HIVE_NULL, FLINK_NULL, "NULL", *NULL_WORDS
+            values = [text if form.fullmatch(text) and text not in odd else None for text in given]
+            columns[f"text{i}"] = pa.array(values, pa.string())
+            value = f"TRY_CAST(text{i} AS {column.type})"
+            outputs += [f"{value} AS min{i}", f"{value} AS max{i}"]
+            outputs.append(f"if({value} IS NULL, NULL, 0)::BIGINT AS nulls{i}")
+    return engine.query(f"SELECT {', '.join(outputs)} FROM folders", folders=pa.table(columns))
 
 
 def refuse_misfits(

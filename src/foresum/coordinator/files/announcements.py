@@ -148,6 +148,8 @@ async def refreshed(
 ) -> Surveyed:
     """Every connected worker is looked at. Only the waiver may remove files."""
     waiver = terms.waiver
+    if waiver.set_aside:
+        raise TableError(f"{entry.name} is announced, so remove the files with announce")
     if waiver.accept or waiver.accept_erased or waiver.keep_doubted or waiver.remove_doubted:
         raise TableError(f"{entry.name} is announced, so it has no doubts: announce the files")
     await reconcile.await_workers(workers, ())

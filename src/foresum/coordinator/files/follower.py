@@ -83,8 +83,10 @@ class Follower:
         self.checked = -inf
         """Every change that a connected holder had before this time is in `entry`, or else in its
         problem."""
+        self.others_checked = -inf
+        """The same, but for the files that the table has left out."""
         self._present_checked = -inf
-        """The same, if no absent holder held it back."""
+        """As `checked`, if no absent holder held it back."""
         self.absent_checked = inf
         """The same, of the absent holders. Users are told the earlier of the two."""
         self.unchecked = ""
@@ -389,6 +391,7 @@ class Follower:
             unseen = away | drained & await asyncio.to_thread(last_homes, table, present)
         self._as_of = dict.fromkeys(unseen, self._added) | self._as_of
         times = [self._as_of.get(h, -inf) for h in ({*present, *missed} if present else known)]
+        self.others_checked = min(times, default=-inf)
         self.checked = min([*times, *self._unfinished.values()], default=-inf)
         times = [*(self._as_of.get(h, -inf) for h in present), *self._unfinished.values()]
         self._present_checked = min(times) if present else -inf

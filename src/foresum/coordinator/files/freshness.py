@@ -15,6 +15,7 @@ import zlib
 from collections.abc import Collection, Mapping
 from contextlib import nullcontext
 from functools import partial
+from itertools import chain
 from math import inf
 from typing import Protocol
 
@@ -36,6 +37,7 @@ from foresum.model.errors import ChunkError, Fenced, TableError, Unavailable
 from foresum.model.table import Chunk
 from foresum.system import Background
 from foresum.tables import ON_WORKERS, SHARED
+from foresum.tables.erased import digest
 from foresum.tables.replicas import ListReplicas, Replica, family_of, piece_of
 from foresum.tables.sources.unfinished import CLOSED_SECONDS
 from foresum.tables.sources.watching import Stirred
@@ -149,6 +151,9 @@ class Following:
         if follower.awaited:
             waiting = f"the table waits for {follower.awaited}, which is still being written"
             entry = replace(entry, warnings=(*entry.warnings, waiting))
+        if entry.aside[0]:
+            told = f"files are set aside until they change or are accepted: {entry.aside[1]}"
+            entry = replace(entry, warnings=(*entry.warnings, told))
         if follower.aside:
             aside = (
                 f"replicas that the table does not use are set aside: {in_brief(follower.aside)}"
@@ -191,7 +196,24 @@ class Following:
         if not entry.refresh_problem and (late := await self._unlisted(follower)):
             problem = f"the files on {in_brief(late)} are not yet counted"
             return replace(entry, refresh_problem=problem)
+        if entry.refresh_problem:
+            return replace(entry, disputed=await self._disputed(follower, entry, asked))
         return entry
+
+    async def _disputed(self, follower: Follower, entry: Entry, asked: float) -> tuple[str, ...]:
+        """As `Entry.disputed`, with one file of each folder."""
+        places, table = await self._refresher.places(entry), await self._refresher.table(entry)
+        is_late, stored = await self._unlisted(follower), follower.entry
+        if is_late or stored.survey != entry.survey or entry.pinned:
+            return ()
+        if stored.refresh_problem and digest(stored.refresh_problem) != places.confined:
+            return ()
+        has_doubts = follower.firm_doubts or follower.unclaimed or self._scrubs.doubts(entry)
+        if has_doubts or follower.others_checked < asked - _max_age(entry):
+            return ()
+        doubted = (table.by_id[id].path for id in places.doubted if id in table.by_id)
+        paths = chain(doubted, *places.pending.values())
+        return tuple({path.rpartition("/")[0]: path for path in paths}.values())
 
     async def has_looked(self, lineage: str, asked: float) -> bool:
         """Whether no further look could clear a job that was submitted by then. It waits a little.

@@ -11,7 +11,7 @@ import random
 import time
 import zlib
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 from functools import cached_property
 from typing import NamedTuple
@@ -120,6 +120,14 @@ def copy_of(table: Table, holder: str, path: str) -> Listed | None:
     return as_listed(chunk).get(holder) if chunk else None
 
 
+def _without(seen: Seen, aside: Mapping[str, int]) -> Seen:
+    hidden = {f.path for f in seen.files if aside.get(f.path) == f.stamp} if aside else set()
+    if not hidden:
+        return seen
+    files = [file for file in seen.files if file.path not in hidden]
+    return replace(seen, files=files, gone=[*seen.gone, *hidden], aside=sorted(hidden))
+
+
 class Looker:
     def __init__(self, workers: Workers) -> None:
         self.workers = workers
@@ -160,7 +168,8 @@ class Looker:
         looks = Looks({}, {}, {}, {})
 
         async def ask(holder: str) -> None:
-            known = places.digests.get(holder), places.pending.get(holder, [])
+            aside = places.aside.get(holder, {})
+            known = places.digests.get(holder), [*places.pending.get(holder, ()), *aside]
             order = Look(source, *known, within, is_thorough)
             sent = time.monotonic()
             try:
@@ -175,7 +184,7 @@ class Looker:
                 log.warning("cannot look at %s on %s: %s", source, holder or "any worker", error)
                 looks.failed[holder] = error
             else:
-                looks.seen[holder], looks.by[holder] = seen, name
+                looks.seen[holder], looks.by[holder] = _without(seen, aside), name
                 looks.as_of[holder] = sent - seen.age
 
         await asyncio.gather(*map(ask, list(holders)))

@@ -21,7 +21,7 @@ from typing import NamedTuple
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.coordinator.files import partial_deletions, remedies
+from foresum.coordinator.files import partial_deletions, remedies, set_aside
 from foresum.coordinator.files.evidence import Evidence, Terms
 from foresum.coordinator.files.lifecycle import decide
 from foresum.coordinator.files.listings import (
@@ -55,6 +55,7 @@ from foresum.tables import (
     amending,
     replicas,
 )
+from foresum.tables.erased import digest
 from foresum.tables.inspection import MOST_COPIED
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.parquet.proving import remembering
@@ -172,7 +173,7 @@ async def resurvey(
     unsure += _told_untaken(places, seen, workers.live)
     is_settling = not (left_out or unsure) and _is_settling(places, seen)
     gone, gained = basis.everything - after.everything, after.everything - basis.everything
-    return Surveyed(
+    surveyed = Surveyed(
         table,
         places,
         left_out + found.left_out,
@@ -183,6 +184,12 @@ async def resurvey(
         is_overtaken=found.is_overtaken,
         witnesses=outcome.witnesses,
     )
+    is_confined = surveyed.problem and not (_doubts(seen) or _declared(seen))
+    confined = digest(surveyed.problem or "") if is_confined else 0
+    aside = {
+        h: own for h, own in set_aside.still(places, seen).items() if h not in (forgotten or ())
+    }
+    return surveyed._replace(places=replace(places, confined=confined, aside=aside))
 
 
 class Change(NamedTuple):

@@ -29,6 +29,7 @@ from foresum.coordinator.files import (
     predecessors,
     reconcile,
     remedies,
+    set_aside,
     tombstones,
 )
 from foresum.coordinator.files.evidence import Terms
@@ -126,6 +127,8 @@ class Refresher:
             return await announcements.refreshed(self._workers, entry, *facts, terms)
         try:
             return await self._resurvey(entry, await self.terms(entry, waiver))
+        except set_aside.Unmatched as error:
+            raise TableError(str(error)) from None
         except TableError as error:
             await self._note(entry, str(error))
             raise TableError(str(error)) from error
@@ -414,6 +417,12 @@ class Refresher:
         source, table, places = entry.source, await self.table(entry), await self.places(entry)
         first, given_up, witnesses = table, set[str](), dict[str, Mapping[str, str]]()
         doubted = {table.by_id[id].path for id in places.doubted if id in table.by_id}
+        await reconcile.await_workers(self._workers, ())
+        places = await set_aside.as_waived(self.looker, source, table, places, terms.waiver)
+        if terms.waiver.set_aside:
+            terms = dataclasses.replace(
+                terms, removed={*terms.removed, *set_aside.paths_in(places)}
+            )
         for _ in range(MOST_LISTINGS):
             await reconcile.await_workers(self._workers, ())
             looks = await self.looker.look_thoroughly(source, places)
@@ -485,6 +494,7 @@ class Refresher:
             new = replace(
                 entry, surveys=entry.surveys + 1, places=places, refresh_problem=found.problem
             )
+            new = replace(new, aside=set_aside.told(found.places))
             if version:
                 new = replace(new, **{field: getattr(version, field) for field in OF_A_VERSION})
             if version and version.chunks and entry.synopsis:

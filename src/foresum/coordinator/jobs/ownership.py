@@ -110,6 +110,7 @@ class OwnedJob:
     def stamped(self, manifest: Manifest) -> Manifest:
         job = self.job
         manifest = replace(manifest, stale=job.stale, checked=job.checked, absent=job.absent)
+        manifest = replace(manifest, aside=job.aside)
         return replace(manifest, moves=len(job.left), rehomed=job.rehomed)
 
 

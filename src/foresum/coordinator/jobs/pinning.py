@@ -1,13 +1,17 @@
 """From the entries of a query's tables to the job that pins their versions."""
 
 import time
+from contextlib import suppress
 
 from msgspec.structs import replace
 
+from foresum.coordinator.planners.supervisor import Planners
 from foresum.model.catalog.access import WITHHELD
 from foresum.model.catalog.entry import Entry
 from foresum.model.catalog.withholding import STALE
+from foresum.model.errors import QueryError
 from foresum.model.job import ANSWERS_EDITION, ColumnsByTable, Job, Pin, Request
+from foresum.model.messages.control import Excludes
 
 
 def staleness(entry: Entry, visible: ColumnsByTable) -> tuple[str, ...]:
@@ -15,6 +19,18 @@ def staleness(entry: Entry, visible: ColumnsByTable) -> tuple[str, ...]:
         WITHHELD if entry.name.lower() in visible else entry.refresh_problem
     )
     return (f"{entry.name}{STALE}{why}",) if why else ()
+
+
+async def excused(planners: Planners, job: Job, entry: Entry) -> Job:
+    """Not stale for that table, if its filters rule out all the files that make the table so."""
+    is_joined = entry.name.lower() in map(str.lower, job.lookups)
+    if not entry.disputed or is_joined or all(pin.lineage != entry.lineage for pin in job.pins):
+        return job
+    with suppress(QueryError):
+        if await planners.excludes(Excludes(job, entry.name, entry.disputed)):
+            own = staleness(entry, job.visible)
+            return replace(job, stale=tuple(line for line in job.stale if line not in own))
+    return job
 
 
 def large_of(entries: dict[str, Entry]) -> list[Entry]:
@@ -42,6 +58,7 @@ def pin(
         follows=not main.pinned,
         checked=min(times, default=0.0) or None,
         absent=tuple(sorted({name for entry in entries.values() for name in entry.absent})),
+        aside={entry.name: entry.aside[0] for entry in entries.values() if entry.aside[0]},
         others={e.name: Pin(e.table or "", e.synopsis, e.lineage, not e.pinned) for e in others},
         whole=None if others else main.lookup,
         rests_on_types=any(e.view and e.view.dialect == "postgres" for e in entries.values()),

@@ -10,7 +10,8 @@ from foresum.blobs import Blobs
 from foresum.coordinator.access import job_tables
 from foresum.coordinator.access.rules import is_given
 from foresum.coordinator.catalog.entries import OWNER
-from foresum.coordinator.jobs.pinning import staleness
+from foresum.coordinator.jobs.pinning import excused, staleness
+from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.upgrade.old_rows import renewed
 from foresum.model.catalog.access import Guard
@@ -29,9 +30,12 @@ Told = Mapping[str, tuple[str, list[Chunk]]]
 
 
 class Repinning:
-    def __init__(self, catalog: Catalog, blobs: Blobs, named: Container[str]) -> None:
+    def __init__(
+        self, catalog: Catalog, blobs: Blobs, named: Container[str], planners: Planners
+    ) -> None:
         """`named` has the blobs that the ledger names."""
         self._catalog, self._blobs, self._named = catalog, blobs, named
+        self._planners = planners
 
     async def chunk(self, version: str | None, id: int) -> Chunk | None:
         return (await self._table(version)).by_id.get(id)
@@ -76,11 +80,12 @@ class Repinning:
             job = replace(job, lineage=new.lineage, follows=new.follows)
         else:
             job = replace(job, others={n: new if p == pin else p for n, p in job.others.items()})
-        return replace(
+        job = replace(
             _told_of(job, entry),
             reads=_reads_after(job, await self._table(pin.table), await self._table(new.table)),
             checked=job.checked if job.lookups or job.others else entry.checked,
         )
+        return await excused(self._planners, job, entry)
 
     async def holders(self, job: Job) -> Told:
         """No version is loaded for a job whose files are all shared."""
@@ -229,8 +234,10 @@ def _reads_after(job: Job, old: Table, new: Table) -> ColumnsByTable:
 def _told_of(job: Job, entry: Entry) -> Job:
     """With what is known now of whether that table is stale."""
     others = tuple(line for line in job.stale if not line.startswith(f"{entry.name} may "))
+    aside = job.aside | {entry.name: entry.aside[0]}
     return replace(
         job,
+        aside={name: count for name, count in aside.items() if count},
         stale=staleness(entry, job.visible) + others,
         absent=tuple(sorted({*job.absent, *entry.absent})),
     )

@@ -76,7 +76,8 @@ class Jobs:
         self._submits = Submits(limits, store, *parts, self.governor)
         self._ownership = ownership
         self._pages: dict[str, PageCount] = {}
-        ownership.moves = Moves(store, catalog.following, Repinning(catalog, blobs, named))
+        repinning = Repinning(catalog, blobs, named, ownership.planners)
+        ownership.moves = Moves(store, catalog.following, repinning)
         store.listeners += self._forget_pages, Stranded(store, ownership, ownership.moves).follow
 
     @property

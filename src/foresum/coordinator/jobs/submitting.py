@@ -37,7 +37,7 @@ from foresum.coordinator.jobs.governor import Governor
 from foresum.coordinator.jobs.holds import Hold, Shown
 from foresum.coordinator.jobs.overtaking import if_overtaken
 from foresum.coordinator.jobs.ownership import Ownership
-from foresum.coordinator.jobs.pinning import large_of, pin
+from foresum.coordinator.jobs.pinning import excused, large_of, pin
 from foresum.coordinator.jobs.premises import Premises, Stillness
 from foresum.coordinator.jobs.purged_jobs import origins_of
 from foresum.coordinator.jobs.reading import statement_of
@@ -563,7 +563,10 @@ class Submits:
         )
         job = replace(job, originals={n: uploads[n] for n in copies}, loans=loans)
         lookups |= copies
-        return replace(job, lookups=lookups, groups=tuple(sorted(caller.groups)), visible=visible)
+        job = replace(job, lookups=lookups, groups=tuple(sorted(caller.groups)), visible=visible)
+        for entry in entries.values() if job.stale else ():
+            job = await excused(self._ownership.planners, job, entry)
+        return job
 
     def _visible(self, caller: Caller, entries: Iterable[Entry]) -> ColumnsByTable:
         given = ((e.name.lower(), self._catalog.access.columns(caller, e)) for e in entries)

@@ -35,6 +35,7 @@ from foresum.model.job import Job
 from foresum.model.messages.api import Compiled, Outline
 from foresum.model.messages.control import (
     Compile,
+    Excludes,
     MentionTables,
     NameTables,
     Preload,
@@ -149,6 +150,9 @@ class Planners:
     async def compiled(self, job: Job) -> Compiled:
         """Compile a job in an executor, and run nothing. Raises `QueryError` if it is refused."""
         return await self.least_busy().link.call(Compile(job), Compiled, WHILE_ALIVE)
+
+    async def excludes(self, order: Excludes) -> bool:
+        return await self.least_busy().link.call(order, bool, WHILE_ALIVE)
 
     async def outline(self, job: Job) -> Outline:
         return await self.least_busy().link.call(Sketch(job), Outline, WHILE_ALIVE)

@@ -253,6 +253,11 @@ class Beginning:
 
     async def _taken(self, old: Entry) -> tuple[Table, SourceState]:
         table, places = await self.refresher.table(old), await self.refresher.places(old)
+        if places.aside:
+            raise TableError(
+                f"cannot purge {old.name} while files that are set aside may have erased rows: "
+                f"{old.aside[1]}. Delete them, put them right or accept them"
+            )
         if untaken := table.by_path.keys() & chain(*places.pending.values()):
             raise TableError(
                 f"cannot purge {old.name}, as it still has old versions of {in_brief(untaken)}: "

@@ -194,6 +194,8 @@ async def download(request: web.Request) -> web.StreamResponse:
     response.content_type = MEDIA_TYPES[asked.format]
     if manifest.stale:
         response.headers["Foresum-Stale"] = "true"
+    if manifest.aside:
+        response.headers["Foresum-Set-Aside"] = str(sum(manifest.aside.values()))
     if manifest.absent:
         response.headers["Foresum-Absent"] = str(len(manifest.absent))
     piece: bytes | memoryview = b""
@@ -334,6 +336,7 @@ def _view(manifest: Manifest, cells: pa.Table, offset: int, total: int) -> dict[
         "waiting_on": answer.waiting_on,
         "stale": manifest.stale,
         "absent": manifest.absent,
+        "set_aside": manifest.aside,
         "checked": manifest.checked,
         "reused": manifest.reused,
     }

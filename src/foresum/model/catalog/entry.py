@@ -121,6 +121,10 @@ class SourceState(Struct, frozen=True):
     """By id, the chunks that are counted though a user may have deleted them, and where."""
     partly_deleted: dict[int, PartialDeletion] = {}
     """By id, the chunks in no doubt that were deleted on one holder and are still on another."""
+    aside: dict[str, dict[str, int]] = {}
+    """By holder and path, the stamps of the copies that an operator has set aside."""
+    confined: int = 0
+    """The digest of the table's problem, if that is only about `pending` and `doubted` files."""
     first_later_id: int | None = None
     """The chunks before it came with the add, or before the upgrade that began to note this."""
 
@@ -204,6 +208,10 @@ class Entry(Struct, frozen=True, kw_only=True):
     reads the entry, and it is never stored."""
     absent: tuple[str, ...] = ()
     """The workers whose own disks count, and are not connected. It is added as `checked` is."""
+    disputed: tuple[str, ...] = ()
+    """If it is stale only for these files, their paths. It is added for a job, and never stored."""
+    aside: tuple[int, str] = (0, "")
+    """How many files an operator has set aside, and the first few."""
     view: View | None = None
     """A view has no rows of its own."""
     is_retyped: bool = False

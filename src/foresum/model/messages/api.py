@@ -170,6 +170,8 @@ class Waiver(Struct, frozen=True):
     remove_doubted: bool = False
     keep_doubted: bool = False
     """These two settle the files that the table has said may have been deleted."""
+    set_aside: str = ""
+    """A glob. Do without the files that match it, until they change or are accepted."""
 
 
 NO_WAIVER = Waiver()

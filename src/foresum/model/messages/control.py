@@ -87,6 +87,16 @@ class Compile(Struct, frozen=True):
     job: Job
 
 
+class Excludes(Struct, frozen=True):
+    """Whether the job's filters rule out these files of a large table, by their folders."""
+
+    is_cancellable = True
+
+    job: Job
+    table: str
+    paths: tuple[str, ...]
+
+
 class Sketch(Struct, frozen=True):
     """As `Compile`, but the reply is the `Outline` of the job's answer."""
 

@@ -334,6 +334,7 @@ class RefreshTable(TableWrite[TableInfo | None], frozen=True):
     accept: str = ""
     remove_doubted: bool = False
     keep_doubted: bool = False
+    set_aside: str = ""
     """These are the fields of a `Waiver`."""
 
 

@@ -40,6 +40,7 @@ from foresum.model.messages.control import (
     Compile,
     Conclude,
     Describe,
+    Excludes,
     GetBlob,
     KeepPartials,
     Load,
@@ -73,6 +74,7 @@ from foresum.planner import (
     warm,
 )
 from foresum.planner.composite import routes, scripts
+from foresum.planner.composite.exclusion import excludes
 from foresum.planner.composite.graphs import PinnedTable, PreparedGraph
 from foresum.planner.composite.routes import Graph, Leaf, OfLeaf, Query, Route, Stages, Whole
 from foresum.planner.composite.scripts import Question
@@ -133,6 +135,7 @@ class PlannerProcess:
             Start: self._start,
             Stop: lambda _, order: self.stop(order.job, order.epoch, order.is_over),
             Compile: self._plan,
+            Excludes: self._excludes,
             Sketch: self._outline,
             Predict: self._predict,
             Rerun: self._rerun,
@@ -360,6 +363,10 @@ class PlannerProcess:
         if isinstance(route, Graph):
             return Compiled(job, route.alone, graph=route.prepared.graph)
         return Compiled(job, route.alone, route.stage_plan.plans, route.stage_plan.script.rest)
+
+    async def _excludes(self, _: Link, order: Excludes) -> bool:
+        args = (query := await self._query(order.job)), order.table, list(order.paths)
+        return await self.compile("", order.job.user, excludes, args, query.reused)
 
     async def _predict(self, _: Link, order: Predict) -> Outline:
         route = await self._route("", query := await self._query(order.job), routes.nothing_more)

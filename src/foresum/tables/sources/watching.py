@@ -88,6 +88,8 @@ class Seen(Struct, frozen=True):
     """Whether the worker's own disk has the folder that the source spells out."""
     reverted: float = 0.0
     """If the listing is the known one again after being another, the worker's time of that."""
+    aside: list[str] = []
+    """The coordinator notes here which files it has moved to `gone`, as they are set aside."""
 
 
 class Stirred(Struct, frozen=True):

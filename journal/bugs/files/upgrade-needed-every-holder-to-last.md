@@ -13,3 +13,9 @@ without the fix, as a follower rests between refreshes. Reassembly takes 0.44 s 
 5 s, so a larger table would not. The machine was too busy to time the gain.
 
 **Tests.** `test_reinspection.py` and `test_slow_upgrades.py`, in `tests/tables`.
+
+**One lost file failed every job,** where 0.5.0 had only been stale. To commit the table without it would retire a file that nobody ended, and to keep its old
+reading would count that unchecked if its disk came back. So the table stays outdated, and each job gets an uncommitted, stale version of the other files.
+
+**Old rollups and shards are not used meanwhile,** though that would keep jobs quick. They give exact answers, and 0.5.0 built them from reads that
+were not checked, so damage would live on in them. Samples, which give none, are kept.

@@ -41,3 +41,7 @@ while the process was ending, which takes 0.5 to 0.7 s. All 12 files that came b
 writers first, and `benchmarks.failures.drains` still exits with 1 for this case.
 
 The gap could be far longer, though. The last proof ran beside the last hand-over of synopses, which may take 15 minutes. A worker now proves its files again if that ends later.
+
+**When the store is down.** Past `max_age`, every job waited for a listing, however long that took. One whose first snapshot needs no file now has its stale answer
+once listings have failed for 5 s. The others still wait, as they could not end anyway, and are then fresh. A slow listing is still waited for, or
+every idle table's first job would be stale.

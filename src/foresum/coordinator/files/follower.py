@@ -96,6 +96,8 @@ class Follower:
         self._drained: set[str] = set()
         self.is_failing = False
         """Whether the last round met a fault that may pass."""
+        self.failing_since = inf
+        """When the first began of the latest rounds, if all had workers but no shared storage."""
         self.doubts: dict[str, str] = {}
         """By holder, how its files are known to differ."""
         self.deletes = ""
@@ -278,6 +280,9 @@ class Follower:
                 log.warning("cannot follow %s: %s", self.entry.name, error, exc_info=is_bug)
             self._is_running, self.tried = False, self.began
             self._lacked_workers = self.is_failing and not had_workers
+            is_out = self.is_failing and had_workers and bool(self._looker.workers.live)
+            is_out = is_out and not self.entry.source.startswith(ON_WORKERS)
+            self.failing_since = min(self.failing_since, self.began) if is_out else inf
             self._ended.set()
             self._ended = asyncio.Event()
             await self._pause()

@@ -47,7 +47,7 @@ FRESH_SECONDS = 30.0
 ROUND_SECONDS, LOSS_SECONDS = 5.0, 1.0 + CLOSED_SECONDS
 """Submits wait for a round that has not run for so long: one that is overdue, or takes a loss.
 The latter first lets new text files lie still."""
-LOOK_SECONDS = 2.0
+LOOK_SECONDS, OUTAGE_SECONDS = 2.0, 5.0
 MOVE_SECONDS = 60.0
 LOOKUP_TRIES = 3
 
@@ -165,7 +165,8 @@ class Following:
     async def for_job(self, entry: Entry, is_joined: bool, asked: float = inf) -> Entry:
         """The entry to pin, for a job that is submitted now, or was by then. It may be newer."""
         asked = min(asked, time.monotonic())
-        if not (entry := await self._upgrades.for_job(entry)).source:
+        entry = await self._upgrades.for_job(entry)
+        if not entry.source or (entry.is_outdated and entry.refresh_problem):
             return entry
         if self._proved.get(entry.lineage) != (built := entry.built):
             entry = await self._refresher.correct(entry)
@@ -233,6 +234,11 @@ class Following:
         if not await follower.await_round(time.monotonic() if is_due else asked, ROUND_SECONDS):
             return False
         return not follower.is_failing or follower.entry.source.startswith(ON_WORKERS)
+
+    def is_down(self, lineage: str) -> bool:
+        """Whether its shared storage has long failed to be listed, by workers that were there."""
+        follower = self._followers.get(lineage)
+        return bool(follower and time.monotonic() >= follower.failing_since + OUTAGE_SECONDS)
 
     async def may_reuse(self, entry: Entry) -> bool:
         """Whether no file is lost, where that is cheap to prove. If not, it is looked into."""

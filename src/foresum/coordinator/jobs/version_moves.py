@@ -7,6 +7,7 @@ So is one that waits, if a purge must remove a rollup that it pins.
 
 A job whose table could not be looked at in time for its submit publishes nothing until it has been,
 unless it allows a stale answer. It is then moved, even to the same version, and is stale no more.
+But while the storage is down, one that needs no file has its stale answer at once.
 
 A job that has published keeps its snapshots, and the versions that they name. It then starts again,
 as its runs may hold chunks that have left the table. So each snapshot is wholly of one version.
@@ -74,6 +75,10 @@ def _rehomed(job: Job, last: Manifest) -> Manifest:
     return replace(last, table=job.table, stages=stages)
 
 
+def _needs_no_file(first: Manifest) -> bool:
+    return first.exact or bool(first.shards and first.sampled <= first.shards.chunks)
+
+
 class Moves:
     """Most methods give whether the job was moved. It is then adopted, as it has no planner."""
 
@@ -93,7 +98,8 @@ class Moves:
         return bool(job.stale and not job.request.allow_stale) or any(is_lost)
 
     async def before_first(self, job: Job, epoch: int, began: float, first: Manifest) -> bool:
-        if job.stale and not job.request.allow_stale and await self._freshen(job, epoch, began):
+        may_freshen = job.stale and not job.request.allow_stale
+        if may_freshen and await self._freshen(job, epoch, began, _needs_no_file(first)):
             return True
         is_done = first.exact and (job.stale or first.elapsed > YOUNG_SECONDS)
         if is_done or job.moves >= MOST_EARLY_MOVES:
@@ -169,12 +175,16 @@ class Moves:
         await self._commit(uncounted, [repinned.table], epoch, fence, is_rehomed=True)
         return True
 
-    async def _freshen(self, job: Job, epoch: int, began: float) -> bool:
+    async def _freshen(self, job: Job, epoch: int, began: float, needs_no_file: bool) -> bool:
         """At its deadline, it has the stale answer."""
         with suppress(JobStopped, TableError):
             for entry in self._repinning.stale_tables(job):
                 async with self._waiting(job, epoch, "its table's files to be listed"):
-                    while not await self._following.has_looked(entry.lineage, began):
+                    while True:
+                        if needs_no_file and self._following.is_down(entry.lineage):
+                            return False
+                        if await self._following.has_looked(entry.lineage, began):
+                            break
                         await asyncio.sleep(QUIET_SECONDS)
                         status = self._store.running.get(job.id)
                         if status is None or status.progress.epoch != epoch:

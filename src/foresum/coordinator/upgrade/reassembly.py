@@ -4,6 +4,7 @@ Its chunks keep their ids, holders and replicas, so no record of a file's life i
 """
 
 from collections import defaultdict
+from collections.abc import Container
 from urllib.parse import unquote
 
 import numpy as np
@@ -42,8 +43,13 @@ def without_spares(table: Table, source: str) -> Table | None:
             held[holder].append(chunk.path)
     if not (spare := {path for paths in held.values() for path in set_aside(source, paths)}):
         return None
-    if not (places := [n for n, chunk in enumerate(table.chunks) if chunk.path not in spare]):
+    if not (rest := without_paths(table, spare)).chunks:
         raise TableError(f"all its files are in spare copies of partitions, such as {min(spare)}")
+    return rest
+
+
+def without_paths(table: Table, paths: Container[str]) -> Table:
+    places = np.flatnonzero([chunk.path not in paths for chunk in table.chunks])
     chunks = [table.chunks[place] for place in places]
     return replace(table, chunks=chunks, summaries=table.summaries.take(places))
 

@@ -7,7 +7,8 @@ The steps are the same for every edition, so none needs to know what another mis
 3. One commit stores it, stamps its entry, and drops what was derived from the old reading.
 
 A table that would now be refused stays outdated, and its jobs fail with the reason. Unless it is
-pinned, it is first refreshed, as the file at fault may have been deleted or put right.
+pinned, it is first refreshed, as the file at fault may have been deleted or put right. One that has
+lost files stays outdated too, but its jobs get a stale version of the others.
 """
 
 import asyncio
@@ -15,6 +16,7 @@ import logging
 import time
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -59,13 +61,18 @@ class Upgrades:
 
     async def for_job(self, entry: Entry) -> Entry:
         """The entry to pin. Raises `TableError` if its files can no longer be taken as they are,
-        and `Unavailable` while some file has no copy at hand."""
+        and `Unavailable` while some file has no copy at hand. If it is still outdated, it is stale,
+        and is for this job alone."""
         if not entry.source:
             return await self.uploads.for_job(entry)
         while entry.is_outdated:
+            inspections = self._upgrade_of(entry).inspections
             await asyncio.wait([attempt := self._attempt(entry)])
             entry, _ = await self._entries.require(entry.name)
             if entry.is_outdated and not attempt.cancelled():
+                is_refused = isinstance(attempt.exception(), TableError) and entry.places
+                if is_refused and (rest := await self._without_lost(entry, inspections)):
+                    return replace(rest, refresh_problem=str(attempt.exception()))
                 attempt.result()
         return entry
 
@@ -159,15 +166,31 @@ class Upgrades:
         if rest := await asyncio.to_thread(reassembly.without_spares, before, entry.source):
             await self._refresher.amend(entry, rest)
             return
+        await self._commit(entry, before, await self._inspected(entry, before, inspections))
+
+    async def _without_lost(self, entry: Entry, inspections: Inspections) -> Entry | None:
+        """It is not committed, so a file that comes back is inspected before it counts."""
+        with suppress(TableError):
+            places, table = await self._refresher.places(entry), await self._refresher.table(entry)
+            lost = set(chain(*places.lost.values()))
+            rest = reassembly.without_paths(table, lost)
+            if 0 < len(rest.chunks) < len(table.chunks):
+                rest = reassembly.without_spares(rest, entry.source) or rest
+                rest = await self._inspected(entry, rest, inspections)
+                own = await self._refresher.with_table(replace(entry, table=None), rest)
+                for blob in filter(None, (own.table, own.lookup)):
+                    await self._entries.write_out(blob)
+                return own
+        return None
+
+    async def _inspected(self, entry: Entry, before: Table, inspections: Inspections) -> Table:
         is_purged = await self._refresher.histories.last_purge(entry.name) is not None
         table, declared = await lakes.with_log(self._refresher.looker, entry.source, before)
         found = await inspections.of(entry, table, declared, is_purged)
         table = await asyncio.to_thread(
             reassembly.reassembled, table, entry.source, found, declared
         )
-        if is_purged:
-            table = await asyncio.to_thread(without_deleted_values, table)
-        await self._commit(entry, before, table)
+        return await asyncio.to_thread(without_deleted_values, table) if is_purged else table
 
     async def _commit(self, old: Entry, before: Table, table: Table) -> None:
         bare = replace(old, table=None)  # or unchanged chunks would share their old summaries

@@ -158,3 +158,18 @@ def test_a_table_stays_built_once_its_files_have_been_hashed(db, store, url, nam
     eventually(lambda: db.table(name).info.version != first)
     assert db.table(name).info.samples == "stored"
     table.drop()
+
+
+def test_while_the_store_is_down_only_jobs_that_need_its_files_wait(db, store, proxy, url, name):
+    def hang_up(_):
+        raise OSError
+
+    put(store, f"{url}/a.parquet", parquet({"k": np.arange(SMALL) % 3, "x": np.arange(SMALL)}))
+    db.add_table(name, url).wait()
+    proxy.on_request = hang_up
+    eventually(lambda: db.table(name).info.stale)
+    scan = db.submit(f"SELECT sum(x) FROM {name} WHERE sin(x) < 2")
+    last = db.submit(f"SELECT count(*) FROM {name}").wait_exact(90)
+    assert last.values[0].to_pylist() == [SMALL] and "not been checked" in str(last.stale)
+    proxy.on_request = None
+    assert scan.result(90)[0].to_pylist() == [sum(range(SMALL))]

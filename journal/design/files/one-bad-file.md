@@ -13,6 +13,8 @@ planner whether the query rules those files out. Only a stale table pays for tha
 | Where is the filter found? | In the query's plan as a graph, which has one for each reading | In the plan that runs: there are three kinds, and a later stage's filter rests on an earlier one's result. |
 | How is the problem known to be so confined? | By its digest, stored with the survey | A flag: a failed refresh changes the problem without a survey. Its text: that may quote a purged value. |
 
+Lost files were at first treated so too, and an older test objected. It was right: a disk that is away may hide new files of any folder.
+
 A file that stores its folder's key itself, with other values, would be missed. So the key counts only if no counted file stores it.
 
 ## Setting a file aside

@@ -184,7 +184,7 @@ async def resurvey(
         is_overtaken=found.is_overtaken,
         witnesses=outcome.witnesses,
     )
-    is_confined = surveyed.problem and not (_doubts(seen) or _declared(seen))
+    is_confined = surveyed.problem and not (_doubts(seen) or _declared(seen) or places.lost)
     confined = digest(surveyed.problem or "") if is_confined else 0
     aside = {
         h: own for h, own in set_aside.still(places, seen).items() if h not in (forgotten or ())

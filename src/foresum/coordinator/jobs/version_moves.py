@@ -76,7 +76,8 @@ def _rehomed(job: Job, last: Manifest) -> Manifest:
 
 
 def _needs_no_file(first: Manifest) -> bool:
-    return first.exact or bool(first.shards and first.sampled <= first.shards.chunks)
+    is_covered = first.exact or bool(first.shards and first.sampled <= first.shards.chunks)
+    return is_covered and first.scanned <= first.rolled | first.laid
 
 
 class Moves:

@@ -13,6 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.engine import Engine
+from foresum.model import costs
 from foresum.model.synopses.rollup import WHOLE, Bins
 from foresum.model.table import Column
 from foresum.model.units import shards_in
@@ -20,6 +21,7 @@ from foresum.sql import read_expressions
 from foresum.synopses.census import census
 from foresum.synopses.rollups.bins import bins_of, key_sql
 from foresum.synopses.rollups.forgetting import quoting, trimmed, without
+from foresum.synopses.shards import access
 from foresum.synopses.shards.rollups.layout import Timeline
 from foresum.synopses.shards.rollups.placing import grouped
 from tests.rollups.rig import COLUMNS, ROWS
@@ -119,6 +121,15 @@ def test_a_job_reads_only_the_few_shards_that_have_its_days(rig):
     ]
     assert all(0 < len(own) <= 2 for own in days) and days[0].isdisjoint(days[1])
     assert len(shards("ts >= '2026-10-23 09:41'")) == 8
+
+
+def test_it_takes_a_job_from_the_chunks_rollup_only_if_that_is_vast(rig, monkeypatch):
+    rig.store_rollups(rig.rollup("colour paid"))
+    rig.store_sharded(rig.sharded("colour paid"))
+    assert rig.synopsis.packs and not rig.check_totals(SPEND)
+    monkeypatch.setattr(costs, "ROLLUP_ROW_CPU", 1.0)
+    monkeypatch.setattr(access, "LEAST_UNDERCUT", 1e9)
+    assert rig.check_totals(SPEND) == ALL
 
 
 def test_a_block_has_as_few_segments_as_it_fills():

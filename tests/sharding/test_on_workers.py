@@ -1,16 +1,23 @@
 """Shards are built on a pool of workers, over real links, while workers fail."""
 
 import asyncio
+from collections import Counter
 
 import pytest
 from msgspec.structs import replace
 
 from foresum.coordinator.synopses import build_tasks, pack_holders, sampling, shard_exchange, upkeep
+from foresum.coordinator.synopses.sharding import PoolShards
 from foresum.model.errors import DiskFull, OutOfMemory
 from foresum.model.pieces import FetchBackground
+from foresum.model.synopses.rollup import WHOLE, Rollup
+from foresum.model.synopses.shards import ShardedRollup
 from foresum.synopses.samples.calls import ReadChunk, Stock, TakeStock
 from foresum.synopses.samples.layers import chunks_of
+from foresum.synopses.shards import segments
 from foresum.synopses.shards.building import calls, choosing, dealer, spans, writer
+from foresum.synopses.shards.rollups import upkeep as sharded
+from foresum.synopses.shards.rollups.layout import columns_for
 from foresum.wire import WHILE_ALIVE
 from tests.samples import test_pool
 from tests.samples.lab import SMALL
@@ -135,6 +142,36 @@ async def test_writers_still_ask_only_relays_once_a_dealer_is_lost(pool, step):
         for kind in (calls.Relay, calls.Write)
     )
     assert len(pool.up()) == 3 and relayed and written.isdisjoint(relayed)
+
+
+@pytest.mark.parametrize("step", [None, calls.Relay, calls.Write])
+async def test_a_rollup_is_added_up_in_parts_by_way_of_relays(pool, monkeypatch, step):
+    async def lose_a_worker():
+        if len(pool.up()) == 4 and any(call.rollup for call in pool.served(calls.Deal)):
+            await pool.up()[0].die()
+
+    keys = tuple(c for c in pool.lab.table.layout.columns if c.name in ("shop_id", "colour"))
+    rollup = Rollup(keys, (), "", WHOLE, ())
+    chosen = ShardedRollup("r", rollup, columns_for(rollup, {}), dealt=0.05, kept=0.05)
+    monkeypatch.setattr(PoolShards, "choose_rollups", lambda *_: [chosen])
+    monkeypatch.setattr(sharded, "DEALT_ROWS", 120)
+    monkeypatch.setattr(sharded, "PART_ROWS", 40)
+    for host in pool.hosts.values() if step else ():
+        host.before[step] = lose_a_worker
+    jobs = [replace(job("price"), left=(("", WHOLE, 0.0),))]
+    shards = await pool.update(jobs, most_direct=1, sharded_budget=90, sharded_payback=0)
+    found, (stored,) = Counter(), shards.rollups
+    for span in stored.spans:
+        assert span.fan > 1 and 1 < len(span.homes[0]) < shards.sharding.count
+        for shard in span.shards_of(shards.sharding):
+            path, *_ = pool.copies(
+                shards.holders[shard], shards.sharding.segment_id(span.name, shard)
+            )
+            for row in segments.read(pool.lab.engine, path, span.columns).to_pylist():
+                found[row["shop_id"], row["colour"]] += row["_state _rows"]
+    truth = pool.lab.over_table("SELECT shop_id, colour, count(*) FROM s GROUP BY ALL")
+    assert found == {(shop, colour): count for shop, colour, count in truth}
+    assert len(pool.up()) == (3 if step else 4)
 
 
 async def test_only_the_shards_that_lost_both_copies_are_dealt_again(pool):

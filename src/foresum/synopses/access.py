@@ -29,7 +29,7 @@ from foresum.synopses.kinds import KINDS
 from foresum.synopses.rollups.covers import Cover
 from foresum.synopses.rollups.layout import demand_key
 from foresum.synopses.shards import access as shards
-from foresum.synopses.shards.access import ShardPath
+from foresum.synopses.shards.access import ShardPath, Way
 from foresum.synopses.shards.effort import decoding_cpu
 from foresum.synopses.shards.segments import translate
 from foresum.synopses.shards.segments.sparing import with_zeros
@@ -85,13 +85,13 @@ def access_paths(
         path, limit = shards.choose(inquiry, left, conditions)
         limits = [*(bid.limit for bid in bids), limit]
     path = path and _with_program(inquiry, path)
-    if fit and left and (offer := shards.offer_of_totals(inquiry, fit, left)):
+    if fit and (offer := shards.offer_of_totals(inquiry, fit, reads, left)):
         rest = _share_out(offers, wanted - offer.chunks)
         edge = shards.edge(inquiry, rest[2], conditions)
         whole = shards.with_totals(
             inquiry, edge and _with_program(inquiry, edge), offer, conditions
         )
-        if shards.is_better(inquiry, whole, rest[2], path, left):
+        if shards.is_better(inquiry, Way(rest[0], rest[2], whole), Way(reads, left, path)):
             (reads, served, left), path = rest, whole
             served[offer.source.title] = len(offer.chunks & wanted)
             limits = limits if left - path.chunks else []

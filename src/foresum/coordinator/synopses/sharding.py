@@ -37,7 +37,7 @@ BATCH_ROWS = 8_000_000
 """One call writes the segments of about so many rows at most."""
 ROW_SECONDS = 1e-6
 """A full core is first expected to need so long to fetch and write a row."""
-HOLDER_COST, MERGER_COST, WRITER_COST = 0.55, 0.8, 1.5
+HOLDER_COST, MERGER_COST, WRITER_COST = 0.55, 1.2, 2.1
 """Moving bytes takes a worker's core too, whatever its class. If a full core writes a row in a unit
 of time, each holder needs the first of these. The one that makes it needs one of the others too."""
 COPY_SECONDS = 5.0

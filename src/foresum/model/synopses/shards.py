@@ -72,7 +72,7 @@ def segment_id(generation: str, span: str, shard: int) -> str:
     return f"{PREFIX}{generation}x{span}x{shard}"
 
 
-class Span(Struct, frozen=True):
+class Span(Struct, frozen=True, dict=True):
     """A span of the table's own rows has one segment in every shard, even if that is empty."""
 
     name: str
@@ -104,6 +104,11 @@ class Span(Struct, frozen=True):
     """While it is dealt, each block has a round second here that lies within it, if any does."""
     fan: int = 1
     """A segment's rows are dealt in so many parts, each of which is added up by itself."""
+
+    @cached_property
+    def homes_of(self) -> dict[int, tuple[int, ...]]:
+        """By chunk."""
+        return {id: own for block, own in zip(self.blocks, self.homes, strict=True) for id in block}
 
     def shards_of(self, sharding: Sharding) -> list[int]:
         """Gives the shards in which it has a segment."""

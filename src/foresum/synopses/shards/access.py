@@ -40,6 +40,8 @@ MOST_CONDITION = 2000
 """A longer condition is not learned from."""
 LEAST_UNDERCUT = 0.05
 """A read of a rollup that takes fewer seconds of a core is never weighed against the shards."""
+LEAST_REPLACED = 0.2
+"""Nor against a sharded rollup, if all the job's take fewer than this."""
 WARM_ROWS, COLD_ROW_CPU = 5_000_000, 1e-7
 """Rows of a rollup beyond so many seldom stay decoded, and to decode one takes so long."""
 BYTE_CPU = 6e-9
@@ -63,6 +65,13 @@ class ShardPath(NamedTuple):
     """The same, for scanning all the chunks' files instead."""
     blank: Run | None = None
     """This is the run of the shards that have nothing for the job. They are not read."""
+
+
+class Way(NamedTuple):
+    reads: Sequence[RollupRead]
+    left: ChunkSet
+    """The reads leave these chunks. Those that the path does not count are scanned."""
+    path: ShardPath | None
 
 
 def footprint(inquiry: Inquiry, unrolled: ChunkSet) -> Footprint | None:
@@ -108,13 +117,16 @@ def choose(
     return _path(inquiry, shards, spans, chunks, named), limit
 
 
-def offer_of_totals(inquiry: Inquiry, fit: Fit, left: ChunkSet) -> sharded.Offer | None:
-    """Gives the best of the sharded rollups, unless these chunks are few enough to scan."""
+def offer_of_totals(
+    inquiry: Inquiry, fit: Fit, reads: Sequence[RollupRead], left: ChunkSet
+) -> sharded.Offer | None:
+    """Gives the best of the sharded rollups, unless these reads and chunks are cheap anyway."""
     shards = inquiry.synopsis.shards
     if not (shards and shards.rollups and SHARDS.applies_to(inquiry.plan)):
         return None
-    is_few = _are_files_cheaper(inquiry, shards, left)
-    return None if is_few else sharded.best_offer(inquiry, shards, fit)
+    is_few = not left or _are_files_cheaper(inquiry, shards, left)
+    is_cheap = is_few and sum(map(_cpu_of, reads)) < LEAST_REPLACED
+    return None if is_cheap else sharded.best_offer(inquiry, shards, fit)
 
 
 def edge(inquiry: Inquiry, wanted: ChunkSet, conditions: Conditions) -> ShardPath | None:
@@ -141,25 +153,26 @@ def with_totals(
     return ShardPath(chunks, read, cpu, _files_cpu(inquiry, chunks), blank)
 
 
-def is_better(
-    inquiry: Inquiry, path: ShardPath, rest: ChunkSet, usual: ShardPath | None, left: ChunkSet
-) -> bool:
-    """Says whether totals save enough to give up the early answers that rows may give.
+def is_better(inquiry: Inquiry, totalled: Way, usual: Way) -> bool:
+    """Says whether totals save enough to give up the early answers that rows may give."""
 
-    Each path comes with the chunks that the other rollups leave beside it.
-    """
-
-    def seconds(own: ShardPath | None, chunks: ChunkSet, margin: float) -> float:
-        files = _files_cpu(inquiry, chunks - own.chunks if own else chunks)
-        if not own:
-            return files
-        count = shards.sharding.count - len(shards_in(own.blank.chunks) if own.blank else ())
-        calls = min(count, len(shards.held)) * WHOLE_CALL_CPU
-        return calls + margin * (files + count * max(own.cpu, own.read.size * BYTE_CPU))
+    def seconds(way: Way, margin: float) -> float:
+        (reads, left, own), calls = way, 0
+        work = sum(map(_cpu_of, reads)) + _files_cpu(inquiry, left - own.chunks if own else left)
+        if own:
+            count = shards.sharding.count - len(shards_in(own.blank.chunks) if own.blank else ())
+            work += count * max(own.cpu, own.read.size * BYTE_CPU)
+            calls = min(count, len(shards.held))
+        return calls * WHOLE_CALL_CPU + margin * work
 
     assert inquiry.synopsis.shards
     shards = inquiry.synopsis.shards
-    return seconds(path, rest, LEAST_SAVING) <= seconds(usual, left, 1.0)
+    return seconds(totalled, LEAST_SAVING) <= seconds(usual, 1.0)
+
+
+def _cpu_of(read: RollupRead) -> float:
+    rows = sum(pack.rows for pack in read.packs)
+    return rows * costs.ROLLUP_ROW_CPU + max(0, rows - WARM_ROWS) * COLD_ROW_CPU
 
 
 def _named(conditions: Conditions) -> set[str]:
@@ -188,12 +201,7 @@ def undercut(
 
     A rollup by several ids may keep a row for every few of the table's, and each costs far more.
     """
-
-    def cpu_of(read: RollupRead) -> float:
-        rows = sum(pack.rows for pack in read.packs)
-        return rows * costs.ROLLUP_ROW_CPU + max(0, rows - WARM_ROWS) * COLD_ROW_CPU
-
-    dear = [read for read in reads if cpu_of(read) >= LEAST_UNDERCUT]
+    dear = [read for read in reads if _cpu_of(read) >= LEAST_UNDERCUT]
     if not (dear and (shards := inquiry.synopsis.shards)):
         return []
     chunks = ChunkSet().union(*(read.chunks for read in dear))
@@ -208,7 +216,7 @@ def undercut(
 
     narrower = choose(inquiry, left, conditions)[0] if left else None
     added = seconds(wider) - (seconds(narrower) if narrower else 0.0)
-    return dear if added < sum(map(cpu_of, dear)) else []
+    return dear if added < sum(map(_cpu_of, dear)) else []
 
 
 def _needs_few_files(inquiry: Inquiry, share: float) -> bool:

@@ -103,9 +103,7 @@ class Deal(Struct, frozen=True):
     """Each shard has so many parts in a row."""
 
     def of_span(self, span: Span) -> "Deal":
-        ids = ChunkSet(chunk.id for chunk in self.chunks)
-        pairs = zip(span.blocks, span.homes, strict=True)
-        homes = {id: shards for block, shards in pairs for id in block & ids}
+        homes = {c.id: span.homes_of[c.id] for c in self.chunks if span.rollup}
         return replace(self, rollup=span.rollup, homes=homes, fan=span.fan)
 
 

@@ -40,7 +40,7 @@ LEAST_WHOLE = 7 / 8
 """A span is dealt again once a smaller share of its remaining chunks is in whole blocks."""
 TRIAL_SHARE = 1 / 16
 """A new one's first span has at most this share of the table's rows, unless it is one block."""
-DEALT_ROWS, PART_ROWS, MOST_SEGMENTS = 30_000_000, 750_000, 400
+DEALT_ROWS, PART_ROWS, MOST_SEGMENTS = 20_000_000, 750_000, 400
 """One segment is dealt at most so many rows, and a part of it so many. A span has so many."""
 NARROWNESS = 2
 """Totals are written from narrow columns, so a segment may have so many times the usual rows."""

@@ -27,6 +27,7 @@ def main() -> None:
 @click.option("--grouped", is_flag=True, help="On pools that have cells.")
 @click.option("--sharded", is_flag=True, help="On tables that have shards.")
 @click.option("--held", is_flag=True, help="Of jobs that are recorded with their answers.")
+@click.option("--pointed", is_flag=True, help="Of jobs that read row groups by pointers.")
 @click.option("--repairs", is_flag=True, help="Of the repair of shards, in place of jobs.")
 def run(seeds: int, first: int, processes: int, repairs: bool, **kinds: bool) -> None:
     """Play schedules, and list those that break an invariant."""
@@ -53,6 +54,7 @@ def run(seeds: int, first: int, processes: int, repairs: bool, **kinds: bool) ->
 @click.option("--grouped", is_flag=True)
 @click.option("--sharded", is_flag=True)
 @click.option("--held", is_flag=True)
+@click.option("--pointed", is_flag=True)
 @click.option("--repairs", is_flag=True)
 def trace(seed: int, repairs: bool, **kinds: bool) -> None:
     """Print every message and fault of one schedule."""

@@ -16,6 +16,7 @@ from types import SimpleNamespace
 from typing import Any, NamedTuple, cast
 
 import numpy as np
+import pyarrow as pa
 from msgspec import structs
 
 from foresum import fold, scan
@@ -23,6 +24,7 @@ from foresum.estimate import Estimate, Ranking
 from foresum.estimate.shards import Forecast
 from foresum.model.codec import ChunkSet
 from foresum.model.messages.tasks import (
+    BlockProbe,
     Gather,
     Held,
     JobSpec,
@@ -90,6 +92,8 @@ class Query:
     """Whether it reads the `rollup`, for the chunks that it has."""
     is_cheap: bool = False
     """Whether its exact answer costs too little for deeper reads to pay."""
+    waves: int = 0
+    """Of row groups that pointers choose, once its deepest sample is read."""
 
 
 NARROWED = b"the winners"
@@ -376,6 +380,8 @@ class Counting:
         return cpu * size / REFERENCE_BYTES, int(share * size)
 
     def measure(self, plan: Plan, task: Read | Probe) -> Any:
+        if isinstance(task, BlockProbe):
+            require(task.blocks == _blocks(_names(task), task.seed), "other row groups are read")
         return Moments(_names(task), self.query(plan).moments)
 
     def verify(self, sql: str, manifest: Manifest) -> None:
@@ -409,6 +415,7 @@ class Guesser:
         """How many have been asked for."""
         self._spans: list[ChunkSet] = []
         self._is_whole = True
+        self._waves = self._waves_sent = 0
 
     def wants(self, scanned: ChunkSet) -> list[Read | Probe]:
         if self._awaited:
@@ -425,6 +432,10 @@ class Guesser:
         tasks: list[Read | Probe] = [Read(packs, 1.0, scanned)] if packs else []
         if not self._packs and 0 in layers and live and not self.is_hopeless:
             tasks.append(Probe([self._table.by_id[chunk] for chunk in live], 0, 6))
+        if self._waves_sent < self._waves and (ids := list(live)[self._waves % 2 :: 2]):
+            chunks, blocks = [self._table.by_id[id] for id in ids], _blocks(ids, self._waves)
+            tasks.append(BlockProbe(chunks, self._waves, 1, only=pa.table({}), blocks=blocks))
+        self._waves_sent = self._waves
         self._tasks, self._awaited = tasks, {name for task in tasks for name in _names(task)}
         return tasks
 
@@ -435,9 +446,9 @@ class Guesser:
         self._settle(task)
         self.pruned = self._empty
         self._order = self._order[~np.isin(self._order, self.pruned.to_array())]
-        if isinstance(task, Probe):
+        if type(task) is Probe:
             self._spans.append(ChunkSet(moments.names))
-        else:
+        elif isinstance(task, Read):
             self._spans += [pack.chunks for pack in task.packs if pack.layer == 0]
 
     def lose(self, task: Read | Probe) -> None:
@@ -452,6 +463,8 @@ class Guesser:
         spans = [span - run.chunks - self.pruned for span in self._spans]
         deepen = bool(self._packs) and self._depth < self._query.depth and not self.is_hopeless
         self._depth += deepen
+        if self._packs and self._waves < self._query.waves and not (deepen or self.is_hopeless):
+            self._waves, deepen = self._waves + 1, True
         ready = self._is_whole and not (deepen or self.is_hopeless or self._needed(run))
         cells = Cells([run.state], tuple(chain.from_iterable(spans)))
         return Estimate(
@@ -488,6 +501,10 @@ def _copy_of_last(*arguments: object) -> object:
     guesser = copy(arguments[-1])
     vars(guesser).update({k: copy(v) for k, v in vars(guesser).items() if type(v) in (list, set)})
     return guesser
+
+
+def _blocks(chunks: list[int], wave: int) -> dict[int, tuple[int, list[int]]]:
+    return {id: (8, [(id + wave) % 8]) for id in chunks}
 
 
 def _names(task: Read | Probe) -> list[Any]:

@@ -9,7 +9,7 @@ import random
 import traceback
 from collections import Counter
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -66,12 +66,14 @@ def play(
     cheap: bool = False,
     sharded: bool = False,
     held: bool = False,
+    pointed: bool = False,
 ) -> Outcome:
     """If `covered`, each job has chunks that it can prune only after its first read.
 
     If `grouped`, the pool has groups and merge trees, and the faults are also aimed at those.
     If `cheap`, jobs defer their deeper reads. If `sharded`, most chunks are counted from shards.
     If `held`, jobs give no early answers, and their records wait for their exact ones.
+    If `pointed`, they read waves of row groups after their samples.
     """
     world, problem = World(seed), None
     world.trace = [] if traced else None
@@ -85,9 +87,10 @@ def play(
         for sql, query in load.queries.items():
             pruned = chance.randint(1, len(load.table.chunks))
             load.queries[sql] = dataclasses.replace(query, pruned=pruned, is_covered=True)
-    if cheap and isinstance(load, Counting):
-        for sql, query in load.queries.items():
-            load.queries[sql] = dataclasses.replace(query, depth=1, is_cheap=True)
+    if cheap:
+        _reshape(load, depth=1, is_cheap=True)
+    if pointed:
+        _reshape(load, waves=1 + seed % 3)
     if held and isinstance(load, Counting):
         for sql, query in load.queries.items():
             load.queries[sql] = dataclasses.replace(query, cpu=query.cpu / 10, needs=None)
@@ -134,6 +137,12 @@ def play(
         world.log(traceback.format_exc())
     steps, seen = world.steps + tables.world.steps, world.seen + tables.world.seen
     return Outcome(seed, problem, steps, seen, world.trace or [])
+
+
+def _reshape(load: Workload, **shape: Any) -> None:
+    if isinstance(load, Counting):
+        for sql, query in load.queries.items():
+            load.queries[sql] = dataclasses.replace(query, **shape)
 
 
 def _add_rollup(load: Counting, chance: random.Random, names: list[str]) -> None:

@@ -11,6 +11,8 @@ import pytest
 
 import foresum
 from benchmarks.rig.seaweed import environment, put, seaweed
+from foresum.model.tuning import CellTuning, PlannerTuning, Tuning
+from tests.waiting import eventually
 
 FILES, GROUPS, GROUP_ROWS = 4, 256, 1000
 HAS_S3 = bool(shutil.which("weed"))
@@ -62,3 +64,28 @@ def test_a_narrow_question_is_ready_from_the_row_groups_that_it_lists(db, folder
         row = ready.values["kind_id"].to_pylist().index(kind)
         for name, truth in zip(("n", "mean"), truths, strict=True):
             assert ready.low[name][row].as_py() <= truth <= ready.high[name][row].as_py()
+
+
+def test_a_worker_that_dies_during_a_wave_through_cells_changes_no_estimate(folder):
+    def ask():
+        return db.submit(SQL.format("t"), error=0.1, seed=1, reuse=False, stop_when_ready=True)
+
+    def ready(job):
+        last = list(job.snapshots())[-1]
+        assert last.ready and last.row_groups and not job.verify(last.version)
+        return last.row_groups, last.values.sort_by("kind_id")["n"].to_pylist()
+
+    tuning = Tuning(
+        PlannerTuning(few_senders=2, job_rows=20), cells=CellTuning(2, 2, member_rows=9)
+    )
+    with foresum.LocalCluster(workers=5, planners=1, tuning=tuning) as cluster:
+        db = foresum.connect(cluster.url)
+        db.add_table("t", folder, seed=3, rollups=False).wait()
+        row_groups, counts = ready(ask())
+        for node in [node for node in cluster.nodes if node.machine][:2]:
+            job = ask()
+            eventually(lambda job=job: any("by pointers" in event.text for event in job.log()))
+            node.kill()
+            assert ready(job) == (row_groups, pytest.approx(counts, rel=1e-9))
+            node.start()
+            db.table("t").wait()

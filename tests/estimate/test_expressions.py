@@ -159,6 +159,12 @@ def test_a_series_that_has_all_the_listed_values_is_ready(small, where):
     assert any(answer.ready and answer.unseen == 0 for answer in answers_to(small, sql)[:3])
 
 
+@pytest.mark.parametrize("key", ["1", "2.5", "DATE '2026-01-01'", "1 < 2", "upper('a')"])
+def test_a_series_of_one_constant_is_ready(small, key):
+    sql = f"SELECT {key} AS k, count(*) FROM t WHERE cents % 2 = 0 GROUP BY 1"
+    assert any(answer.ready and answer.unseen == 0 for answer in answers_to(small, sql)[:3])
+
+
 def test_a_nan_in_a_group_that_is_scanned_is_not_skipped(small):
     nan = "sum(if(level = 0, 'nan'::DOUBLE, 1))"
     assert answers_to(

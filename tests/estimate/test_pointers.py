@@ -12,14 +12,17 @@ from msgspec.structs import replace
 from foresum import native
 from foresum.bench.calibration import Bench, misses_too_often
 from foresum.bench.calibration_cases import SUITES
+from foresum.compiler import compile_query
 from foresum.estimate import gamma
 from foresum.estimate.estimator import Basis
-from foresum.estimate.pointers import Pointing, frame, measure, pointers
+from foresum.estimate.pointers import Pointing, frame, guesses, measure, pointers
 from foresum.estimate.pointers.fit import Aims, Blocks, Fit
 from foresum.estimate.pointers.guesses import Guesses, guess
+from foresum.estimate.pointers.outlook import cost_of_pointers
 from foresum.estimate.terms import terms_of
 from foresum.model.codec import ChunkSet, decode, encode
 from foresum.model.errors import QueryError
+from foresum.model.job import Request
 from foresum.model.messages.tasks import BlockProbe, Read
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.scan import kernel
@@ -32,6 +35,7 @@ from tests.waiting import eventually
 
 STEADY, GROUPS, SIGNED = "count: steady", "groups", "negative sum"
 CASES = [STEADY, GROUPS, SIGNED, "count: brief", "count: many bursts", "ratio of unlike cells"]
+CASES += [UNEVEN := "sum in uneven files"]
 
 
 @pytest.fixture(scope="module")
@@ -118,6 +122,48 @@ def test_a_wave_with_a_lost_row_group_counts_only_once_its_chunk_is_scanned(benc
     assert len(lost) == 1 and not (estimate.row_groups or estimate.answer.ready)
     assert estimate.answer.cells["v0"] == plain.answer.cells["v0"]
     assert play(job, estimator, scanned=lost).row_groups
+
+
+def test_row_groups_that_come_twice_or_out_of_order_count_once(bench, synopsis):
+    job, estimator, seen = bench.jobs[GROUPS], estimator_of(bench, synopsis, GROUPS), []
+
+    def echoing(task):
+        if isinstance(task, BlockProbe):
+            for again in (task, *seen):
+                estimator.receive(again, job.moments(again))
+            seen.append(task)
+        return job.moments(task)
+
+    found, wanted = play(job, estimator, echoing), play(job, estimator_of(bench, synopsis, GROUPS))
+    assert len(seen) > 1 and found.row_groups == wanted.row_groups
+    assert found.answer.cells == wanted.answer.cells
+
+
+def test_guesses_follow_a_column_only_where_the_sample_does(bench, synopsis, monkeypatch):
+    def pointing(name):
+        estimate = play(bench.jobs[name], estimator_of(bench, synopsis, name))
+        return decode(estimate.basis, Basis).pointing
+
+    guided = pointing(UNEVEN)
+    assert guided.aim.guides == {1: "fee"} and pointing(STEADY).aim.guides == {0: None}
+    monkeypatch.setattr(guesses, "GUIDE_EVIDENCE", np.inf)
+    plain = pointing(UNEVEN)
+    assert sum(map(len, guided.blocks.values())) < sum(map(len, plain.blocks.values()))
+
+
+def test_pointers_are_forecast_to_serve_only_totals_that_the_sample_holds_enough_of(
+    bench, synopsis
+):
+    def cpu(select, rate, groups=1):
+        request = Request(f"SELECT {select} FROM events", error=0.1)
+        plan = compile_query(job.engine, request, "events", table.layout, {}, 0.0)
+        return cost_of_pointers(plan, request, table, synopsis, table.everything, rate, groups).cpu
+
+    job, table, rate = bench.jobs[STEADY], bench.table, synopsis.recipe.rates["estimate"][-1]
+    assert 0 < cpu("count(*)", 2 * rate) < cpu("count(*)", 2 * rate, 8) < np.inf
+    assert cpu("count(*)", 10 * rate) == cpu("count(*)", 2 * rate, 65) == np.inf
+    for select in ("median(price)", "count(*), max(price)", "count(DISTINCT price)"):
+        assert cpu(select, 2 * rate) == np.inf
 
 
 @pytest.mark.parametrize("name", [GROUPS, SIGNED, "ratio of unlike cells"])

@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.estimate import Estimate, Ranking
+from foresum.estimate.pointers.outlook import Cost
 from foresum.estimate.shards import Forecast, Prospect
 from foresum.model.messages.tasks import ShardsCounted
 from foresum.model.snapshot import Answer, Run
@@ -253,6 +254,29 @@ def test_samples_that_wait_in_long_queues_are_not_given_up_for_a_wave(monkeypatc
     rig.backlogs, rig.compute = dict.fromkeys(rig.backlogs, backlog), lambda: None
     rig.start().wait(15)
     assert bool(rig.asked("fast")) == (not backlog)
+
+
+@pytest.mark.parametrize(("cpu", "is_sampled"), [(0.01, True), (1e4, False), (inf, False)])
+def test_a_job_too_narrow_for_samples_tries_pointers_if_they_cost_far_less(
+    monkeypatch, cpu, is_sampled
+):
+    monkeypatch.setattr(shard_routes, "cost_of_pointers", lambda *_: Cost(cpu, 0))
+    rig = WaveRig(monkeypatch, inf, share=inf)
+    rig.compute = lambda: None
+    assert bool(rig.start().asked("fast")) != is_sampled
+
+
+def test_shards_are_held_back_while_pointers_go_on_reading(monkeypatch):
+    monkeypatch.setattr(Prospect, "suits_samples", lambda *_: True)
+    rig = WaveRig(monkeypatch, 20, 10**9, share=0.2)
+    rig.compute = lambda: None
+    stage = rig.start().stage
+    for _ in range(30):
+        stage._rounds.pointed = stage._shared.clock()
+        rig.wait(0.4)
+    assert not rig.asked("fast")
+    rig.wait(15)
+    assert rig.asked("fast")
 
 
 @pytest.mark.parametrize("found", [(b"winners", 3), None])

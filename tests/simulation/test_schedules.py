@@ -6,7 +6,9 @@ from dataclasses import replace
 
 import pytest
 
+from foresum.model.messages.tasks import BlockProbe
 from foresum.planner import Inputs
+from foresum.planner.cells.delegated import DelegatedRead
 from simulation import schedule
 from simulation.counting import Counting
 from simulation.faults import FAULTS, GROUP_FAULTS
@@ -70,6 +72,19 @@ def test_no_schedule_breaks_an_invariant_in_a_pool_with_groups():
     sent = [f"a group sent {kind}" for kind in ("Scanned", "Measured", "Released", "Failed")]
     wanted = [*sent, "a group handed back Released", *(f.__name__ for f in GROUP_FAULTS)]
     assert [what for what in wanted if not seen[what]] == []
+
+
+def test_each_row_group_that_pointers_choose_is_settled_once_in_a_pool_with_groups(monkeypatch):
+    begin, delegated = DelegatedRead.__init__, set()
+
+    def watched(read, site, order, shares):
+        delegated.add(type(order.task))
+        begin(read, site, order, shares)
+
+    monkeypatch.setattr(DelegatedRead, "__init__", watched)
+    outcomes = [play(seed, grouped=True, pointed=True) for seed in COUNTING_SEEDS[:25]]
+    assert {o.seed: o.problem for o in outcomes if o.problem} == {}
+    assert BlockProbe in delegated
 
 
 def test_no_schedule_breaks_an_invariant_when_chunks_are_counted_from_shards():

@@ -13,6 +13,8 @@ CHUNKS, BLOCKS, BLOCK_ROWS = 32, 64, 500
 RAGGED, SMALL = 7, (11, 12)
 """The first file's row groups are of all sizes. The others are too small to be divided."""
 SHARE = 0.008
+LEVELS = np.resize([30, 100, 0, 300, 100, 10, 30], CHUNKS)
+"""By file, the usual fee. Guesses may follow it, though a cell's rows need not."""
 
 
 def _chances() -> dict[str, np.ndarray]:
@@ -64,6 +66,8 @@ def _chunk(number: int) -> pa.Table:
         "day": np.full(rows, np.datetime64("2026-01-01") + number // 8),
     }
     pads = {f"pad{n}_id": chance.integers(0, 2**63, rows) * (number not in SMALL) for n in range(4)}
+    columns["fee"] = (LEVELS[number] * chance.lognormal(0, 0.5, rows)).astype(np.int64)
+    columns["source_id"] = np.full(rows, number % 3)
     return pa.table(columns | pads)
 
 
@@ -90,6 +94,12 @@ _CASES = [
     Case("sum: few bursts", _of("few_bursts", "sum(price)")),
     Case("signed sum with bursts of refunds", _of("broad", "sum(net)")),
     Case("negative sum", _of("many_bursts", "sum(-price)")),
+    Case("sum in uneven files", _of("steady", "sum(fee)")),
+    Case("sum in uneven files: many bursts", _of("many_bursts", "sum(fee)")),
+    Case("sum in uneven files: growing", _of("growing", "sum(fee - 20)")),
+    Case("mean in uneven files", _of("steady", "avg(fee)")),
+    Case("count of dear rows", _of("broad", "count(*)", "AND (fee > 150 OR wait > 500)")),
+    Case("groups by file", _of("broad", "source_id, count(*), sum(fee)", "GROUP BY source_id")),
     Case("mean: steady", _of("steady", "avg(price)")),
     Case("mean with slow row groups", _of("steady", "avg(wait)")),
     Case("mean: many bursts", _of("many_bursts", "avg(price)")),

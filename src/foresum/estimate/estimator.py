@@ -37,14 +37,13 @@ from foresum.model.codec import ChunkSet, decode, encode
 from foresum.model.errors import QueryError
 from foresum.model.job import Request
 from foresum.model.messages.tasks import (
-    BlockProbe,
     CoverRead,
     ExtremesRead,
     KeyProbe,
     KeyRead,
-    PointerRead,
     Probe,
     Read,
+    is_for_pointers,
 )
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Run
@@ -326,7 +325,7 @@ class Estimator:
 
     def _reads_of(self, task: Read | Probe) -> Any:
         """What asked for it."""
-        if isinstance(task, PointerRead | BlockProbe) or getattr(task, "is_aiming", False):
+        if is_for_pointers(task):
             return self.pointers
         if isinstance(task, KeyRead | KeyProbe):
             return self._keys[task.span.hashing.column]
@@ -403,7 +402,10 @@ class Estimator:
             return False
         is_deeper, reads.depth = step.depth > reads.depth, step.depth
         is_deepest, self._cells = step.depth == len(reads.rates) - 1, step.cells * is_deeper
-        if not is_deeper or (is_deepest and not step.is_in_reach):
+        is_in_vain = is_deepest and not step.is_in_reach
+        if not is_deeper or (
+            is_in_vain and not self.pointers.may_serve(step.groups, tally.room.live)
+        ):
             self._gain = RANKING_GAIN
         elif step.shortfall > HOPE:
             self._gain = HOPEFUL_GAIN

@@ -1,15 +1,18 @@
-"""The values that a group key can have, proved from the filter alone.
+"""The values that a group key can have, proved from the query alone.
 
 `WHERE shop IN ('a', 'b')` tells when a series by shop has all its rows, even if the summaries list
-no shops.
+no shops. A constant key has one value.
 """
 
 import numpy as np
+import pyarrow as pa
 
 from foresum.engine import Engine
+from foresum.model.errors import QueryError
 from foresum.model.plan import Plan
 from foresum.model.sql.types import INTEGERS
 from foresum.model.table import Layout
+from foresum.scan import to_state
 from foresum.sql import Expr, KeyValues, read_expressions
 from foresum.sql.expressions.ends import only_column
 from foresum.sql.expressions.expression import NULL, column
@@ -22,9 +25,14 @@ def listed_values(
 ) -> KeyValues | None:
     """Of key i. Every chunk may hold each."""
     key, types = plan.keys[i], {each.name: each.type for each in layout.columns}
-    if key.type not in _PLAIN or not plan.filter:
+    where, tree = read_expressions(engine, [plan.filter or "true", key.sql])
+    if not tree.find("name", "subquery") and key.spelling is None:
+        try:
+            return _anywhere(engine.query(f"SELECT {to_state(key.sql, key.type)}")[0], chunks)
+        except QueryError:  # which the query raises only if a row matches
+            return None
+    if key.type not in _PLAIN:
         return None
-    where, tree = read_expressions(engine, [plan.filter, key.sql])
     terms = {tree: key.type}
     if name := only_column(tree):
         terms[column("t", name)] = types[name]
@@ -37,9 +45,13 @@ def listed_values(
             rows = ", ".join(f"(TRY_CAST({item.sql} AS {kind}))" for item in items)
             value = f"try(CAST({tree.replace(term, Expr('name', 'item')).sql} AS {key.type}))"
             values = engine.query(f"SELECT {value} FROM (VALUES {rows}) AS items(item)")[0]
-            none = np.zeros(0, np.intp)
-            return KeyValues(values, none, none, np.ones(chunks, bool), np.zeros(chunks, bool))
+            return _anywhere(values, chunks)
     return None
+
+
+def _anywhere(values: pa.ChunkedArray, chunks: int) -> KeyValues:
+    none = np.zeros(0, np.intp)
+    return KeyValues(values, none, none, np.ones(chunks, bool), np.zeros(chunks, bool))
 
 
 def listed_items(where: Expr, name: str, kind: str) -> list[int] | list[str]:

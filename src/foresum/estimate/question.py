@@ -110,11 +110,15 @@ class Question:
     @cached_property
     def axes(self) -> list[Axis]:
         """Worked out only where a small group or an extreme can hold up the answer."""
-        engine, plan = self.engine, self.plan
+        plan = self.plan
         is_contested = any(plan.aggregates[i].function in ("min", "max") for i in self.awaited)
-        if plan.grouping_sets or not (
-            plan.is_series or plan.is_cut or plan.has_windows or plan.is_part or is_contested
-        ):
+        matters = plan.is_series or plan.is_cut or plan.has_windows or plan.is_part or is_contested
+        return self.known_axes if matters else []
+
+    @cached_property
+    def known_axes(self) -> list[Axis]:
+        engine, plan = self.engine, self.plan
+        if plan.grouping_sets:
             return []
         keys = sql.key_values(engine, plan, self.table.layout, self.summaries, ~self.limits.pruned)
         for i, known in enumerate(keys):

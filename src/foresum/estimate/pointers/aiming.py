@@ -4,6 +4,8 @@ All of it comes from the ranking sample, in two reads: by group, and then by chu
 The ranker has often read it by both already.
 """
 
+import dataclasses
+
 import numpy as np
 import pyarrow as pa
 from msgspec import Struct
@@ -16,10 +18,11 @@ from foresum.estimate.choice import choose
 from foresum.estimate.evidence import Coverage, Stack
 from foresum.estimate.gamma import Floats, Places
 from foresum.estimate.measure import key_names
-from foresum.estimate.pointers.guesses import Guesses, guess
+from foresum.estimate.pointers.frame import Frame
+from foresum.estimate.pointers.guesses import Guesses, best_guide, guess
 from foresum.estimate.pointers.measure import terms_in
+from foresum.estimate.pointers.outlook import MOST_GROUPS, error_of, least_effort, score_of
 from foresum.estimate.reach import Design
-from foresum.estimate.readiness import targets_of
 from foresum.estimate.reads import Reads
 from foresum.estimate.study import Study
 from foresum.estimate.tally import Tally
@@ -28,7 +31,6 @@ from foresum.model.errors import QueryError
 from foresum.model.messages.tasks import Read
 from foresum.model.synopses.synopsis import Synopsis
 
-MOST_GROUPS = 64
 NEARLY_NARROW = 0.65
 """A group is left to the sample if that should bound its terms within this part of the error."""
 SPARE = 1.5
@@ -43,16 +45,27 @@ class Aim(Struct, frozen=True):
     """As a task's `only`."""
     guesses: pa.Table
     """As `Guesses.packed`."""
+    guides: dict[int, str | None]
+    """By term."""
+
+    def worths(self, frame: Frame) -> dict[int, Floats]:
+        """By term, what scales the guesses of each chunk."""
+        return {t: frame.worth(guide) for t, guide in self.guides.items()}
+
+    def spread(self, frame: Frame) -> Guesses:
+        """Its tickets are scaled by the greatest worth, and so still exceed any term's guess."""
+        shares, tickets = Guesses.unpacked(self.guesses, len(frame.rows))
+        return Guesses(shares, tickets * np.max([*self.worths(frame).values()], axis=0))
 
 
 class Aiming:
     """It serves only while no chunk joins those that were live when it chose the groups."""
 
     def __init__(
-        self, study: Study, synopsis: Synopsis, rows: Floats, count: int, only: pa.Table | None
+        self, study: Study, synopsis: Synopsis, frame: Frame, count: int, only: pa.Table | None
     ) -> None:
-        """It aims at `count` groups at most, and with `only` at no others. `rows` is by chunk."""
-        self._study, self._rows, self._count, self._only = study, rows, count, only
+        """It aims at `count` groups at most, and with `only` at no others."""
+        self._study, self._frame, self._count, self._only = study, frame, count, only
         self._reads = Reads("rank", synopsis, study.pruned)
         self._other = Reads("estimate", synopsis, study.pruned)
         self._reads.depth = self._other.depth = len(self._reads.rates) - 1
@@ -93,8 +106,7 @@ class Aiming:
         if self.groups is not None:
             tally, cells, _ = self._tally(reads, live)
             thinning = self._other.rates[-1] / reads.rates[-1]
-            guesses = _guesses(self._study, tally, cells, self.groups, self._rows, thinning)
-            self.aim = Aim(self.groups, guesses.packed())
+            self.aim = _aim(self._study, tally, cells, self.groups, self._frame, thinning)
 
     def _tally(self, reads: Reads, live: ChunkSet) -> tuple[Tally, Cells | None, Design]:
         """With the τ that the estimating sample has at its deepest."""
@@ -104,17 +116,6 @@ class Aiming:
         cells = Stack(study.engine, study.plan, study.table).cells(reads.parts(live))
         design, nothing = deepest.design(other.rates, 0), study.nothing(study.plan)
         return study.tally(study.plan, nothing, cells, coverage, design), cells, design
-
-
-def error_of(study: Study) -> float:
-    relative = (target.relative for target in targets_of(study.plan, study.request).values())
-    return min(filter(None, relative), default=study.request.error)
-
-
-def least_effort(study: Study) -> float:
-    """At which τ alone takes up the error."""
-    z = gamma.z_score(np.array(1 - study.request.confidence))
-    return float(gamma.allowance(np.zeros(()), np.ones(()), z) / error_of(study))
 
 
 def terms_to_point(study: Study, tau: Floats) -> list[int]:
@@ -130,11 +131,12 @@ def _groups(study: Study, tally: Tally, design: Design, count: int) -> pa.Table 
     terms, groups = terms_to_point(study, tally.tau), _leading(study, tally, design, count)
     if not terms or np.isinf(tally.tau[terms]).any():
         return None
-    z, least = gamma.z_score(np.array(1 - study.request.confidence)), least_effort(study)
+    z, least = score_of(study.request), least_effort(study.plan, study.request)
     tau = tally.tau[terms].max(axis=1)[:, None]
     totals = np.array([np.abs(tally.total(t)[groups]) for t in terms])
     variances = np.array([tally.covariance(t, t)[groups] for t in terms])
-    is_narrow = gamma.allowance(variances, tau, z) < NEARLY_NARROW * error_of(study) * totals
+    allowed = NEARLY_NARROW * error_of(study.plan, study.request) * totals
+    is_narrow = gamma.allowance(variances, tau, z) < allowed
     own = np.flatnonzero(~is_narrow.all(axis=0) & tally.domain.is_open[groups])[:MOST_GROUPS]
     if not len(own):
         return None
@@ -154,27 +156,44 @@ def places_of(study: Study, tally: Tally, aims: pa.Table) -> Places:
     )
 
 
-def _guesses(
-    study: Study, tally: Tally, cells: Cells | None, aims: pa.Table, rows: Floats, thinning: float
-) -> Guesses:
+def _aim(
+    study: Study, tally: Tally, cells: Cells | None, aims: pa.Table, frame: Frame, thinning: float
+) -> Aim:
     """The tally is of the ranking sample, by chunk, and its variances are so many times too small.
-    A group's terms share a guess, so that their errors cancel in a ratio as their rows' do."""
+    A group's terms share its runs, so that their errors cancel in a ratio as their rows' do."""
     groups, terms = places_of(study, tally, aims), terms_in(aims, study.plan)
-    shares, deviations = np.zeros((2, len(aims) + 1, len(rows)))
-    aim = np.full(tally.size + 1, len(aims))
-    aim[groups] = np.arange(len(aims))
-    for t in terms if cells else ():
-        assert cells
-        at = aim[tally.group_of_cell], cells.chunk[tally.cells]
-        sure, sizes, variances = (_added(cells, t, *kinds)[tally.cells] for kinds in MOMENTS)
-        whole = np.maximum(np.bincount(at[0], sure + sizes, len(shares)), 1e-300)[at[0]]
-        np.add.at(shares, at, (sure + sizes) / whole)
-        np.add.at(deviations, at, np.sqrt(variances * thinning + sure**2) / whole)
+    rows = frame.rows * tally.room.taus[terms].any(axis=(0, 1))
+    holds = np.ones((len(aims), len(rows)), np.bool_)
+    domain = dataclasses.replace(tally.domain, axes=study.known_axes)
+    holds[groups >= 0] = domain.holders(groups[groups >= 0], holds[0])
+    totals = {name: rows * frame.worth(name) for name in study.plan.columns}
+    guides, pooled = dict[int, str | None](), np.zeros((2, *holds.shape))
+    for t in terms:
+        own = _shares(tally, cells, t, groups, thinning) if cells else 0 * pooled
+        guides[t] = best_guide(_hits(*own), rows, holds, totals)
+        pooled += own
+    sizes = rows * np.mean([frame.worth(guide) for guide in guides.values()], axis=0)
+    return Aim(aims, guess(_hits(*pooled), sizes, holds).packed(), guides)
+
+
+def _shares(tally: Tally, cells: Cells, t: int, groups: Places, thinning: float) -> Floats:
+    """By group and chunk, the shares of the group's total of a term, and their deviations."""
+    aim = np.full(tally.size + 1, len(groups))
+    aim[groups] = np.arange(len(groups))
+    at = aim[tally.group_of_cell], cells.chunk[tally.cells]
+    sure, sizes, variances = (_added(cells, t, *kinds)[tally.cells] for kinds in MOMENTS)
+    whole = np.maximum(np.bincount(at[0], sure + sizes, len(groups) + 1), 1e-300)[at[0]]
+    found = np.zeros((2, len(groups) + 1, len(tally.room.live)))
+    np.add.at(found[0], at, (sure + sizes) / whole)
+    np.add.at(found[1], at, np.sqrt(variances * thinning + sure**2) / whole)
+    return found[:, :-1]
+
+
+def _hits(shares: Floats, deviations: Floats) -> Floats:
+    """The shares as counts of equal rows that would be as uncertain."""
     units = (deviations**2).sum(axis=1) / np.maximum(shares.sum(axis=1), 1e-300)
-    hits = (shares / np.maximum(units, 1e-300)[:, None])[:-1]
-    holds = np.ones(hits.shape, np.bool_)
-    holds[groups >= 0] = tally.domain.holders(groups[groups >= 0], holds[0])
-    return guess(hits, rows * tally.room.taus[terms].any(axis=(0, 1)), holds)
+    hits: Floats = shares / np.maximum(units, 1e-300)[:, None]
+    return hits
 
 
 def _added(cells: Cells, t: int, *kinds: str) -> Floats:

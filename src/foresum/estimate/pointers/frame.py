@@ -19,6 +19,7 @@ class Frame:
     def __init__(self, table: Table, summaries: pa.Table, recipe: Recipe) -> None:
         self._ids, self._sizes, counts = table.ids, table.sizes, summary(summaries, "blocks")
         self.rows = np.nan_to_num(summary(summaries, "rows"), posinf=0)
+        self._summaries, self._columns = summaries, [each.name for each in table.layout.columns]
         by_shape = {chunk.shape: chunk for chunk in table.chunks}
         is_whole = [n for n, chunk in by_shape.items() if not has_row_groups(table.layout, chunk)]
         is_divided = np.isfinite(counts) & (table.sizes > UNDIVIDED_BYTES) & recipe.has_blocks
@@ -29,6 +30,18 @@ class Frame:
         full = summary(summaries, "block_rows")
         is_regular = is_divided & ((counts - 1) * full < self.rows)
         self._full = np.where(is_regular, full, self.rows / self.counts)
+
+    def worth(self, guide: str | None) -> Floats:
+        """What a row of each chunk counts for: its mean magnitude in that column, over the table's.
+
+        It is 1 with no guide, and where the summaries do not tell.
+        """
+        if guide is None:
+            return np.ones(len(self.rows))
+        masses = summary(self._summaries, f"mass{self._columns.index(guide)}")
+        is_known = np.isfinite(masses) & (self.rows > 0)
+        worth = masses / self.rows / (masses[is_known].sum() / self.rows[is_known].sum())
+        return np.where(np.isfinite(worth), worth, 1)
 
     def numbers(self, rows: pa.Table) -> Places:
         """Of each row's `_chunk` and `_block`."""

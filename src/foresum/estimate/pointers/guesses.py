@@ -1,8 +1,9 @@
 """Where in the table a group's rows are thought to lie, by the ranking sample.
 
 A guess is a share of the group's total for each row, which is the same through a run of chunks.
-Runs are parted only where the sample clearly says so, as noise in a guess adds to the variance.
-No bound rests on a guess being good.
+A term may have a *guide*: a column whose known totals say how much each chunk's rows count for.
+Runs are parted, and guides are taken, only where the sample clearly says so, as noise in a guess
+adds to the variance. No bound rests on a guess being good.
 """
 
 from itertools import pairwise
@@ -16,6 +17,8 @@ from foresum.estimate.gamma import Flags, Floats
 
 LEAST_EVIDENCE = 5.0
 """The logarithm of the likelihood ratio at which a run is parted."""
+GUIDE_EVIDENCE = 2.0
+"""The same, at which a term takes a guide."""
 MOST_RUNS = 48
 GUESS_REACH, TICKET_REACH = 0.7, 3.0
 """A run ends at a sampled row, and the true one some way beyond. These are in gaps between rows."""
@@ -52,6 +55,20 @@ def guess(hits: Floats, rows: Floats, holds: Flags) -> Guesses:
         )
     whole = np.maximum(shares @ rows, 1e-300)[:, None]
     return Guesses(shares / whole, (tickets / whole).max(axis=0))
+
+
+def best_guide(hits: Floats, rows: Floats, holds: Flags, totals: dict[str, Floats]) -> str | None:
+    """The column whose totals by chunk make these hits likelier than the `rows` do, if any."""
+
+    def fit(sizes: Floats) -> float:
+        own = hits * holds
+        return float(
+            xlogy(own.sum(axis=0), sizes).sum() - xlogy(own.sum(axis=1), holds @ sizes).sum()
+        )
+
+    least = fit(rows) + GUIDE_EVIDENCE
+    better = {name: own for name, sizes in totals.items() if (own := fit(sizes)) > least}
+    return max(better, key=better.__getitem__, default=None)
 
 
 def _edges(seen: Floats, room: Floats) -> list[int]:

@@ -15,10 +15,10 @@ from msgspec import Struct
 
 from foresum.estimate.evidence import places
 from foresum.estimate.gamma import Flags, Floats, Places
-from foresum.estimate.pointers.aiming import MOST_GROUPS, Aim, Aiming, least_effort, terms_to_point
+from foresum.estimate.pointers.aiming import Aim, Aiming, terms_to_point
 from foresum.estimate.pointers.frame import Frame
-from foresum.estimate.pointers.guesses import Guesses
 from foresum.estimate.pointers.measure import uniforms
+from foresum.estimate.pointers.outlook import FIRST_EFFORT, MOST_GROUPS, can_point, least_effort
 from foresum.estimate.pointers.tally import Reading, at_best
 from foresum.estimate.reads import Reads
 from foresum.estimate.study import Study
@@ -31,14 +31,14 @@ from foresum.model.table import OPENING_BYTES
 
 HOPE = 0.9
 """Pointers are tried if, with no variance at all, they would bring the shortfall down to this."""
-FIRST_EFFORT = 1.5
-"""Of the least."""
 STEPS = 1.1 ** np.arange(1, 48)
 """The further efforts that are weighed, against the last."""
 MARGIN = 0.95
 """The shortfall that a further wave must be expected to give."""
 FIRST_GAIN = 1.5
 """The first wave is read if the scans that it should spare cost so many times as much."""
+SMALL_SHARE = 0.05
+"""Deeper reads are hopeful for the sake of pointers if their first wave takes under this share."""
 MOST_CELLS = 1_000_000
 """Groups × blocks that are read."""
 MOST_FRAME, MOST_SEEN = 5_000_000, 100_000
@@ -80,11 +80,8 @@ class Wave(NamedTuple):
 
 class Pointers:
     def __init__(self, study: Study, synopsis: Synopsis | None, seed: int) -> None:
-        plan, self._study, self._synopsis, self._seed = study.plan, study, synopsis, seed
-        # Groups share blocks, so their errors are not independent, as a window takes them to be.
-        # A sampled row that counts twice would have to be thinned for both at once.
-        is_tangled = plan.has_windows or plan.grouping_sets is not None or plan.fanout > 1
-        self._is_over = is_tangled or study.request.order == "random" or synopsis is None
+        self._study, self._synopsis, self._seed = study, synopsis, seed
+        self._is_over = synopsis is None or not can_point(study.plan, study.request)
         """No more is to be read."""
         self.is_thrifty = True
         """Whether a wave must cost less than the scans. Only a calibration does without."""
@@ -122,6 +119,11 @@ class Pointers:
         self._waves += [Wave(effort, blocks[efforts < effort], live) for effort in ladder[:1]]
         self._is_over = not ladder
         return not self._is_over
+
+    def may_serve(self, groups: float, live: Flags) -> bool:
+        """Whether a job of so many groups may yet be ready from a small share of the blocks."""
+        is_able = not self._is_over and groups <= MOST_GROUPS and not self._study.terms.quantiles
+        return is_able and self._first_share(groups, live) < SMALL_SHARE
 
     def replay(self, was: Pointing | None, seed: int) -> None:
         self._is_over, self.replayed, self._seed = was is None, was, seed
@@ -196,7 +198,10 @@ class Pointers:
 
     @property
     def _first(self) -> float:
-        return FIRST_EFFORT * least_effort(self._study)
+        return FIRST_EFFORT * least_effort(self._study.plan, self._study.request)
+
+    def _first_share(self, groups: float, live: Flags) -> float:
+        return float(-np.expm1(-(1 + groups) * self._first / self._frame.counts[live].sum()))
 
     def _may_do(self, job: Standing) -> bool:
         """It judges again only once scans have changed τ."""
@@ -206,8 +211,7 @@ class Pointers:
         self._judged_at = plain.tau
         if not terms or np.isinf(plain.tau[terms]).any() or self._frame.counts.sum() > MOST_FRAME:
             return False
-        reads = (1 + min(job.rows, MOST_GROUPS)) * self._first
-        self._share = float(-np.expm1(-reads / self._frame.counts[plain.room.live].sum()))
+        self._share = self._first_share(min(job.rows, MOST_GROUPS), plain.room.live)
         most = min(1 / 2, job.exact / (FIRST_GAIN * costs.BLOCK_SCANS))
         is_small = self._share < most or not self.is_thrifty
         return is_small and job.shortfall(at_best(plain, terms)) <= HOPE
@@ -216,7 +220,7 @@ class Pointers:
         """If the aim needs no reading, the tickets alone may show that the first wave is dear."""
         assert self._synopsis
         count, live = job.rows + job.rows // 4 + 1, job.plain.room.live
-        self._aiming = Aiming(self._study, self._synopsis, self._frame.rows, count, job.only)
+        self._aiming = Aiming(self._study, self._synopsis, self._frame, count, job.only)
         if job.ranked:
             self._aiming.borrow(job.ranked, ChunkSet(self._study.table.ids[live].tolist()))
             self._is_over = True
@@ -235,9 +239,8 @@ class Pointers:
         if not self.is_thrifty:
             return np.inf
         bulks, live = self._study.table.sizes + OPENING_BYTES, job.plain.room.live
-        shares = (
-            Guesses.unpacked(aim.guesses, len(live)).shares.max(axis=0) * self._frame.rows * live
-        )
+        worth = np.mean([*aim.worths(self._frame).values()], axis=0)
+        shares = aim.spread(self._frame).shares.max(axis=0) * worth * self._frame.rows * live
         order = np.argsort(-shares / bulks, kind="stable")
         removed = shares.sum() * (1 - job.shortfall(job.plain) ** -2)
         guessed = order[: np.searchsorted(shares[order].cumsum(), removed)]
@@ -247,7 +250,7 @@ class Pointers:
     def _candidates(self, aim: Aim, live: Flags) -> tuple[Places, Floats]:
         """The live blocks, each with the least effort at which it is read."""
         frame, ids = self._frame, self._study.table.ids
-        tickets, blocks = Guesses.unpacked(aim.guesses, len(ids)).tickets, frame.of(live)
+        tickets, blocks = aim.spread(frame).tickets, frame.of(live)
         hazards = tickets[frame.chunks(blocks)] * frame.likely_rows(blocks)
         efforts = np.full(frame.counts.sum(), np.inf)
         efforts[blocks] = -np.log(uniforms(blocks, self._seed, 1)) / hazards

@@ -3,11 +3,10 @@
 import numpy as np
 import pyarrow as pa
 
-from foresum.estimate.gamma import Flags, Places
+from foresum.estimate.gamma import Places
 from foresum.estimate.pointers.aiming import Aim, places_of
 from foresum.estimate.pointers.fit import Aims, Blocks, Fit, Totals
 from foresum.estimate.pointers.frame import Frame
-from foresum.estimate.pointers.guesses import Guesses
 from foresum.estimate.pointers.measure import terms_in
 from foresum.estimate.study import Study
 from foresum.estimate.tally import Pointed, Tally, floats
@@ -30,8 +29,9 @@ class Reading:
         only, self._plain = aim.groups, plain
         self._terms = terms = [t for t in terms_in(only, study.plan) if plain.tau[t].any()]
         self._groups = places_of(study, plain, only)
-        shares, tickets = Guesses.unpacked(aim.guesses, len(study.table.ids))
-        may_count: Flags = np.asarray(plain.room.taus[terms].any(axis=1))
+        (shares, tickets), by_term = aim.spread(frame), aim.worths(frame)
+        may_count = plain.room.taus[terms].any(axis=1)
+        worths = may_count * np.reshape([by_term[t] for t in terms], may_count.shape)
         at, rows = frame.chunks(blocks), frame.likely_rows(blocks)
         sums = np.zeros((1 + len(terms), len(only), len(blocks)))
         if found is not None:
@@ -39,15 +39,15 @@ class Reading:
             cells = found["_aim"].to_numpy(), blocks.searchsorted(frame.numbers(found))
             for own, name in zip(sums, ["pull", *(f"y{t}" for t in terms)], strict=True):
                 np.add.at(own, cells, floats(found[name], 0)[:-1])
-        ratios = np.where(shares > 0, shares / tickets, 0)
+        ratios = np.where(tickets > 0, shares / tickets, 0)
         aims = Aims(
             ~np.isin(terms, study.reach.unsigned),
             np.array([only[f"_pull{t}"].to_numpy() for t in terms]).reshape(-1, len(only)),
             only["_cap"].to_numpy(),
-            (may_count * frame.rows) @ shares.T,
-            (may_count[:, None] * ratios).max(axis=2),
+            (worths * frame.rows) @ shares.T,
+            (worths[:, None] * ratios).max(axis=2),
         )
-        guesses = may_count[:, None, at] * shares[:, at] * rows
+        guesses = worths[:, None, at] * shares[:, at] * rows
         self._fit = Fit(aims, Blocks(sums[1:], guesses, sums[0], tickets[at] * rows), effort)
 
     def tally(self, foreseen: float | None = None) -> Tally:

@@ -16,6 +16,7 @@ from foresum.estimate.domain import Axis
 from foresum.estimate.estimator import Estimate
 from foresum.estimate.evidence import places
 from foresum.estimate.gamma import Flags
+from foresum.estimate.pointers.outlook import cost_of_pointers
 from foresum.estimate.prices import reading_cpu
 from foresum.estimate.question import Question
 from foresum.estimate.ranges import blurred_from, exactly, outward
@@ -72,7 +73,7 @@ class Forecast(NamedTuple):
     shards: int = 0
     """So many more shards would. Zero says that no wave is worth asking for."""
     samples: tuple[float, float] = (math.inf, math.inf)
-    """The row samples would, for so many seconds of a core and so many bytes."""
+    """The row samples or their pointers would, for so many seconds of a core and so many bytes."""
     late: int = 0
     """If no wave is worth waiting for, so many more shards still might."""
     dear: int = 0
@@ -140,7 +141,7 @@ class ShardEstimator(Question):
             late = 0 if more else self._late_shards(tally, sample, like)
             dear = late and self._more_shards(*known, LATE_SHARE)
             rate = self._sample_rate(tally, verdict.findings)
-            forecast = Forecast(more, self._sample_cost(rate), late, dear)
+            forecast = Forecast(more, self._sample_cost(rate, len(like.headline)), late, dear)
         basis = encode(ShardBasis(batches, first, self._is_tight))
         return Estimate(
             verdict.answer, self._chunks, basis, not verdict.answer.ready, verdict.shortfall
@@ -223,10 +224,11 @@ class ShardEstimator(Question):
         batches += min(more, max(NEW_BATCHES, min(workers, LEAST_WORKERS)))
         return self._judge(tally.foreseen(shards, batches), like).shortfall
 
-    def _sample_cost(self, rate: float) -> tuple[float, float]:
+    def _sample_cost(self, rate: float, groups: int) -> tuple[float, float]:
         rates = self._recipe.rates.get("estimate", []) if self._recipe else []
         if not (self._synopsis and rates and rate <= HOPE * rates[-1]):
-            return math.inf, math.inf
+            job = self._scanned_plan, self.request, self.table, self._synopsis, self._chunks
+            return cost_of_pointers(*job, rate, groups)
         depth = min(int(np.searchsorted(rates, rate)), len(rates) - 1)
         packs = self._synopsis.packs_of("estimate")
         packs = [

@@ -79,9 +79,10 @@ def can_estimate(plan: Plan, request: Request, sharding: Sharding) -> bool:
         return False
     if key and any(each.sql == column("t", key.name).sql for each in plan.keys):
         return False
-    is_whole = not (plan.keys or plan.filter)  # facts then tell which shard has an extreme
+    is_whole = not (plan.keys or plan.filter)  # facts then tell which shard has a column's extreme
+    told = {column("t", name).sql for name in plan.columns if is_whole}
     return all(
-        terms.of[i] or (is_whole and a.function in ("min", "max") and is_numeric(a.type))
+        terms.of[i] or (a.argument in told and a.function in ("min", "max") and is_numeric(a.type))
         for i, a in awaited(plan, request).items()
     )
 

@@ -156,6 +156,10 @@ class BlockProbe(Probe, frozen=True, kw_only=True):
         return replace(self, chunks=chunks, blocks={c.id: self.blocks[c.id] for c in chunks})
 
 
+def is_for_pointers(task: Read | Probe) -> bool:
+    return isinstance(task, PointerRead | BlockProbe) or (isinstance(task, Read) and task.is_aiming)
+
+
 class KeySpan(Struct, frozen=True):
     """Which ids to list for some distinct counts: those with keys from `low` up to `high`."""
 

@@ -27,7 +27,7 @@ from foresum.model.messages.tasks import (
     RollupRead,
 )
 from foresum.model.synopses.synopsis import Pack
-from foresum.model.table import BYTE_SECONDS, Chunk
+from foresum.model.table import BYTE_SECONDS, OPENING_BYTES, Chunk
 from foresum.scheduler import Attempt, Policy
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.machines import Cell, Machine
@@ -100,7 +100,8 @@ class Reads(RacingSet):
         if isinstance(item := self._items[split], Pack):
             return costs.ITEM_CPU + item.rows * self._row_cpu
         assert isinstance(self._task, Probe)
-        return costs.ITEM_CPU + item.size * BYTE_SECONDS * self._task.share(item)
+        size = costs.BLOCK_SCANS * item.size * self._task.share(item)
+        return costs.ITEM_CPU + (size + OPENING_BYTES) * BYTE_SECONDS
 
     def holders(self, split: int) -> Collection[str]:
         return self._items[split].holders

@@ -16,6 +16,7 @@ import pyarrow as pa
 
 from foresum.engine import quote
 from foresum.estimate.gamma import Floats
+from foresum.estimate.pointers.outlook import cost_of_pointers
 from foresum.estimate.shards import (
     Prospect,
     Prospector,
@@ -28,9 +29,11 @@ from foresum.estimate.shards.prospects import (
     Spread,
     can_sample,
 )
+from foresum.model import costs
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
 from foresum.model.sql.types import INTEGERS, is_moment
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.planner.composite.graphs import most_values
 from foresum.planner.context import Context
@@ -45,6 +48,8 @@ from foresum.synopses.shards.texts import long_texts
 
 LEAST_GAIN = 3
 """A job has waves only if its exact answer costs so many times as much as the first would."""
+POINTERS_GAIN = 4
+"""Pointers are tried on a guess only if the shards should cost so many times as much."""
 WAVE_DELAY, SAMPLES_DELAY = 1, 4
 """A wave, and reads of samples, pay only if the exact answer takes so many of `quick_scan`."""
 DISTINCT_EFFORT = 5
@@ -131,7 +136,7 @@ class ShardRoutes:
         return is_sampled and bool(long_texts(plan, source.table, source.synopsis))
 
     def _by_need(self, prospect: Prospect, least: int, now: float) -> Route:
-        plan, synopsis = self._context.plan, self._context.source.synopsis
+        synopsis = self._context.source.synopsis
         has_hope = prospect.shards <= MOST_PROSPECT or (prospect.shards < 1 and self.has_gap())
         share = prospect.shards if has_hope else None
         route, is_quick = (
@@ -141,7 +146,7 @@ class ShardRoutes:
         waved = prospect._replace(shards=max(prospect.shards, least / self._shards.total))
         is_cheap = waved.shards <= (SMALL_WAVE if self.is_crowded else TINY_WAVE)
         is_cheap |= is_quick or (share is None and self.is_quick(now, SAMPLES_DELAY))
-        if not is_cheap and synopsis and waved.suits_samples(plan, synopsis):
+        if not is_cheap and synopsis and self._suits_samples(waved, synopsis, now):
             why = "they should make it ready for less than shards"
             return route._replace(way="samples", why=why)
         if share is not None or self.may_stop:
@@ -153,6 +158,18 @@ class ShardRoutes:
         if is_light and not self.is_crowded and self.exact_seconds(now) > preview:
             return route._replace(way="preview")
         return Route("exact", "its groups are too small for a sample")
+
+    def _suits_samples(self, prospect: Prospect, synopsis: Synopsis, now: float) -> bool:
+        """By themselves, or by the row groups that they point at."""
+        plan, shards = self._context.plan, self._shards
+        if prospect.suits_samples(plan, synopsis):
+            return True
+        job = plan, self._request, self._context.source.table, synopsis, shards.chunks
+        cost = cost_of_pointers(*job, prospect.rate, prospect.groups)
+        if cost.cpu == inf or not (some := next(iter(self.holders(now).values()), None)):
+            return False
+        by_shards = min(prospect.shards, 1) * shards.total * shards.seconds(some)
+        return POINTERS_GAIN * costs.machine_seconds(some.hello.machine, *cost) < by_shards
 
     def _is_long_shot(self, prospect: Prospect, least: int, now: float) -> bool:
         """Such a wave takes the place of the trial with which a job in a crowd begins."""
@@ -166,7 +183,9 @@ class ShardRoutes:
         plan, synopsis = self._context.plan, self._context.source.synopsis
         may_do = prospect.groups <= MANY_GROUPS
         if not plan.counts_distinct:
-            may_do = bool(synopsis and prospect._replace(shards=inf).suits_samples(plan, synopsis))
+            may_do = bool(
+                synopsis and self._suits_samples(prospect._replace(shards=inf), synopsis, now)
+            )
         is_useful = self.may_stop or (may_do and can_sample(plan, self._request))
         is_due = plan.has_aggregates and is_useful and not self.is_quick(now, SAMPLES_DELAY)
         return Route("samples" if is_due else "exact", "shards cannot bound this query")

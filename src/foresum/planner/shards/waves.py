@@ -87,8 +87,8 @@ class ShardWaves:
         self._waves, self._is_computing, self._is_released = 0, False, False
         self._outdoes = False
         """Whether a wave has been shown, and the samples could not make the job ready either."""
-        self._until = inf
-        """The samples have until then to make the job ready."""
+        self._until, self._patience = inf, 0.0
+        """The samples have until then to make the job ready, and were given so long."""
         self._routes, self._route = ShardRoutes(context, shards), Route("exact")
         self._has_passed_gap = False
         """Whether it has asked for every shard that still has a holder."""
@@ -132,7 +132,8 @@ class ShardWaves:
                 self._end(now, "")
         elif self._phase == "samples":
             rounds = self._rounds
-            is_late = now > self._until and not self._is_waiting_its_turn(now)
+            until = max(self._until, rounds.pointed + self._patience)  # pointers take more reads
+            is_late = now > until and not self._is_waiting_its_turn(now)
             has_failed = is_late or rounds.is_hopeless or rounds.has_ended
             if has_failed and self.has_hope:
                 self._begin_waves(now)
@@ -265,7 +266,8 @@ class ShardWaves:
     def _sample(self, now: float, why: str) -> None:
         self._phase, self._rounds.resting, self._rounds.put_off = "samples", -inf, -inf
         patience = self._context.shared.tuning.planner.direct_wait + self._route.patience
-        self._until = now + patience + self._routes.exact_seconds(now)
+        self._patience = patience + self._routes.exact_seconds(now)
+        self._until = now + self._patience
         self._context.life.note(f"reading samples, as {why}")
 
     def _end(self, now: float, why: str) -> None:

@@ -35,6 +35,8 @@ MARGIN = 1.6
 MOST_SHARE, LEAST_ROOM = 0.75, 1 << 20
 """A chunk far heavier than was guessed is given up when its candidates take this share of its own
 bytes."""
+PIECE_BYTES = 16 << 20
+"""They are read back about so many at a time, as a piece costs some Python whatever its size."""
 
 
 def widened(recipe: Recipe, layout: Layout, known: pa.Table) -> Recipe:
@@ -121,6 +123,11 @@ def read(path: Path) -> Iterator[pa.Table]:
     """In at least one piece. Raises `OSError` or `ArrowInvalid` if the file is gone or damaged."""
     check_sealed(path)
     with pa.OSFile(str(path)) as file, pa.ipc.open_stream(file, options=READING) as stream:
-        pieces = (pa.Table.from_batches([batch]) for batch in stream)
-        yield next(pieces, stream.schema.empty_table())
-        yield from pieces
+        batches, size = list[pa.RecordBatch](), 0
+        for batch in stream:
+            if size > PIECE_BYTES:
+                yield pa.Table.from_batches(batches).combine_chunks()
+                batches, size = [], 0
+            batches.append(batch)
+            size += batch.get_total_buffer_size()
+        yield pa.Table.from_batches(batches, stream.schema).combine_chunks()

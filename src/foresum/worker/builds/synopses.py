@@ -32,6 +32,7 @@ from foresum.synopses import bundles, kinds
 from foresum.synopses.reading import DRAWN, Kept, draw_chunk, read_chunk, stored_bytes
 from foresum.synopses.samples import calls
 from foresum.synopses.samples.draw import Trial, profile, profiles, try_out
+from foresum.synopses.samples.executor import DEFAULT_SIZES
 from foresum.synopses.samples.staging import Staging, unpack
 from foresum.system import wait_for
 from foresum.wire import Handlers, Link
@@ -45,6 +46,8 @@ Made = tuple[int, memoryview]
 """A pack's rows and bytes."""
 
 PEERS_AT_ONCE = 12
+PACK_ROOM = 4 * DEFAULT_SIZES.pack_bytes
+"""Each of a pack's sources may reply with its share of this, so that many can be asked at once."""
 EARLY_DIALS, EARLY_DIAL_SECONDS = 256, 3.0
 """So many peers are dialled ahead of their turn, as a first packet may take seconds to arrive."""
 ROWS_TIMEOUT = 15.0
@@ -242,7 +245,8 @@ class _Builder:
 
         async def gather(address: str) -> None:
             rows = call.sources[address]
-            wanted = Wanted(rows.part, [address], FETCHED_BYTES // PEERS_AT_ONCE)
+            size = min(FETCHED_BYTES // PEERS_AT_ONCE, PACK_ROOM // len(call.sources))
+            wanted = Wanted(rows.part, [address], size)
             try:
                 async with dials:
                     with suppress(Unavailable, TimeoutError):

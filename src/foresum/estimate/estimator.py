@@ -6,6 +6,7 @@ will not do is the ranking sample read, and are `pointers` tried. It also says w
 too much beside the exact answer. It does no input or output, and has no clock.
 """
 
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -235,6 +236,8 @@ class Estimator:
         deepen = not is_over and self._go_on(tally, verdict, design, live)
         if is_deepest and not (deepen or is_over or self.is_hopeless):
             deepen = self._point(tally, verdict, design, run)
+        if not (deepen or is_over or self.is_hopeless):
+            deepen = self._probes.refine(depths[PROBED], partial(self._foresee, tally, design))
         is_keyed = any(keys.steps for keys in self._keys.values())
         sampled = live if is_keyed else ChunkSet().union(*depths.values())
         blocks = pointing.blocks if pointing else {}
@@ -293,6 +296,12 @@ class Estimator:
         except QueryError as error:  # such as the logarithm of an estimate of zero
             verdict = no_rows(study.plan, f"the query fails on the estimates so far: {error}")
         return verdict if self._listed is None else verdict.with_unseen(self._unseen)
+
+    def _foresee(self, tally: Tally, design: Design, stride: int) -> float:
+        """The shortfall, were the probe to have this stride."""
+        finer = design._replace(stride=np.minimum(design.stride, stride))
+        other = tally.thinned(self._study.reach.room(finer), stride / self._probes.stride)
+        return self._judge(other, finer).shortfall
 
     def _point(self, tally: Tally, verdict: Verdict, design: Design, run: Run) -> bool:
         """Whether pointers want more. Their blocks are weighed against the ranked scans."""

@@ -1,8 +1,12 @@
 """The cold path: chunks with no stored sample are estimated from a few of their blocks.
 
-A probe is made once, and only where it can pay: it must cost a small part of the scan that follows,
-draw enough blocks to say something, and have a finite τ, which needs the files' footers.
+A probe is made only where it can pay: it must cost a small part of the scan that follows, draw
+enough blocks to say something, and have a finite τ, which needs the files' footers. Of a large
+table it is only a *trial*. A finer one takes its place if that should make the job ready.
 """
+
+from bisect import bisect_left
+from collections.abc import Callable
 
 import numpy as np
 import pyarrow as pa
@@ -20,6 +24,10 @@ LEAST_STRIDE = 16
 """A probe reads no more than one block in this many. A block costs it three times what it costs
 a scan, so it reads half as many where they are ample for a first look but too few for ±2%."""
 LEAST_DRAWS, AMPLE_DRAWS, READY_DRAWS, MOST_DRAWS = 8, 256, 10_000, 40_000
+TRIAL_DRAWS = 1000
+"""A probe that would draw over twice as many begins with so many."""
+MARGIN, HOPE, STEP = 0.9, 1.05, 1.25
+"""A finer probe aims at the first shortfall, and the finest is made if it may give the second."""
 MOST_CELLS = 1_000_000
 """The most rows of moments that all the parts of a probe may bring back."""
 PILOT_DRAWS = 2
@@ -32,21 +40,37 @@ class Probes:
         self._most_groups = max(MOST_CELLS // max(len(chunks), 1), PROBE_CELLS)
         self._pilot = ChunkSet()
         self._parts: list[ReadMoments] = []
+        self._finest = stride
 
     @classmethod
     def if_they_pay(
         cls, table: Table, ids: list[int], blocks: Floats, seed: int, is_grouped: bool
     ) -> "Probes":
         """`ids` are the chunks that could be probed, and `blocks` is how many each holds."""
-        stride = max(LEAST_STRIDE, int(blocks.sum() / MOST_DRAWS))
+        stride = finest = max(LEAST_STRIDE, int(blocks.sum() / MOST_DRAWS))
         stride *= 2 if AMPLE_DRAWS <= blocks.sum() / stride < READY_DRAWS else 1
         pays = blocks.sum() >= LEAST_DRAWS * stride
+        is_trial = blocks.sum() / stride > 2 * TRIAL_DRAWS
+        stride = int(blocks.sum() / TRIAL_DRAWS) if is_trial else stride
         probes = cls(table, ChunkSet(ids if pays else ()), seed, stride)
+        probes._finest = finest if is_trial else stride
         if is_grouped:
             probes._pilot = ChunkSet(
                 ids[: np.searchsorted(blocks.cumsum(), PILOT_DRAWS * stride) + 1]
             )
         return probes
+
+    def refine(self, probed: ChunkSet, shortfall: Callable[[int], float]) -> bool:
+        """Whether a trial gives way to a finer probe. `shortfall` foresees that of a stride."""
+        finest, self._finest = self._finest, self.stride
+        if finest >= self.stride or not probed or not shortfall(finest) <= HOPE:
+            return False
+        steps = np.arange(np.log(self.stride / finest) / np.log(STEP))
+        strides = sorted({int(finest * STEP**step) for step in steps})
+        enough = bisect_left(strides, True, 1, key=lambda each: not shortfall(each) <= MARGIN)
+        self.stride = self._finest = strides[enough - 1]
+        self._unasked, self._parts = probed, []
+        return True
 
     def wants(self, live: ChunkSet) -> list[Probe]:
         wanted = self._unasked & live

@@ -130,6 +130,16 @@ class Tally:
         """The same, with variances that are safe at these scores. Those of many units are."""
         return self
 
+    def thinned(self, room: Room, part: float) -> "Tally":
+        """As it should be with this part of its variances, and that room. It bounds nothing."""
+        tally = copy(self)
+        tally.room, tally.tau = room, room.taus.max(axis=2, initial=0)
+        tally.moments = {
+            name: own * (part if "var" in name or "cov" in name else 1)
+            for name, own in self.moments.items()
+        }
+        return tally
+
     def with_pointed(self, pointed: dict[int, Pointed]) -> "Tally":
         tally = copy(self)
         tally.pointed = pointed

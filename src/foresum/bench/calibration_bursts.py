@@ -124,7 +124,7 @@ _CASES = [
 
 BURSTS = Suite(
     _write,
-    Sizes(budget=0.03, shallowest_rows=10_000),
+    Sizes(budget=0.036, shallowest_rows=10_000),
     {"rates": pa.table({"kind_id": [0, 1, 2], "rate": [2, 3, 4]})},
     [case._replace(modes=("pointed",)) for case in _CASES],
 )

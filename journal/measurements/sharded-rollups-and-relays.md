@@ -82,7 +82,7 @@ That is most likely the price of calling every holder.
 
 ## Faults that it showed
 
-None gave a wrong answer, and none was traced.
+None gave a wrong answer. Only the second [was traced](../design/synopses/when-to-choose.md#two-faults-of-that-run).
 
 - The traffic to learn from came at ten jobs a second, beside the first of those builds. Its p95 was 9.3 s. Two sums of `bid_cpm` were not ready in 30 s, and the client cancelled them.
   One had no reply from any cell, and the other had its last at 20 s. The run cannot tell a long queue from a stall.

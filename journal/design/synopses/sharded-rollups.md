@@ -1,5 +1,7 @@
 # Rollups of whole days, in the shards
 
+This is their first design. [A later one](few-segments.md) keeps each block in a few shards, sizes them on the shards, and sheds no seconds.
+
 ## The problem
 
 On 496 machines, about 125 jobs of 600 read every shard, and were 75 to 86% of the [cost to ready](../../measurements/where-the-time-goes.md).

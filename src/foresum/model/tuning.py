@@ -392,7 +392,7 @@ class RollupTuning(Section, frozen=True):
     only what the shards leave of the total budget."""
     sharded_payback: float = 50.0
     """One is built only if it should repay its build within so many times the jobs that it was
-    chosen from. 0 waives that. See journal/design/synopses/sharded-rollups.md."""
+    chosen from. 0 waives that. See journal/design/synopses/few-segments.md."""
     budget: float = 0.045
     """The most that a table's rollups may take, as a share of its bytes."""
     first_share: float = 0.4

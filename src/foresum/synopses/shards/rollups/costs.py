@@ -1,6 +1,6 @@
 """What jobs cost with and without a sharded rollup, and what one costs to build.
 
-journal/design/synopses/sharded-rollups.md has the runs that the constants come from.
+journal/design/synopses/few-segments.md has the runs that the constants come from.
 """
 
 from typing import NamedTuple

@@ -75,6 +75,7 @@ def trace(seed: int, repairs: bool, **kinds: bool) -> None:
 @click.option("--only", type=click.Choice(list(KINDS)), help="Full scans of just this kind.")
 @click.option("--shards", default=Setting.shards, help="So many, from which all jobs are counted.")
 @click.option("--peers/--no-peers", default=True, help="Whether fetches use simulated links.")
+@click.option("--lost-share", default=0.0, help="Of the workers, lost with a coordinator.")
 @click.option("--seconds", default=600.0, help="The most virtual time to play.")
 def scale(seconds: float, **options: Any) -> None:
     """Measure the planners' CPU time on a large pool."""

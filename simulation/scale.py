@@ -68,6 +68,9 @@ class Setting:
     peers: bool = True
     """Whether workers fetch from each other over simulated links. Otherwise a fetch only takes
     time: a shuffle's links and bytes take 23 GB of memory at 1,000 workers."""
+    lost_share: float = 0.0
+    """Of the workers, that are drawn at random and lost with a coordinator once half of the jobs
+    have come. Nothing is repaired."""
 
     def machines(self) -> list[Machine]:
         shares = STANDARD_POOL.items()
@@ -128,6 +131,10 @@ def run_at_scale(setting: Setting, prices: Prices, seconds: float) -> Iterator[s
         for at, user, sql in jobs:
             cluster.submit(Request(sql), user, WARM_UP + at)
         planners = [world.nodes[name] for name in cluster.planners]
+        if count := round(setting.lost_share * setting.workers):
+            at = WARM_UP + jobs[len(jobs) // 2][0] + 0.5
+            for name in *world.random.sample(sorted(cluster.machines), count), "c0":
+                world.after(at - world.now, None, world.nodes[name].kill)
         world.run(MEETING)
         yield f"meeting the pool took a planner {sum(_upkeep(planners)):.2f} s"
         world.run(WARM_UP)
@@ -139,6 +146,8 @@ def run_at_scale(setting: Setting, prices: Prices, seconds: float) -> Iterator[s
                 yield _progress(cluster)
     gc.enable()
     yield f"{world.now:.0f} s simulated, {len(cluster.unfinished())} of {len(jobs)} jobs unfinished"
+    ends = (job.progress for job in cluster.checker.jobs.values() if job.progress)
+    yield f"failures: {[end.message for end in ends if end.state == 'failed'] or 'none'}"
     yield from _costs(planners, len(jobs), world.now, timers)
     taken = sum(cluster.network.host(name).received for name in cluster.coordinators)
     yield f"into coordinators, with heartbeats: {taken / len(jobs) / 1e6:.1f} MB for each job"

@@ -1,10 +1,10 @@
-"""Replays a crowd that was measured on 496 machines, on a simulated pool of any size.
+"""Replays a crowd that was measured on 130 machines, on a simulated pool of any size.
 
     python -m benchmarks.load.ordering --workers 256 --crowd crowd1
 
 Each job needs as many seconds of the pool as it did there, and the real planners, relays and
 workers schedule it. A worker's messages take its core from its tasks, hosts differ in speed, and
-predictions are wrong. There are no disks, shuffles or shared bytes, and submits cost nothing. The
+predictions are wrong: they miss most of a call's fixed cost, which also blurs a trial. There are no disks, shuffles or shared bytes, and submits cost nothing. The
 limit is one machine as fast as the whole pool, which serves the cheapest job first.
 """
 
@@ -42,8 +42,8 @@ from simulation.scale import Setting, placed_shards
 from simulation.workers import Runner
 from simulation.world import World
 
-RECORDS = Path(__file__).parents[2] / "journal/measurements/where-the-time-goes/jobs.csv"
-POOL_PRICE, BILLED = 1039 / 3600, 1.4
+RECORDS = Path(__file__).parents[2] / "journal/measurements/sharded-rollups-and-relays/jobs.csv"
+POOL_PRICE, BILLED = 271 / 3600, 1.4
 """Of a second of that pool, and how many times its limit each job was billed."""
 CPU_SHARE, CHUNKS, ROLLUPS, START = 0.68, 200, 6, 3.0
 """A read of shards needs about this share of its time for CPU, and all of it for bytes."""
@@ -51,6 +51,10 @@ CALM_JOBS, CALM_ROLLUPS = 16, 60
 WAIT = re.compile(r"wait until ready[^=]*= ([^;]*); longest on (\w+)")
 HOST_SHARE, PACKET_CPU, MESSAGE_CPU, SLICE_CPU = 0.7, 0.0005, 0.0003, 0.002
 """What the host leaves of a core, and what the worker's own process takes of that."""
+CALL_CPU, SHARD_CPU, COLD_CPU, COLD_SHARE = 0.002, 0.0007, 0.015, 0.1
+"""For a read, for each of its shards, and for the share of reads that meet a cold executor."""
+EVERY_HOLDER, ROLLUP_ERROR = 0.022, 2.5
+"""Those come to so many seconds of the pool. Rollups cost so many times their prediction."""
 
 
 @dataclass
@@ -71,7 +75,8 @@ def read_jobs(crowd: str, share: float, error: float, chance: random.Random) -> 
     for row in csv.DictReader(RECORDS.open()):
         if row["load"] == crowd and chance.random() < share:
             ready, exact = (float(row[c]) / POOL_PRICE / BILLED for c in ("cost_at_ready", "cost"))
-            path = "shards" if row["path"] == "shards" else "rollups"
+            is_whole = row["path"] == "shards" and ready > EVERY_HOLDER / 2  # or a wave did
+            path = "shards" if is_whole else "rollups"
             at = sum(float(row[part]) for part in ("arrival", "submit", "compile"))
             cpu, guess = CPU_SHARE * 1.6 ** chance.gauss(0, 1), error ** chance.gauss(0, 1)
             jobs.append(Job(path, at, ready, exact - ready, cpu, guess))
@@ -115,8 +120,9 @@ class Crowd(Priced):
         return self.jobs[int(plan.filter)]
 
     def needs(self, job: Job) -> tuple[float, float]:
-        """The CPU and the bytes of all of it."""
-        share = job.size / max(1.0, job.cpu)
+        """The CPU and the bytes of all of it, but for the fixed costs of reading shards."""
+        fixed = 0.0 if job.path == "rollups" else EVERY_HOLDER
+        share = max(job.size - fixed, job.size / 10) / max(1.0, job.cpu)
         return share * job.cpu * self.cores, share * self.rate
 
     def effort(self, plan, *_):
@@ -130,7 +136,8 @@ class Crowd(Priced):
         if self.job(plan).path == "rollups":
             part = f"rollup-{int(ROLLUPS ** self.chance.random()) - 1}"
             own = [pack for pack in self.packs if pack.part == part]
-            rows = 1 + int(self.needs(self.job(plan))[0] / costs.ROLLUP_ROW_CPU / len(own))
+            cpu = self.needs(self.job(plan))[0] / ROLLUP_ERROR
+            rows = 1 + int(cpu / costs.ROLLUP_ROW_CPU / len(own))
             self.rollup, self.synopsis = [replace(pack, rows=rows) for pack in own], None
         try:
             return super()._prepare(usual, engine, source, plan, *rest)
@@ -138,11 +145,13 @@ class Crowd(Priced):
             self.synopsis = synopsis
 
     def perform(self, runner, step):
-        cpu, size = costs.SHARD_CALL_CPU, 0.0
+        cpu, size = 0.002, 0.0
         for work in step.works:
             whole = self.needs(self.job(work.job.spec.plan))
             if isinstance(task := work.task, ShardRead):
                 share = len(task.shards) / self.count
+                cpu += CALL_CPU * 1.4 ** self.chance.gauss(0, 1) + SHARD_CPU * len(task.shards)
+                cpu += COLD_CPU * (self.chance.random() < COLD_SHARE)
             elif isinstance(task, RollupRead):
                 share = ROLLUPS * len(task.packs) / len(self.packs)
             else:
@@ -286,6 +295,8 @@ def main(
         )
     most = max((load.taken - before)[m.name] for m in machines) / seconds
     print(f"ended at {seconds:.1f} s; messages took up to {most:.0%} of a core")
+    first = np.array([job.size for job in jobs])[np.argsort(delays)[: len(jobs) * 95 // 100]]
+    print(f"the first 95% to be ready need {first.sum():.1f} s")
     print_waits(cluster, jobs, delays)
     print(", ".join(f"{kind} {count:,}" for kind, count in load.sent.most_common(9)))
 

@@ -25,7 +25,7 @@ from foresum.bench import load
 from foresum.bench.drilldowns import Drilldowns
 from foresum.bench.oracle import Oracle
 from foresum.bench.traffic import Arrival
-from foresum.model.tuning import RollupTuning, Tuning
+from foresum.model.tuning import CellTuning, RollupTuning, Tuning
 
 WARM_SEED, WARM_JOBS, LONE_JOBS, CROWD = 1, 200, 30, 600
 WAIT = re.compile(r"wait until ready[^=]*= ([^;]*)")
@@ -90,9 +90,12 @@ def main() -> None:
     parser.add_argument("data", type=Path)
     parser.add_argument("--schema", choices=["ads", "parcels"], default="ads")
     parser.add_argument("--check", type=int, default=20, help="answers, against DuckDB's")
+    parser.add_argument("--cell", type=int, default=32, help="workers; two cells are enough")
+    parser.add_argument("--shards", type=int, default=32, help="the fewest, a power of two")
     options = parser.parse_args()
     workers, seeds = len(list(options.data.glob("*.parquet"))) // 20, options.folder / "seed"
-    tuning = Tuning(rollups=RollupTuning(follows_traffic=False))
+    rollups = RollupTuning(follows_traffic=False, least_shards=options.shards)
+    tuning = Tuning(rollups=rollups, cells=CellTuning(options.cell, least_cells=2))
     with (
         foresum.LocalCluster(
             options.folder / "cluster", 3, workers, True, tuning=tuning

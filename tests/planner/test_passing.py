@@ -44,7 +44,9 @@ def test_none_while_a_crowd_of_those_that_were_let_in_is_overdue(had_passed, wai
     for user in map(str, range(had_passed)):
         is_let_in, job = ask(user)
         assert is_let_in
-        rig.planner.jobs[user] = Mock(inputs=Mock(job=job), publisher=Mock(is_ready=False))
+        rig.planner.jobs[user] = Mock(
+            inputs=Mock(job=job), publisher=Mock(is_ready=False), life=Mock(age=waited)
+        )
     rig.now += waited
     for name in "ab":
         rig.report(name)
@@ -61,4 +63,22 @@ def test_a_users_share_is_split_among_the_jobs_that_it_has_waiting(user, passes)
     with rig.load.installed():
         prepared = prepare(rig.load.engine, source, ChunkSet())
     ask = Config((Member("c"),)), rig.planner, source, prepared, ChunkSet([0])
+    assert would_pass(*ask, rig.now) == passes
+
+
+@pytest.mark.parametrize(
+    ("chunks", "user", "others", "passes"),
+    [(300, "bob", 0, True), (400, "bob", 0, False), (300, "ann", 0, False), (300, "bob", 8, False)],
+)
+def test_a_light_users_scan_passes_a_crowd_of_larger_ones(chunks, user, others, passes):
+    rig = Rig(400, a="fast", b="fast").start()
+    waiting = rig.planner.jobs[KEY]
+    rig.planner.jobs.update({f"{number}/1": waiting for number in range(60)})
+    unsized = Mock(inputs=waiting.inputs, publisher=waiting.publisher, life=Mock(age=5))
+    rig.planner.jobs.update({f"other {number}": unsized for number in range(others)})
+    source = waiting.inputs.source
+    source = dataclasses.replace(source, job=replace(source.job, user=user))
+    with rig.load.installed():
+        prepared = prepare(rig.load.engine, source, ChunkSet())
+    ask = Config((Member("c"),)), rig.planner, source, prepared, ChunkSet(range(chunks))
     assert would_pass(*ask, rig.now) == passes

@@ -87,8 +87,12 @@ class Timings:
         self._open[number] = _Call(calls, self.trail, self.trail.at(now), kind.startswith(MERGES))
 
     def note_outcome(self, machine: Machine, outcome: Outcome, now: float) -> None:
-        if outcome.number in self._open and not isinstance(outcome, Released):
-            call = self._open[outcome.number]
+        if (call := self._open.get(outcome.number)) is None:
+            return
+        if isinstance(outcome, Released):
+            if outcome.chunks:  # whoever is given them next continues this path
+                call.trail.path = call.path.then(now, "queue")
+        else:
             call.extend(machine, outcome, now)
             calls, sent = call.calls, call.path.end
             calls.ended = now

@@ -256,9 +256,14 @@ def _prepare_listing(engine: Engine, source: Source, plan: Plan) -> Prepared:
 def is_quick(plan: Plan, table: Table, chunks: AbstractBitMap, quick: Quick) -> bool:
     if len(chunks) * OPENING_BYTES > quick.total:
         return False
-    sizes = table.sizes[np.searchsorted(table.ids, chunks.to_array())] + OPENING_BYTES
-    sizes *= costs.DISTINCT_SCANS if plan.counts_distinct else 1
+    sizes = bulks(plan, table, chunks)
     return bool(sizes.sum() <= quick.total and sizes.max(initial=0) <= quick.largest)
+
+
+def bulks(plan: Plan, table: Table, chunks: AbstractBitMap) -> np.ndarray:
+    """Each chunk's scan should take as long as a plain one of so many bytes."""
+    sizes = table.sizes[np.searchsorted(table.ids, chunks.to_array())] + OPENING_BYTES
+    return np.asarray(sizes * (costs.DISTINCT_SCANS if plan.counts_distinct else 1))
 
 
 def _estimator(engine: Engine, source: Source, plan: Plan) -> Estimator:

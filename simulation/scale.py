@@ -6,7 +6,7 @@ import random
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
-from itertools import accumulate
+from itertools import accumulate, cycle, repeat
 from statistics import fmean
 
 import numpy as np
@@ -17,7 +17,7 @@ from foresum.model.costs import FETCH_BYTE_SECONDS
 from foresum.model.job import Request
 from foresum.model.machine import STANDARD_POOL
 from foresum.model.messages.tasks import Gather, Reduce
-from foresum.model.synopses.placement import Site, place_shards
+from foresum.model.synopses.placement import Site, place_shards, shard_copies
 from foresum.model.synopses.shards import Facts, Sharding, Shards, Span, tabulate
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
@@ -100,17 +100,21 @@ class Setting:
             needs = query.needs and -(-query.needs * self.chunks // FULL_SIZE)
             queries[sql] = replace(query, pruned=pruned, needs=needs)
             jobs.append((arrival.at, arrival.user, sql))
-        shards = placed_shards(table, self.shards, speeds) if self.shards else None
+        copies = shard_copies(self.copies)
+        shards = placed_shards(table, self.shards, speeds, copies) if self.shards else None
         synopsis = Synopsis(table.summaries, None, spread(packs, speeds), shards=shards)
         load = Priced(table, synopsis, queries)
         load.prices = prices
         return load, jobs
 
 
-def placed_shards(table: Table, count: int, speeds: dict[str, float]) -> Shards:
+def placed_shards(table: Table, count: int, speeds: dict[str, float], copies: int = 2) -> Shards:
+    """Three copies lie in ten zones."""
     size = int(table.sizes.sum())
     span = Span("s", table.everything, (), rows=size // ROW_SIZE, size=size // 3)
-    holders = place_shards(count, {name: Site(name, weight=own) for name, own in speeds.items()}, 0)
+    zones = cycle(map(str, range(10))) if copies > 2 else repeat("")
+    pool = {name: Site(name, weight=own, zone=next(zones)) for name, own in speeds.items()}
+    holders = place_shards(count, pool, 0, copies=copies)
     sharding = Sharding("g", None, count.bit_length() - 1)
     return Shards(sharding, (span,), tuple(holders), tabulate([Facts()] * count))
 

@@ -4,15 +4,16 @@
 
 Each job needs as many seconds of the pool as it did there, and the real planners, relays and
 workers schedule it. A worker's messages take its core from its tasks, hosts differ in speed, and
-predictions are wrong: they miss most of a call's fixed cost, which also blurs a trial. There are no disks, shuffles or shared bytes, and submits cost nothing. The
-limit is one machine as fast as the whole pool, which serves the cheapest job first.
+predictions are wrong: they miss most of a call's fixed cost, which also blurs a trial. There
+are no disks, shuffles, waves or shared bytes, and submits cost nothing. The limit is one machine as
+fast as the whole pool, which serves the cheapest job first.
 """
 
 import csv
 import gc
 import random
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
@@ -31,6 +32,7 @@ from foresum.planner.shards import cells
 from foresum.planner.stage import RunningStage
 from foresum.synopses.samples.holders import spread
 from foresum.synopses.shards import access
+from foresum.worker.queueing.timeshare import Timeshare
 from foresum.worker.work import Result
 from simulation.cluster import Cluster, layer_of, table_of
 from simulation.counting import Query
@@ -40,7 +42,7 @@ from simulation.patching import patched
 from simulation.prices import Prices
 from simulation.scale import Setting, placed_shards
 from simulation.workers import Runner
-from simulation.world import World
+from simulation.world import World, this_node
 
 RECORDS = Path(__file__).parents[2] / "journal/measurements/sharded-rollups-and-relays/jobs.csv"
 POOL_PRICE, BILLED = 271 / 3600, 1.4
@@ -90,13 +92,13 @@ class LenientCluster(Cluster):
 class Crowd(Priced):
     """Jobs are named by their places in `jobs`."""
 
-    def __init__(self, machines, unevenness: float, chance: random.Random) -> None:
+    def __init__(self, machines, unevenness: float, copies: int, chance: random.Random) -> None:
         speeds = {m.name: m.kind.cpu for m in machines}
         self.cores, self.rate = sum(speeds.values()), 1e6 * sum(m.kind.read_mb_s for m in machines)
         self.hosts = {name: unevenness ** chance.uniform(-0.5, 0.5) for name in speeds}
         self.count, self.jobs, self.chance = 1 << (6 * len(machines)).bit_length(), [], chance
         table = table_of([10**12] * CHUNKS)
-        shards = placed_shards(table, self.count, speeds)
+        shards = placed_shards(table, self.count, speeds, copies)
         super().__init__(table, Synopsis(table.summaries, shards=shards), {})
         self.prices = Prices(*[0.0] * len(Prices._fields))
         packs = layer_of(table, 0, max(1, len(machines) // 20), 400_000)
@@ -108,6 +110,8 @@ class Crowd(Priced):
         self.packs = spread(packs, speeds)
         self.taken, self.sent = Counter(), Counter()
         """By node, the CPU that its messages have taken; and by kind, how many were sent."""
+        self.given = []
+        """The time, worker, job and seconds of each stint of a slice."""
 
     def add(self, job: Job) -> Request:
         self.jobs.append(job)
@@ -165,7 +169,7 @@ class Crowd(Priced):
 
 def contending(load: Crowd):
     """Stand-ins by which a slice ends later for all that its worker's own process does."""
-    post, finish, steer = End.post, Runner._finish, Runner.steer
+    post, finish, steer, meter = End.post, Runner._finish, Runner.steer, Timeshare._meter
 
     def posting(end, data):
         load.taken.update({end.node.name: PACKET_CPU, end.far.node.name: PACKET_CPU})
@@ -194,6 +198,14 @@ def contending(load: Crowd):
     def perform(runner, step):
         return load.perform(runner, step)
 
+    def metering(share, each, seconds):
+        node = this_node()
+        for work in each.works if seconds else ():
+            job = int(work.job.spec.plan.filter)
+            load.given.append((node.world.now, node.name, job, seconds * each.share_of(work)))
+        meter(share, each, seconds)
+
+    yield patched(Timeshare, _meter=metering)
     yield patched(End, post=posting)
     yield patched(Process, sent=sending, heard=hearing)
     yield patched(Runner, _finish=finishing, steer=steering, _perform=perform)
@@ -250,6 +262,25 @@ def print_waits(cluster, jobs: list[Job], delays) -> None:
         print(f"{title}:", *(f"{name} {s:.2f}" for name, s in waits.most_common(5)), dict(holders))
 
 
+def print_shares(cluster, load: Crowd, began: float, delays) -> None:
+    """What each class of worker did until p95: the least, mean and most seconds."""
+    p95, first = np.percentile(delays, 95), CALM_JOBS + CALM_ROLLUPS
+    seconds = defaultdict(Counter)
+    for when, worker, job, given in load.given:
+        if began < when <= began + p95:
+            is_exact = load.jobs[job].path == "exact"
+            use = "exact" if is_exact else "ready" if delays[job - first] <= p95 else "later"
+            seconds[use][worker] += given
+    relays = cluster.world.nodes[cluster.planners[0]].planner.pool.cells
+    classes = defaultdict(list)
+    for name, machine in cluster.machines.items():
+        classes[machine.kind.name + " relays" * (name in relays)].append(name)
+    for kind, names in classes.items():
+        spans = {use: [own[name] for name in names] for use, own in sorted(seconds.items())}
+        cells = (f"{use} {min(s):.1f} {np.mean(s):.1f} {max(s):.1f}" for use, s in spans.items())
+        print(f"{len(names)} {kind}:", "; ".join(cells))
+
+
 @click.command()
 @click.option("--crowd", default="crowd1", type=click.Choice(["crowd1", "crowd2", "crowd3"]))
 @click.option("--share", default=1.0, help="Of the crowd's jobs, that are played.")
@@ -258,15 +289,16 @@ def print_waits(cluster, jobs: list[Job], delays) -> None:
 @click.option("--unevenness", default=2.0, help="The fastest real CPU over the slowest.")
 @click.option("--sick", default=0, help="So many hosts are three times slower during the crowd.")
 @click.option("--workers", default=128)
+@click.option("--copies", default=3, help="Of each shard.")
 @click.option("--planners", default=4, help="Of each of three coordinators.")
 @click.option("--to-exact", is_flag=True, help="Go on until every job is exact.")
 @click.option("--tuning", default="", help="Settings in TOML, such as planner.move_patience=9.")
 @click.option("--seed", default=1)
 def main(
-    crowd, share, only, error, unevenness, sick, workers, planners, to_exact, tuning, seed
+    crowd, share, only, error, unevenness, sick, workers, copies, planners, to_exact, tuning, seed
 ) -> None:
     chance, machines = random.Random(seed), Setting(workers).machines()
-    load, jobs = Crowd(machines, unevenness, chance), read_jobs(crowd, share, error, chance)
+    load, jobs = Crowd(machines, unevenness, copies, chance), read_jobs(crowd, share, error, chance)
     jobs = [job for job in jobs if only in (None, job.path)]
     gc.disable()
     with ExitStack() as stack:
@@ -282,7 +314,7 @@ def main(
         load.sent.clear()
         for name in chance.sample(sorted(load.hosts), sick):
             load.hosts[name] /= 3
-        before = load.taken.copy()
+        before, began = load.taken.copy(), cluster.world.now
         delays, seconds = play(cluster, load, jobs, to_exact)
     is_rolled = np.array([job.path == "rollups" for job in jobs])
     limit = np.sort([job.size for job in jobs])[: len(jobs) * 95 // 100].sum()
@@ -298,6 +330,7 @@ def main(
     first = np.array([job.size for job in jobs])[np.argsort(delays)[: len(jobs) * 95 // 100]]
     print(f"the first 95% to be ready need {first.sum():.1f} s")
     print_waits(cluster, jobs, delays)
+    print_shares(cluster, load, began, delays)
     print(", ".join(f"{kind} {count:,}" for kind, count in load.sent.most_common(9)))
 
 

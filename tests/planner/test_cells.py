@@ -17,11 +17,12 @@ from foresum.model.messages.cells import CellReport
 from foresum.model.messages.tasks import Held, Report
 from foresum.model.synopses.placement import host_of
 from foresum.model.synopses.synopsis import Synopsis
-from foresum.model.tuning import CellTuning, Tuning
+from foresum.model.tuning import CellTuning, PlannerTuning, Tuning
 from foresum.planner.cells.scheduler import CellJob
 from foresum.planner.packs.collecting import RunCollector
 from foresum.planner.packs.merging import MergeTree
 from foresum.planner.shards import cells as shard_cells
+from foresum.scheduler.machines import Cell
 from foresum.scheduler.pool import DuplicateBudget
 from foresum.synopses.samples.holders import spread
 from foresum.wire import Link
@@ -83,9 +84,10 @@ class Watched(Cluster):
 
 @pytest.fixture
 def pool(request):
-    def start(workers=32, copies=0, size=8, shards=0, coordinators=1, planners=1, seed=1):
+    def start(workers=32, copies=0, size=8, shards=0, coordinators=1, planners=1, seed=1, **tuned):
         machines = [Machine(f"w{n:02}", CLASSES["standard"]) for n in range(workers)]
-        names, world = [m.name for m in machines], World(seed, Tuning(cells=CellTuning(size)))
+        tuning = Tuning(PlannerTuning(**tuned), cells=CellTuning(size))
+        names, world = [m.name for m in machines], World(seed, tuning)
         table = table_of([64_000_000] * 384, lambda: tuple(world.random.sample(names, copies)))
         packs = [*layer_of(table, 0, 2, 50_000), *layer_of(table, 1, 64, 300_000)]
         synopsis = Synopsis(table.summaries, None, spread(packs, dict.fromkeys(names, 1.0)))
@@ -271,21 +273,37 @@ def test_a_crowd_moves_the_shards_of_a_member_that_falls_behind(pool, monkeypatc
     assert known.machines[name].stamina < 1
 
 
-@pytest.mark.parametrize(("seed", "duplicates"), [(0, "later"), (1, "never"), (4, "always")])
+@pytest.mark.parametrize(
+    ("seed", "duplicates"), [(0, "later"), (1, "never"), (4, "always"), (4, "alone")]
+)
 def test_each_shard_counts_once_though_nodes_fail_while_shards_are_moved(
     pool, monkeypatch, seed, duplicates
 ):
-    """A cell moves only its last member's reads, so the slow three must not all be in one."""
+    """A cell moves only its last member's reads, so the slow three must not all be in one.
+
+    Duplicates usually end a job before anything is moved. So nodes fail once among those alone, and
+    once with so little patience that moves race them.
+    """
     monkeypatch.setattr(shard_cells, "LEAST_STANDING", 0)
-    cluster = pool(shards=64, seed=seed)
+    cluster = pool(
+        shards=64, seed=seed, **({"move_patience": 0.1} if duplicates == "always" else {})
+    )
     world, known = cluster.world, cluster.node.planner.pool
-    if duplicates != "always":
+    if duplicates in ("later", "never"):
         known.duplicates.spend(10**9)  # or duplicates may leave nothing to move
     for name in world.random.sample(sorted(cluster.machines), 3):
         cluster.machines[name].slow_until = world.now + 8
     jobs = [cluster.submit(Request("scan"), f"user {n}") for n in range(12)]
-    while not any(machine.stamina < 1 for machine in known.machines.values()):
-        assert cluster.unfinished(), "nothing was moved"
+
+    def is_due():
+        reads = [job.output.shards for job in cluster.node.planner.jobs.values()]
+        doubled = (a for read in reads for a in read.attempts.values() if not a.is_trusted)
+        is_racing = any(isinstance(attempt.machine, Cell) for attempt in doubled)
+        is_moved = any(machine.stamina < 1 for machine in known.machines.values())
+        return {"always": is_moved and is_racing, "alone": is_racing}.get(duplicates, is_moved)
+
+    while not is_due():
+        assert cluster.unfinished(), "nothing was moved, or nothing duplicated"
         world.run(world.now + 0.01)
     if duplicates == "later":
         known.duplicates = DuplicateBudget(world.tuning.planner, known.machines)

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 from pytest import approx
 
+from foresum.model import costs
 from foresum.model.codec import ChunkSet
 from foresum.model.synopses.placement import Site, place_shards
 from foresum.model.synopses.synopsis import Synopsis
@@ -40,7 +41,8 @@ def test_in_a_crowd_one_shard_shows_what_the_others_need(seconds):
     rig.count(name, seconds=seconds)
     rig.wait(0.01)
     for name in "ab":
-        assert rig.reads(name)[-1].need == approx(31 * (seconds - 0.002) / 2, rel=0.01)
+        need = 31 * (seconds - costs.SHARD_CALL_CPU) / 2 + costs.CALL_CPU
+        assert rig.reads(name)[-1].need == approx(need, rel=0.01)
         rig.count(name)
     rig.require_exact()
 

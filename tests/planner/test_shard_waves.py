@@ -159,7 +159,8 @@ def test_a_job_in_a_crowd_holds_back_its_last_shards_though_it_needs_most(monkey
 
 def test_workers_are_told_the_work_until_ready_and_not_that_of_one_wave(monkeypatch):
     rig = WaveRig(monkeypatch, 64, share=0.5).start()
-    assert rig.reads("fast")[0].need == pytest.approx(rig.stage.shards.need(rig.now) / 2)
+    need = rig.stage.shards.need(rig.now) / 2 + rig.stage.shards.calls(2, rig.now)
+    assert rig.reads("fast")[0].need == pytest.approx(need)
 
 
 def test_a_cheap_job_has_no_waves(monkeypatch):

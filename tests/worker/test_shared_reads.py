@@ -171,3 +171,35 @@ def test_ready_jobs_share_their_passes_and_a_new_job_passes_them():
     planned(rig, "new", 1, need=0.2)
     rig.run()
     assert rig.ended("new") < 1.8 and rig.now < 20 / 4
+
+
+def test_a_windows_edge_on_a_slow_machine_passes_a_light_read_of_every_shard():
+    rig = Rig(CLASSES["cheap"])
+    for number, job in enumerate(JOBS[:10]):
+        planned(rig, job, 1, need=0.025 + number / 1000, columns=(job,))
+    rig.assign("edge", "sweep", scan([0]), user="bob", urgent=True, need=0.002)
+    rig.run()
+    assert sum(rig.ended(job) < rig.ended("edge") for job in JOBS[:10]) <= 1
+
+
+@pytest.mark.parametrize("rows", [1000, 100_000_000], ids=["unforeseen", "foreseen"])
+def test_a_long_read_of_a_rollup_does_not_hold_up_jobs_that_call_every_worker(rows):
+    rig = Rig()
+    rig.slow["long"] = 5.0
+    task = RollupRead(read(rows).packs, ChunkSet(), Rollup((), (), "", 1, ()), [])
+    rig.assign("long", "early", task, user="bob", urgent=True, need=0.05)
+    planned(rig, "every", 1, need=0.2)
+    rig.run(1.6)
+    assert rig.outcomes("every") and not rig.outcomes("long")
+
+
+def test_a_backlog_is_in_the_seconds_that_reads_lately_take():
+    def backlog(seconds):
+        rig = Rig()
+        for job in JOBS[:30]:
+            rig.slow[job] = seconds
+            planned(rig, job, 1, need=0.2, columns=(job,))
+        rig.run(20.5 * seconds)
+        return rig.core.backlogs()[0] / (9.5 * seconds)
+
+    assert 0.9 < backlog(0.033) < 1.1 and 0.55 < backlog(0.1) < 1.1

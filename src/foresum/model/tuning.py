@@ -80,8 +80,12 @@ class PlannerTuning(Section, frozen=True):
     relay_crowd: int = 8
     busy_relay_cpu: float = 0.3
     """With so many jobs on a planner, a relay's own tasks are taken to get so much of its core."""
+    lead: float = 2.5
+    """A job's read of all its shards is sent once about so much work is left ahead of it."""
+    levelling: float = 2.5
+    """Reads are placed so as to level the workers' queues within about so long."""
     crowd_hedged_share: float = 0.1
-    """Then what cells owe of a job's shards is duplicated only once it is down to this share."""
+    """What cells owe of a job's shards is duplicated only once it is down to this share."""
 
     # Deadlines and costs
     deadline_reserve: float = 0.2

@@ -1,6 +1,6 @@
 """What the jobs of one planner share, and what the parts of one stage share."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from foresum.model.config import Limits
@@ -25,6 +25,8 @@ class Shared:
     clock: Callable[[], float]
     crowd: Callable[[], int]
     """How many jobs the planner has."""
+    dispatchers: Callable[[], Iterable[Dispatcher]]
+    """Of all those."""
 
 
 @dataclass(frozen=True)

@@ -55,7 +55,9 @@ class Planner:
         self.passed: TTLCache[str, float] = TTLCache(inf, PASSED_SECONDS, clock)
         """When each of the latest was let into an overloaded pool for being small, by id."""
         self._shared = Shared(
-            tuning, limits, self.pool, Affinity(), outlet, clock, lambda: len(self.jobs)
+            *(tuning, limits, self.pool, Affinity(), outlet, clock),
+            crowd=lambda: len(self.jobs),
+            dispatchers=lambda: (job.dispatcher for job in self.jobs.values()),
         )
         self._accounts = LRUCache[tuple[str, int], Account](ACCOUNTS_KEPT)
         """Of the jobs that were cut up, by id and epoch."""

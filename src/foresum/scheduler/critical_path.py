@@ -11,6 +11,7 @@ PARTS = (
     "submit",
     "compile",
     "planner",
+    "turn",
     "network",
     "relay",
     "queue",

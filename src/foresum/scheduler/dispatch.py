@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from itertools import count
+from math import inf
 from operator import attrgetter
 from typing import Protocol, TypeVar, cast
 
@@ -71,6 +72,7 @@ class Dispatcher:
         """
         self.pool, self.tuning, self.note = pool, tuning, note
         self.partitions, self.user = (spec.partitions, spec.user) if spec else (1, "")
+        self.group = spec.allowance.group if spec else ""
         self.time_zone = spec.plan.time_zone if spec else ""
         self._key, self._spec, self._outlet = key, spec, outlet
         self.speculation = Speculation(tuning.planner, self.user)
@@ -82,6 +84,8 @@ class Dispatcher:
         """These keep the job's pieces for this planner, though they may have no spec."""
         self.is_urgent, self.need = True, 0.0
         """As in `Urgency`. Every task carries both."""
+        self.placed_at = -inf
+        """When its read of all the shards had its turn. It is infinite while that waits."""
         self.open: dict[int, Machine] = {}
         """The machine of each task that is still awaited."""
         self.owners: dict[int, Owner] = {}

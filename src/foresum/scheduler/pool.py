@@ -9,6 +9,7 @@ from collections import Counter, deque
 from collections.abc import Sized
 from math import exp, inf
 from operator import attrgetter
+from statistics import median_low
 
 from foresum.model.costs import machine_seconds
 from foresum.model.machine import Hello, MachineClass
@@ -16,10 +17,13 @@ from foresum.model.messages.tasks import Report
 from foresum.model.tuning import PlannerTuning
 from foresum.scheduler.machines import Cell, Machine, Queue
 from foresum.scheduler.pacing import Steps, step_on
+from foresum.scheduler.placement import sample
 from foresum.scheduler.recruits import Recruits
 
 LOSSES_KEPT, TOGETHER = 8, 0.1
 NEARLY_IDLE = 0.005
+POLLED, POLL_GAP = 32, 0.05
+"""The usual wait is that of about so many machines, and is looked up again after so long."""
 SURVEY_GAP_EACH = 3e-5
 """The seconds between searches for idle machines, for each machine in the pool."""
 
@@ -61,6 +65,8 @@ class Pool:
         """When workers have lately left. Those that leave together count once."""
         self.cells: dict[str, Cell] = {}
         """By relay."""
+        self.planners = 1
+        """So many share these workers."""
         self.is_crowded = False
         """Whether it has cells, and the planner has so many jobs that their relays are busy."""
         self.chores: deque[Steps[None]] = deque()
@@ -73,6 +79,7 @@ class Pool:
         self._idle: dict[Queue, tuple[float, list[Machine]]] = {}
         """When to search again, and the machines that were last found idle."""
         self._usable_until = -inf
+        self._usual_wait = -inf, 0.0
 
     @property
     def stretch(self) -> float:
@@ -194,6 +201,13 @@ class Pool:
         if self._speed[0] is not (usable := self.usable(now)):
             self._speed = usable, sum(machine.speed for machine in usable.values())
         return self._speed[1]
+
+    def usual_wait(self, now: float) -> float:
+        """The seconds of urgent work on the middle worker, but for very large jobs."""
+        if now > self._usual_wait[0] + POLL_GAP:
+            waits = [m.wait("early", now) for m in sample(self.usable(now), POLLED, 0).values()]
+            self._usual_wait = now, median_low(waits or [0.0])
+        return self._usual_wait[1]
 
     def work(self, cpu: float, size: float) -> float:
         """The seconds of a full core that so much computing and reading are worth on this pool."""

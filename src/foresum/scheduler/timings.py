@@ -110,6 +110,10 @@ class Timings:
             call.calls.late.append(machine.name)
             call.trail.path = call.trail.path.then(now, "late")
 
+    def note_turn(self, now: float) -> None:
+        """The job's read has waited at its planner until now, for other jobs."""
+        self.trail.path = self.trail.path.then(now, "turn")
+
     def note_closed(self, number: int) -> None:
         self._open.pop(number, None)
 

@@ -135,7 +135,7 @@ class Core:
         return self._time.backlogs()
 
     def read_backlog(self) -> float:
-        return self._queue.read_backlog()
+        return self._time.slowness * self._queue.read_backlog()
 
     def urgent_backlog(self) -> float:
         return self._queue.urgent_backlog()

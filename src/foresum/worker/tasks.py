@@ -56,9 +56,6 @@ from foresum.worker.work import (
     Work,
 )
 
-LEAST_WEIGHT = 1 / 8
-"""A read of shards or of a few chunks ranks by its job's need, and so alike on every worker, but
-never as less than this share of its own time."""
 EDGE_CHUNKS = 4
 """A sweep of so few, by a job that needs little of the pool, is closing work. It is usually the
 edge of a window whose other chunks come from a rollup."""
@@ -234,11 +231,10 @@ class Tasks:
             if task.report_every == 0:
                 work.most_chunks = 1
             demand.weight = 1.0
-        is_few = 0 < len(work.queue) <= EDGE_CHUNKS and not (work.is_closing or is_early)
-        if order.need and (is_few or isinstance(task, ShardRead)):
-            demand.weight = min(
-                max(order.need / costs.expect(self._machine, work), LEAST_WEIGHT), 1
-            )
+        is_few = 0 < len(work.queue) <= EDGE_CHUNKS and not is_early
+        if order.need and (is_few or isinstance(task, ShardRead | RollupRead | Reduce)):
+            seconds = costs.expect(self._machine, work)
+            demand.weigh(max(order.need, demand.need), seconds, work.is_closing)
         if kind.fetches_runs:
             self._folds[work] = None
         elif kind.packs(task) or job.spec.lookups or isinstance(task, CopyOutput):

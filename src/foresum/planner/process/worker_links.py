@@ -54,6 +54,7 @@ class Hub:
         tuning, outbox = config.tuning, Outbox(config.planners, config.tuning.planner)
         self._planner, self._pool, self._outbox = planner, planner.pool, outbox
         self._tuning, self._give_up, self._post = tuning.cells, tuning.planner.give_up, Post()
+        self._pool.planners = config.planners * len(config.coordinators)
         self.lines: dict[str, Line] = {}
         self._names: dict[Line, str] = {}
         self._links: dict[str, Link] = {}

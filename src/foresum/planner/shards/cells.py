@@ -4,19 +4,16 @@ The planner still chooses each shard's holder. A cell reports its shards merged 
 some members are late, it first reports the others', and the rest is then duplicated like any late
 read. Whatever a cell fails to read goes straight to a holder.
 
-To weigh thousands of holders would take longer than to read their shards. So a large read follows a
-*standing plan*, which shares out the shards by learned speed and price, and which all jobs use.
+A large read follows a plan of `standing`. In a crowd it first waits for its turn: see `turns`.
 
 A crowd shows which members cannot keep up. Their cell gives back the reads that they have not
 begun, and those are shared out again, once. That wastes no work, as a duplicate would.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from itertools import chain
 from math import inf
-from weakref import WeakKeyDictionary
 
-from cachetools import LRUCache
 from msgspec.structs import replace
 from pyroaring import BitMap
 
@@ -24,46 +21,21 @@ from foresum.model.messages.tasks import ALL_ROWS, Failed, Lane, Outcome, Releas
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.budgets.budget import Budget
 from foresum.planner.context import Context
-from foresum.planner.shards.reads import ShardReads, weight_of
+from foresum.planner.shards.reads import ShardReads
+from foresum.planner.shards.standing import Aim, Shares, standing_plan
 from foresum.scheduler import Attempt, TaskSet
 from foresum.scheduler.machines import Cell, Machine
 from foresum.scheduler.pacing import Steps, step_on
-from foresum.scheduler.placement import Taker, balancing
-from foresum.scheduler.pool import Pool
+from foresum.scheduler.turns import has_turn
 from foresum.synopses.shards.access import ShardPath
 
 LEAST_STANDING = 512
 """A read of fewer shards is placed by the holders' loads."""
 STEP_SHARDS = 512
-"""One step sends about so many, or plans four times as many."""
-PLAN_SECONDS, CROWD_PLAN_SECONDS = 30.0, 3.0
-PLANS_KEPT, CELLS_HELPED = 16, 2
-
-Shares = dict[str, list[int]]
-
-
-class _StandingPlan:
-    def __init__(
-        self, holders: Sequence[tuple[str, ...]], pool: Pool, is_thrifty: bool, now: float
-    ) -> None:
-        self.holders = holders
-        self.until = now + (CROWD_PLAN_SECONDS if pool.is_crowded else PLAN_SECONDS)
-        self.shares: Shares = {}
-        self.making: Steps[None] | None = self._make(pool.usable(now), pool.is_crowded, is_thrifty)
-
-    def _make(self, usable: dict[str, Machine], is_crowded: bool, is_thrifty: bool) -> Steps[None]:
-        takers, choices = {}, dict[int, tuple[str, ...]]()
-        for name, machine in usable.items():
-            speed = machine.speed * (machine.recover() if is_crowded else 1.0)
-            takers[name] = Taker(0.0, 1 / speed, 0.0, weight_of(machine, is_thrifty))
-        for shard, names in enumerate(self.holders):
-            if not shard % (4 * STEP_SHARDS):
-                yield
-            choices[shard] = tuple(filter(takers.__contains__, names))
-        self.shares = (yield from balancing(choices, takers)).assignments
-
-
-_plans = WeakKeyDictionary[Pool, LRUCache[object, _StandingPlan]]()
+"""One step sends about so many."""
+CELLS_HELPED = 2
+LIGHT = 2
+"""A job is light if its shards need under so many times what its calls do."""
 
 
 class CellShardReads(ShardReads):
@@ -75,11 +47,13 @@ class CellShardReads(ShardReads):
         """The member that was given each shard which has been delegated."""
         self._moved = BitMap()
         self._sending: Steps[None] | None = None
-        self._may_stand = not budget.is_set
+        self._may_stand, self._held_since = not budget.is_set, inf
 
     def schedule(self, now: float) -> None:
         self._review_trial(now)
         if self._may_stand and self._is_free and self.dispatcher.pool.cells:
+            if self._must_wait(now):
+                return
             self._may_stand = False
             if len(self.waiting) >= LEAST_STANDING and not self.dispatcher.bars:
                 self._sending = self._send_by_plan()
@@ -107,6 +81,21 @@ class CellShardReads(ShardReads):
             attempt.due = min(attempt.due, now)  # a cell sends a part only if the rest is late
         self._judge(now)
 
+    def _must_wait(self, now: float) -> bool:
+        dispatcher, since = self.dispatcher, min(self._held_since, now)
+        jobs = self._context.shared.dispatchers()
+        if (
+            dispatcher.is_urgent
+            and self.waiting
+            and not has_turn(dispatcher, jobs, now - since, now)
+        ):
+            self._held_since, dispatcher.placed_at = since, inf
+            return True
+        dispatcher.placed_at = now
+        if since < now:
+            dispatcher.timings.note_turn(now)
+        return False
+
     def _send_by_plan(self) -> Steps[None]:
         """It leaves the shards whose holder by the plan is not in a cell that answers."""
         plan, pool, sent = (yield from self._standing_plan()), self.dispatcher.pool, 0
@@ -121,16 +110,11 @@ class CellShardReads(ShardReads):
                 yield
 
     def _standing_plan(self) -> Steps[Shares]:
-        """The jobs that want it before it is made take turns at making it."""
-        pool, holders = self.dispatcher.pool, self.catalog.holders
-        plans, now = _plans.setdefault(pool, LRUCache(PLANS_KEPT)), self._context.shared.clock()
-        key = self.path.read.generation, pool.is_crowded, (is_thrifty := self._may_save)
-        if not ((plan := plans.get(key)) and now < plan.until and plan.holders == holders):
-            plan = plans[key] = _StandingPlan(holders, pool, is_thrifty, now)
-        while plan.making:
-            plan.making = step_on(plan.making)
-            yield
-        return plan.shares
+        dispatcher, now = self.dispatcher, self._context.shared.clock()
+        need, calls = self.need(now), self.calls(len(dispatcher.machines), now)
+        is_levelling = dispatcher.is_urgent and need < self._tuning.levelling
+        aim = Aim(self._may_save, self._tuning.levelling * is_levelling, need < LIGHT * calls)
+        return standing_plan(dispatcher.pool, self.path.read.generation, self.catalog, aim, now)
 
     def _is_fresh(self, shard: int) -> bool:
         return shard not in self._members and self._is_untroubled(shard)

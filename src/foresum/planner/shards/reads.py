@@ -47,6 +47,9 @@ CROWD = 4
 """So many jobs on the planner, or users on the usual worker, make the order of jobs matter."""
 LEAST_TRIED = 0.01
 """A job that should need fewer seconds of the pool is not worth a trial."""
+DOUBTED = 4
+"""A trial is made again if it shows a need of so many times the job's calls. A cold executor or an
+outsize shard would otherwise put a small job behind the whole crowd. The lesser time counts."""
 TRIAL_LOTS = 8
 TELLING_CPU = 0.02
 """Reads that are worth fewer seconds of a core say nothing of their workers' speeds."""
@@ -119,6 +122,7 @@ class ShardReads(RacingSet):
         asked = {shard: name for name, share in shares.items() for shard in share}
         self._asked |= asked
         self._apart.update(asked if is_apart else ())
+        self.dispatcher.need += self.calls(len(shares), now)
         self.schedule(now)
 
     def release(self) -> None:
@@ -131,6 +135,10 @@ class ShardReads(RacingSet):
             (self.total - len(self.done)) * (self.cost(0) + self._merging) if self.chunks else 0.0
         )
         return work and work / (self.dispatcher.pool.speed(now) or 1.0)
+
+    def calls(self, workers: int, now: float) -> float:
+        """The seconds of the pool that it takes to call on so many workers, beside the `need`."""
+        return workers * costs.CALL_CPU / (self.dispatcher.pool.speed(now) or 1.0)
 
     def is_dear(self, now: float) -> bool:
         """Whether the money left would not buy the shards that wait, even from the cheapest."""
@@ -206,13 +214,30 @@ class ShardReads(RacingSet):
                 self._trial = list(self._asked) or [self._draw_trial()]
                 self._apart.update(() if self._asked else self._trial)
                 dispatcher.need = self.need(now) / self.total
-        elif self._trial and (self.done or not dispatcher.is_urgent):
-            self._trial, dispatcher.need = [], max(dispatcher.need, self.need(now))
+                return
+        elif self._trial and (self.done.intersect(BitMap(self._trial)) or not dispatcher.is_urgent):
+            if self.done and self._is_doubted(now):
+                self._trial = [self._draw_trial()]
+                self._apart.update(self._trial)
+                return
+            self._trial = []
+        else:
+            return
+        calls = self.calls(min(len(self.waiting), len(dispatcher.machines)), now)
+        dispatcher.need = max(dispatcher.need, self.need(now) + calls)
+
+    def _is_doubted(self, now: float) -> bool:
+        dispatcher, is_first = self.dispatcher, len(self.done) == 1 and not self._asked
+        calls = self.calls(len(dispatcher.machines), now)
+        is_open = is_first and dispatcher.is_urgent and bool(dispatcher.pool.cells and self.waiting)
+        return is_open and self.need(now) > DOUBTED * calls
 
     def _draw_trial(self) -> int:
         """A busy relay would take several times too long."""
         first, relays = crc32(self._context.source.job.id.encode()), self.dispatcher.pool.cells
+        first += len(self.done) * self.total // 2
         lots = [(first + step) % self.total for step in range(TRIAL_LOTS)]
+        lots = [lot for lot in lots if lot in self.waiting] or [self.waiting.min()]
         return next((lot for lot in lots if relays.keys().isdisjoint(self.holders(lot))), lots[0])
 
     def _is_worth_trial(self, now: float) -> bool:
@@ -448,7 +473,10 @@ class ShardReads(RacingSet):
         seconds = max(outcome.seconds - self.policy.setup / attempt.machine.speed, 0.0)
         slowdown = max(seconds, outcome.seconds / 2) / len(splits) / self.seconds(attempt.machine)
         self._paces += 1
-        self.pace *= 1 + (max(slowdown, 0.01) - 1) / min(self._paces, 8)
+        if self._trial and not self._asked and self._paces > 1:
+            self.pace *= min(max(slowdown, 0.01), 1.0)
+        else:
+            self.pace *= 1 + (max(slowdown, 0.01) - 1) / min(self._paces, 8)
         if not splits.intersect(self._doubled):
             self._observe(attempt, now)
         if not self.attempts:

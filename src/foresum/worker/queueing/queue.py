@@ -38,6 +38,10 @@ from foresum.worker.queueing.shares import LIGHT_DEBT, SMALL_DEBT, Shares
 CLASSES = 8
 CLOSING_LEAD = 8
 """Closing work has so many times less usage, and takes so many times more to be a flood."""
+LEAST_WEIGHT, BLOCKING_SECONDS = 1 / 16, 8.0
+"""A part of a job ranks by the job's need, and so alike on every worker, but never as less than the
+first share of its own time. A long part holds up all the jobs that call on every worker. So its
+share grows with its length, until one of so many seconds counts in full, even if it is closing."""
 LEAST_USAGE = 1e-4
 FORGOTTEN_HALF_LIVES = 16
 
@@ -53,6 +57,14 @@ class Demand:
     """Its time here counts for this much, as this machine has more than its share of the thing."""
     used: float = 0.0
     size_class: int = 0
+
+    def weigh(self, need: float, seconds: float, is_closing: bool) -> None:
+        """For a part of so many seconds, of a job that needs so many of the pool."""
+        self.weight = max(min(need / seconds, 1), LEAST_WEIGHT, _blocking(seconds, is_closing))
+
+
+def _blocking(seconds: float, is_closing: bool) -> float:
+    return min(seconds / BLOCKING_SECONDS, 1.0) * (CLOSING_LEAD if is_closing else 1)
 
 
 @dataclass(eq=False, kw_only=True)
@@ -72,6 +84,8 @@ class Item:
     is_runnable: bool = False
     left: float = 0.0
     """The predicted machine seconds of what it has not been charged for."""
+    spent: float = 0.0
+    """Those that it has been charged for."""
 
 
 @dataclass(eq=False)
@@ -133,7 +147,9 @@ class Queue:
         demand, item.left = item.demand, max(0.0, item.left - seconds)
         if item.allowance:
             self._shares[item.is_urgent].charge(item.allowance, seconds)
-        seconds *= demand.weight
+        weight = max(demand.weight, _blocking(item.spent + seconds, item.is_closing))
+        arrears, item.spent = (weight - demand.weight) * item.spent, item.spent + seconds
+        demand.weight, seconds = weight, seconds * weight + arrears
         demand.used, demand.need = demand.used + seconds, max(0.0, demand.need - seconds)
         if account := self._accounts.get((item.is_urgent, item.user, item.is_closing)):
             self._fade(account)

@@ -21,6 +21,7 @@ from foresum.model.machine import MachineClass
 from foresum.model.tuning import WorkerTuning
 from foresum.worker.queueing.first_samples import FirstSamples
 from foresum.worker.queueing.queue import Queue
+from foresum.worker.queueing.slowness import Slowness
 from foresum.worker.queueing.yielding import HEAVY_SECONDS
 from foresum.worker.work import (
     TABLE_WORK,
@@ -57,6 +58,7 @@ class Timeshare:
         self._machine, self._tuning, self._queue, self._out = machine, tuning, queue, out
         self._is_throttled = machine.cpu < 1 or machine.read_mb_s is not None
         self.first_samples = FirstSamples(tuning, queue)
+        self._slowness = Slowness()
         self.slices: dict[Slice, None] = {}
         """All that have begun, and are neither settled nor aborted."""
         self._current: Slice | None = None
@@ -235,6 +237,8 @@ class Timeshare:
         if ended.result is None:
             self._out.append(Abort(ended))
         seconds = max(ended.paid, ended.owed) if self.is_paid(ended) else ended.paid
+        if self.is_paid(ended) and not ended.chunks and any(w.is_urgent for w in ended.works):
+            self._slowness.note(ended.predicted, seconds, self._queue.now)  # scans learn their own
         self._meter(ended, seconds - ended.paid)
         self.first_samples.note_time(ended, seconds - ended.paid)
         self._charge(ended, seconds)
@@ -262,7 +266,11 @@ class Timeshare:
         for each in self.slices:
             done = max(0.0, min(each.paid, each.predicted) - each.charged)
             seconds[not self._queue.is_ahead(each.leader)] -= done
-        return max(0.0, seconds[0]), max(0.0, seconds[1])
+        return self.slowness * max(0.0, seconds[0]), max(0.0, seconds[1])
+
+    @property
+    def slowness(self) -> float:
+        return self._slowness.at(self._queue.now)
 
     def _computing(self) -> list[Slice]:
         return [each for each in self.slices if each.result is None]

@@ -124,8 +124,8 @@ def test_a_run_that_spared_rows_is_not_kept_for_the_next_job(events, may_spare):
         ("k, kind HAVING count(price) BETWEEN 2 AND 3 ORDER BY 2 DESC, 1 LIMIT 7", True),
         ("k HAVING count(*) FILTER (rare) = 0", True),
         ("k HAVING count(*) < 2", True),
-        ("k HAVING count(*) > 8 OR k = 7", False),
-        ("k HAVING count(*) > 8 OR sum(price) > 0", False),
+        ("k HAVING count(*) > 8 OR k = 7", True),
+        ("k HAVING count(*) > 8 OR sum(price) > 0", True),
         ("shop HAVING count(*) > 200", False),
     ],
 )

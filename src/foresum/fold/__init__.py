@@ -20,6 +20,7 @@ from foresum.fold.floors import floor_of
 from foresum.fold.leaders import race_of
 from foresum.fold.reducing import Partition, finish_digests, has_twins, stages_of, step_at
 from foresum.fold.runs import empty, merge, narrowed, run_of
+from foresum.fold.sifting import can_sift, sifted
 from foresum.fold.spill import Spill
 from foresum.fold.stages import Shuffle, find_brackets, listed, split, thinnable
 from foresum.fold.values import groups
@@ -31,6 +32,7 @@ __all__ = [
     "Shuffle",
     "Spill",
     "answer_sql",
+    "can_sift",
     "empty",
     "find_brackets",
     "finish",
@@ -48,6 +50,7 @@ __all__ = [
     "run_of",
     "select",
     "select_sql",
+    "sifted",
     "split",
     "stages_of",
     "step_at",

@@ -167,6 +167,10 @@ _TESTED = _TOP | features("Plan.", "having outer")
 FLOORS = Shortcut(Plan, LEADERS.safe | _TESTED, LEADERS.unsafe - _TESTED, name="floors")
 """A shard drops the ids whose counts fail the HAVING, before they are moved."""
 
+_SIFTED = _AGGREGATION | _TOP | {"Plan.having"}
+SIFTING = Shortcut(Plan, safe=_SIFTED, unsafe=PRUNING.safe - _SIFTED, name="sifting")
+"""A shard finishes the groups of its own ids, and drops those that fail any HAVING or top N."""
+
 _SPARED = _AGGREGATION - _VARIANCES - _VALUES | _TOP | {"Aggregate.function=count_distinct"}
 SPARING = Shortcut(Plan, safe=_SPARED, unsafe=PRUNING.safe - _SPARED, name="sparing")
 """A read of shards leaves out rows that add nothing to any aggregate."""

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from foresum.engine import Engine
-from foresum.fold import empty, floor_of, race_of
+from foresum.fold import can_sift, empty, floor_of, race_of
 from foresum.model import costs
 from foresum.model.codec import ChunkSet
 from foresum.model.messages.tasks import RollupRead, ShardRead
@@ -237,7 +237,8 @@ def _path(
     is_alone = len(chunks) + len(inquiry.pruned) == len(table.chunks)
     key = sharding.key.name if sharding.key and is_alone else ""
     is_grouped = any(each.sql == column("t", key).sql for each in plan.keys)
-    key = key if plan.counts_distinct or (is_grouped and (race_of(plan) or floor_of(plan))) else ""
+    drops_groups = is_grouped and (race_of(plan) or floor_of(plan) or can_sift(plan))
+    key = key if plan.counts_distinct or drops_groups else ""
     listed = chunks.union(*(span.chunks & inquiry.pruned for span in spans))
     read = ShardRead(
         sharding.name,

@@ -27,6 +27,11 @@ from foresum.synopses.shards.segments.programs import program_of, translate
 from foresum.synopses.shards.segments.shelf import Lacking, Selection, Shelf
 from foresum.synopses.shards.segments.totalling import Pass, Widened, passes_of
 
+LEAST_SIFTED, MOST_SIFTED = 500, 200_000
+"""Fewer rows of state than the first cost less to send. About the second are sifted at a time."""
+ROOM_PART = 4
+"""State that takes more than this part of the shelf's room is not sifted, as that copies it."""
+
 
 class Query(NamedTuple):
     plan: Plan
@@ -71,6 +76,10 @@ class ShardScan:
         self._begin = partial(Pass, self._source, plan, self._program, key, *uses)
         self._passes: dict[int | None, Pass] = {}
         """This is empty once the loop has declined the plan."""
+        names = {x.columns[0]: n for n, x in enumerate(self._program.keys) if x.kind == "Column"}
+        may_sift = key in names and query.owns_keys and fold.can_sift(plan)
+        self._sifted_by = f"k{names[key]}" if key and may_sift else ""
+        """The state's column with the shards' key, if groups are dropped as `fold.sifted` says."""
         self._are_apart = False
         """Whether no two of the latest `pieces` have a row with the same keys and values."""
         if self._program.is_whole and shards:
@@ -91,12 +100,15 @@ class ShardScan:
         left, self._are_apart = [self._selections[number] for number in shards], False
         while left and self._passes:
             try:
-                taken, pieces = self._by_loop(left)
+                sifts = bool(self._sifted_by)
+                taken, pieces = self._sifted(left) if sifts else self._by_loop(left)
             except Unsupported:
                 self._passes = {}
             else:
                 first, *others = self._passes.values()
-                self._are_apart = taken == len(shards) and first.lists_once and not others
+                self._are_apart = (
+                    taken == len(shards) and first.lists_once and not (others or sifts)
+                )
                 yield from pieces
                 left = left[taken:]
         if left:
@@ -115,6 +127,25 @@ class ShardScan:
         if not states:
             return blank
         return stack(states) if self._are_apart else combined(engine, plan, states)
+
+    def _sifted(self, selections: list[Selection]) -> tuple[int, list[pa.Table]]:
+        """Sifts a few shards together, and gives up on later ones if most of their rows stay."""
+        engine, plan, taken, pieces = self._engine, self._query.plan, 0, list[pa.Table]()
+        while taken < len(selections) and sum(map(len, pieces)) < MOST_SIFTED:
+            more, made = self._by_loop(selections[taken:])
+            taken, pieces = taken + more, pieces + made
+        if ROOM_PART * sum(piece.nbytes for piece in pieces) > self._source.shelf.room:
+            self._sifted_by = ""
+            return taken, pieces
+        blank, name = fold.empty(engine, plan).state, self._sifted_by
+        states = [padded(piece, blank) for piece in pieces if len(piece)]
+        if not states:
+            return taken, [blank]
+        if (count := len(rows := stack(states))) >= LEAST_SIFTED:
+            heavy = {key for each in selections[:taken] for key in each.shard.keys.heavy.values()}
+            rows = fold.sifted(engine, plan, rows, name, pa.array(heavy, rows[name].type))
+            self._sifted_by = name if count < MOST_SIFTED or 2 * len(rows) < count else ""
+        return taken, [combined(engine, plan, [rows])]
 
     def _by_loop(self, selections: list[Selection]) -> tuple[int, list[pa.Table]]:
         first, *others = self._passes

@@ -11,6 +11,8 @@ LOG = AdLog(chunks=24, rows=5_000, users=5_000)
 CAPPED = "sum(least(price_micros, 4321) + latency_ms)"
 TOTALS = f"SELECT device, {CAPPED} FROM {{}} GROUP BY 1 ORDER BY 1"
 USERS = "SELECT device, count(DISTINCT user_id) FROM {} GROUP BY 1 ORDER BY 1"
+SIFTED = """SELECT user_id, median(latency_ms) FROM {} GROUP BY 1
+    HAVING count(DISTINCT device) > 1 ORDER BY 2 DESC, 1 LIMIT 9"""
 TOP = """SELECT publisher_id, max(bid_cpm), sum(latency_ms) FROM {} WHERE latency_ms > 10
     GROUP BY 1 ORDER BY 2 DESC LIMIT 3"""
 
@@ -52,7 +54,7 @@ def has_logged(job, words):
 
 def test_a_job_takes_from_the_last_only_state_that_is_whole(db, tmp_path):
     table = added(db, tmp_path, "events")
-    for sql in TOTALS, USERS, TOP:
+    for sql in TOTALS, USERS, SIFTED, TOP:
         job = db.submit(sql.format("events"))
         assert is_right(job, sql, tmp_path) and job.wait_exact().manifest.shards
         assert db.submit(sql.format("events")).wait_exact().reused
@@ -60,7 +62,7 @@ def test_a_job_takes_from_the_last_only_state_that_is_whole(db, tmp_path):
     add_a_high_bid(tmp_path)
     table.refresh()
     table.wait()
-    for sql in TOTALS, USERS, TOP:
+    for sql in TOTALS, USERS, SIFTED, TOP:
         assert is_right(job := db.submit(sql.format("events")), sql, tmp_path)
         assert has_logged(job, f"took {LOG.chunks} chunks from the last job") == (sql == TOTALS)
 

@@ -28,7 +28,7 @@ def can_sift(plan: Plan) -> bool:
     is_top = plan.limit is not None and plan.limit + plan.offset <= MOST_WANTED
     if not (plan.keys and (is_top or plan.having) and SIFTING.applies_to(plan)):
         return False
-    texts = plan.having or "", *(each.sql for each in (*plan.order, *plan.outputs))
+    texts = [plan.having or "", *(x.sql for x in plan.order), *(x.sql for x in plan.outputs)]
     return not (
         race_of(plan) or (floor_of(plan) and not is_top) or any(map(_SUBQUERY.search, texts))
     )

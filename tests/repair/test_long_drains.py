@@ -76,6 +76,23 @@ def test_it_waits_long_for_old_files_but_not_for_one_that_the_table_refuses(pool
     assert "junk.parquet" in told and "a.parquet" not in told and len(pool.keepers()) == 1
 
 
+def test_it_outlasts_a_writer_that_keeps_giving_it_files(pool):
+    pool.put([0], x=[1])
+    pool.add()
+    earlier = len((log := pool.workers[0].folder / "node.log").read_text())
+    (cut := Path(os.environ["PHASES"], "cut-worker-0")).touch()
+    pool.db.drain("worker-0")
+    eventually(lambda: pool.db.pool().workers[0].files_left)
+    for number in range(4):
+        pool.put([0], f"{number}.parquet", x=[10 ** (number + 1)])
+        cut.unlink(missing_ok=True)
+        time.sleep(1.5)
+    eventually(lambda: not pool.workers[0].is_running)
+    assert "did not hand over" not in log.read_text()[earlier:]
+    pool.lose(drained=[0])
+    assert pool.total() == 11111
+
+
 @pytest.mark.parametrize("has_come", [False, True])
 def test_it_looks_again_if_its_synopses_outlast_its_last_proof(tmp_path, monkeypatch, has_come):
     files, proved = [], asyncio.Event()

@@ -35,6 +35,8 @@ The earlier figures are of a release with fewer synopses, and of up to 18 worker
 
 Of five drains, those amid a cut from the first coordinator, a cut of 35 s from all, a crashing peer and a loss of all coordinators exited with 0 and no file short.
 The fifth had a file arriving every 2 s. It exited with 0 and one file short.
+A later last look only moved the gap: the file then came 0.06 to 0.2 s after it. No worker can stop a writer, so a file that comes during a drain is now taken
+as a sign of one, and the drain waits for a lull of 10 s. A writer that never stops makes it exit with 3 after 15 minutes. A slower one can still be missed.
 
 **That file came after the last look.** In six traced drains on a busy machine, five ended so. Each short file was renamed into place 0.06 to 0.20 s after the last look,
 while the process was ending, which takes 0.5 to 0.7 s. All 12 files that came between SIGTERM and that look had their copies. No look can close that gap, so the manual says to stop

@@ -33,7 +33,7 @@ from foresum.coordinator.files import (
     refresher,
     retired_replicas,
 )
-from foresum.coordinator.replicas import repair
+from foresum.coordinator.replicas import draining, repair
 from foresum.model.errors import Unavailable
 from foresum.pieces.store import Draft
 from foresum.tables import replicas as labels
@@ -47,7 +47,7 @@ repair.GRACE_SECONDS, repair.SETTLED_SECONDS, repair.REST_SECONDS = 0.5, 1.0, 1.
 repair.ROUND_SECONDS, repair.LEAST_GAP, repair.STOCK_SECONDS = 0.1, 0.05, 2.0
 repair.RESTART_SECONDS, NEW_FILES_SECONDS = 3.0, repair.NEW_FILES_SECONDS
 first_copies.RESTART_SECONDS = first_copies.REST_SECONDS = 1.0
-partial_deletions.PATIENCE = 2.0
+partial_deletions.PATIENCE, draining.QUIET_SECONDS = 2.0, 3.0
 reconcile.WORKER_WAIT_SECONDS = 0.5
 scrubbing.FIRST_PASS_SECONDS = scrubbing.PASS_SECONDS = 1.0
 

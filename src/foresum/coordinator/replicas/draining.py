@@ -15,6 +15,9 @@ from foresum.tables.safety import Safety
 
 ASIDE_COPIES = 2
 """No table says how many copies a file that is set aside should have. It gets at least so many."""
+QUIET_SECONDS = 10.0
+"""A file that comes during a drain shows that a writer is at work. No proof covers its next, so
+the drain waits for so long a lull."""
 
 
 class Left(NamedTuple):
@@ -23,6 +26,8 @@ class Left(NamedTuple):
     awaited: list[str]
     stuck: list[str]
     """No wait would help these."""
+    written: tuple[str, ...] = ()
+    """The sources whose writers may not have stopped."""
 
 
 class Standing(NamedTuple):
@@ -69,8 +74,9 @@ def unsafe(short: Iterable[Short], pool: Pool, has_silent: bool) -> dict[str, Le
     return {name: left[name] for name in leaving}
 
 
-async def untaken(catalog: Catalog, name: str, tables: Iterable[Entry]) -> Left:
-    """The files on that worker's disk now that these versions lack, and the deletions."""
+async def untaken(catalog: Catalog, name: str, tables: Iterable[Entry], age: float) -> Left:
+    """The files on that worker's disk now that these versions lack, and the deletions. Its drain
+    has lasted for `age` seconds."""
     left, refresher = Left([], []), catalog.refresher
     for entry in (entry for entry in tables if not entry.is_announced):
         facts = entry.source, (places := await refresher.places(entry)), [name]
@@ -78,7 +84,10 @@ async def untaken(catalog: Catalog, name: str, tables: Iterable[Entry]) -> Left:
         if (seen := looks.seen.get(name)) is None or seen.doubt:
             left.awaited.append(f"the files of {entry.source}, which cannot be listed")
             continue
-        found = differences(await refresher.table(entry), name, seen)
+        found = differences(table := await refresher.table(entry), name, seen)
+        ages = (seen.clock - at / 1e9 for c in table.chunks for h, at, _ in c.copies if h == name)
+        if any(0 <= each < min(age, QUIET_SECONDS) for each in ages):
+            left = left._replace(written=(*left.written, entry.source))
         deleted = [path for path in found.gone if path not in places.lost.get(name, ())]
         if paths := found.new + found.changed + [f"the deletion of {path}" for path in deleted]:
             (left.stuck if entry.pinned else left.awaited).extend(paths)

@@ -32,6 +32,7 @@ class Member:
     can_send: asyncio.Event = field(default_factory=_set)
     can_receive: asyncio.Event = field(default_factory=_set)
     is_leaving: bool = False
+    leaving_since: float = inf
     first_new: dict[str, int] = field(default_factory=dict)
     """By lineage, the id of the first chunk to come after its drain began."""
     only_new_since: float = inf

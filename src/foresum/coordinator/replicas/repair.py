@@ -131,6 +131,7 @@ class FileRepair:
         if (member := self._members.get(name := call.name)) is None:
             raise Unavailable(f"this coordinator does not repair the files of {name}")
         member.is_leaving, deadline, told = True, time.monotonic() + call.seconds, ""
+        member.leaving_since = min(member.leaving_since, time.monotonic())
         awaited: list[str] = []
         if name not in self._asked:
             await self._mirror.sync()
@@ -146,9 +147,11 @@ class FileRepair:
         while self._members.get(name) is member and time.monotonic() < deadline:
             standing, judged = self._standing, self._judged
             if standing.began >= since and name in standing.left and member.stock is not None:
-                (awaited, stuck), untaken = standing.left[name], list[str]()
+                (awaited, stuck, written), untaken = standing.left[name], list[str]()
                 if not awaited:
-                    new = await draining.untaken(self._catalog, name, standing.tables)
+                    age = time.monotonic() - member.leaving_since
+                    new = await draining.untaken(self._catalog, name, standing.tables, age)
+                    written = new.written
                     untaken, stuck = new.awaited, stuck + new.stuck + await self._unclaimed(member)
                     awaited = await self._unread(name, standing.tables, stuck)
                 has_old = await self._has_old(member, standing.tables, awaited)
@@ -161,6 +164,11 @@ class FileRepair:
                     return Handed(told, True)
                 is_alone = all(other.is_leaving for other in self._members.values())
                 is_alone = is_alone and not self._restarting
+                if written and not (awaited or is_alone):
+                    awaited = [
+                        f"the next files of {source}, still written to" for source in written
+                    ]
+                    told = in_brief({*awaited, *stuck}, most=MOST_NAMED)
                 if standing.is_recorded and (is_alone or not awaited):
                     for entry in standing.tables if call.is_last and not (awaited or stuck) else ():
                         await self._catalog.refresher.note_drained(entry.name, name)

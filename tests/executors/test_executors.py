@@ -264,3 +264,15 @@ async def test_a_running_call_fails_only_for_its_own_size(executors, tmp_path):
     executors.shed(0, 50 << 20)
     with pytest.raises(OutOfMemory, match="had taken 10"):
         await call.result
+
+
+async def test_calls_that_settle_keep_one_executor_which_outlasts_the_others(
+    executors, monkeypatch
+):
+    monkeypatch.setattr(pool, "IDLE_SECONDS", 0.5)
+    calls = [executors.start(pid, settles=settles).result for settles in (True, False, False)]
+    home, *others = await asyncio.gather(*calls)
+    for settles in (False, True, True, False, False, True, False):
+        assert (await executors.start(pid, settles=settles).result == home) == settles
+    await until(lambda: not any(map(psutil.pid_exists, others)))
+    assert await executors.start(pid, settles=True).result == home

@@ -1,9 +1,10 @@
 """A node's executors, as its event loop uses them.
 
-A call goes to the idle executor that was used last, whose caches are warmest, or else to a new
-one. An executor is replaced when it crashes, runs out of memory or is cancelled, and is let go
-when it has been idle for a while, so that an idle node stays small. A node that is short of memory
-has them `shed`.
+A call goes to the idle executor that was used last, whose caches are warmest, or else to a new one.
+But some calls *settle*: they keep much that is slow to make, such as open segments. Those go to the
+executor that has had most of them, and others leave that one free. An executor is replaced when it
+crashes, runs out of memory or is cancelled, and is let go when it has been idle for a while, so
+that an idle node stays small. A node that is short of memory has them `shed`.
 """
 
 import asyncio
@@ -14,6 +15,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from itertools import count
+from operator import attrgetter
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
@@ -39,6 +41,7 @@ THREADED_BYTES = 1 << 20
 """A larger call is copied on a thread."""
 MOST_RESTARTS = 2
 """Of a paused call that is ended for its memory. Then it counts as too large."""
+_SETTLED = attrgetter("settled")
 log = logging.getLogger(__name__)
 
 
@@ -140,7 +143,12 @@ class Executors:
             return await self.start(function, *args, reused=reused).result
 
     def start(
-        self, function: Callable[..., T], /, *args: object, reused: Iterable[object] = ()
+        self,
+        function: Callable[..., T],
+        /,
+        *args: object,
+        reused: Iterable[object] = (),
+        settles: bool = False,
     ) -> Call[T]:
         """Begin `function(engine, *args)` now. It must be importable, and the rest picklable.
 
@@ -148,7 +156,7 @@ class Executors:
         is sent each once. Besides the function's own errors, the result may be `OutOfMemory`,
         `Crashed`, or `Unavailable` if the machine is at fault.
         """
-        call = Call[T](partial(self._begin, function, args, list(reused)))
+        call = Call[T](partial(self._begin, function, args, list(reused), settles))
         call.resume()
         return call
 
@@ -223,13 +231,15 @@ class Executors:
         function: Callable[..., T],
         args: tuple[object, ...],
         reused: list[object],
+        settles: bool,
         call: Call[T],
     ) -> None:
         if self._idle:
-            executor, timer = self._idle.popitem()
-            timer.cancel()
+            executor = (max if settles else min)(reversed(self._idle), key=_SETTLED)
+            self._idle.pop(executor).cancel()
         else:
             executor = self._spawn()
+        executor.settled += settles
         self.is_busy.set()
         executor.begin(call, function, args, reused, self._readable)
 
@@ -260,7 +270,8 @@ class Executors:
         )
 
     def _retire(self, executor: "_Executor", private_mb: int) -> None:
-        if len(self._idle) > self._spare or private_mb > SPARE_MB:
+        is_home = executor.settled and executor is max(self._all, key=_SETTLED)
+        if (len(self._idle) > self._spare and not is_home) or private_mb > SPARE_MB:
             executor.end()
             self.fill()
 
@@ -288,6 +299,8 @@ class _Executor:
         self._server, self.number, self._on_idle, self._on_end = server, number, on_idle, on_end
         self._on_killed, self._loop = on_killed, asyncio.get_running_loop()
         self.call: Call[Any] | None = None
+        self.settled = 0
+        """It has been given so many calls that settle."""
         self.size = self.pid = 0
         """The pid, once it is known, serves only to read what the process uses."""
         self.clock = 0.0

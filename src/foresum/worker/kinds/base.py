@@ -81,6 +81,8 @@ class Kind(Generic[T]):
     fetches_runs = False
     is_closing = False
     """Whether little or nothing of its job should be left after it."""
+    settles = False
+    """Whether it leaves much in its executor that the next of its kind would have to make."""
     is_optional = False
     """Whether the job can do without it, so that its failure is never the query's."""
 

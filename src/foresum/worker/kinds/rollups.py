@@ -26,7 +26,7 @@ from foresum.worker.work import Job, Product
 class RollupKind(Kind[RollupRead]):
     """If it fails, the planner has its chunks scanned."""
 
-    is_closing = True
+    is_closing = settles = True
 
     def cost(self, task: RollupRead, job: Job) -> tuple[float, float]:
         rows, size = sum(p.rows for p in task.packs), sum(p.size for p in task.packs)

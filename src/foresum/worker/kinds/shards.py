@@ -34,6 +34,8 @@ class ShardKind(Kind[ShardRead]):
     A new machine leaves out every shard until it has compiled the loop, so no job waits for that.
     """
 
+    settles = True
+
     def cost(self, task: ShardRead, job: Job) -> tuple[float, float]:
         return task.rows * ROW_CPU, task.size
 

@@ -7,7 +7,7 @@ from foresum.model.synopses.rollup import Rollup
 from foresum.model.synopses.synopsis import Pack
 from foresum.planner.packs.reads import Reads
 from foresum.scheduler.machines import Machine
-from foresum.scheduler.recruits import KEPT_SECONDS, Recruits
+from foresum.scheduler.recruits import EARNING_READS, EARNING_SECONDS, KEPT_SECONDS, Recruits
 from foresum.synopses.samples import holders
 from tests.planner.rig import KEY, Rig
 
@@ -68,9 +68,25 @@ def test_the_planner_has_recruits_fetch_the_pack_down_a_tree():
     assert all(parent in o.peers for parent, o in zip(parents, orders.values(), strict=True))
 
 
-def test_a_crowd_reads_no_pack_on_a_relay_and_recruits_none():
+def test_a_crowd_reads_on_a_relay_only_until_the_pack_has_earned_a_recruit():
     relays, machines = {f"w{number}" for number in range(30)}, pool()
     assert Recruits(relays).readers(PACK, machines, 0.0) == PACK.holders
     assert Recruits({"w0"}).readers(PACK, machines, 0.0, is_crowded=True) == ("w1",)
-    [recruit] = Recruits(relays).readers(PACK, machines, 0.0, is_crowded=True)
+    recruits = Recruits(relays)
+    for _ in range(EARNING_READS - 1):
+        assert recruits.readers(PACK, machines, 0.0, is_crowded=True) == PACK.holders
+    [recruit] = recruits.readers(PACK, machines, 0.0, is_crowded=True)
     assert recruit not in relays
+
+
+def test_a_crowd_copies_a_pack_once_for_several_reads_and_never_for_rare_ones():
+    recruits, machines = Recruits(), pool()
+    for _ in range(4 * EARNING_READS):
+        for name in recruits.all_of(PACK):
+            machines[name].reads_free = 99.0
+        recruits.readers(PACK, machines, 0.0, is_crowded=True)
+    assert len(recruits.all_of(PACK)) == len(PACK.holders) + 4
+    recruits = Recruits()
+    for read in range(2 * EARNING_READS):
+        recruits.readers(PACK, machines, read * (EARNING_SECONDS + 1), is_crowded=True)
+    assert recruits.all_of(PACK) == PACK.holders

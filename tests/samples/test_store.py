@@ -115,3 +115,16 @@ def test_two_copies_go_to_the_faster_classes_by_speed_and_a_third_to_the_others(
 def test_a_pack_that_lacks_holders_is_topped_up(speeds, left, expected):
     pack = Pack("p", "estimate", 5, ChunkSet(), 3_000_000, 1, tuple(left))
     assert holders.spread([pack], speeds)[0].holders == tuple(expected)
+
+
+def test_in_a_pool_with_cells_a_merged_view_goes_to_all_but_the_relays_and_the_slowest():
+    speeds = {
+        f"{m.name}{n}": m.cpu for m, share in STANDARD_POOL.items() for n in range(int(share * 100))
+    }
+    relays, chunks = {name for name in speeds if speeds[name] == 1}, ChunkSet([1])
+    merged = Pack("m", "merged", 1, chunks, 1000, 1, ("fast0",), spans=(chunks,))
+    sample = Pack("s", "estimate", 0, chunks, 1000, 1, ("fast0",))
+    spread = holders.spread([merged, sample], speeds, relays)
+    assert {speeds[name] for name in spread[0].holders[1:]} == {0.6, 0.3}
+    assert {speeds[name] for name in spread[1].holders} == {1, 0.6}
+    assert holders.spread(spread, speeds, relays) == spread

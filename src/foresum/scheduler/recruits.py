@@ -7,6 +7,9 @@ recruit keeps the pack in memory until others push it out. Nothing is recorded o
 
 A crowd is placed within a second, which is too soon to fetch a large pack many times. So a pack
 that is read again and again also gains recruits beforehand, which fetch it while nobody waits.
+
+A copy takes as much CPU as five or ten reads, and a third of it is the holder's. In a crowd no core
+is spare, so a recruit must then be earned by reads.
 """
 
 import zlib
@@ -30,6 +33,8 @@ SPREAD, LEAST_HOT_ROWS = 24, 100_000
 FETCH_AHEAD_SECONDS = 2.0
 SLOWEST = 0.25
 """A recruit has at least this share of the speed of its pack's first holder."""
+EARNING_READS, EARNING_SECONDS = 3, 10.0
+"""In a crowd, a pack gains at most one recruit for so many of a planner's reads, so far apart."""
 STRIDE = 7919
 """A prime, so that two packs which share one recruit seldom share the next."""
 
@@ -46,6 +51,7 @@ class Recruits:
             KEPT_PACKS, FETCH_AHEAD_SECONDS, lambda: self._now
         )
         """By pack and recruit."""
+        self._earned = TTLCache[str, int](KEPT_PACKS, EARNING_SECONDS, lambda: self._now)
         self._sorted: tuple[object, list[str]] = None, []
 
     def all_of(self, pack: Pack) -> tuple[str, ...]:
@@ -73,6 +79,7 @@ class Recruits:
         recruits = self._of.get(pack.id, ())
         holders = tuple(n for n in pack.holders if not (is_crowded and n in self._relays))
         readers = holders + recruits
+        earned = self._earned[pack.id] = self._earned.get(pack.id, 0) + 1
         if pack.holders[0] not in usable or len(recruits) >= MOST_RECRUITS:
             return readers
         fetching = costs.FETCH_SECONDS + pack.size * costs.FETCH_BYTE_SECONDS
@@ -82,9 +89,11 @@ class Recruits:
             for machine in filter(None, map(usable.get, names)):
                 if (soonest := min(soonest, machine.read_wait(now))) < GAIN * (fetching + decoding):
                     return names
+        if is_crowded and earned < EARNING_READS:
+            return readers + tuple(n for n in pack.holders if n not in holders)
         for machine in self._candidates(pack, readers, usable, CANDIDATES):
             if GAIN * (machine.read_wait(now) + fetching + decoding / machine.speed) < soonest:
-                self._of[pack.id] = *recruits, machine.name
+                self._of[pack.id], self._earned[pack.id] = (*recruits, machine.name), 0
                 return *readers, machine.name
         return readers
 

@@ -91,6 +91,8 @@ class CellMap:
         pool = [worker.hello for worker in live if self._has_cells]
         relays, before = relays_of(pool, self._tuning.size, unfit), self._told
         self._told = {worker: relays.get(worker.hello.name) for worker in live}
+        chosen = set[str]().union(*relays.values())
+        self._workers.relays = frozenset(hello.name for hello in pool if hello.address in chosen)
         for worker, own in self._told.items():
             if own != before.get(worker, []):
                 worker.link.send(Planners(self._planners, own and in_turn(own, self._turn)))

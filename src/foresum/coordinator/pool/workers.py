@@ -48,6 +48,8 @@ class Worker:
 class Workers:
     def __init__(self) -> None:
         self.live: dict[str, Worker] = {}
+        self.relays: frozenset[str] = frozenset()
+        """The names of those that are the relays of cells."""
         self.left = LRUCache[str, float](REMEMBERED)
         """When each worker that has left did so."""
         self.spent = defaultdict[str, float](float)

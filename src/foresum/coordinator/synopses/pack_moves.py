@@ -30,6 +30,7 @@ class Pool(NamedTuple):
     sites: Mapping[str, Site]
     """Each weight is a speed. A worker that may only be restarting has a site, and no stock."""
     stocks: Mapping[str, Stock]
+    relays: frozenset[str] = frozenset()
 
 
 class Move(NamedTuple):
@@ -53,9 +54,10 @@ def moves_for(packs: list[Pack], pool: Pool, least_share: float) -> list[Move]:
     placed = _restore(found, sites, speeds, copies)
     placed = _put_on_disks(placed, pool, speeds, copies)
     if least_share:
-        placed = holders.spread(placed, speeds)
-        faster = set(holders.eligible(speeds))
-        for tier in faster, speeds.keys() - faster:
+        placed = holders.spread(placed, speeds, pool.relays)
+        faster, readers = set(holders.eligible(speeds)), set(holders.readers(speeds, pool.relays))
+        slower = speeds.keys() - faster
+        for tier in faster - readers, faster & readers, slower - readers, slower & readers:
             own = {name: speeds[name] for name in tier}
             placed = _level(placed, own, least_share)
     before = {pack.id: pack for pack in found}

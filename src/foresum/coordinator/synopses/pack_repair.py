@@ -74,7 +74,8 @@ class PackRepair(Rounds):
             self._settled[entry.lineage] = facts
             return set()
         awaited = self._awaited(absent)
-        pool, levelled = Pool(facts.sites | awaited, stocks), self._levelled.get(entry.lineage, [])
+        pool = Pool(facts.sites | awaited, stocks, self._workers.relays)
+        levelled = self._levelled.get(entry.lineage, [])
         may_level = levelled != members and not awaited and len(facts.disks) == len(members)
         least_share = may_level * (1.0 if levelled is None else LEAST_SHARE)
         due = await asyncio.to_thread(moves_for, packs, pool, least_share)

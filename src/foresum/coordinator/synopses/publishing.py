@@ -89,4 +89,4 @@ class Publication:
             first, *others = dict.fromkeys(pack.holders + self._placed.get(pack.id, ()))
             names = (first, *filter(live.__contains__, others))
             placed.append(pack if names == pack.holders else replace(pack, holders=names))
-        return holders.spread(placed, live)
+        return holders.spread(placed, live, self._crew.workers.relays)

@@ -82,7 +82,7 @@ class Reads(RacingSet):
             self._delegate(cell, shares, placement.finish, now)
         self._launch(placement, now)
         self.schedule(now)
-        if isinstance(self._task, RollupRead):
+        if isinstance(self._task, RollupRead) and not dispatcher.pool.is_crowded:
             self._spread(self._task.packs, now)
 
     def _spread(self, packs: list[Pack], now: float) -> None:

@@ -7,14 +7,16 @@ that finds no holder of a deep pack must scan most of that pack's chunks instead
 
 A large view has many packs, a job reads few of them, and a scan can stand in for one. So those have
 two holders, from the whole pool. A small or merged view has few, which all its jobs read, so they
-are spread like a shallow layer.
+are spread like a shallow layer. In a pool with cells, they go to all but the relays and the slowest
+workers: a crowd takes the relays' cores, and would overload the rest of the faster half.
 
 A pack's holders form a tree, in their order, and each fetches it from its parent.
 """
 
 import heapq
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -26,6 +28,8 @@ LAYER_ROWS_EACH, VIEW_ROWS_EACH = 300_000, 75_000
 LEAST_HOLDERS, MOST_HOLDERS = 2, 128
 """Among the eligible."""
 LEAST_COPIES, VIEW_COPIES = 3, 2
+SLOWEST = 0.25
+"""A much-read pack is kept from workers with less than this share of the best speed."""
 FAN = 3
 """The children of a holder."""
 
@@ -57,20 +61,33 @@ def eligible(speeds: Mapping[str, float]) -> list[str]:
     return chosen
 
 
-def spread(packs: list[Pack], speeds: Mapping[str, float]) -> list[Pack]:
+def readers(speeds: Mapping[str, float], relays: Container[str]) -> list[str]:
+    """Those that a small or merged view is spread over, if they are not the `eligible`."""
+    slowest = SLOWEST * max(speeds.values(), default=0.0)
+    others = [name for name in speeds if name not in relays and speeds[name] >= slowest]
+    return others if relays and len(others) >= LEAST_HOLDERS else []
+
+
+def spread(
+    packs: list[Pack], speeds: Mapping[str, float], relays: Container[str] = ()
+) -> list[Pack]:
     """Add holders to the packs that have too few."""
-    faster, layer_rows = {name: speeds[name] for name in eligible(speeds)}, Counter[object]()
+    faster, layer_rows = eligible(speeds), Counter[object]()
     for pack in packs:
         layer_rows[pack.part, pack.layer] += pack.rows
 
-    def copies(pack: Pack) -> int:
-        each = LAYER_ROWS_EACH if pack.part in SAMPLES else VIEW_ROWS_EACH
-        even = len(faster) * each // max(layer_rows[pack.part, pack.layer], 1)
-        if not (pack.part in SAMPLES or pack.spans or even > VIEW_COPIES):
+    def copies(among: list[str], pack: Pack) -> int:
+        is_sample = pack.part in SAMPLES
+        each = LAYER_ROWS_EACH if is_sample else VIEW_ROWS_EACH
+        even = len(among) * each // max(layer_rows[pack.part, pack.layer], 1)
+        is_common = is_sample or pack.spans or even > VIEW_COPIES
+        if not is_common or among is not (faster if is_sample else wider):
             return 0
         return min(max(even, LEAST_HOLDERS), MOST_HOLDERS)
 
-    packs = _add(packs, faster, copies)
+    wider = readers(speeds, relays) or faster
+    for among in [faster] if wider is faster else [faster, wider]:
+        packs = _add(packs, {name: speeds[name] for name in among}, partial(copies, among))
     return _add(packs, speeds, least_copies)
 
 

@@ -27,6 +27,7 @@ from foresum.scheduler.pool import DuplicateBudget
 from foresum.synopses.samples.holders import spread
 from foresum.wire import Link
 from foresum.worker.network.relay import Relay
+from foresum.worker.network.uplinks import Uplinks
 from simulation import faults
 from simulation.cluster import Cluster, layer_of, table_of
 from simulation.counting import Counting, Query
@@ -419,3 +420,22 @@ def test_a_run_that_is_lost_and_found_again_is_merged_only_once(monkeypatch):
         offer(run)
     collector.collect(print, 0.0)
     assert [part.value for part in started] == [run]
+
+
+def test_a_member_pings_only_a_relay_that_has_sent_it_nothing_lately(pool, monkeypatch):
+    cluster, pings, probe = pool(shards=128), Counter(), Uplinks._probe
+    world, key = cluster.world, "idle"
+    monkeypatch.setattr(Uplinks, "_probe", lambda *args: (pings.update([key]), probe(*args))[1])
+    world.run(world.now + 5)
+    key = "busy"
+    for n in range(20):
+        cluster.submit(Request("scan"), f"user {n}", 0.25 * n)
+    world.run(world.now + 5)
+    assert pings["idle"] > 8 * 32 and pings["busy"] < pings["idle"] / 3
+
+
+def test_a_relay_merges_small_runs_itself(pool, monkeypatch):
+    monkeypatch.setattr(MergeTree, "task", Mock(side_effect=AssertionError))
+    cluster = pool(shards=128)
+    assert cluster.finish("scan").exact and cluster.node.taken["outcomes"] == 4
+    assert not MergeTree.task.called

@@ -1,11 +1,14 @@
 """A tunnel's messages arrive once and in order, whatever its relays delay or lose."""
 
+import asyncio
 import random
 from collections import deque
+from unittest.mock import Mock
 
 import pytest
 from msgspec import Struct
 
+from foresum.wire import tunnel
 from foresum.wire.tunnel import WINDOW, Tunnel
 
 LARGEST = 100_000
@@ -82,3 +85,19 @@ async def test_an_end_that_has_been_replaced_is_not_taken_for_its_successor():
     assert not tunnels[0].is_for(relay[1][-1]) and not successor.is_for(relay[0][-1])
     tunnels[0].take(relay[0], relay[0][-1].refusal())
     assert tunnels[0].closed.done()
+
+
+async def test_a_lazy_message_keeps_its_place_and_asks_for_no_write_of_its_own():
+    link = Mock()
+    end = Tunnel("", {}, tunnel.Post())
+    end.reroute(link)
+    await asyncio.sleep(0)
+    link.reset_mock()
+    end.send(Note(0, b""), is_lazy=True)
+    await asyncio.sleep(0)
+    link.flush_within.assert_called_once_with(tunnel.LAZY_SECONDS)
+    assert not link.flush.called
+    end.send(Note(1, b""))
+    await asyncio.sleep(0)
+    assert [call.args[1].number for call in link.gather_in.call_args_list] == [1, 2]
+    link.flush.assert_called_once()

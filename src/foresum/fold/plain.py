@@ -5,8 +5,10 @@ give other bits or another order, the answer is left to DuckDB.
 """
 
 import re
+from collections.abc import Sequence
 from contextlib import suppress
 from functools import cache
+from typing import cast
 
 import numpy as np
 import pyarrow as pa
@@ -129,3 +131,19 @@ def _order(terms: list[Order], columns: list[pa.ChunkedArray]) -> np.ndarray:
         for place, term in enumerate(terms)
     ]
     return np.asarray(pc.sort_indices(pa.table(columns, [way[0] for way in ways]), ways))
+
+
+class _NoEngine:
+    def __init__(self, fields: Fields) -> None:
+        self._fields = fields
+
+    def use_time_zone(self, _: str) -> None:
+        """The fields are those of the job's own."""
+
+    def recall(self, questions: Sequence[str], _: object) -> list[pa.Field]:
+        return [self._fields[question] for question in questions]
+
+
+def no_engine(fields: Fields | None = None) -> Engine:
+    """A stand-in for a process that may run no SQL. It raises if asked for more than types."""
+    return cast(Engine, _NoEngine(fields or {}))

@@ -23,6 +23,7 @@ from foresum.model.messages.tasks import (
     Task,
     Urgency,
 )
+from foresum.model.plan import Plan
 from foresum.model.synopses.synopsis import Pack
 from foresum.model.table import Chunk
 from foresum.model.tuning import Tuning
@@ -96,6 +97,11 @@ class Dispatcher:
         """While the job has another way to its answer, this hears of each task's refusal."""
         self.blame = Blame(tuning, pool.machines, note)
         self.bars, self.timings = self.blame.bars, Timings()
+
+    @property
+    def plan(self) -> Plan:
+        assert self._spec
+        return self._spec.plan
 
     @property
     def machines(self) -> dict[str, Machine]:

@@ -70,7 +70,8 @@ class Stream(asyncio.Protocol):
         self._unread: list[bytes] = []
         self._lacking = HEADER.size
         self._is_greeted = self._is_reading = self._owes_flush = self._has_written = False
-        self._flush_by = inf
+        self._flush_by, self.heard_at = inf, -inf
+        """The second is when bytes last came, by the loop's clock."""
         self._why_closed = "the link closed"
         self.closed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
@@ -177,6 +178,7 @@ class Stream(asyncio.Protocol):
             lane.close()
 
     def data_received(self, data: bytes) -> None:
+        self.heard_at = self.closed.get_loop().time()
         self._unread.append(data)
         self._lacking -= len(data)
         self.allowances.received += len(data)

@@ -23,6 +23,7 @@ from foresum.wire.link import Link
 
 WINDOW = 64 << 10
 CLOSED = "x"
+LAZY_SECONDS = 0.25
 log = logging.getLogger(__name__)
 
 
@@ -39,6 +40,8 @@ class Parcel(Struct, frozen=True, array_like=True):
     received: int = 0
     kind: str = ""
     body: bytes = b""
+    is_lazy: bool = False
+    """Whether it may wait `LAZY_SECONDS` on each link, to share another's write."""
 
     def refusal(self) -> "Parcel":
         """The answer of an end that knows no such tunnel."""
@@ -52,10 +55,13 @@ class Post:
         self._links: dict[Link, None] = {}
 
     def send(self, link: Link, parcel: Parcel) -> None:
+        link.gather_in(parcel.peer, parcel)
+        if parcel.is_lazy:
+            link.flush_within(LAZY_SECONDS)
+            return
         if not self._links:
             asyncio.get_running_loop().call_soon(self._flush)
         self._links[link] = None
-        link.gather_in(parcel.peer, parcel)
 
     def refuse(self, link: Link, parcel: Parcel) -> None:
         if parcel.kind != CLOSED:
@@ -78,7 +84,7 @@ class Tunnel:
         self._token, self._their_token = 1 + random.getrandbits(62), 0
         self.link: Link | None = None
         self._route = 0
-        self._kept = deque[tuple[str, bytes]]()
+        self._kept = deque[tuple[str, bytes, bool]]()
         """The messages that are not acknowledged. The first `_sent` went by the present route."""
         self._acknowledged = self._sent = self._sent_bytes = 0
         self._received = self._unacknowledged_bytes = 0
@@ -94,9 +100,9 @@ class Tunnel:
         self._when_clear.append(callback)
         self._advance()
 
-    def send(self, message: object) -> None:
+    def send(self, message: object, *, is_lazy: bool = False) -> None:
         if not self.closed.done():
-            self._kept.append((type(message).__name__, encode(message)))
+            self._kept.append((type(message).__name__, encode(message), is_lazy))
             self._advance()
 
     beat = send
@@ -149,18 +155,20 @@ class Tunnel:
         self.link, self._route, self._sent, self._sent_bytes = link, route, 0, 0
 
     def _advance(self) -> None:
-        for kind, body in islice(self._kept, self._sent, None):
+        for kind, body, is_lazy in islice(self._kept, self._sent, None):
             if not self.is_clear:
                 return
             self._sent, self._sent_bytes = self._sent + 1, self._sent_bytes + len(body)
-            self._emit(self._acknowledged + self._sent, kind, body)
+            self._emit(self._acknowledged + self._sent, kind, body, is_lazy)
         while self._when_clear and self.is_clear:
             self._loop.call_soon(self._when_clear.pop())
 
-    def _emit(self, number: int = 0, kind: str = "", body: bytes = b"") -> None:
+    def _emit(
+        self, number: int = 0, kind: str = "", body: bytes = b"", is_lazy: bool = False
+    ) -> None:
         if self.link is not None and not self.closed.done():
             head = self._peer, self._token, self._their_token, self._route
-            self._post.send(self.link, Parcel(*head, number, self._received, kind, body))
+            self._post.send(self.link, Parcel(*head, number, self._received, kind, body, is_lazy))
             self._unacknowledged_bytes = 0
 
     def _end(self) -> None:

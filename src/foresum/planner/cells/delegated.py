@@ -35,7 +35,7 @@ from foresum.model.messages.tasks import (
 from foresum.model.snapshot import Run
 from foresum.model.table import Chunk
 from foresum.model.units import shards_in
-from foresum.planner.packs.merging import MergeTree, Partial, Then
+from foresum.planner.packs.merging import MergeTree, Partial, Then, merged_here
 from foresum.planner.packs.reads import PackTask, Reads, items_of, part_of
 from foresum.planner.scans.stealing import Stealing
 from foresum.planner.scans.tasks import Reporting, Scans
@@ -69,7 +69,7 @@ class Site:
 
         small, large = [p for p in parts if not is_large(p)], list(filter(is_large, parts))
         tree = MergeTree(self.dispatcher, None, rows, take, most)
-        tree.start(small, self.clock())
+        tree.start(merged_here(self.dispatcher.plan, small, rows), self.clock())
         return tree
 
 

@@ -8,14 +8,19 @@ ends up in exactly one of the results, or among the lost.
 """
 
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from math import inf
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import pyarrow as pa
 from pyroaring import AbstractBitMap
 
+from foresum import fold
+from foresum.fold import loops
+from foresum.fold.plain import no_engine
 from foresum.model import costs
-from foresum.model.messages.tasks import Failed, Held, Measure, Merge, Merged, Outcome
+from foresum.model.messages.tasks import Failed, Held, Measure, Merge, Merged, Outcome, weight
+from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
 from foresum.scheduler import Attempt, Policy, TaskSet
 from foresum.scheduler.dispatch import Dispatcher
@@ -38,6 +43,23 @@ class Partial(NamedTuple):
 
 
 Then = Callable[[list[Partial], list[Partial]], None]
+
+
+def merged_here(plan: Plan, parts: list[Partial], inline_rows: int) -> list[Partial]:
+    """Makes one of the runs that are here, if they are small and plain, and that one may be sent.
+
+    That takes less time than to send them to be merged. No SQL runs: there is no engine.
+    """
+    here = [part for part in parts if isinstance(part.value, Run)]
+    runs = [cast(Run, part.value) for part in here]
+    if len(runs) < 2 or sum(len(run.state) for run in runs) >= loops.LEAST_ROWS:
+        return parts
+    with suppress(Exception):
+        merged = fold.merge(no_engine(), plan, runs)
+        if weight(merged.state) <= inline_rows:
+            others = [part for part in parts if not isinstance(part.value, Run)]
+            return [Partial(merged, [each for part in here for each in part.of]), *others]
+    return parts
 
 
 class MergeTree(TaskSet):

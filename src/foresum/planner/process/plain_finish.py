@@ -5,30 +5,14 @@ given a stand-in, which knows the answer's types and nothing else. If it is aske
 anything else goes wrong, the call goes to an executor after all.
 """
 
-from collections.abc import Sequence
 from contextlib import suppress
-from typing import cast
 
-import pyarrow as pa
-
-from foresum.engine import Engine
-from foresum.fold.plain import Fields
+from foresum.fold.plain import Fields, no_engine
 from foresum.planner import Computation
-
-
-class _NoEngine:
-    def __init__(self, fields: Fields) -> None:
-        self._fields = fields
-
-    def use_time_zone(self, _: str) -> None:
-        """The fields are those of the job's own."""
-
-    def recall(self, questions: Sequence[str], _: object) -> list[pa.Field]:
-        return [self._fields[question] for question in questions]
 
 
 def finished_here(computation: Computation, fields: Fields) -> object:
     """None if it takes an executor."""
     with suppress(Exception):
-        return computation.function(cast(Engine, _NoEngine(fields)), *computation.args)
+        return computation.function(no_engine(fields), *computation.args)
     return None

@@ -23,7 +23,7 @@ from foresum.planner.process.outbox import Outbox
 from foresum.planner.stepping import Stepper
 from foresum.scheduler.machines import Cell, Machine
 from foresum.wire import Handlers, Link
-from foresum.wire.tunnel import CLOSED, Line, Parcel, Post, Tunnel
+from foresum.wire.tunnel import CLOSED, LAZY_SECONDS, Line, Parcel, Post, Tunnel
 
 PASSING = Read, RollupRead, Probe, Merge
 """These tasks are small and few, so they never wait in the outbox."""
@@ -78,13 +78,17 @@ class Hub:
     def send(self, name: str, message: WorkerOrder) -> None:
         """A `Delegation` goes to the relay of that name."""
         line = self._named[name].link if isinstance(message, Delegation) else self.lines[name]
+        order = message.order if isinstance(message, Delegation) else message
+        is_lazy = isinstance(order, Forget) and self._pool.is_crowded
         if isinstance(line, Tunnel):
-            line.send(message)
+            line.send(message, is_lazy=is_lazy)
+        elif is_lazy:
+            line.gather(message)
+            line.flush_within(LAZY_SECONDS)
         elif isinstance(message, Forget):
             line.gather(message)
             asyncio.get_running_loop().call_later(FORGETTING_SECONDS, line.flush)
         else:
-            order = message.order if isinstance(message, Delegation) else message
             is_read = isinstance(order, Assign) and isinstance(order.task, PASSING)
             self._outbox.send(line, message, is_urgent=is_read)
 

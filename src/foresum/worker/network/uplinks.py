@@ -32,6 +32,7 @@ STRANDED_SECONDS = 4.0
 """A worker dials a planner itself once it has had no route for so long."""
 LINGER_SECONDS = 3.0
 """The link to a former relay outlasts its last use by so long."""
+LEAST_PAUSE = 0.05
 
 
 class Follower(Protocol):
@@ -202,10 +203,14 @@ class Uplinks:
         link.send(Enrol(self._hello, list(self._planners)))
         self._follower.follow(link, lambda: not relay.is_listed)
         relay.link, relay.is_answering = link, True
+        loop, pause = asyncio.get_running_loop(), self._tuning.beat
         try:
-            while not (await asyncio.wait([link.closed], timeout=self._tuning.beat))[0]:
-                if any(planner.via is relay for planner in self._planners.values()):
-                    await self._probe(relay, link)
+            while not (await asyncio.wait([link.closed], timeout=pause))[0]:
+                # A relay that has just sent something is alive, and is spared a ping.
+                if (pause := link.heard_at + self._tuning.beat - loop.time()) < LEAST_PAUSE:
+                    pause = self._tuning.beat
+                    if any(planner.via is relay for planner in self._planners.values()):
+                        await self._probe(relay, link)
         finally:
             relay.link, relay.reach = None, Reach([], False)
             self._review()

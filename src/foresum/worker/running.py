@@ -38,7 +38,7 @@ from foresum.worker.work import (
 SPARE_EXECUTORS = 2
 """One for a scan, and one for the read that passes it."""
 LOSERS_GRACE = 0.5
-"""One read or merge at a time that is not wanted may go on so long. To kill its executor would
+"""One task at a time that another worker has won may go on for so long. To kill its executor would
 lose that one's caches, which would make later reads late, and so have more of them raced."""
 NICENESS = 3
 """Executors yield the core to the worker's own process, whose silence would have work redone.
@@ -88,7 +88,7 @@ class Runner:
             return
         if not isinstance(order, Abort):
             (call.pause if isinstance(order, Pause) else call.resume)()
-        elif _is_needless(order.slice) and not any(map(_lingers, self._calls.values())):
+        elif _lost_a_race(order.slice) and not any(map(_lingers, self._calls.values())):
             call.cancel(LOSERS_GRACE)
         else:
             call.cancel()
@@ -145,10 +145,10 @@ class Runner:
         return PiecesMissing(str(error), lacking)
 
 
-def _is_needless(aborted: Slice) -> bool:
-    """Whether all its tasks are over, and are of the kinds that seldom take long."""
+def _lost_a_race(aborted: Slice) -> bool:
+    """Whether its reads or its merge were all recalled, though their jobs go on."""
     short = (w for w in aborted.works if isinstance(w.task, Read | RollupRead | ShardRead | Merge))
-    return sum(w.state == "over" for w in short) == len(aborted.turns)
+    return sum(w.state == "over" and not w.job.is_forgotten for w in short) == len(aborted.turns)
 
 
 def _lingers(call: Call[Any]) -> bool:

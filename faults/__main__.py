@@ -18,6 +18,7 @@ from faults import (
     builds,
     changes,
     commits,
+    edits,
     overload,
     peak,
     phases,
@@ -297,6 +298,38 @@ def at_each_step(
         played.is_planted = bool(plant)
         with cluster.running(record), cluster.access.connect() as db:
             for kind in kinds * rounds:
+                played.play(db, kind)
+            played.judge(db)
+    judge(out, data)
+
+
+@main.command("edits")
+@data_option
+@out_option
+@click.option("--only", type=click.Choice(list(commits.BLOWS)), multiple=True, help="Just these.")
+@click.option("--s3", is_flag=True, help="Keep the table's files in S3, and not in a folder.")
+@click.option("--plant", type=click.Choice(["blind_edit"]), help="A bug, to see it caught.")
+@seed_option
+def racing_edits(
+    data: Path, out: Path, only: tuple[str, ...], s3: bool, plant: str | None, seed: int
+) -> None:
+    """Race INSERTs and DELETEs, strike each step of their commits, and count their rows."""
+    sandboxed = sandbox.enter()
+    kinds = _possible_blows(sandboxed, only or list(commits.BLOWS))
+    place = f"s3://{commits.BUCKET}" if s3 else f"{out}/copies"
+    settings = f"{commits.SETTINGS}{edits.SETTINGS}outputs = ['{place}']"
+    with commits.relayed_s3(out, sandboxed) as (store, relay):
+        environment = relay.environment | _planting(plant)
+        environment["FORESUM_WAYPOINTS"] = str(out / "waypoints")
+        cluster = Cluster(
+            out, 3, 2 * ["fast"], sandboxed=sandboxed, settings=settings, environment=environment
+        )
+        record = Record(out)
+        record.begin()
+        played = edits.Rounds(cluster, record, store, relay, seed)
+        with cluster.running(record), cluster.access.connect() as db:
+            played.begin(db)
+            for kind in kinds:
                 played.play(db, kind)
             played.judge(db)
     judge(out, data)

@@ -126,7 +126,7 @@ class Rounds:
             sandbox.add_disk(self.outputs)
 
     def play(self, db: foresum.Connection, kind: str) -> None:
-        writes = [self._write(db, of, step) for of, steps in STEPS.items() for step in steps]
+        writes = self._aimed(db)
         # Executors are few, so those that wait in one are the last to be sent.
         writes.sort(key=lambda write: write.step == "before stage")
         threads = [self._send(write) for write in writes]
@@ -157,6 +157,9 @@ class Rounds:
             outcome: Literal["wrong", "right"] = "wrong" if lie else "right"
             self._record.add(Asked(write.client, ANSWER, outcome, what + (lie or write.message)))
             self._record.add(Asked(write.client, f"{write.kind}: {write.told}", "right"))
+
+    def _aimed(self, db: foresum.Connection) -> list[Write]:
+        return [self._write(db, of, step) for of, steps in STEPS.items() for step in steps]
 
     def _write(self, db: foresum.Connection, kind: str, step: str) -> Write:
         name = f"aimed_{next(self._numbers)}"

@@ -32,18 +32,18 @@ HELD = "the ledger is not taking writes"
 """What a client gives up with, when a hold has kept its write from the ledger."""
 
 
-def _around(*steps: str) -> list[str]:
+def around(*steps: str) -> list[str]:
     return [f"{side} {step}" for step in steps for side in ("before", "after")]
 
 
-_OF_COPY = _around("note", "open", "record", "prepare", "decide", "place", "publish")
+_OF_COPY = around("note", "open", "record", "prepare", "decide", "place", "publish")
 STEPS = {
-    "a transaction": _around("record", "publish", "store"),
-    "a table with autocommit": _around("record", "publish", "store"),
-    "a view": _around("store"),
-    "a drop": _around("store"),
-    "a job's table": _around("record", "store"),
-    "an upload": _around("store"),
+    "a transaction": around("record", "publish", "store"),
+    "a table with autocommit": around("record", "publish", "store"),
+    "a view": around("store"),
+    "a drop": around("store"),
+    "a job's table": around("record", "store"),
+    "an upload": around("store"),
     "a COPY to a folder": [*_OF_COPY, "before stage"],
     "a COPY to S3": [*_OF_COPY, "before stage", "before _SUCCESS"],
 }

@@ -170,6 +170,20 @@ def late_commit():
     Outcomes.commit, rules._is_decided = stoppably, lambda view, job: False
 
 
+def blind_edit():
+    """A statement's commit does not mind that its table has changed since it was read."""
+    from foresum.coordinator.catalog.entries import Entries, key_of
+
+    write = Entries.write_together
+
+    async def blindly(self, entries, change):
+        now = {key_of(name): (await self.read(name))[1] for name in entries}
+        own = {key: at for key, at in change.expect.items() if not key.startswith("catalog/")}
+        return await write(self, entries, change._replace(expect=own | now))
+
+    Entries.write_together = blindly
+
+
 def early_reply():
     """A job that ends at once is answered while its commit is still on its way."""
     import asyncio
@@ -194,5 +208,5 @@ if os.environ.get("FORESUM_WAYPOINTS"):
     waypoints.install()
 if name := os.environ.get("FORESUM_PLANT"):
     plants = double_count, stale_read, early_ack, late_write, departed_rows, blind, early_deletion
-    plants += dropped_rows, split_keys, undead_rows, late_commit, early_reply
+    plants += dropped_rows, split_keys, undead_rows, late_commit, early_reply, blind_edit
     {plant.__name__: plant for plant in plants}[name]()

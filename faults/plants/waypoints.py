@@ -9,6 +9,7 @@ import os
 import re
 import time
 from contextlib import suppress
+from contextvars import ContextVar
 from pathlib import Path
 
 NAME = re.compile(r"aimed_\d+")
@@ -72,6 +73,31 @@ def in_ledger(mirror, change):
     return None
 
 
+def install_for_edits():
+    """Many write one table, so a write is known by the text of the statement that is in hand."""
+    from foresum.coordinator.catalog.entries import Entries
+    from foresum.coordinator.files.refresher import Refresher
+    from foresum.coordinator.jobs.submitting import Submits
+    from foresum.coordinator.writes.drafting import Drafting
+    from foresum.model.unload import AddSnapshot, OpenStaging
+    from foresum.wire import Link
+
+    async def writing(self, submission, *rest):
+        text.set(submission.written.sql)
+        return await prepare(self, submission, *rest)
+
+    def job_of(self, step):
+        text.set((job := find(self, step)).written.sql)
+        return job
+
+    text, orders = ContextVar("text", default=""), {OpenStaging: "open", AddSnapshot: "snapshot"}
+    prepare, find = Submits._writing, Drafting._job
+    Submits._writing, Drafting._job = writing, job_of
+    around(Link, "call", lambda _, o, *__: (text.get(), s) if (s := orders.get(type(o))) else None)
+    around(Refresher, "caught_up", lambda *_: (text.get(), "survey"))
+    around(Entries, "write_together", lambda *_: (text.get(), "commit"))
+
+
 def install():
     from foresum.coordinator.catalog.entries import Entries
     from foresum.coordinator.jobs.ownership import Ownership
@@ -93,3 +119,4 @@ def install():
     for store in Bucket, Folder:
         before(store, "stage", "before stage", lambda store, *_: str(store._path))
     before(s3, "copy", "before _SUCCESS", lambda _, url: url * url.endswith("_SUCCESS"))
+    install_for_edits()

@@ -12,11 +12,12 @@ from foresum.model.errors import Denied, Unavailable
 from foresum.model.job import Request
 from foresum.model.messages.api import SINCE_HEADER
 from foresum.model.messages.service import DropTable, ListTables, Sent, Submit
-from foresum.model.messages.transactions import CommitTable
+from foresum.model.messages.transactions import CommitSteps
 
 ANN = Caller("ann", False, False, token=Mock())
 WRITES = [
-    CommitTable(ANN, 1, None),
+    CommitSteps(ANN, 1, "c", 1, "pg", {}),
+    Submit(ANN, "j", Request("INSERT INTO t VALUES (1)"), 1, Sent()),
     DropTable(ANN, name="t", call="c", since=1, ticket=1),
     Submit(ANN, "j", Request("DROP VIEW v"), 1, Sent()),
     Submit(ANN, "j", Request("COPY t TO '/out'"), 1, Sent()),

@@ -54,7 +54,7 @@ def test_nobody_else_reads_a_query_of_what_is_uncommitted(shared_cluster, pg, ha
     pg.execute(f"CREATE {kind} held AS SELECT 4711 AS pay")
     assert pg.execute("FROM held").fetchall() == [(4711,)]
     pg.commit()
-    assert len(own := {job.id for job in hal.jobs("hal")} - before) == 2
+    assert len(own := {job.id for job in hal.jobs("hal")} - before) == 1 + (kind == "TABLE")
     with foresum.connect(shared_cluster.url, "eve") as eve:
         assert own.isdisjoint(job.id for job in eve.jobs("hal"))
 

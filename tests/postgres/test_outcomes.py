@@ -10,8 +10,6 @@ import foresum
 from foresum.client.transport import Transport
 from foresum.gateway.postgres import outcomes
 from foresum.gateway.postgres.messages import state_of
-from foresum.gateway.postgres.writes import Write
-from foresum.model.catalog.access import Uncommitted
 from foresum.model.errors import Error, Fenced, Unavailable
 from foresum.model.messages.api import SINCE_HEADER
 from tests.waiting import eventually
@@ -28,15 +26,14 @@ from tests.waiting import eventually
     ],
 )
 async def test_only_a_success_settles_a_commit_that_had_no_answer(monkeypatch, replies, told):
-    async def commit(_):
+    async def commit(*_):
         if kind := next(left):
             raise kind("no")
 
     monkeypatch.setattr(outcomes, "PATIENCE", 0.5)
     left, state = iter(replies), None
-    write = Write(None, None, Uncommitted("t", job="j"), 1)
     try:
-        await outcomes.Outcomes(None, b"", None).commit(SimpleNamespace(commit=commit), write, 1)
+        await outcomes.Outcomes(None, b"", None).commit(SimpleNamespace(commit=commit), 1, {})
     except Error as error:
         state = state_of(error)
     assert state == told

@@ -89,7 +89,7 @@ def test_a_read_only_transaction_drops_nothing(pg, kept, sql):
         ["BEGIN; SAVEPOINT a", "{}", "ROLLBACK TO a; COMMIT"],
         ["{}; FROM nothing"],
         ["{}; ROLLBACK"],
-        ["{}; CREATE VIEW pg_other AS SELECT 1"],
+        ["{}; CREATE VIEW pg_other AS SELECT 1; CREATE VIEW pg_other AS SELECT 2"],
         ["{}; CREATE TABLE pg_kept AS SELECT max(country::int) FROM events"],
         ["{}; CREATE TABLE pg_kept AS FROM pg_kept"],
     ],
@@ -110,11 +110,12 @@ def test_nor_does_a_failed_pipeline_or_a_dropped_connection(shared_cluster, pg, 
         assert other.execute(f"DROP TABLE {kept}").statusmessage == "DROP TABLE"
 
 
-def test_pandas_cannot_replace_a_table_and_leaves_it(shared_cluster, kept):
+def test_a_replace_by_pandas_that_fails_leaves_the_table(shared_cluster, kept):
     url = shared_cluster.postgres_url.replace(":", "+psycopg:", 1)
     engine = sqlalchemy.create_engine(url, poolclass=sqlalchemy.NullPool)
+    frame, types = pd.DataFrame({"x": [4, 2**40]}), {"x": sqlalchemy.SmallInteger}
     with pytest.raises((sqlalchemy.exc.SQLAlchemyError, pd.errors.DatabaseError)):
-        pd.DataFrame({"x": [4]}).to_sql(kept, engine, if_exists="replace")
+        frame.to_sql(kept, engine, if_exists="replace", dtype=types)
 
 
 def test_a_write_is_seen_once_it_commits(shared_cluster, pg):
@@ -129,8 +130,8 @@ def test_a_write_is_seen_once_it_commits(shared_cluster, pg):
         assert other.execute(own, [10]).fetchall() == [(12,)]
         assert other.execute("FROM pg_over").fetchall() == [(2,)]
         assert other.execute("DESCRIBE pg_report").fetchone()[0] == "x"
-        listings = "FROM pg_class", "SHOW TABLES", "FROM system.tables", "SELECT to_regclass('t')"
-        for sql in (*listings, "DROP VIEW pg_over"):
+        assert ("pg_report",) in other.execute("SHOW TABLES").fetchall()
+        for sql in "FROM system.tables", "COPY pg_report TO '/out'":
             with pytest.raises(errors.FeatureNotSupported, match="Commit"), other.transaction():
                 other.execute(sql)
         assert other.execute("SELECT count(*) > 0 FROM events").fetchall() == [(True,)]

@@ -91,7 +91,7 @@ async def test_a_later_copy_stays_in_the_audit_log_though_its_clock_lagged():
 async def test_a_copy_that_is_recorded_while_the_purge_begins_is_named():
     await (rig := Rig()).begin()
     rig.copy(OLD, 20.0)
-    await rig.outputs.note_late(rig.purge, [Mock(unloads=Destination("/out/a", token=OLD))])
+    await rig.outputs.note_late(rig.purge, [Mock(output=Destination("/out/a", token=OLD))])
     assert await rig.named() == {"/out/a"}
     rig.folders.clear()
     assert await rig.named() == set()

@@ -9,6 +9,7 @@ import pytest
 
 import foresum
 from foresum import dbapi
+from foresum.model.config import Limits
 from tests.waiting import eventually
 
 
@@ -68,11 +69,15 @@ def test_a_stored_sum_is_divided_as_a_whole_number(db, duck):
     column(db, "DROP TABLE sums")
 
 
-def test_a_table_that_is_too_large_fails_its_job(db):
-    job = db.submit("CREATE TABLE ids AS SELECT auction_id FROM events")
-    with pytest.raises(foresum.Error, match="larger than the 2 MB"):
-        job.result(120)
-    assert "ids" not in column(db, "SHOW TABLES")
+def test_a_table_that_is_too_large_fails_its_job_if_there_are_no_outputs():
+    with (
+        foresum.LocalCluster(workers=0, planners=1, limits=Limits(lookup_mb=2)) as cluster,
+        foresum.connect(cluster.url) as db,
+    ):
+        job = db.submit("CREATE TABLE ids AS FROM range(1000000)")
+        with pytest.raises(foresum.Error, match=r"larger than the 2 MB.*no `outputs`"):
+            job.result(120)
+        assert "ids" not in column(db, "SHOW TABLES")
 
 
 @pytest.mark.parametrize(
@@ -88,9 +93,9 @@ def test_a_table_that_is_too_large_fails_its_job(db):
         ("CREATE VIEW v AS SELECT nothing FROM events", "no column nothing"),
         ("CREATE VIEW v AS SELECT 1 AS a, 2 AS A", "a name of its own"),
         ("CREATE VIEW v AS SELECT ?", "has no value"),
-        ("CREATE TABLE t (x INTEGER)", "AS SELECT"),
+        ("CREATE TABLE t (x INTEGER NOT NULL)", "AS SELECT"),
         ("CREATE MACRO usd(x) AS x / 1e6", "not supported"),
-        ("DROP TABLE regions CASCADE", "not supported"),
+        ("DROP TABLE regions, small", "not supported"),
         ("CREATE VIEW v AS SELECT 1; DROP TABLE regions", "statement"),
     ],
 )

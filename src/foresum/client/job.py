@@ -47,7 +47,7 @@ TOO_LATE = "it is too late to cancel job {}, so its write takes effect"
 
 
 def is_change(sql: str) -> bool:
-    """Whether it makes or drops a view or a table."""
+    """Whether it writes a table, a view or a schema."""
     with suppress(QueryError):
         return read_statement(sql).change is not None
     return False
@@ -260,6 +260,8 @@ class Job:
         from foresum.client.verification import Verification
 
         snapshot, compiled = self.snapshot(version), self.compiled()
+        if compiled.job.makes and (compiled.job.edit or compiled.job.unloads):
+            raise Error(f"job {self.id} cannot be recomputed, as it only counts what it wrote")
         if (moves := len(compiled.job.left) - snapshot.moves) > 0:
             is_rehomed = moves <= compiled.job.rehomed  # which also pins the newest synopsis
             why = "its job has moved to newer samples" if is_rehomed else _LEFT
@@ -303,6 +305,7 @@ class Job:
             self._newest = later
         has_moved = manifest.moves > newest.moves
         is_void = manifest.moves - manifest.rehomed > newest.moves
+        is_void = is_void and not (manifest.names == ["rows"] and is_change(self.request.sql))
         for sentence in [MOVED] * is_void + [*manifest.warnings] * (is_first or has_moved):
             # It names the job, as Python shows each text only once.
             warnings.warn(harmless(f"job {self.id}: {sentence}"), stacklevel=2)

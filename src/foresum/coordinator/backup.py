@@ -49,6 +49,7 @@ from foresum.model.messages.backup import (
     LoadBlob,
     LoadRecords,
 )
+from foresum.model.table_files import FOLDERS, Folder
 from foresum.tables import ON_WORKERS
 from foresum.tables.erased import DIGEST, Digests
 from foresum.wire import Handlers
@@ -262,6 +263,8 @@ def _rebased(
         return encode(replace(purge, coordinators=purge.coordinators and members, waits={}))
     if key.startswith(RETIRED):
         return encode(as_restored(decode(value, Retired)))
+    if key.startswith(FOLDERS):
+        return encode(replace(decode(value, Folder), is_restored=True, swept=None))
     if key.startswith(STAGINGS):  # no job goes on with it
         return encode(replace(decode(value, Staging), job="", is_restored=True))
     return value

@@ -66,6 +66,7 @@ from foresum.coordinator.tables.health import Censuses
 from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.upgrade.records import upgrade_records
 from foresum.coordinator.worker_names import Names
+from foresum.coordinator.writes.litter import Litter
 from foresum.folders import with_room
 from foresum.ledger import EtcdMember, Ledger, Mirror, Record, SqliteLedger, keys_under
 from foresum.model.catalog.entry import Entry
@@ -170,7 +171,8 @@ class Coordinator:
         inspector = Inspector(*shared, catalog.synopsis_store)
         cleaning = inspector, self.planners, self._sweep, self._scrub, self._remask
         unlearning = Unlearning(*shared[:2], catalog.traffic, self.ownership)
-        self._cleaner = Cleaner(name, folder, beginning, unlearning, *cleaning)
+        self._litter = Litter(self.store, self.workers, config.limits.kept_files_hours)
+        self._cleaner = Cleaner(name, folder, beginning, unlearning, *cleaning, self._litter)
         self._repair = FileRepair(catalog, shared[0], self.mirror, self.workers, self._is_first_fit)
         repairing = shared[0], self.mirror, self.workers, self._is_first_fit
         self._pack_repair = PackRepair(*repairing)
@@ -251,6 +253,7 @@ class Coordinator:
                 parts.create_task(self.catalog.run(self._pinned_synopses))
                 parts.create_task(self.retention.run())
                 parts.create_task(self._unloads.run(self._is_first_fit))
+                parts.create_task(self._litter.run(self._is_first_fit))
                 parts.create_task(self._cleaner.run())
                 parts.create_task(self._repair.run())
                 parts.create_task(self._pack_repair.run())

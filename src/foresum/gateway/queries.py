@@ -21,7 +21,7 @@ from foresum.model.codec import decode, table_from_bytes
 from foresum.model.job import Progress, Request
 from foresum.model.messages import service
 from foresum.model.messages.api import KEEPALIVE_SECONDS, ChunkList, JobInfo, Outline
-from foresum.model.messages.transactions import CommitTable
+from foresum.model.messages.transactions import CommitSteps
 from foresum.model.snapshot import Manifest
 from foresum.model.sql.parameters import portable
 from foresum.model.table import Table
@@ -58,10 +58,10 @@ class QuerySession:
             ask = service.Submit(self.caller, id, _portable(request), ticket, sent)
             return await self.front.ask(service.RunJob(ask))
 
-    async def commit(self, since: int | None) -> None:
-        """Store the table that the caller's transaction holds."""
+    async def commit(self, id: str, sent: int, series: str, since: dict[str, int]) -> None:
+        """Carry out the steps that the caller's transaction holds."""
         with self.front.ticket(self._is_waiting) as ticket:
-            await self.front.ask(CommitTable(self.caller, ticket, since))
+            await self.front.ask(CommitSteps(self.caller, ticket, id, sent, series, since))
 
     def seeing(self, held: Uncommitted | None) -> "QuerySession":
         return QuerySession(self.front, replace(self.caller, uncommitted=held), self._is_waiting)

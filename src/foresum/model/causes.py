@@ -22,6 +22,7 @@ Cause = Literal[
     "division",
     "read_only",
     "memory",
+    "size",
     "stale",
     "files",
     "denied",
@@ -58,6 +59,8 @@ _BY_PHRASE: dict[str, Cause] = {words: cause for cause, words in DUCKDB_WORDS.it
     "Table with name": "table",
     "Function with name": "function",
     "No function matches": "function",
+    "the answer is larger than the limit": "size",
+    "the rows that this query lists take more": "size",
     "Division by zero": "division",
 }
 """By the first in its message, as DuckDB and SQL's `error()` give only words."""

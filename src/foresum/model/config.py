@@ -39,10 +39,16 @@ class Limits(Struct, frozen=True, forbid_unknown_fields=True):
     query_bytes: int = 64 * 1024
     result_mb: int = 8192
     lookup_mb: int = 256
-    uploaded_tables: int = 256
+    uploaded_tables: int = 4096
     uploaded_tables_per_user: int = 64
     uploaded_mb: int = 8192
     uploaded_mb_per_user: int = 2048
+    written_mb_per_user: int = 1 << 20
+    """Of the tables that are stored as files under `outputs`. Each schema may have as much."""
+    schemas_per_user: int = 16
+    schema_tables: int = 256
+    kept_files_hours: float = 24.0
+    """For so long, the files that such a table no longer has are kept for jobs and restores."""
     running_jobs: int = 2000
     running_jobs_per_user: int = 500
     unready_jobs_per_user: int = 32
@@ -100,6 +106,7 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True):
     audit: Audit = field(default_factory=Audit)
     oidc: Oidc | None = None
     outputs: tuple[Annotated[str, Meta(pattern="^(/|s3://[^/])")], ...] = ()
-    """The folders and S3 prefixes under which `COPY ... TO` may write."""
+    """The folders and S3 prefixes under which `COPY ... TO` may write. The first holds the large
+    tables that statements write."""
     synopsis_store: Annotated[str, Meta(pattern="^(/|s3://[^/])")] | None = None
     """A folder that all workers share, or an S3 prefix, for a lasting copy of every synopsis."""

@@ -38,6 +38,16 @@ class Forecast(Struct, frozen=True):
         return f"SELECT {', '.join(items)}"
 
 
+class FindPruned(Struct, frozen=True):
+    """Asks a planner for the chunks of that table which are proved to hold no row that the job
+    counts. The reply is a `ChunkSet`."""
+
+    is_cancellable = True
+
+    job: Job
+    table: str
+
+
 class Predict(Struct, frozen=True):
     """Asks a planner about a job. The reply is an `Outline` that has only a `forecast`."""
 

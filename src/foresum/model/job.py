@@ -91,6 +91,20 @@ class Pin(Struct, frozen=True):
     follows: bool = False
 
 
+class Edit(Struct, frozen=True):
+    """An INSERT or a DELETE, and its table as it found it."""
+
+    verb: Literal["insert", "delete"]
+    birth: str
+    rows: int
+    """Those that the job's answer is to take the place of."""
+    lookup: str = ""
+    size: int = 0
+    """These two are of the table's blob, unless it has files."""
+    lineage: str = ""
+    """That of the pin whose files a DELETE's answer is to take the place of."""
+
+
 class NewRows(NamedTuple):
     """The table that a job's exact answer is to become."""
 
@@ -99,6 +113,8 @@ class NewRows(NamedTuple):
     caller: Caller
     since: int
     """The ledger's revision at submit. The table must not have been written after it."""
+    edit: Edit | None = None
+    """If the answer is to be only a part of it."""
 
 
 class Loan(Struct, frozen=True):
@@ -190,7 +206,16 @@ class Job(Struct, frozen=True):
     def blobs(self) -> list[str]:
         versions = (blob for pin in self.pins for blob in (pin.table, pin.synopsis))
         blobs = *versions, *self.left, self.whole, *self.lookups.values()
-        return [blob for blob in blobs if blob]
+        return [blob for blob in (*blobs, self.edit and self.edit.lookup) if blob]
+
+    @property
+    def edit(self) -> Edit | None:
+        return self.makes.edit if self.makes else None
+
+    @property
+    def output(self) -> Destination | None:
+        """That of a COPY."""
+        return None if self.makes else self.unloads
 
     def stage(self, number: int, table: str, request: Request, lookups: dict[str, str]) -> "Job":
         """One of its stages, as a job of one large table."""

@@ -202,7 +202,7 @@ REUSE = Shortcut(
     | features("Tolerance.", "relative absolute"),
     unsafe=features("Request.", "deadline max_cost")
     | features("Job.", "makes made_from is_input left rehomed unloads")
-    | features("Destination.", "path partition_by token volume")
+    | features("Destination.", "path partition_by token volume is_table")
     | features("Destination.compression=", "snappy zstd gzip uncompressed"),
     name="reuse",
 )

@@ -4,6 +4,8 @@ Tasks write their files in a hidden staging folder beside the destination. The j
 attempt's files made into a plan, and then writes that plan's name in the ledger. That one commit
 decides. Before it, no row is in the destination, and a job that ends only has its staging deleted.
 After it, the job cannot be cancelled, stopped or moved, and any owner only carries out the plan.
+
+The files of a table stay where they are staged: see `model.table_files`.
 """
 
 import re
@@ -12,6 +14,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from foresum.model import table_files
 from foresum.model.catalog.access import Caller
 from foresum.model.errors import QueryError
 from foresum.model.sql.nesting import types_in
@@ -61,13 +64,19 @@ class Destination(Struct, frozen=True):
     """Drawn at submit. It tells this job's output from any other's."""
     volume: str = ""
     """Set once a folder's staging is open: see `unload.volumes`."""
+    is_table: bool = False
+    """Whether the files are to be a table's. The folder is then its own staging."""
 
     @property
     def staging(self) -> str:
+        if self.is_table:
+            return self.path
         return f"{self.path.rpartition('/')[0]}/.foresum-{self.token}"
 
     def require_fit(self, columns: Sequence[Column]) -> None:
         """Raises `QueryError` unless rows with these columns can be written so."""
+        if self.is_table:
+            return table_files.require_fit(columns)
         names = {column.name.lower() for column in columns}
         if len(names) < len(columns):
             raise QueryError("Each column that COPY writes must have a name of its own.")
@@ -83,6 +92,7 @@ class Destination(Struct, frozen=True):
                     f"COPY of the {min(bad)} in {column.name} is not supported, as Parquet would "
                     "change it. Cast it to VARCHAR."
                 )
+        return None
 
 
 class Staging(Struct, frozen=True):
@@ -162,6 +172,20 @@ class PlaceFiles(Struct, frozen=True):
 
     destination: Destination
     plan: str
+
+
+class AddSnapshot(Struct, frozen=True):
+    """Asks a worker to write the Iceberg metadata of a table's next version, in this staging.
+
+    That changes nothing until an entry names it. The reply is a `table_files.Snapshot`.
+    """
+
+    destination: Destination
+    base: str
+    """The metadata file of the version that it follows, if it does."""
+    added: list[StagedFile]
+    """At least one, if only with no rows."""
+    removed: list[str]
 
 
 class CloseStaging(Struct, frozen=True):

@@ -6,11 +6,12 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from fnmatch import fnmatchcase
 from glob import has_magic
+from importlib.util import find_spec
 from pathlib import Path
 
 from msgspec import DecodeError, json
 
-from foresum.model.errors import Denied, NotFound, QueryError, Refused, Unavailable
+from foresum.model.errors import Denied, NotFound, QueryError, Refused, TableError, Unavailable
 from foresum.model.unload import (
     Allowance,
     CloseStaging,
@@ -47,6 +48,8 @@ def using(destination: Destination) -> Iterator[Store]:
 def open_staging(order: OpenStaging, data: Path) -> str:
     """`data` is the folder that this worker's `workers:` sources are in."""
     _require_allowed(order.destination, order.allowance, data, follows_links=True)
+    if order.destination.is_table and find_spec("pyiceberg") is None:
+        raise TableError("to store a table as files, workers need `pip install 'foresum[iceberg]'`")
     with using(order.destination) as store:
         volume = volume_of(order.destination.path, order.allowance.places)
         store.open()

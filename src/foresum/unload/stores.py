@@ -42,6 +42,9 @@ class Store(Protocol):
     def place(self, plan: str) -> None:
         """Raises `Refused` only if no attempt has put anything in place, or ever can."""
 
+    def sync(self) -> None:
+        """Make the names of the staged files durable."""
+
     def was_placed(self) -> bool:
         """The staging remembers it, as a user may move an output as soon as it is whole."""
 
@@ -62,6 +65,7 @@ class Folder:
 
     def __init__(self, destination: Destination) -> None:
         self._path, self._staging = Path(destination.path), Path(destination.staging)
+        self._is_table = destination.is_table
 
     def success(self) -> bytes:
         return (self._path / SUCCESS).read_bytes()
@@ -75,6 +79,8 @@ class Folder:
                     folder.mkdir()
                     _share(folder, folder.parent.stat())
             self._staging.mkdir(exist_ok=True)
+            if self._is_table:
+                _share(self._staging, self._staging.parent.stat())
             return (self._staging / f"{MADE}{len(missing)}").touch()
         except OSError as error:
             if error.errno == errno.ENOENT and not self._staging.parents[len(missing)].exists():
@@ -86,6 +92,8 @@ class Folder:
 
     def stage(self, file: Path, name: str) -> None:
         shutil.move(file, self._staging / name, shutil.copyfile)
+        if self._is_table:
+            _share(self._staging / name, self._staging.stat())
         _sync(self._staging / name)
 
     def prepare(self, plan: str, paths: dict[str, str], receipt: bytes) -> None:
@@ -97,6 +105,9 @@ class Folder:
         except OSError:
             if not (self._staging / plan).exists():
                 raise
+        self.sync()
+
+    def sync(self) -> None:
         _sync(self._staging)
         for folder in self._staging.parents[: self._made(self._staging) + 1]:
             _sync(folder)
@@ -215,6 +226,9 @@ class Bucket:
         s3.copy(f"{self._staging}/{plan}{SUCCESS}", f"{self._path}/{SUCCESS}")
         s3.put(self._placed, self._token)
         self._keep_if_open(self._placed)
+
+    def sync(self) -> None:
+        pass
 
     def was_placed(self) -> bool:
         return self._is_own(self._placed)

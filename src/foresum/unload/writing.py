@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 from msgspec import json
 
 from foresum.engine import Batches, Engine, literal, quote
+from foresum.model import table_files
 from foresum.model.errors import QueryError
 from foresum.model.sql.nesting import with_types
 from foresum.model.table import Column
@@ -41,7 +42,8 @@ def write_files(
         files, staged = write(engine, sql, tables, columns, destination, Path(scratch)), []
         with using(destination) as store:
             for file, partition in files.items():
-                name, rows = secrets.token_hex(12), pq.read_metadata(file).num_rows
+                name = secrets.token_hex(12) + ".parquet" * destination.is_table
+                rows = pq.read_metadata(file).num_rows
                 staged.append((name, partition, rows, file.stat().st_size))
                 store.stage(file, name)
     return pa.Table.from_struct_array(pa.array(staged, pa.struct(STAGED)))
@@ -78,6 +80,10 @@ def _write_whole(
     scratch: Path,
 ) -> dict[Path, str]:
     options = f"COMPRESSION {destination.compression}, FILE_SIZE_BYTES {FILE_BYTES}"
+    if destination.is_table:
+        noted = literal(json.encode(columns).decode())
+        options += f", KV_METADATA {{{literal(table_files.COLUMNS)}: {noted}}}"
+        columns = [Column(c.name, with_types(c.type, table_files.STORED_AS)) for c in columns]
     folder = scratch / "files"
     engine.execute(_copy(f"({sql})", dict(enumerate(columns, 1)), folder, options), **tables)
     return dict.fromkeys(sorted(folder.glob("data_*.parquet"), key=lambda f: (len(f.name), f)), "")

@@ -4,9 +4,10 @@ import secrets
 
 from msgspec.structs import replace
 
+from foresum.ledger import View
 from foresum.model.catalog.access import Guard
-from foresum.model.catalog.entry import Entry, closed_key
-from foresum.model.codec import encode
+from foresum.model.catalog.entry import Entry, closed_key, former_key
+from foresum.model.codec import decode, encode
 
 
 def guard_after(old: Entry | None, new: Entry, user: str, private: bool) -> Guard:
@@ -21,7 +22,7 @@ def guard_after(old: Entry | None, new: Entry, user: str, private: bool) -> Guar
     was = old.guard
     is_other = old.source != new.source or (old.is_lookup and old.lookup != new.lookup)
     owner = was.owner if was.private else new.uploader or user
-    if is_other and (was.private or (private and old.is_lookup)):
+    if is_other and (was.private or (private and old.is_written)):
         was = replace(was, era=was.era + 1, never_shared=True, is_traced=True)
     return replace(was, owner=owner, private=private, never_shared=was.never_shared and private)
 
@@ -36,3 +37,9 @@ def left_behind(old: Entry | None, new: Entry | None) -> dict[str, bytes]:
     if new and (new.guard.id, new.guard.era) == (old.guard.id, old.guard.era):
         return {}
     return {closed_key(old.name, old.guard): encode(old.guard)}
+
+
+def former_names(view: View, table: str) -> list[str]:
+    """Those under which jobs may have read the rows that it has had."""
+    record = view.get(former_key(table))
+    return decode(record.value, list[str]) if record else []

@@ -31,7 +31,16 @@ from foresum.coordinator.access.job_tables import tables_of
 from foresum.engine import quote
 from foresum.ledger import View, keys_under
 from foresum.model.caching import digest_of
-from foresum.model.catalog.access import EVERYONE, Caller, Grant, Grants, Guard, Seen, Source
+from foresum.model.catalog.access import (
+    EVERYONE,
+    UNCOMMITTED,
+    Caller,
+    Grant,
+    Grants,
+    Guard,
+    Seen,
+    Source,
+)
 from foresum.model.catalog.entry import TABLES, Entry, closed_key, grants_key, key_of
 from foresum.model.catalog.entry import View as StoredView
 from foresum.model.codec import decode
@@ -185,6 +194,7 @@ class Access:
         words = " ".join(token.text for token in tokens if token.kind != "string")
         loans = job.loans if SPELLS_TYPES.search(words) else ()
         sources = seen_in(replace(job, makes=None, stale=(), loans=loans))
+        sources = (seen for seen in sources if seen.guard.id != UNCOMMITTED)  # it shows its own
         return [seen for seen in sources if self._in_force(seen.table, seen.guard).private]
 
     def has_limits(self, caller: Caller) -> bool:

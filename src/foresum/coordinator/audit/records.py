@@ -31,6 +31,7 @@ from foresum.model.messages import service
 from foresum.model.messages.api import Waiver
 from foresum.model.messages.outlook import GetOutlook
 from foresum.model.messages.tokens import CheckToken, RevokeToken
+from foresum.model.sql.change import Change
 from foresum.model.sql.lexing import statements
 
 OPEN = "audit/open/"
@@ -77,7 +78,7 @@ def of_query(caller: Caller, job: Job) -> dict[str, bytes]:
     """For the commit of a job that has been compiled."""
     record = _about(_by(caller, ACTIONS[service.Submit]), job)
     beside = {}
-    if output := job.unloads:  # the token in its `_SUCCESS` then tells which COPY wrote a folder
+    if output := job.output:  # the token in its `_SUCCESS` then tells which COPY wrote a folder
         record = replace(record, id=id_of_copy(output.token), detail=output.path[:MOST_TEXT])
         own = of_output(record.id, [*record.tables, *job.origins], output.path, output.volume)
         beside = {f"{OPEN}{record.id}-{OUTPUT}": encode(replace(own, time=record.time))}
@@ -97,16 +98,20 @@ def id_of_copy(token: str) -> str:
     return token[:ID_LETTERS]
 
 
-def of_statement(caller: Caller, tag: str, table: str, sql: str) -> tuple[tuple[str, bytes], ...]:
-    """For the call by which a statement such as CREATE VIEW writes a table."""
-    record = replace(_by(caller, tag.lower().replace(" ", "_")), tables=(table,))
+def of_statement(caller: Caller, change: Change, sql: str) -> tuple[tuple[str, bytes], ...]:
+    """For the commit by which a statement such as CREATE VIEW takes effect."""
+    record = replace(_by(caller, change.tag.lower().replace(" ", "_")), tables=change.names)
+    if change.kind == "schema":
+        said = {"schema": change.name, "owner": change.to, **dict(change.quota)}
+        record = replace(
+            record, detail=json.encode({k: v for k, v in said.items() if v != ""}).decode()
+        )
     return tuple(as_put(replace(record, sql=masked(sql))).items())
 
 
-def of_made_table(job: Job) -> tuple[tuple[str, bytes], ...]:
+def of_made_table(job: Job, change: Change) -> tuple[tuple[str, bytes], ...]:
     assert job.makes
-    sql = masked(job.request.sql, values=_value_names(job))
-    return of_statement(job.makes.caller, "CREATE TABLE", job.makes.name, sql)
+    return of_statement(job.makes.caller, change, masked(job.request.sql, values=_value_names(job)))
 
 
 def of_cancel_by_key(job: Job) -> dict[str, bytes]:

@@ -3,8 +3,6 @@
 Before each commit the attempt also makes sure that its client is still waiting. The commit expects
 what the ledger held before that check, so it cannot follow anything that the client does after it
 hangs up.
-
-A statement has no receipt. Its write shares one commit with a change to its job, which is as good.
 """
 
 from collections.abc import Awaitable, Callable, Mapping
@@ -14,14 +12,11 @@ from foresum.coordinator.access.guards import left_behind
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.receipts import Call, Receipt
-from foresum.ledger import Change, Mirror, View, fits, require_fit, revision_of
+from foresum.ledger import Change, Mirror, fits, require_fit, revision_of
 from foresum.model.catalog.entry import Entry, key_of
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Error, Fenced, Unavailable, rebuild
 from foresum.model.messages.api import Failure
-
-Rule = Callable[[View], Change | None]
-"""As in `foresum.coordinator.jobs.rules`."""
 
 
 class _Settled(Exception):
@@ -118,31 +113,3 @@ class Attempt:
         await self._require_caller()
         assert change is not None
         return change
-
-
-class JointAttempt(Attempt):
-    """Commits together with what a rule gives, and is settled once that gives nothing."""
-
-    def __init__(
-        self,
-        entries: Entries,
-        mirror: Mirror,
-        call: Call,
-        require_caller: Callable[[], Awaitable[None]],
-        rule: Rule,
-    ) -> None:
-        super().__init__(entries, mirror, call, require_caller)
-        self._rule = rule
-
-    async def _fail(self, error: Error) -> None:
-        await self._admit(Receipt())  # what stood in its way may be its own, earlier commit
-        raise error
-
-    async def _admit(self, receipt: Receipt) -> Change:
-        await self._mirror.sync()
-        view, call = self._mirror.records, self._call
-        if (own := self._rule(view)) is None:
-            raise _Settled(Receipt())
-        turn = receipts.take_turn(view, call), receipts.end_intents(view, call, is_drop=False)
-        await self._require_caller()
-        return receipts.together(own, *turn, Change({}, dict(call.beside)))

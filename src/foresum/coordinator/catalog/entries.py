@@ -88,7 +88,7 @@ class Entries:
         key = key_of(entry.name)
         old, _ = await self.read(entry.name)
         named, recorded = old.blobs if old else set(), await self._recorded(entry.name, put)
-        fence = {**fence, **await self._write_anew(entry.name, entry.blobs | recorded, named)}
+        fence = {**await self._write_anew(entry.name, entry.blobs | recorded, named), **fence}
         expect, put = {key: revision, **fence}, {key: encode(entry), **put}
         done = await self.ledger.commit(expect, put, delete)
         self.changed.set()
@@ -99,10 +99,32 @@ class Entries:
     async def remove(self, name: str, revision: int, beside: Change) -> bool:
         key = key_of(name)
         expect, delete = {key: revision, **beside.expect}, [key, grants_key(name), *beside.delete]
-        expect |= await self._write_anew(name, await self._recorded(name, beside.put), set())
+        expect = (
+            await self._write_anew(name, await self._recorded(name, beside.put), set()) | expect
+        )
         done = await self.ledger.commit(expect, beside.put, delete)
         self.changed.set()
         return done is not None
+
+    async def write_together(self, entries: Mapping[str, Entry | None], change: Change) -> bool:
+        """The change writes or removes them all, and expects each. These replace its values."""
+        expect, put = dict(change.expect), dict(change.put)
+        if not entries:
+            return await self.ledger.commit(*change) is not None
+        (name, first), *others = entries.items()
+        for entry in filter(None, dict(others).values()):
+            old, _ = await self.read(entry.name)
+            expect = (
+                await self._write_anew(entry.name, entry.blobs, old.blobs if old else set())
+                | expect
+            )
+            put[key_of(entry.name)] = encode(entry)
+        revision = expect.pop(key := key_of(name))
+        put.pop(key, None)
+        if first:
+            return await self.write(first, revision, expect, put, change.delete)
+        rest = tuple(each for each in change.delete if each not in (key, grants_key(name)))
+        return await self.remove(name, revision, Change(expect, put, rest))
 
     async def load(self, blob: str | None, kind: type[T]) -> T:
         assert blob is not None

@@ -20,6 +20,9 @@ below the floor is `Refused`, so their removal lets nothing in.
 A CREATE TABLE AS may run for longer than marks are kept. So it is recorded with an intent, which
 every write to that name removes, and it stores its table only if the intent still stands.
 
+An INSERT or a DELETE is an edit. It writes the mark of a refresh, so edits do not shut out each
+other, though a DELETE heeds those that came before its query. Each removes the table's intents.
+
 A statement that takes effect has its job for a receipt. One that is refused has a receipt that only
 attempts from before it are held to, as its job's id may be used again.
 
@@ -122,7 +125,7 @@ def require_turn(view: View, call: Call) -> None:
     written = f"{call.table} has been written since revision {call.since}"
     written = WRITTEN_ELSEWHERE.format(call.table) if call.series else written
     mark = view.get(mark_key(call.table))
-    if call.since < _floor(view):
+    if call.since < floor_of(view):
         if not call.series:
             raise Refused(
                 f"the call is too old to tell whether it has changed {call.table} already"
@@ -131,7 +134,8 @@ def require_turn(view: View, call: Call) -> None:
             raise Fenced(written)
     if mark and call.since < mark.revision and not call.series == mark.value.decode() != "":
         raise Fenced(written)
-    if _heeds_refreshes(call) and call.since < revision_of(view, _refreshed_key(call.table)):
+    last = view.get(_refreshed_key(call.table)) if _heeds_refreshes(call) else None
+    if last and call.since < last.revision and not call.series == last.value.decode() != "":
         raise Fenced(written)
 
 
@@ -145,6 +149,11 @@ def take_turn(view: View, call: Call, is_marked: bool = True) -> Change:
         {mark: revision_of(view, mark), FLOOR: revision_of(view, FLOOR)} | heeded,
         {mark: call.series.encode()} if is_marked else {},
     )
+
+
+def take_turn_to_edit(view: View, call: Call) -> Change:
+    mark = {_refreshed_key(call.table): call.series.encode()}
+    return together(take_turn(view, call, False), Change({}, mark, (intent_key(call.table),)))
 
 
 def end_intents(view: View, call: Call, is_drop: bool) -> Change:
@@ -184,9 +193,9 @@ def expire(view: View, kept: int = KEPT) -> Change | None:
     if len(written) <= kept:
         return None
     oldest = {key: at for at, key in sorted(written)[: min(REMOVED_AT_ONCE, len(written) // 2)]}
-    floor = max(_floor(view), *oldest.values())
+    floor = max(floor_of(view), *oldest.values())
     return Change(oldest | {FLOOR: revision_of(view, FLOOR)}, {FLOOR: encode(floor)}, tuple(oldest))
 
 
-def _floor(view: View) -> int:
+def floor_of(view: View) -> int:
     return decode(view[FLOOR].value, int) if FLOOR in view else 0

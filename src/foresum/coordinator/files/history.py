@@ -68,7 +68,7 @@ class Histories:
 
     async def after_end(self, old: Entry, live: Collection[str]) -> dict[str, bytes]:
         """The record to write as a table is dropped or replaced. A damaged one leaves less."""
-        if not old.table:
+        if not old.table or old.folders:  # whose files the cluster deletes itself
             return {}
         history = await self.read(old.name)
         history = replace(history, sources=sorted({*history.sources, old.source}))

@@ -42,6 +42,7 @@ from foresum.model.job import Job
 from foresum.model.messages.api import Outline
 from foresum.model.snapshot import Answer, Manifest
 from foresum.model.table import Table
+from foresum.model.table_files import ROOT, Folder
 from foresum.model.unload import (
     STAGINGS,
     Allowance,
@@ -57,12 +58,14 @@ from foresum.system import Background
 from foresum.tables.sources.listing import CATALOG
 from foresum.wire import WHILE_ALIVE, Link
 
-__all__ = ["STAGINGS", "Staging", "Unloads", "is_foreign", "outline_of_report"]
+__all__ = ["STAGINGS", "Staging", "Unloads", "is_foreign", "is_held", "outline_of_report"]
 
 SWEEP_SECONDS, SUBMIT_SECONDS = 2.0, 120.0
 """A submit that has not recorded its job after the second of these must begin again."""
 RETRY_SECONDS, CLOSE_SECONDS = 1.0, 120.0
 MOST_WORKERS, FOREIGN_SECONDS = 32, 86_400.0
+HELD_SECONDS = 86_400.0
+"""For so long, the files of a transaction or of a temporary table are kept."""
 REPORT = pa.schema({"path": "string", "files": "int64", "rows": "int64", "bytes": "int64"})
 log = logging.getLogger(__name__)
 
@@ -71,12 +74,22 @@ def outline_of_report() -> Outline:
     return Outline(REPORT.names, [], _cells([]))
 
 
-def is_foreign(staging: Staging, workers: Workers) -> bool:
+def is_foreign(staging: Staging | Folder, workers: Workers) -> bool:
     """Whether it came with the backup of a cluster that may still be writing to it.
 
     A cluster that has one of that one's workers is its successor, and not a second one.
     """
     return staging.is_restored and _folder_ids(workers).isdisjoint(staging.workers)
+
+
+def is_held(staging: Staging, store: JobStore) -> bool:
+    """Whether it has the files of a job that has ended, and that a connection may yet commit."""
+    status = store.jobs.get(staging.job) if staging.destination.is_table else None
+    return bool(status and status.progress.state == "exact" and _is_of(staging, status.job))
+
+
+def _is_of(staging: Staging, job: Job) -> bool:
+    return bool(job.unloads and job.unloads.token == staging.destination.token)
 
 
 def _folder_ids(workers: Workers) -> set[str]:
@@ -92,8 +105,8 @@ class Unloads:
     def __init__(
         self, places: Sequence[str], store: JobStore, blobs: Blobs, access: Access, workers: Workers
     ) -> None:
-        self._places, self._store, self._blobs = list(places), store, blobs
-        self._access, self._workers, self._records = access, workers, store.mirror.records
+        self.places, self._store, self._blobs = list(places), store, blobs
+        self._access, self.workers, self._records = access, workers, store.mirror.records
         self._background = Background()
         self._seen: dict[str, float] = {}
         """By key, when each staging was first seen here, by `time.monotonic`."""
@@ -101,18 +114,23 @@ class Unloads:
 
     async def open(self, job: str, caller: Caller, destination: Destination) -> Destination:
         """Gives it with a token and a volume. Raises if no output may go there."""
-        if not self._places:
+        if not self.places:
             raise Denied(
                 "COPY may write only under the `outputs` of the cluster's configuration, and it "
                 "has none. To write one file on your own machine, use `foresum query --output`"
             )
-        destination = replace(destination, token=secrets.token_hex(12))
-        key, ids = STAGINGS + destination.token, sorted(_folder_ids(self._workers))[:MOST_WORKERS]
+        destination = replace(destination, token=(token := secrets.token_hex(12)))
+        if destination.is_table:  # whose path is as yet its table's folder
+            destination = replace(destination, path=f"{destination.path}/{token}")
+        key, ids = STAGINGS + destination.token, sorted(_folder_ids(self.workers))[:MOST_WORKERS]
         staging = Staging(job, caller, destination, time.time(), workers=tuple(ids))
         put = Change({key: 0}, {key: encode(staging)})
         await self._store.settle(lambda records: None if key in records else put)
         try:
-            volume = await self._make(OpenStaging(destination, await self._allowance()))
+            allowance = (
+                Allowance(self.places, []) if destination.is_table else await self._allowance()
+            )
+            volume = await self._make(OpenStaging(destination, allowance))
         except Error as error:
             if not isinstance(error, Unavailable):
                 await self._forget(key)
@@ -218,7 +236,8 @@ class Unloads:
     def _staging(self, job: Job) -> Staging:
         if (staging := rules.staging_of(self._records, job)) is None:
             raise TableError(
-                "a COPY does not go on after a restore. Unless its output is there, submit it again"
+                "a job that writes files does not go on after a restore. Unless its output is "
+                "there, submit it again"
             )
         return staging
 
@@ -246,7 +265,10 @@ class Unloads:
         if (record := self._records.get(key)) is None:
             return
         staging = decode(record.value, Staging)
-        if is_foreign(staging, self._workers):
+        if staging.destination.is_table:
+            await self._sweep_table(key, staging)
+            return
+        if is_foreign(staging, self.workers):
             if time.monotonic() - self._seen[key] > FOREIGN_SECONDS:
                 await self._forget(key)
             return
@@ -268,6 +290,22 @@ class Unloads:
                 return
         await self.close(staging.destination)
 
+    async def _sweep_table(self, key: str, staging: Staging) -> None:
+        """A commit may take its files until it is disowned, or have taken them since a backup."""
+        status, age = self._store.jobs.get(staging.job), time.monotonic() - self._seen[key]
+        is_running = status and status.progress.state == "running"
+        if is_held(staging, self._store):
+            is_wanted = age < HELD_SECONDS
+        elif status and _is_of(staging, status.job):
+            is_wanted = bool(is_running)
+        else:  # its job may yet be recorded with it, or move to it
+            is_coming = not status and rules.DELETED + staging.job not in self._records
+            is_wanted = bool(staging.job and (is_running or is_coming) and age < SUBMIT_SECONDS)
+        if staging.is_restored:
+            await self._forget(key)
+        elif not is_wanted and await self._store.mirror.commit(rules.disown(self._records, key)):
+            await self.close(staging.destination)
+
     def _follow(self, changes: Mapping[str, Record | None]) -> None:
         for key, record in changes.items():
             if record is None:
@@ -281,16 +319,17 @@ class Unloads:
     async def _allowance(self) -> Allowance:
         records = [record for key, record in self._records.items() if key.startswith(TABLES)]
         entries, sources = [decode(record.value, Entry) for record in records], set[str]()
+        sources |= {f"{place.rstrip('/')}/{ROOT}" for place in self.places}
         for entry in entries:
             if entry.source.startswith(CATALOG) and entry.table:
                 table = await Versions(self._blobs.get).load(entry.table, Table)
                 sources |= {chunk.path.rpartition("/")[0] for chunk in table.chunks}
             elif entry.source:
                 sources.add(entry.source)
-        return Allowance(self._places, sorted(sources))
+        return Allowance(self.places, sorted(sources))
 
     def _links(self) -> list[Link]:
         """To the workers that answer, in a random order."""
-        if not (links := [each.link for each in self._workers.live.values() if each.is_answering]):
+        if not (links := [each.link for each in self.workers.live.values() if each.is_answering]):
             raise Unavailable("no worker is up")
         return random.sample(links, len(links))

@@ -18,11 +18,11 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.attempts import Rule
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.client_liveness import while_wanted
 from foresum.coordinator.jobs.copy_to import Unloads
-from foresum.coordinator.jobs.ddl import Changes, Check, Settle, assume_waiting
+from foresum.coordinator.jobs.ddl import Changes, Check, Rule, Settle, assume_waiting
+from foresum.coordinator.jobs.edits import with_all_rows
 from foresum.coordinator.jobs.failure_detector import FAILOVER_SECONDS, FailureDetector
 from foresum.coordinator.jobs.holds import Answer, Hold, Offer
 from foresum.coordinator.jobs.kept_partials import Keeping
@@ -31,8 +31,10 @@ from foresum.coordinator.jobs.repinning import Told
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.jobs.version_moves import Moves, resumable
 from foresum.coordinator.planners.supervisor import Planner, Planners
+from foresum.coordinator.writes.litter import folder_for
 from foresum.ledger import Change, View
-from foresum.model.catalog.entry import FENCE
+from foresum.model.catalog.access import Caller
+from foresum.model.catalog.entry import FENCE, Entry
 from foresum.model.causes import cause_of
 from foresum.model.codec import decode, encode
 from foresum.model.config import Config, Member
@@ -43,6 +45,7 @@ from foresum.model.errors import (
     JobStopped,
     NeedsRows,
     QueryError,
+    Refused,
     TableError,
     Unavailable,
 )
@@ -57,6 +60,7 @@ from foresum.model.messages.control import (
     Stop,
 )
 from foresum.model.snapshot import Manifest
+from foresum.model.unload import Destination
 from foresum.system import Background
 
 T = TypeVar("T")
@@ -146,7 +150,7 @@ class Ownership:
         self.planners, self._detector = planners, detector
         names = sorted(member.name for member in config.coordinators)
         self._seat = names.index(me.name), len(names)
-        self._spent = 0
+        self._most_mb, self._spent = config.limits.lookup_mb, 0
         """The highest epoch that a planner was given and the ledger may not know of."""
         self.is_due: Callable[[str], bool] = lambda _: True
         """Whether the turn has come of a job that waits for it."""
@@ -236,7 +240,13 @@ class Ownership:
             is_decided = rules.decision(self._store.mirror.records, job)
             if self.moves and manifest.version == 1 and not is_decided:
                 await self._move(owned, self.moves.before_first(job, epoch, owned.began, manifest))
-            if job.unloads and self.unloads:
+            answer = manifest
+            if job.makes and self.changes:
+                if not manifest.exact and (job.edit or job.unloads):  # it would tell of other rows
+                    return
+                if manifest.exact:
+                    manifest = await self._made(owned, self.changes, manifest)
+            elif job.unloads and self.unloads:
                 async with self._failing(owned):
                     commit = partial(self.unloads.commit, job, epoch, manifest)
                     manifest = await self._persist(owned, commit)
@@ -250,9 +260,47 @@ class Ownership:
 
             if manifest.exact and job.makes and self.changes:
                 async with self._failing(owned):
-                    await self._commit(owned, rule, partial(self.changes.keep, job, manifest))
+                    await self._commit(owned, rule, partial(self.changes.keep, job, answer))
             else:
                 await self._commit(owned, rule)
+
+    async def open_table(self, job: str, caller: Caller, table: Entry | None) -> Destination:
+        """A staging for the next files of this table, or for the first of a new one."""
+        if not (self.unloads and self.unloads.places):
+            raise Refused("to store a table as files, the cluster's configuration needs `outputs`")
+        facts = self._store.mirror.records, self.unloads.workers, self.unloads.places[0]
+        return await self.unloads.open(
+            job, caller, Destination(folder_for(*facts, table), is_table=True)
+        )
+
+    async def note_size(self, id: str, size: int) -> None:
+        """A job whose answer is plainly too large for its lookup need not finish it."""
+        owned = self.owned_jobs.get(id)
+        if owned and owned.job.makes and not owned.job.unloads and size > self._most_mb << 20:
+            async with owned.turn, self._failing(owned):
+                await self._enlarge(owned)
+
+    async def _made(self, owned: OwnedJob, changes: Changes, answer: Manifest) -> Manifest:
+        """The snapshot that is to end a statement's job. If it is too large, this raises."""
+        job = owned.job
+        async with self._failing(owned):
+            is_large = partial(changes.contents.is_too_large, job, answer)
+            if not job.unloads and await self._persist(owned, is_large):
+                await self._enlarge(owned)
+            return await self._persist(owned, partial(changes.published, job, answer))
+
+    async def _enlarge(self, owned: OwnedJob) -> None:
+        """Raises `Fenced` once the job is to start again, and write its table as files."""
+        job, most = owned.job, self._most_mb
+        assert job.makes
+        if not (self.moves and self.unloads and self.unloads.places):
+            raise Refused(
+                f"{job.makes.name} is larger than the {most} MB that limits.lookup_mb allows, and "
+                "the cluster has no `outputs` to store it in"
+            )
+        opening = partial(self.open_table, job.id, job.makes.caller, None)
+        writing = replace(with_all_rows(job), unloads=await self._persist(owned, opening))
+        await self._move(owned, self.moves.to_files(writing, owned.epoch))
 
     async def conclude(self, order: Conclude) -> None:
         with suppress(Fenced):
@@ -260,6 +308,9 @@ class Ownership:
             owned.end_hold()
             async with owned.turn:
                 state, message, cause = order.state, order.message, order.cause
+                if cause == "size" and owned.job.makes and not owned.job.unloads:
+                    async with self._failing(owned):
+                        await self._enlarge(owned)
                 if self.moves and order.loss:
                     try:
                         moving = self.moves.after_loss(

@@ -21,9 +21,10 @@ class PageCount:
         self._parts = defaultdict[str, dict[str, int]](dict)
         """By answer."""
 
-    def add(self, page: PutPage) -> None:
+    def add(self, page: PutPage) -> int:
+        """Gives the bytes of its answer so far."""
         if (place := page.place) is None:
-            return
+            return 0
         sizes = self._attempts[place.answer, place.part, place.attempt]
         sizes[len(sizes) if place.number is None else place.number] = max(
             place.size, len(page.data)
@@ -32,3 +33,4 @@ class PageCount:
         parts[place.part] = max(parts.get(place.part, 0), sum(sizes.values()))
         if sum(parts.values()) > self._most_mb << 20:
             raise QueryError(f"the answer is larger than the limit of {self._most_mb} MB")
+        return sum(parts.values())

@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from foresum.coordinator.access import job_tables
+from foresum.coordinator.access.guards import former_names
 from foresum.coordinator.jobs import rules
 from foresum.ledger import View, revision_of
 from foresum.model.catalog.entry import Entry, is_name
@@ -51,7 +52,12 @@ def is_doomed(view: View, job: Job) -> bool:
     names = {*map(str.lower, job_tables.names_of(job)), *job.origins}
     return any(
         not purge.is_cleared
-        and names.intersection((purge.table.lower(), origin_key(purge.table), *QUOTING))
+        and names.intersection((*_marks_of(view, purge.table), *QUOTING))
         and is_earlier(view, purge, job)
         for purge in (purge_of(view, key) for key in view if key.startswith(PURGES))
     )
+
+
+def _marks_of(view: View, table: str) -> list[str]:
+    names = [table.lower(), *former_names(view, table)]
+    return [*names, *map(origin_key, names)]

@@ -19,9 +19,9 @@ from foresum.blobs import Blobs
 from foresum.coordinator.access.rules import given_guard, is_given, seen_in
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.coordinator.jobs.store import JobStore, Status
-from foresum.coordinator.jobs.transactions import Holding
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.tables.service import Catalog
+from foresum.coordinator.writes.drafting import Drafting
 from foresum.model.catalog import information
 from foresum.model.catalog.access import Caller, Seen
 from foresum.model.catalog.entry import Entry, View, is_name
@@ -55,9 +55,14 @@ class Resolved(NamedTuple):
 
 class Resolver:
     def __init__(
-        self, catalog: Catalog, blobs: Blobs, planners: Planners, store: JobStore, holding: Holding
+        self,
+        catalog: Catalog,
+        blobs: Blobs,
+        planners: Planners,
+        store: JobStore,
+        drafting: Drafting,
     ) -> None:
-        self._access, self._store, self._holding = catalog.access, store, holding
+        self._access, self._store, self._drafting = catalog.access, store, drafting
         self._catalog, self._blobs, self._planners = catalog, blobs, planners
         self.providers: dict[str, Provider] = {
             f"information_schema.{name}": partial(self._information, name)
@@ -72,21 +77,22 @@ class Resolver:
             if table_key(name) not in map(table_key, entries):
                 entry = entries[name] = await self.entry(caller, name)
                 due += entry.view.reads if entry.view else ()
-        return await self._spelled(caller, request, entries)
+                require_lasting(caller, name, entry.view.reads if entry.view else ())
+        return await self.spelled(caller, request, entries)
 
     async def respelled(self, old: Resolved, entries: dict[str, Entry]) -> Resolved:
         """For these versions of its tables, to which a refresh may have given other types."""
         if old.columns and await self._types(entries) != old.columns:
             views = {name: e for name, e in entries.items() if e.view}
             entries = entries | {n: replace(e, refresh_problem=None) for n, e in views.items()}
-            return await self._spelled(old.caller, old.written, entries)
+            return await self.spelled(old.caller, old.written, entries)
         return old._replace(entries=entries)
 
-    async def _spelled(
+    async def spelled(
         self, caller: Caller, request: Request, entries: dict[str, Entry]
     ) -> Resolved:
         views = {name: entry.view for name, entry in entries.items() if entry.view}
-        if not views and self.providers.keys().isdisjoint(entries):
+        if not (views or any("." in name for name in entries)):
             return Resolved(request, entries, caller, request, {})
         hidden = {
             name: sorted(await self._catalog.columns.hidden(caller, entry))
@@ -151,15 +157,15 @@ class Resolver:
 
     def require_committed(self, caller: Caller, read: Iterable[str]) -> None:
         """The catalog's rows would not show a transaction's write. Its columns are as ever."""
-        for name in read if caller.uncommitted and caller.uncommitted.has_effect else ():
+        for name in read if caller.uncommitted and caller.uncommitted.lasting else ():
             if name.startswith(("information_schema.", "system.tables")):
                 raise QueryError(
                     f"A query of {name} is not supported after a write. Commit it first"
                 )
 
     async def entry(self, caller: Caller, name: str) -> Entry:
-        if (held := caller.uncommitted) and held.has_effect and held.is_of(name):
-            return await self._holding.entry(caller, held)
+        if caller.uncommitted and (draft := await self._drafting.draft_of(caller, name)):
+            return await self._drafting.to_pin(draft, name)
         if provider := self.providers.get(name):
             jobs = dict(self._store.jobs) if name == JOBS else {}  # one may be deleted meanwhile
             rows = await provider(caller)
@@ -181,12 +187,24 @@ class Resolver:
             for id in rows["id"].to_pylist():
                 yield from seen_in(jobs[id].job) if id in jobs else ()
         elif name == VIEWS:
-            views = map(self._access.entry, rows["table_name"].to_pylist())
+            pairs = zip(
+                rows["table_schema"].to_pylist(), rows["table_name"].to_pylist(), strict=True
+            )
+            views = (self._access.entry(f"{s}.{n}".removeprefix("public.")) for s, n in pairs)
             others = [view.name for view in views if view and view.uploader != caller.user]
             yield from (
                 Seen(entry.name, entry.guard, None) for entry in self._access.beneath(others)
             )
 
     async def _information(self, name: str, caller: Caller) -> pa.Table:
-        listed = await self._catalog.columns.listing(caller)
-        return await asyncio.to_thread(information.relation, name, listed)
+        listed, schemas = await self._drafting.listing(caller), await self._drafting.schemas(caller)
+        return await asyncio.to_thread(information.relation, name, listed, schemas)
+
+
+def require_lasting(caller: Caller, view: str, reads: Iterable[str]) -> None:
+    """The tables beneath a view must be the same on every connection, unless it is temporary."""
+    temporary = caller.uncommitted.temporary if caller.uncommitted else {}
+    for name in reads if view.lower() not in temporary else ():
+        if name.lower() in temporary:
+            why = "is not supported while a temporary table has that name"
+            raise QueryError(f"A view of {name} {why}.")

@@ -255,6 +255,11 @@ def move(view: View, job: Job, epoch: int, version: int, fence: int) -> Change |
     if decision(view, job):
         raise Fenced(f"job {job.id} can only be finished")
     change = _swap(view, job.id, replace(progress, restarts=0))
+    if job.makes and job.unloads:  # which it may only now have been given
+        if staging_of(view, job) is None:
+            raise Fenced("its staging folder has been removed")
+        key = STAGINGS + job.unloads.token
+        change.expect[key] = view[key].revision
     return Change(change.expect | {FENCE: fence}, change.put | {JOB + job.id: encode(job)})
 
 

@@ -8,8 +8,10 @@ import asyncio
 import time
 from collections.abc import Callable, Container, Mapping
 from contextlib import suppress
+from functools import partial
 
 import pyarrow as pa
+from msgspec.structs import replace
 
 from foresum.blobs import Blobs
 from foresum.coordinator.access.job_tables import listed
@@ -29,12 +31,12 @@ from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.jobs.stories import Stories
 from foresum.coordinator.jobs.stranded import Stranded
 from foresum.coordinator.jobs.submitting import Submits
-from foresum.coordinator.jobs.transactions import Holding
 from foresum.coordinator.jobs.version_moves import Moves
 from foresum.coordinator.restoring import own_revision
 from foresum.coordinator.tables.service import Catalog
+from foresum.coordinator.writes.drafting import Drafting
 from foresum.ledger import Change, View
-from foresum.model.catalog.access import Caller
+from foresum.model.catalog.access import Caller, Step
 from foresum.model.catalog.versions import is_root
 from foresum.model.config import Limits
 from foresum.model.errors import Fenced, NotFound, Unavailable
@@ -42,6 +44,7 @@ from foresum.model.job import STAGE_MARK, Progress, Request
 from foresum.model.messages.api import Outline
 from foresum.model.messages.control import PutPage, Story
 from foresum.model.messages.service import Evaluate, Sent, Stowed, Translate, Translation
+from foresum.model.messages.transactions import CommitSteps, TryStep
 from foresum.model.table import Table
 from foresum.wire import WHILE_ALIVE
 
@@ -67,9 +70,9 @@ class Jobs:
         self._limits, self._store, self._blobs = limits, store, blobs
         self._catalog, self._manifests, self._stories = catalog, manifests, stories
         reuse = Reuse(store, manifests, ownership)
-        ownership.changes = changes = Changes(limits, store, blobs, catalog)
-        self._holding = Holding(store, blobs, manifests, catalog, ownership.planners, changes)
-        self.resolver = Resolver(catalog, blobs, ownership.planners, store, self._holding)
+        self.drafting = Drafting(limits, store, manifests, catalog)
+        ownership.changes = self._changes = changes = Changes(store, catalog, self.drafting)
+        self.resolver = Resolver(catalog, blobs, ownership.planners, store, self.drafting)
         parts = catalog, ownership, reuse, admission, named, self.resolver, changes
         self.governor = Governor(limits, store)
         ownership.is_due = self.governor.turns.is_due
@@ -101,9 +104,21 @@ class Jobs:
         sent = sent._replace(since=own_revision(self._store.mirror.records, sent.since))
         return await self._submits.submit(id, caller, request, require_caller, sent, shown)
 
-    async def commit(self, caller: Caller, since: int | None, require_caller: Check) -> None:
-        since = own_revision(self._store.mirror.records, since)
-        await self._holding.commit(caller, since, require_caller)
+    async def try_step(self, ask: TryStep) -> tuple[Step | None, int]:
+        return await self._submits.try_step(ask)
+
+    async def commit(self, ask: CommitSteps, require_caller: Check) -> None:
+        own = partial(own_revision, self._store.mirror.records)
+        since = {name: own(revision) or 0 for name, revision in ask.since.items()}
+        await self._changes.commit(
+            replace(ask, sent=own(ask.sent) or 0, since=since), require_caller
+        )
+
+    async def types_in(self, caller: Caller, table: str) -> dict[str, str]:
+        await self._store.mirror.sync()
+        return await self._catalog.columns.sql_types(
+            caller, await self.resolver.entry(caller, table)
+        )
 
     async def describe(self, caller: Caller, request: Request, is_listed: bool = False) -> Outline:
         return await self._submits.describe(caller, request, is_listed)
@@ -216,12 +231,15 @@ class Jobs:
 
     async def put_page(self, page: PutPage) -> str:
         """Only a recorded, running job may store one, which is what keeps it from the sweep."""
-        page = PutPage(page.job.partition(STAGE_MARK)[0], page.data, page.place)
+        id, is_a_stages, _ = page.job.partition(STAGE_MARK)
+        page = PutPage(id, page.data, page.place)
         if page.job not in self._store.jobs:
             await self._await_record(page.job)
         if page.job not in self._store.running:
             raise Fenced(f"job {page.job} has ended")
-        self._pages.setdefault(page.job, PageCount(self._limits.result_mb)).add(page)
+        size = self._pages.setdefault(page.job, PageCount(self._limits.result_mb)).add(page)
+        if not is_a_stages:
+            await self._ownership.note_size(id, size)
         return await self._blobs.put(page.data, owner_for(page.job), is_page=True)
 
     async def _end(

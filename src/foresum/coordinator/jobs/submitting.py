@@ -27,7 +27,7 @@ from foresum.coordinator.access.rules import is_given
 from foresum.coordinator.access.tokens import REVOKED
 from foresum.coordinator.audit import records
 from foresum.coordinator.catalog.entries import key_of
-from foresum.coordinator.jobs import rules
+from foresum.coordinator.jobs import edits, rules
 from foresum.coordinator.jobs.admission import Admission
 from foresum.coordinator.jobs.client_liveness import while_wanted
 from foresum.coordinator.jobs.copy_to import outline_of_report
@@ -41,14 +41,14 @@ from foresum.coordinator.jobs.pinning import excused, large_of, pin
 from foresum.coordinator.jobs.premises import Premises, Stillness
 from foresum.coordinator.jobs.purged_jobs import origins_of
 from foresum.coordinator.jobs.reading import statement_of
-from foresum.coordinator.jobs.resolving import Resolved, Resolver
+from foresum.coordinator.jobs.resolving import Resolved, Resolver, require_lasting
 from foresum.coordinator.jobs.reuse import Reuse
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.restoring import CLOSED
 from foresum.coordinator.tables.service import Catalog
 from foresum.ledger import revision_of
-from foresum.model.catalog.access import Caller, Guard
-from foresum.model.catalog.entry import FENCE, TABLES, Entry, grants_key, is_name
+from foresum.model.catalog.access import Caller, Guard, Step, Uncommitted
+from foresum.model.catalog.entry import FENCE, TABLES, Entry, View, grants_key, is_name
 from foresum.model.catalog.purge import PURGE_BEGUN
 from foresum.model.config import Limits
 from foresum.model.errors import (
@@ -68,6 +68,8 @@ from foresum.model.forecast import Forecast
 from foresum.model.job import ColumnsByTable, Job, NewRows, Request
 from foresum.model.messages.api import Outline
 from foresum.model.messages.service import Sent, Translate, Translation
+from foresum.model.messages.transactions import TryStep
+from foresum.model.sql import writing
 from foresum.model.sql.statements import Change
 from foresum.model.unload import Destination
 from foresum.sql.syntax.parse import table_key
@@ -108,6 +110,8 @@ class Submission(NamedTuple):
     unloads: Destination | None = None
     shown: Shown | None = None
     """If its caller waits for the answer, so that its record may too."""
+    deleted: tuple[str, str] | None = None
+    """Of a DELETE: its table with any alias, and its condition."""
 
 
 class Submits:
@@ -130,6 +134,7 @@ class Submits:
         self._view, self._named = store.mirror.records, named
         self._resolver, self._changes = resolver, changes
         self._groups, self._turns = governor.groups, governor.turns
+        self._placed, self._errands = changes.drafting.placed, catalog.columns.errands
         self._read = partial(statement_of, catalog.columns.errands)
         self._forecaster = Forecaster(store, ownership.planners)
         self._stillness = Stillness(store.mirror)
@@ -160,6 +165,7 @@ class Submits:
         self._recent_users[caller.user] = None
         with self._in_line():
             if change:
+                submission = submission._replace(change=(change := self._placed(caller, change)))
                 call = await self._changes.call(id, caller, change, written.sql, sent)
                 return await self._settle(
                     submission, Statement(change, caller, call, require_caller)
@@ -259,7 +265,7 @@ class Submits:
         names = await self._ownership.planners.table_names(caller.user, query)
         await self._store.mirror.sync()
         if change:
-            self._changes.require_possible(caller, change)
+            await self._changes.find(caller, change)
         resolved = await self._resolver.resolve(caller, request, names)
         request, entries = resolved.request, resolved.entries
         try:
@@ -303,7 +309,7 @@ class Submits:
         return await planners.least_busy().link.call(ask, Translation, WHILE_ALIVE)
 
     async def _types_in(self, caller: Caller, name: str) -> dict[str, str]:
-        may_differ = caller.uncommitted and caller.uncommitted.has_effect
+        may_differ = caller.uncommitted and caller.uncommitted.steps
         entry = None if is_given(name) or may_differ else self._catalog.access.table(caller, name)
         if entry and (types := await self._catalog.columns.sql_types(caller, entry)):
             return types
@@ -321,6 +327,30 @@ class Submits:
                 raise
         return self._store.jobs[submission.id]
 
+    async def try_step(self, ask: TryStep) -> tuple[Step | None, int]:
+        caller, drafting = ask.caller, self._changes.drafting
+        step = replace(ask.step, change=(change := self._placed(caller, ask.step.change)))
+        await self._store.mirror.sync()
+        if not step.job:
+            if (
+                change.is_temporary
+                and change.verb == "drop"
+                and change.name.lower() in (caller.uncommitted or Uncommitted()).temporary
+            ):
+                return step, 0  # even one that can no longer be read
+            if not (await self._changes.find(caller, change))[0]:
+                return replace(step, view=None), 0
+            if change.has_rows:
+                return None, 0
+        if step.view:
+            view = await self._view_of(caller, ask.rewritten)
+            require_lasting(caller, "", () if change.is_temporary else view.reads)
+            step = replace(step, view=replace(view, sql=step.view.sql, dialect="postgres"))
+        draft = await drafting.draft_for(caller, change, step)
+        if not change.is_temporary:
+            draft.require_room()
+        return step, await drafting.count(step) if step.job else 0
+
     async def _carry_out(self, submission: Submission, statement: Statement) -> Status:
         id, planners = submission.id, self._ownership.planners
         for _ in range(TRIES):
@@ -334,42 +364,97 @@ class Submits:
                         await self._create(left, names)
             if id in self._store.jobs:
                 return self._store.jobs[id]
-        self._changes.is_needed(statement)  # which may know why
+        await self._changes.find_in_turn(statement)  # which may know why
         raise Unavailable(f"job {id} could not be started here")
 
     async def _prepared(self, submission: Submission, statement: Statement) -> Submission:
         """With the query that the statement's job runs, and the way to record it."""
         (change, caller, *_), request, changes = statement, submission.request, self._changes
         done, reads = submission._replace(request=report(change, request)), list[str]()
-        is_needed, unread = changes.is_needed(statement), list[str]()
-        rewritten = caller.uncommitted.rewritten if caller.uncommitted else ""
-        request = replace(request, sql=rewritten or request.sql)
-        if change.verb == "create":
+        (is_needed, table), unread = await changes.find_in_turn(statement), list[str]()
+        if request.sql:
             with suppress(*[] if is_needed else [QueryError]):
                 reads = await self._ownership.planners.table_names(caller.user, request.sql)
                 unread = await self._resolver.unread(caller, request.sql, reads)
-        named = list(filter(is_name, reads + unread))
-        done = done._replace(unread=(*named, *self._under_views(caller, named)))
-        if not is_needed:
-            return done._replace(settle=partial(changes.record_idle, statement))
-        if change.tag == "CREATE TABLE":
-            return submission._replace(
-                unread=tuple(unread),
-                request=replace(request, stop_when_ready=False),
-                makes=NewRows(change.name, change.replaces, caller, 0),
-                settle=partial(changes.record_intent, statement),
-            )
-        view = None
-        if change.verb == "create":
+        if is_needed and change.has_rows:
+            return await self._writing(submission._replace(unread=tuple(unread)), statement, table)
+        named, view = list(filter(is_name, reads + unread)), None
+        if is_needed and change.tag == "CREATE VIEW":
             async with while_wanted(submission.require_caller):
-                outline = await self.describe(caller, Request(request.sql))
-            view = await changes.view_of(caller.user, request.sql, reads, unread, outline)
-            if rewritten:
-                view = replace(view, sql=submission.request.sql, dialect="postgres")
-            below = [e.view for e in self._catalog.access.beneath(named) if e.view]
-            if any(PIVOT.search(each.sql) for each in (view, *below)):
-                view = replace(view, columns={})  # their names may be values, which a purge erases
+                view = await self._view_of(caller, request.sql)
+        done = done._replace(unread=(*named, *self._under_views(caller, named)))
         return done._replace(settle=partial(changes.apply, statement, view))
+
+    async def _view_of(self, caller: Caller, sql: str) -> View:
+        reads = await self._ownership.planners.table_names(caller.user, sql)
+        unread = await self._resolver.unread(caller, sql, reads)
+        outline = await self.describe(caller, Request(sql))
+        view = await self._changes.view_of(caller.user, sql, reads, unread, outline)
+        beneath = self._catalog.access.beneath(filter(is_name, reads + unread))
+        if any(PIVOT.search(each.sql) for each in (view, *(e.view for e in beneath if e.view))):
+            return replace(view, columns={})  # their names may be values, which a purge erases
+        return view
+
+    async def _writing(
+        self, submission: Submission, statement: Statement, table: Entry | None
+    ) -> Submission:
+        """That of a statement whose job gives rows, for this table if there is one already."""
+        (change, caller, *_), request = statement, submission.request
+        held = replace(caller, uncommitted=caller.uncommitted and Uncommitted())
+        makes, deleted = NewRows(change.name, change.replaces, held, 0), None
+        if table and change.is_edit:
+            types = await self._catalog.columns.all_types(table)
+            edits.require_editable(table, types)
+            makes = makes._replace(edit=edits.edit_of(change, table))
+        if change.verb == "insert":
+            request = await self._inserting(caller, request, change, types)
+        elif change.verb == "delete":
+            deleted = await self._errands.run(caller.user, edits.deletion_of, request.sql)
+            request = replace(request, sql="SELECT * FROM {} WHERE {} IS NOT TRUE".format(*deleted))
+        unloads = None
+        if change.is_iceberg or (table and table.folders):
+            own = table if change.is_edit else None
+            unloads = await self._ownership.open_table(submission.id, held, own)
+        return submission._replace(
+            request=replace(request, stop_when_ready=False),
+            makes=makes,
+            settle=partial(self._changes.record_turn, statement, table),
+            unloads=unloads,
+            deleted=deleted,
+        )
+
+    async def _inserting(
+        self, caller: Caller, request: Request, change: Change, types: dict[str, str]
+    ) -> Request:
+        listed = writing.listed_types(change, types)
+        sql = await self._errands.run(
+            caller.user, edits.cast_values, request.sql, [*listed.values()]
+        )
+        edits.require_fit(await self._outline(caller, replace(request, sql=sql)), listed)
+        return replace(request, sql=edits.inserted(sql, listed, types))
+
+    async def _deleting(self, submission: Submission, job: Job, entries: dict[str, Entry]) -> Job:
+        """A condition that reads the table must see all of it."""
+        assert submission.change
+        assert submission.deleted
+        (source, condition), caller = submission.deleted, submission.caller
+        planners, key = self._ownership.planners, key_of(submission.change.name)
+        table = next(entry for name, entry in entries.items() if key_of(name) == key)
+        if (
+            submission.makes
+            and submission.makes.edit
+            and table.birth != submission.makes.edit.birth
+        ):
+            raise Fenced(f"{table.name} has been replaced")
+        if bool(table.table) != bool(submission.unloads):
+            raise Fenced(f"{table.name} has just become too large for a lookup")
+        names = await planners.tables_mentioned(caller.user, f"SELECT {condition}")
+        names += (name for entry in entries.values() if entry.view for name in entry.view.reads)
+        matching = None
+        if table.table and key not in map(key_of, names):
+            counting = replace(job.request, sql=f"SELECT count(*) FROM {source} WHERE {condition}")
+            matching = (await self._resolver.spelled(caller, counting, entries)).request
+        return await edits.narrowed(self._catalog, planners, job, table, matching)
 
     def _under_views(self, caller: Caller, names: list[str]) -> list[str]:
         """The other tables whose values a text may quote, if its user could have read them."""
@@ -522,11 +607,18 @@ class Submits:
     ) -> Job:
         """A statement's job is private, as its text may tell of private tables."""
         id, caller, request, _, _, written, change, makes, _, unread, unloads, *_ = submission
+        if submission.deleted and change:
+            own = {n: e for n, e in entries.items() if key_of(n) == key_of(change.name)}
+            entries = entries | {name: edits.by_the_file(entry) for name, entry in own.items()}
+        elif makes and makes.edit and makes.edit.lookup and makes.edit.lookup not in self._named:
+            await self._catalog.entries.write_out(makes.edit.lookup)
         job = await self._pinned(id, caller, request, entries, bool(makes))
         if with_rows and job.whole is None:
             job = replace(job, whole="")
         if change and not makes:
-            guards = dict.fromkeys((change.name, *unread), Guard(id, caller.user, private=True))
+            guards = dict.fromkeys(
+                (*(change.names or [change.name]), *unread), Guard(id, caller.user, private=True)
+            )
             job = replace(job, guards=guards, visible={name.lower(): () for name in unread})
         elif unread:
             for entry in (named := self._catalog.access.beneath(unread)):
@@ -538,7 +630,8 @@ class Submits:
             made = {name.lower(): e.made_from for name, e in entries.items() if e.made_from}
             job = replace(job, made_from=made)
         job = replace(job, unloads=unloads) if unloads else job
-        return job if written == request else replace(job, written=written, makes=makes)
+        job = job if written == request else replace(job, written=written, makes=makes)
+        return await self._deleting(submission, job, entries) if submission.deleted else job
 
     async def _pinned(
         self,

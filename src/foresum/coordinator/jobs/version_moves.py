@@ -176,6 +176,13 @@ class Moves:
         await self._commit(uncounted, [repinned.table], epoch, fence, is_rehomed=True)
         return True
 
+    async def to_files(self, writing: Job, epoch: int) -> bool:
+        """For a job whose answer has proved too large for a lookup. It keeps its versions."""
+        await self._commit(
+            replace(writing, route=None), [writing.table], epoch, await self._fence()
+        )
+        return True
+
     async def _freshen(self, job: Job, epoch: int, began: float, needs_no_file: bool) -> bool:
         """At its deadline, it has the stale answer."""
         with suppress(JobStopped, TableError):

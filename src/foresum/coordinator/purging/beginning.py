@@ -13,6 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from foresum.coordinator.access import job_tables
+from foresum.coordinator.access.guards import former_names
 from foresum.coordinator.access.rules import Access
 from foresum.coordinator.audit.archive import Archive
 from foresum.coordinator.catalog.attempts import Attempt
@@ -166,6 +167,7 @@ class Beginning:
 
     async def jobs_on(self, *tables: str) -> list[Job]:
         """With those that may be, as the version that would name their table is lost for good."""
+        tables += tuple(n for t in tables for n in former_names(self.store.mirror.records, t))
         jobs, wanted = [job for job, _ in self.store.jobs.values()], set(map(str.lower, tables))
         for job in jobs:
             with suppress(NotFound):

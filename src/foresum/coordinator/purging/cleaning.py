@@ -20,7 +20,7 @@ from pathlib import Path
 from foresum.coordinator.access import job_tables
 from foresum.coordinator.files.remedies import in_brief
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.copy_to import STAGINGS, Staging, is_foreign
+from foresum.coordinator.jobs.copy_to import STAGINGS, Staging, is_foreign, is_held
 from foresum.coordinator.jobs.purged_jobs import AUDIT, QUOTING, is_earlier, purge_of
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.purging import clearing, erasing, granted, replicas
@@ -29,6 +29,7 @@ from foresum.coordinator.purging.inspecting import Inspector, Tell
 from foresum.coordinator.purging.unlearning import Unlearning
 from foresum.coordinator.restoring import CLOSED, LEDGER_ID
 from foresum.coordinator.tables.service import ROSTER
+from foresum.coordinator.writes.litter import Litter
 from foresum.ledger import BARRIERS, revision_of
 from foresum.model.catalog.entry import FENCE, key_of
 from foresum.model.catalog.purge import PURGE_CLEARED, PURGES, Purge, origin_key
@@ -57,6 +58,7 @@ class Cleaner:
     """Removes from its ledger's files all that it has not held since a purge's revision."""
     remask: Callable[[], Awaitable[None]]
     """Takes from the audit log what may be values."""
+    litter: Litter
     purges: dict[str, Purge] = field(default_factory=dict)
     """By key."""
 
@@ -203,6 +205,8 @@ class Cleaner:
             tell(f"{self.name} has a query whose temporary files are older than the purge")
             await self._outlast_spills()
             await self._outlast_stagings(tell)
+            tell("the files that a purged table no longer has are being deleted")
+            await self.litter.purge({p.table.lower() for p in purges.values() if p.coordinators})
             workers = list(self.inspector.workers.live)
             await self.inspector.await_clean(workers, tell)  # of its own builds
             await self.sweep()  # of copies that were on their way
@@ -231,6 +235,8 @@ class Cleaner:
             while record := self._view.get(key):
                 staging, workers = decode(record.value, Staging), self.inspector.workers
                 if staging.job in self._store.running or is_foreign(staging, workers):
+                    break
+                if is_held(staging, self._store):
                     break
                 tell("the hidden folder of a COPY that has ended is yet to be removed")
                 log.debug("a purge waits for %s", staging.destination.staging)

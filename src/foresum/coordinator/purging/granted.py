@@ -12,6 +12,7 @@ from foresum.model.catalog.access import Grants
 from foresum.model.catalog.entry import TABLES, Entry, grants_key, key_of
 from foresum.model.codec import decode, encode, table_from_bytes
 from foresum.model.errors import Unavailable
+from foresum.model.table import Table
 
 NO_COLUMN = [""]
 """An empty list would say that a view's maker had all of the table."""
@@ -24,9 +25,11 @@ async def forget_lost_columns(
     view = store.mirror.records
     revision, columns = revision_of(view, key := key_of(name)), set[str]()
     entry = decode(view[key].value, Entry) if revision else None
-    if (entry and not (entry.is_lookup and entry.lookup)) or not _trimmed(view, name, columns):
+    if (entry and (entry.view or not entry.is_written)) or not _trimmed(view, name, columns):
         return
-    if entry and entry.lookup:
+    if entry and entry.table:
+        columns = {c.name for c in (await blobs.versions.load(entry.table, Table)).layout.columns}
+    elif entry and entry.lookup:
         rows = await asyncio.to_thread(table_from_bytes, await blobs.get(entry.lookup))
         columns = set(rows.column_names)
     elif not (archive and name.lower() in await archive.ever_made()):

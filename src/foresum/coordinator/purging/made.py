@@ -9,6 +9,7 @@ from collections.abc import Iterable, Set
 
 from msgspec.structs import replace
 
+from foresum.coordinator.access.guards import former_names
 from foresum.coordinator.jobs.purged_jobs import QUOTING, purge_of
 from foresum.ledger import Change, View
 from foresum.model.catalog.entry import TABLES, Entry
@@ -38,11 +39,15 @@ def at_first(
     """The `unknown` tables were made from who knows what."""
     made = {job.makes.name.lower() for job in jobs if job.makes}
     found = set(remaining(view, last, is_followed=True) if last else ())
+    former = set(map(origin_key, former_names(view, purge.table)))
     for entry in _kept_rows(view):
         sources = {source.table for source in entry.made_from}
         is_told = entry.name.lower() in made or purge.table.lower() in sources
         suspects = {entry.name.lower()} if entry.origins is None and is_told else unknown
-        if _has_old_rows(entry, purge, suspects):
+        is_of_former = entry.name.lower() != purge.table.lower() and former & {
+            *(entry.origins or ())
+        }
+        if is_of_former or _has_old_rows(entry, purge, suspects):
             found.add(entry.name)
     return tuple(sorted(found))
 
@@ -78,7 +83,7 @@ def _since(purge: Purge, name: str) -> float:
 
 def _kept_rows(view: View) -> list[Entry]:
     entries = (decode(view[key].value, Entry) for key in view if key.startswith(TABLES))
-    return [entry for entry in entries if entry.is_lookup and not entry.view]
+    return [entry for entry in entries if entry.is_written and not entry.view]
 
 
 def _has_old_rows(entry: Entry, purge: Purge, suspects: Set[str] = frozenset()) -> bool:

@@ -15,6 +15,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from foresum.coordinator.access.guards import former_names
 from foresum.coordinator.audit.archive import Archive, Copied
 from foresum.coordinator.audit.records import id_of_copy
 from foresum.coordinator.files.listings import WITNESSES
@@ -56,9 +57,9 @@ class Outputs:
 
         Its jobs include those on tables that were made from it, and have been dropped.
         """
-        copies, written = await self.archive.copies(), [j.unloads for j in jobs if j.unloads]
+        copies, written = await self.archive.copies(), [j.output for j in jobs if j.output]
         paths = {output.path for output in written}.union(last.outputs if last else ())
-        names = purge.table.lower(), *QUOTING
+        names = purge.table.lower(), *former_names(self.store.mirror.records, purge.table), *QUOTING
         sources = {*names, *map(origin_key, names)}
         ids = {c.id for c in copies if c.table in sources}
         ids |= {id_of_copy(output.token) for output in written}
@@ -69,7 +70,7 @@ class Outputs:
 
     async def note_late(self, purge: Purge, jobs: Iterable[Job]) -> None:
         """Name the folders of its jobs that were recorded while it began, before those go."""
-        if not (written := [job.unloads for job in jobs if job.unloads]):
+        if not (written := [job.output for job in jobs if job.output]):
             return
         ids = await self.archive.suspects(purge, await self.archive.copies())
         paths = {output.path for output in written if id_of_copy(output.token) not in ids}

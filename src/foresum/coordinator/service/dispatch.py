@@ -61,7 +61,7 @@ from foresum.model.messages.service import (
     UsersAsk,
 )
 from foresum.model.messages.tokens import CheckToken, RevokeToken
-from foresum.model.messages.transactions import CommitTable
+from foresum.model.messages.transactions import CommitSteps
 from foresum.model.sql.statements import opens_a_write
 from foresum.wire import WHILE_ALIVE, Handlers, Link
 
@@ -69,7 +69,7 @@ TOKEN_SECONDS = 2.0
 """No token is trusted by a mirror that may be further behind than this."""
 WITHOUT_QUORUM = GetPool, CheckToken, GetOwnSettings
 """These tell nothing of tables or jobs, and are needed most when there is no quorum."""
-WRITES = TableWrite, CommitTable, CancelJob, DeleteJob, DrainWorker, SetGroup
+WRITES = TableWrite, CommitSteps, CancelJob, DeleteJob, DrainWorker, SetGroup
 
 
 class Visit(NamedTuple):

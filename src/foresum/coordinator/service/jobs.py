@@ -22,7 +22,7 @@ from foresum.model.job import Job, Progress, Request
 from foresum.model.messages import service
 from foresum.model.messages.api import JobInfo
 from foresum.model.messages.control import Story
-from foresum.model.messages.transactions import CommitTable
+from foresum.model.messages.transactions import CommitSteps, GetTypes, ListSchemas, TryStep
 from foresum.model.sql.statements import opens_a_write
 
 log = logging.getLogger(__name__)
@@ -34,7 +34,11 @@ class JobAnswers:
         self.answers: Answers = {
             **Cancels().answers,
             service.Submit: self._submit,
-            CommitTable: self._commit,
+            CommitSteps: self._commit,
+            TryStep: lambda _, ask: jobs.try_step(ask),
+            GetTypes: lambda _, ask: jobs.types_in(ask.caller, ask.table),
+            ListSchemas: lambda _, ask: jobs.drafting.schemas(ask.caller),
+            service.ListColumns: lambda _, ask: jobs.drafting.listing(ask.caller),
             service.DescribeQuery: lambda _, ask: jobs.describe(ask.caller, ask.request),
             service.Evaluate: lambda _, ask: jobs.evaluate(ask),
             service.Translate: lambda _, ask: jobs.translate(ask),
@@ -68,8 +72,8 @@ class JobAnswers:
     async def _cancel_by_key(self, _: Visit, ask: service.CancelByKey) -> None:
         await self._jobs.cancel_all(service.label_of(ask.key) + ask.rest)
 
-    async def _commit(self, visit: Visit, ask: CommitTable) -> None:
-        await self._jobs.commit(ask.caller, ask.since, partial(visit.require_caller, ask.ticket))
+    async def _commit(self, visit: Visit, ask: CommitSteps) -> None:
+        await self._jobs.commit(ask, partial(visit.require_caller, ask.ticket))
 
     async def _list(self, _: Visit, ask: service.ListJobs) -> list[JobInfo]:
         words = ask.search.casefold().split()

@@ -54,6 +54,7 @@ class PurgeAnswers:
         files = await self.cleaner.beginning.unseen_files(purge)
         strays = await stray_folders(pool.workers, pool.store.mirror.records, purge.strays)
         strays += tuple(await self.cleaner.inspector.synopsis_store.former())
+        strays += self.cleaner.litter.foreign(name)
         originals = () if working else await self.cleaner.beginning.old_originals(name)
         left = tables, files, strays, tuple(sorted(purge.outputs)), originals
         return PurgeInfo(*facts, working, absent, tuple(sorted(waits)), *left)

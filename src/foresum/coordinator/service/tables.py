@@ -31,7 +31,6 @@ class TableAnswers:
         self._mirror, self._visible = mirror, catalog.columns.visible
         self.answers: Answers = {
             service.ListTables: self._list,
-            service.ListColumns: self._list_columns,
             service.GetTable: self._get,
             service.GetColumns: self._columns,
             service.AwaitSamples: self._await_samples,
@@ -54,10 +53,6 @@ class TableAnswers:
 
     async def _columns(self, _: Visit, ask: service.GetColumns) -> dict[str, str]:
         return await self._visible(ask.caller, self._access.table(ask.caller, ask.name))
-
-    async def _list_columns(self, _: Visit, ask: service.ListColumns) -> list[service.TableColumns]:
-        await self._mirror.sync()
-        return await self._catalog.columns.listing(ask.caller)
 
     async def _await_samples(self, visit: Visit, ask: service.AwaitSamples) -> TableInfo | None:
         with suppress(TimeoutError):

@@ -23,10 +23,10 @@ from msgspec.structs import replace as changed
 
 from foresum.blobs import Blobs, blob_id
 from foresum.coordinator.access import job_tables
-from foresum.coordinator.access.guards import guard_after
-from foresum.coordinator.access.rules import Access, made_from, may_change
-from foresum.coordinator.catalog import receipts
-from foresum.coordinator.catalog.attempts import Attempt, JointAttempt, Rule
+from foresum.coordinator.access.guards import former_names, guard_after
+from foresum.coordinator.access.rules import Access, may_change
+from foresum.coordinator.catalog import quotas, receipts
+from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.columns import Columns
 from foresum.coordinator.catalog.entries import OWNER, TABLES, Entries
 from foresum.coordinator.catalog.renames import with_renames
@@ -45,14 +45,14 @@ from foresum.coordinator.synopses.store import SynopsisStore
 from foresum.coordinator.synopses.traffic import Traffic
 from foresum.coordinator.synopses.upkeep import CLAIMS, Upkeep
 from foresum.coordinator.tables.announcing import Announcer
-from foresum.coordinator.tables.definitions import Definitions
 from foresum.coordinator.tables.first_surveys import FirstSurveys
 from foresum.coordinator.tables.health import build_state, count_short_shards
 from foresum.coordinator.upgrade.tables import Upgrades
 from foresum.ledger import Ledger, Mirror, Record
 from foresum.model.catalog.access import Caller, Grant, Grants
-from foresum.model.catalog.entry import Entry, grants_key
+from foresum.model.catalog.entry import Entry, closed_key, grants_key
 from foresum.model.catalog.purge import PURGES, Purge
+from foresum.model.catalog.schemas import SCHEMAS, Schema, key_above
 from foresum.model.codec import decode, encode
 from foresum.model.config import Config
 from foresum.model.errors import Fenced, NotFound, Refused, TableError, Unavailable
@@ -66,8 +66,6 @@ from foresum.tables import ON_WORKERS, replicas, settle
 from foresum.tables.safety import Safety
 
 ROSTER = "catalog/workers"
-UPLOADS = "catalog/uploads"
-"""Rewritten by each upload that adds to a total, so that uploads that race cannot pass a limit."""
 TICK_SECONDS = 0.5
 CATCH_UP_SECONDS = 10.0
 """Catching up costs a commit, so most ticks take the mirror as it stands."""
@@ -106,12 +104,15 @@ class Catalog:
         self.following = Following(
             self._entries, looker, self.refresher, lookups, seats, self.upgrades
         )
-        self.definitions = Definitions(self._entries, self.access, self._admit_upload)
         self.announcer = Announcer(self._entries, mirror.records, self.refresher, self._safety)
         self._first_surveys = FirstSurveys[Entry](ledger)
         self._roster: set[str] = set()
         self._fenced: TTLCache[tuple[str, int], Surveyed] = TTLCache(*KEPT_SURVEYS)
         """For the next attempt at each add, or frequent refreshes would starve a slow one."""
+
+    @property
+    def entries(self) -> Entries:
+        return self._entries
 
     async def get(self, name: str) -> Entry:
         return (await self._entries.require(name))[0]
@@ -121,14 +122,10 @@ class Catalog:
         await job_tables.learn(self._entries.blobs, (job for job, _ in jobs))
 
     def attempt(
-        self,
-        call: receipts.Call,
-        require_caller: Callable[[], Awaitable[None]],
-        rule: Rule | None = None,
+        self, call: receipts.Call, require_caller: Callable[[], Awaitable[None]]
     ) -> Attempt:
-        """What each of the writes below is given. With a `rule`, both take effect or neither."""
-        parts = self._entries, self._mirror, call, require_caller
-        return JointAttempt(*parts, rule) if rule else Attempt(*parts)
+        """What each of the writes below is given."""
+        return Attempt(self._entries, self._mirror, call, require_caller)
 
     async def add(
         self, attempt: Attempt, name: str, asked: NewTable, caller: Caller
@@ -245,6 +242,9 @@ class Catalog:
                 claims = {CLAIMS + old.lineage: b""} if old.samples else {}  # fences its build
                 synopsis = old.synopsis if new.samples else None
                 new = changed(new, synopsis=synopsis, sampled=False, built=0, reviewed=None)
+            if guard.private and not old.guard.private:  # which closes its jobs under any name
+                former = former_names(self._mirror.records, name)
+                claims |= {closed_key(each, old.guard): encode(guard) for each in former}
             return await attempt.commit(new, revision, beside=claims)
 
         return await attempt.run(step)
@@ -308,7 +308,6 @@ class Catalog:
         replace: bool,
         caller: Caller,
         private: bool | None = None,
-        maker: Job | None = None,
     ) -> Entry | None:
         """Keep uploaded rows, for queries to join to. An analyst may replace only their own.
 
@@ -317,8 +316,7 @@ class Catalog:
         data, rows = stored
         blob = await asyncio.to_thread(blob_id, data, OWNER)
         entry = Entry(name=name, lookup=blob, rows=rows, size=len(data), uploader=caller.user)
-        entry = changed(entry, is_retyped=True, origins=maker.origins if maker else None)
-        entry = changed(entry, kinds=caller.uncommitted.kinds if caller.uncommitted else ())
+        entry = changed(entry, is_retyped=True, kinds=(), birth=secrets.token_hex(8))
 
         async def step() -> None:
             old, revision = await self._entries.read(name)
@@ -331,27 +329,18 @@ class Catalog:
             is_repeated = old and old.is_lookup and not replace
             if old and is_repeated and await self.following.for_job(old, is_joined=False) != old:
                 return await step()  # an earlier release's, as it would now be stored
-            counted = await self._admit_upload(old, caller.user, entry.size)
+            counted = await self._admit_upload(old, entry, caller)
             if old and not replace:
                 is_same = old.is_lookup and old.lookup == entry.lookup
                 if not is_same or private not in (None, old.guard.private):
                     raise _taken(old)
                 return await attempt.commit(old, revision)
             is_private = (not caller.is_everyone) if private is None else private
-            old = None if caller.has_dropped(name) else old
             guard = guard_after(old, entry, caller.user, is_private)
             new = changed(entry, version=old.version + 1 if old else 1, guard=guard)
             beside = (
                 await self.refresher.histories.after_end(old, self._workers.live) if old else {}
             )
-            if maker and old and old.guard.id == guard.id:
-                await self._mirror.reach(revision)  # which shows the grants as they then stood
-                sources, grants = self.access.grants_to_keep(old, maker)
-                new = changed(new, made_from=sources)
-                beside[grants_key(name)] = encode(Grants.of(guard.id, grants))
-            elif maker:
-                sources = made_from(name, maker, self.access.private_sources(maker))
-                new = changed(new, made_from=sources)
             with self._entries.drafted(blob, data):
                 return await attempt.commit(new, revision, None, counted, beside)
 
@@ -461,28 +450,17 @@ class Catalog:
                     await self._ledger.commit(*change)
                     await self._mirror.sync()
 
-    async def _admit_upload(self, old: Entry | None, user: str, size: int = 0) -> dict[str, int]:
+    async def _admit_upload(self, old: Entry | None, new: Entry, caller: Caller) -> dict[str, int]:
         """Refuse an upload that would pass a limit. Gives what its commit must be `rewriting`."""
-        replaced = old if old and old.is_lookup else None
-        if replaced and size <= replaced.size:
+        if old and old.is_lookup and new.size <= old.size:
             return {}
-        record, limits = await self._ledger.get(UPLOADS), self._limits
-        uploads = [entry for entry in await self._entries.all() if entry.is_lookup]
-        others = [entry for entry in uploads if not (replaced and entry.name == replaced.name)]
-        own = [entry for entry in others if entry.uploader == user]
-        for who, scope, entries in ("there are", "", others), (f"{user} has", "_per_user", own):
-            most, most_mb = (getattr(limits, f"uploaded_{of}{scope}") for of in ("tables", "mb"))
-            if not replaced and len(entries) >= most:
-                raise Refused(
-                    f"{who} {len(entries)} uploaded tables, and limits.uploaded_tables{scope} "
-                    f"allows {most}: drop or replace one"
-                )
-            if size and (held := sum(entry.size for entry in entries)) + size > most_mb << 20:
-                raise Refused(
-                    f"{who} {held / 2**20:.1f} MB of uploads besides these {size / 2**20:.1f}, "
-                    f"and limits.uploaded_mb{scope} allows {most_mb}: drop one"
-                )
-        return {UPLOADS: record.revision if record else 0}
+        record, stored = await self._ledger.get(quotas.UPLOADS), await self._entries.all()
+        listed = await self._ledger.list(SCHEMAS)
+        schemas = {key: decode(each.value, Schema) for key, each in listed.items()}
+        if old is None:
+            quotas.require_owner(caller, schemas.get(key_above(new.name)))
+        quotas.require_room(self._limits, schemas, stored, [old] if old else [], [new])
+        return {quotas.UPLOADS: record.revision if record else 0}
 
     async def _replaced(self, old: Entry | None, source: str) -> Table | None:
         """The table that one over this source is to replace, unless that would lose files."""

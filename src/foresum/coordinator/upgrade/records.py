@@ -4,8 +4,8 @@ clients are let in. Each does nothing once it has been done, so none needs a sta
 from functools import partial
 
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.ddl import old_intent
 from foresum.coordinator.jobs.store import JobStore
+from foresum.coordinator.writes.drafting import old_intent
 from foresum.ledger import Change, View
 
 ABANDONED = "cluster/restoring"

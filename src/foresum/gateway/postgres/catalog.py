@@ -14,9 +14,11 @@ import pyarrow as pa
 from foresum.gateway.postgres import types
 from foresum.gateway.postgres.settings import VERSION, SessionSettings
 from foresum.model.catalog import information
+from foresum.model.catalog.schemas import Schema
 from foresum.model.messages.service import TableColumns
 from foresum.model.sql.lexing import STORED, Token, literal, spell
 from foresum.model.sql.parameters import Parameter, Typed
+from foresum.model.sql.writing import DATABASE, PUBLIC, TEMPORARY
 
 EMPTY = {
     "pg_am": "oid# amname amtype",
@@ -26,6 +28,7 @@ EMPTY = {
     "conrelid# contypid# conindid# conparentid# confrelid# confupdtype confdeltype confmatchtype "
     "conislocal? connoinherit? conkey* confkey* conbin",
     "pg_cursors": "name statement",
+    "pg_depend": "classid# objid# objsubid# refclassid# refobjid# refobjsubid# deptype",
     "pg_description": "objoid# classoid# objsubid# description",
     "pg_enum": "oid# enumtypid# enumsortorder# enumlabel",
     "pg_sequence": "seqrelid# seqtypid# seqstart# seqincrement# seqmax# seqmin# "
@@ -71,6 +74,7 @@ BEFORE_TABLE = {"from", "table", "join", ",", "("}
 CLAUSES = "select", "values", "where", "group", "having", "window", "qualify", "order", "limit"
 USERS = {"current_user", "session_user", "current_role"}
 RENAMED = {"json_build_object": "json_object", "json_agg": "json_group_array"}
+BUILT_IN = {"pg_catalog": 11, PUBLIC: 2200, "information_schema": 13000}
 FIRST_OID = 16_384
 
 
@@ -90,6 +94,7 @@ SETUP = "\n".join(_setup())
 
 def reads_catalog(tokens: list[Token]) -> bool:
     """Only a name in the place of a table counts. A column or an alias may have any name."""
+    tokens = _without_database(tokens)
     names, is_from = [token.name for token in tokens], [False]
     words = [token.name if token.kind != "quoted" else "" for token in tokens]
     for at, word in enumerate(words):
@@ -107,27 +112,40 @@ def reads_catalog(tokens: list[Token]) -> bool:
 
 
 def relations(
-    sql: str, tables: list[TableColumns], settings: SessionSettings, user: str, pid: int
+    sql: str,
+    tables: list[TableColumns],
+    schemas: list[Schema],
+    settings: SessionSettings,
+    user: str,
+    pid: int,
 ) -> dict[str, pa.Table]:
     """What the views rest on. A table keeps its oid for as long as no other's name collides."""
     columns, taken = [], set[int]()
-    for table in tables:
-        oid = FIRST_OID + zlib.crc32(table.name.lower().encode()) % 2**30
+
+    def oid_of(name: str) -> int:
+        oid = FIRST_OID + zlib.crc32(name.lower().encode()) % 2**30
         while oid in taken:
             oid += 1
         taken.add(oid)
+        return oid
+
+    spaces = dict(BUILT_IN)
+    spaces |= {TEMPORARY: 13001} if any(table.schema == TEMPORARY for table in tables) else {}
+    spaces |= {schema.name: oid_of(f"{schema.name}.") for schema in schemas}
+    for table in tables:
+        key = f"{table.schema}.{table.name}".lower().removeprefix(f"{PUBLIC}.")
+        own = oid_of(key), table.name, key, spaces.get(table.schema), table.schema
         for number, (name, kind) in enumerate(table.columns.items(), 1):
             facts = name, number, types.column_oid(kind), types.modifier_of(kind)
-            columns.append(
-                (oid, table.name, table.name.lower(), table.rows, table.size, table.view, *facts)
-            )
+            columns.append((*own, table.rows, table.size, table.view, *facts))
     rows = [dict(zip(_COLUMNS.names, column, strict=True)) for column in columns]
     shown = pa.table({"name": list(settings.values), "setting": list(settings.values.values())})
     given = {"_columns": pa.Table.from_pylist(rows, _COLUMNS), "_types": _TYPES, "_settings": shown}
+    given["_schemas"] = pa.table({"oid": list(spaces.values()), "nspname": list(spaces)})
     given["_caller"] = pa.table({"name": [user], "_pid": pa.array([pid], pa.int32())})
     for name in information.COLUMNS:
         if (spelled := f"information_schema_{name}") in sql:
-            given[spelled] = information.relation(name, tables, _spelling)
+            given[spelled] = information.relation(name, tables, schemas, _spelling)
     return given
 
 
@@ -137,7 +155,8 @@ def _spelling(ours: str) -> tuple[str, str]:
 
 
 _COLUMNS = pa.schema(
-    {"relid": pa.int64(), "relname": pa.string(), "_key": pa.string(), "reltuples": pa.float64()}
+    {"relid": pa.int64(), "relname": pa.string(), "_key": pa.string()}
+    | {"relnamespace": pa.int64(), "_schema": pa.string(), "reltuples": pa.float64()}
     | {"size": pa.int64(), "_view": pa.string(), "attname": pa.string(), "attnum": pa.int16()}
     | {"atttypid": pa.int64(), "atttypmod": pa.int32()}
 )
@@ -172,21 +191,37 @@ def respell(tokens: list[Token], params: Sequence[Parameter], user: str) -> str:
 
 
 def unqualified(tokens: list[Token]) -> list[Token]:
-    """Every table is in `public`, and all else in `pg_catalog`, so those names say nothing.
+    """Without the names that say nothing: the database, `pg_catalog` and `public`.
 
-    But `public.x` is left alone unless `x` is read as a table, as it could be a struct's field.
+    But `public.x` is left alone unless `x` is read as a table, as it could be a struct's field, or
+    if another schema's `x` could be taken for it.
     """
+    tokens = _without_database(tokens)
     names = [token.name for token in tokens]
-    reads = [[word, "public", "."] for word in ("from", "join", "copy")]
+    reads = [[word, PUBLIC, "."] for word in ("from", "join", "copy", "using")]
     tables = {name for at, name in enumerate(names) if names[max(at - 3, 0) : at] in reads}
+    shared = {
+        c for a, b, c in zip(names, names[1:], names[2:], strict=False) if b == "." and a != PUBLIC
+    }
     kept: list[Token] = []
-    for token in tokens:
+    for at, token in enumerate(tokens):
         schema = kept[-2].name if len(kept) > 1 and kept[-1].text == "." else ""
-        if schema == "pg_catalog" or (schema == "public" and token.name in tables):
-            mark = STORED * (schema == "public" and "with" in names)
+        is_doubtful = token.name in shared and names[at + 1 : at + 2] == ["."]
+        if schema == "pg_catalog" or (
+            schema == PUBLIC and token.name in tables and not is_doubtful
+        ):
+            mark = STORED * (schema == PUBLIC and "with" in names)
             token = token._replace(before=(kept[-2].before or " ") + mark)
             del kept[-2:]
         kept.append(token)
+    return kept
+
+
+def _without_database(tokens: list[Token]) -> list[Token]:
+    names, kept = [token.name for token in tokens], list(tokens)
+    for at in reversed([at for at, name in enumerate(names) if name == DATABASE]):
+        if names[at + 1 : at + 4] in ([".", schema, "."] for schema in BUILT_IN):
+            kept[at : at + 3] = [tokens[at + 2]._replace(before=tokens[at].before)]
     return kept
 
 

@@ -11,12 +11,12 @@ CREATE TYPE regnamespace AS VARCHAR;
 
 CREATE VIEW pg_namespace AS
 SELECT *, 10 AS nspowner, NULL::TEXT[] AS nspacl
-FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (13000, 'information_schema')) n(oid, nspname);
+FROM _schemas;
 
 CREATE VIEW pg_class AS
-SELECT relid AS oid, relname, 2200 AS relnamespace, 0 AS reltype, 0 AS reloftype, 10 AS relowner,
+SELECT relid AS oid, relname, any_value(relnamespace) AS relnamespace, any_value(_schema) AS _schema, 0 AS reltype, 0 AS reloftype, 10 AS relowner,
     0 AS relam, 0 AS reltablespace, 0 AS relpages, reltuples, 0 AS reltoastrelid,
-    false AS relhasindex, false AS relisshared, 'p' AS relpersistence,
+    false AS relhasindex, false AS relisshared, if(any_value(_schema) = 'pg_temp', 't', 'p') AS relpersistence,
     if(any_value(_view) = '', 'r', 'v') AS relkind, any_value(_view) AS _view,
     count(*)::SMALLINT AS relnatts, 0::SMALLINT AS relchecks, false AS relhasrules,
     false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
@@ -44,13 +44,13 @@ SELECT * EXCLUDE (spelling), 11 AS typnamespace, 10 AS typowner, 'b' AS typtype,
 FROM _types;
 
 CREATE VIEW pg_tables AS
-SELECT 'public' AS schemaname, relname AS tablename, 'foresum' AS tableowner,
+SELECT _schema AS schemaname, relname AS tablename, 'foresum' AS tableowner,
     NULL::TEXT AS tablespace, false AS hasindexes, false AS hasrules, false AS hastriggers,
     false AS rowsecurity
 FROM pg_class WHERE relkind = 'r';
 
 CREATE VIEW pg_views AS
-SELECT 'public' AS schemaname, relname AS viewname, 'foresum' AS viewowner, _view AS definition
+SELECT _schema AS schemaname, relname AS viewname, 'foresum' AS viewowner, _view AS definition
 FROM pg_class WHERE relkind = 'v';
 
 CREATE VIEW pg_database AS
@@ -76,7 +76,12 @@ CREATE MACRO format_type(type_id, modifier) AS
         ELSE '' END;
 CREATE MACRO to_regclass(relation) AS (
     SELECT any_value(relid) FROM _columns AS _c
-    WHERE _c._key = lower(replace(regexp_replace(relation::TEXT, '^"?public"?\.', ''), '"', '')));
+    WHERE lower(replace(regexp_replace(relation::TEXT, '^"?public"?\.', ''), '"', ''))
+        IN (_c._key, regexp_replace(_c._key, '^pg_temp\.', '')));
+CREATE OR REPLACE MACRO pg_table_is_visible(relation) AS
+    relation IN (SELECT _c.relid FROM _columns AS _c WHERE _c._schema IN ('public', 'pg_temp'));
+CREATE OR REPLACE MACRO pg_my_temp_schema() AS
+    (SELECT coalesce(max(_n.oid), 0) FROM _schemas AS _n WHERE _n.nspname = 'pg_temp');
 CREATE MACRO to_regtype(type_name) AS (
     SELECT any_value(_oid) FROM _types AS _t WHERE type_name::TEXT IN (_t._name, _t.spelling));
 CREATE MACRO pg_table_size(relation) AS (

@@ -51,7 +51,7 @@ from foresum.gateway.postgres.portals import (
     portal_of,
 )
 from foresum.gateway.postgres.settings import SessionSettings
-from foresum.gateway.postgres.statements import ResultSet, StatementRunner, change_in, is_query
+from foresum.gateway.postgres.statements import ResultSet, StatementRunner, change_of, is_query
 from foresum.gateway.postgres.transaction import Transaction, ends_transaction
 from foresum.gateway.postgres.types import Argument
 from foresum.gateway.queries import STALL_SECONDS, WRITE_BYTES, QuerySession
@@ -389,7 +389,7 @@ class Conversation:
 
     async def _carry_out(self, tokens: list[Token], params: list[Argument]) -> str:
         transaction = self._transaction
-        if change := await aside(len(tokens), change_in, tokens):
+        if change := await aside(len(tokens), change_of, tokens):
             transaction.require_writable(change.tag)
             tag, warnings = await self._runner.write(change, tokens, params)
             self._warn(warnings)

@@ -27,6 +27,7 @@ STATES: dict[Cause, str] = {
     "division": "22012",
     "read_only": "25006",
     "memory": "53200",
+    "size": "42000",
     "stale": "55000",
     "files": "58030",
     "denied": "42501",

@@ -14,7 +14,6 @@ from typing import TypeVar
 
 from foresum.gateway.postgres.messages import SqlError
 from foresum.gateway.postgres.settings import SessionSettings
-from foresum.gateway.postgres.writes import Write
 from foresum.gateway.queries import QuerySession
 from foresum.model.causes import JobFailed
 from foresum.model.codec import decode
@@ -93,15 +92,9 @@ class Outcomes:
             self._tidying = self._chores.start(self._abandon(session, id))
             raise
 
-    async def commit(self, session: QuerySession, write: Write, since: int) -> None:
-        if write.effect.job:  # whose intent has stood since `write.since`
-            older = since if since < write.since else None
-            return await _settled(lambda: session.commit(older), COMMIT_UNKNOWN)
-        id, sent = self._new_id(), Sent(since, series=self.label)
-        await _settled(lambda: session.submit(id, write.request, sent), COMMIT_UNKNOWN)
-        with suppress(Error):  # it took effect as its job was recorded
-            await _answer(session, id)
-        return None
+    async def commit(self, session: QuerySession, sent: int, since: dict[str, int]) -> None:
+        id = self._new_id()
+        await _settled(lambda: session.commit(id, sent, self.label, since), COMMIT_UNKNOWN)
 
     async def unload(
         self, session: QuerySession, request: Request, deadline: float | None

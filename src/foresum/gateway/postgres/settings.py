@@ -196,7 +196,7 @@ def _check(values: dict[str, str], name: str) -> None:
         elif name.endswith("_read_only") and values[name].lower() not in TRUTHS:
             raise ValueError("it is on or off")
         elif name == "search_path" and "public" not in re.split(r'[\s,"]+', values[name].lower()):
-            raise ValueError("it must have public, which is the only schema")
+            raise ValueError("it must have public, where every name without a schema is")
         if name.startswith(OURS):
             _request(values, "")
             words = CHOICES.get(name.removeprefix(OURS))

@@ -4,8 +4,17 @@ A job gives its exact answer. With an error target it gives its first ready one 
 same columns whether or not that answer happened to be exact.
 """
 
+import re
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Container, Mapping, Sequence
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Container,
+    Iterable,
+    Mapping,
+    Sequence,
+)
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import NamedTuple, cast
@@ -31,9 +40,9 @@ from foresum.gateway.postgres.outcomes import STATEMENT_UNKNOWN, Outcomes, Stopp
 from foresum.gateway.postgres.settings import SessionSettings, setting_named
 from foresum.gateway.postgres.transaction import Transaction
 from foresum.gateway.postgres.types import Argument
-from foresum.gateway.postgres.writes import Write
 from foresum.gateway.queries import QuerySession
-from foresum.model.catalog.access import Uncommitted
+from foresum.model.catalog.access import Step
+from foresum.model.catalog.view import View
 from foresum.model.causes import JobFailed
 from foresum.model.errors import (
     Denied,
@@ -49,12 +58,13 @@ from foresum.model.job import Request
 from foresum.model.messages.service import (
     Evaluate,
     GetRevision,
-    GetTable,
     ListColumns,
     Translate,
     Translation,
 )
+from foresum.model.messages.transactions import GetTypes, ListSchemas, TryStep
 from foresum.model.snapshot import Manifest
+from foresum.model.sql import writing
 from foresum.model.sql.digits import require_digits
 from foresum.model.sql.lexing import Token, spell, statements
 from foresum.model.sql.parameters import Parameter, portable
@@ -89,6 +99,12 @@ class ResultSet(NamedTuple):
 
 def is_query(tokens: list[Token]) -> bool:
     return bool(tokens) and tokens[0].name in QUERIES | ALWAYS_JOBS
+
+
+def change_of(tokens: list[Token]) -> Change | None:
+    """Raises if it is a write that is not supported."""
+    is_write = tokens[0].kind == "word" and tokens[0].name in writing.FORMS
+    return read_statement(spell(tokens)).change if is_write else None
 
 
 def change_in(tokens: list[Token]) -> Change | None:
@@ -141,8 +157,8 @@ class StatementRunner:
 
     @property
     def _session(self) -> QuerySession:
-        held = self._transaction.write
-        return self._plain.seeing(held.effect) if held else self._plain
+        held = self._transaction.writes.held
+        return self._plain.seeing(held) if held.steps else self._plain
 
     async def describe(self, tokens: list[Token], arguments: list[Argument]) -> list[Heading]:
         async with self._outcomes.stoppable():
@@ -151,7 +167,7 @@ class StatementRunner:
 
     async def parameter_types(self, tokens: list[Token], oids: list[int]) -> list[int]:
         """With a type for each that is open."""
-        query = await aside(len(tokens), _query_if_any, tokens)
+        query = await aside(len(tokens), _query_if_any, await self._with_cast_values(tokens))
         if isinstance(declare := fetching_in(tokens), Declare):
             query = declare.query
         examples = list(map(types.example_of, oids))
@@ -172,45 +188,46 @@ class StatementRunner:
         self, change: Change, tokens: list[Token], arguments: list[Argument], tries: int = 1
     ) -> tuple[str, Sequence[str]]:
         """Add to what the transaction is to commit. Gives the statement's tag and its warnings."""
-        async with self._renewing(change.name), self._outcomes.stoppable():
-            write, written, meant = await self._write(change, tokens, arguments)
-            is_outdated = False
-            effect, tag, warnings = write.effect, change.tag, tuple(meant.warnings)
-            session = self._plain.seeing(effect)
-            may_be_idle = change.verb == "create" and change.is_lenient and not effect.drops
-            if may_be_idle or tag != "CREATE TABLE":
-                await self._check(write.request, session)
-            if may_be_idle and not change.replaces and await self._exists(change.name):
-                # It is committed all the same, which shuts out an older DROP.
-                tag = "CREATE TABLE AS" if tag == "CREATE TABLE" else tag
-            elif change.verb == "drop":
-                effect = replace(effect, drops=True)
-            elif change.kind == "view":
-                effect = replace(effect, view=(await _read(written)).query)
-                await self._check(Request(effect.rewritten), self._plain.seeing(effect))
-            else:
-                made = await self._outcomes.answer(session, write.request, write.since)
-                effect = replace(effect, job=made.job)
-                tag, warnings = f"SELECT {made.num_rows}", (*made.warnings, *warnings)
+        before = self._transaction.writes
+        if change.verb != "drop":
+            before.require_room()
+        session, is_outdated = self._plain.seeing(before.held), False
+        async with self._renewing(change.names), self._outcomes.stoppable():
+            written, request, meant = await self._translated(change, tokens, arguments)
+            since, warnings = await self._dates_of(change), tuple(meant.warnings)
+            asked, step, rows = Step(change, kinds=tuple(meant.kinds.items())), None, 0
+            if change.tag == "CREATE VIEW":
+                asked = Step(change, view=View((await _read(written)).query, (), {}))
+            if change.is_lenient or not change.has_rows:
+                await self._check(request, session)
+                ask = TryStep(session.caller, asked, meant.sql)
+                step, rows = await patiently(lambda: session.front.ask(ask))
+            if step is None:
+                date = None if change.verb == "insert" else since[change.name.lower()]
+                made = await self._outcomes.answer(session, request, date)
+                ask = TryStep(session.caller, replace(asked, job=made.job))
+                step, rows = await patiently(lambda: session.front.ask(ask))
+                warnings = (*made.warnings, *warnings)
                 is_outdated = not await self._holds(written, meant, change.kind)
         if is_outdated:  # its rows have not been stored
             if tries >= TRANSLATIONS:
                 raise SqlError("40001", CHANGING)
             return await self.write(change, tokens, arguments, tries + 1)
-        self._transaction.write = write._replace(effect=effect, answered=time.monotonic())
-        return tag, warnings
+        assert step is not None
+        since = {} if step.change.is_temporary else since
+        self._transaction.writes = before.after(step, since, time.monotonic())
+        return _tag_of(step, tokens, rows), warnings
 
     async def unload(
         self, tokens: list[Token], arguments: list[Argument]
     ) -> tuple[str, Sequence[str]]:
         """Write files at once, as Postgres does. Gives the statement's tag and its warnings."""
-        if held := self._transaction.write:
-            raise writes.unseen(held)
+        self._transaction.writes.require_committed()
         async with self._outcomes.stoppable() as deadline:
             params = await self._settled(await aside(len(tokens), _query_in, tokens), arguments)
             tokens = await self._with_user(tokens, params, _query_in)
             request, meant = await self._meant_afresh(asked := await self._request(tokens, params))
-        manifest = await self._outcomes.unload(self._plain, request, deadline)
+        manifest = await self._outcomes.unload(self._session, request, deadline)
         is_outdated = False
         with suppress(Error):  # its files stand
             is_outdated = not await self._holds(asked, meant)
@@ -221,62 +238,58 @@ class StatementRunner:
         return f"COPY {rows}", (*manifest.warnings, *meant.warnings)
 
     async def commit(self, sent_after: float) -> None:
-        """Unless it was sent after the reply to its write, both may have been held up together."""
-        if (write := self._transaction.write) is None:
+        if not (held := self._transaction.writes).held.lasting:
             return
+        sent, fences = await patiently(self._revision), held.fences(self.dates, sent_after)
         self._outcomes.require_wanted()
-        name, since = write.change.name, write.since
-        if sent_after < write.answered:
-            since = min(since, self.dates.of(name))
-        effect = None if write.change.verb == "drop" else replace(write.effect, view="")
-        async with self._renewing(name):
-            await self._outcomes.commit(self._plain.seeing(effect), write, since)
+        async with self._renewing(held.since):
+            await self._outcomes.commit(self._session, sent, fences)
 
-    async def _write(
+    async def _translated(
         self, change: Change, tokens: list[Token], arguments: list[Argument]
-    ) -> tuple[Write, Request, Translation]:
-        """Its effect is yet only the DROP that came before it, if one did."""
-        held = self._transaction.write
-        joined = writes.following(held, change) if held else change
+    ) -> tuple[Request, Request, Translation]:
+        """The statement as it was written, and as its job is to be sent."""
+        tokens = await self._with_cast_values(tokens)
         params = await self._settled(await aside(len(tokens), _query_in, tokens), arguments)
         written, tokens = tokens, await self._with_user(tokens, params, _query_in)
         if tokens != written and change.tag == "CREATE VIEW":
             raise SqlError(UNSUPPORTED, "a view cannot ask who its user is")
         asked = await self._request(tokens, params)
         request, meant = await self._meant(asked, makes=change.kind)
-        is_view = change.tag == "CREATE VIEW"
-        request = asked if is_view else request  # it is translated whenever it is read
-        sql = request.sql if joined == change else joined.spelled("")
-        if held:
-            since = held.since
-        elif self._transaction.is_block:
-            since = await patiently(self._revision)
-        else:
-            since = self.dates.of(change.name)
-        kinds = tuple(meant.kinds.items())
-        effect = Uncommitted(change.name, bool(held and held.effect.drops), kinds=kinds)
-        effect = replace(effect, rewritten=meant.sql) if is_view else effect
-        request = replace(request, sql=sql, stop_when_ready=False)
-        return Write(joined, request, effect, since), asked, meant
+        return asked, replace(request, stop_when_ready=False), meant
+
+    async def _with_cast_values(self, tokens: list[Token]) -> list[Token]:
+        """An INSERT's, so that they get Postgres's casts, and its parameters get types."""
+        if not tokens or tokens[0].name != "insert":
+            return tokens
+        statement, session = await _read(Request(spell(tokens))), self._session
+        assert statement.change
+        ask = GetTypes(session.caller, statement.change.name)
+        types = await patiently(lambda: session.front.ask(ask))
+        return await aside(len(tokens), _cast_values, statement, types)
+
+    async def _dates_of(self, change: Change) -> dict[str, int]:
+        known = self._transaction.writes.since
+        names = [name.lower() for name in change.names]
+        if self._transaction.is_block and not known.keys() >= {*names}:
+            now = await patiently(self._revision)
+            return {name: known.get(name, now) for name in names}
+        return {name: known.get(name, self.dates.of(name)) for name in names}
 
     @asynccontextmanager
-    async def _renewing(self, name: str) -> AsyncIterator[None]:
+    async def _renewing(self, names: Iterable[str]) -> AsyncIterator[None]:
         """A write that is sent after this refusal comes after what caused it."""
         try:
             yield
         except Fenced:
             with suppress(Unavailable):
-                self.dates.renew(name, await self._revision())
+                revision = await self._revision()
+                for name in names:
+                    self.dates.renew(name, revision)
             raise
 
     async def _revision(self) -> int:
         return await self._plain.front.ask(GetRevision(self._plain.caller))
-
-    async def _exists(self, name: str) -> bool:
-        with suppress(NotFound):
-            await patiently(lambda: self._plain.front.ask(GetTable(self._plain.caller, name)))
-            return True
-        return False
 
     async def _settled(self, tokens: list[Token], arguments: list[Argument]) -> list[Parameter]:
         compile = partial(self._route, tokens, as_job=self._describe_job)
@@ -361,7 +374,7 @@ class StatementRunner:
         params: list[Parameter],
         query_in: Callable[[list[Token]], list[Token]] = list,
     ) -> list[Token]:
-        front, caller = self._plain.front, self._plain.caller
+        front, caller = self._plain.front, self._session.caller
         if not await aside(len(tokens), users.places, tokens):
             return tokens
         try:
@@ -374,8 +387,20 @@ class StatementRunner:
         return tokens
 
     async def _request(self, tokens: list[Token], params: list[Parameter]) -> Request:
+        self._transaction.writes.require_unshadowed(tokens)
+        await self._require_plain_path()
         sql = await aside(len(tokens), _respelled, tokens)
         return replace(self._settings.request(sql), params=params or None)
+
+    async def _require_plain_path(self) -> None:
+        """Postgres would look for a bare name in those schemas too."""
+        front, caller = self._session.front, self._session.caller
+        path = self._settings.get("search_path").replace("$user", caller.user).lower()
+        if others := set(re.split(r'[\s,"]+', path)) - {"", *catalog.BUILT_IN}:
+            for schema in await patiently(lambda: front.ask(ListSchemas(caller))):
+                if schema.name.lower() in others:
+                    why = f"a search_path with {schema.name} is not supported"
+                    raise SqlError(UNSUPPORTED, f"{why}. Write each table's schema before its name")
 
     async def _evaluation(self, tokens: list[Token], params: list[Parameter]) -> Evaluate:
         front, caller, settings = self._session.front, self._session.caller, self._settings
@@ -383,12 +408,11 @@ class StatementRunner:
         needs_tables = (
             await aside(len(tokens), catalog.reads_catalog, tokens) or "to_regclass" in sql
         )
-        if needs_tables and (held := self._transaction.write):
-            raise writes.unseen(held)
+        schemas = await patiently(lambda: front.ask(ListSchemas(caller))) if needs_tables else []
         tables = await patiently(lambda: front.ask(ListColumns(caller))) if needs_tables else []
         count = sum(len(table.columns) for table in tables)
         who = caller.user, activity.pid_of(self._outcomes.label)
-        relations = await aside(count, catalog.relations, sql, tables, settings, *who)
+        relations = await aside(count, catalog.relations, sql, tables, schemas, settings, *who)
         lister = self._plain if activity.VIEW in sql.lower() else None
         relations["_running"] = await patiently(lambda: activity.running(lister))
         return Evaluate(caller, sql, settings.get("timezone"), catalog.SETUP, relations)
@@ -467,6 +491,22 @@ class StatementRunner:
         warnings = (*manifest.warnings, *meant.warnings)
         result = ResultSet(shape.headings(kinds), pieces, warnings, require_access)
         return _with_numerics(result._replace(notice=notice_of(manifest)), meant.numerics)
+
+
+def _cast_values(insert: Statement, types: Mapping[str, str]) -> list[Token]:
+    assert insert.change
+    listed = list(writing.listed_types(insert.change, types).values())
+    return statements(insert.spelled(writing.with_cast_values(insert.query, listed)))[0]
+
+
+def _tag_of(step: Step, tokens: list[Token], rows: int) -> str:
+    change = step.change
+    if change.is_edit:
+        tags = {"insert": f"INSERT 0 {rows}", "delete": f"DELETE {rows}"}
+        return tags.get(tokens[0].name, "TRUNCATE TABLE")
+    if change.tag == "CREATE TABLE" and not change.is_blank:
+        return f"SELECT {rows}" if step.job else "CREATE TABLE AS"
+    return change.tag
 
 
 def _with_numerics(result: ResultSet, names: Container[str]) -> ResultSet:

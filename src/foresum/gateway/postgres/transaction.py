@@ -1,6 +1,6 @@
 """Transactions, and the other commands that change only the connection.
 
-Every statement reads the tables as they are when it begins. A transaction holds its write until it
+Every statement reads the tables as they are when it begins. A transaction holds its writes until it
 commits: see `writes`. It also scopes `SET`, may forbid writes, and after an error refuses all
 statements until it is rolled back. Outside BEGIN, the statements up to the next `Sync` or the end
 of a simple query are one implicit transaction, as in Postgres.
@@ -11,11 +11,12 @@ from typing import NamedTuple
 
 from foresum.gateway.postgres.messages import UNSUPPORTED, SqlError
 from foresum.gateway.postgres.settings import SessionSettings, setting_named
-from foresum.gateway.postgres.writes import Write
+from foresum.gateway.postgres.writes import Writes
+from foresum.model.catalog.access import Uncommitted
 from foresum.model.sql.lexing import Token, spell
 
-WRITES = {"insert", "update", "delete", "merge", "create", "drop", "alter", "truncate", "grant"}
-ONLY_WRITES = "the only writes are CREATE VIEW, CREATE TABLE AS, and DROP of either"
+WRITES = {"update", "merge", "grant"}
+ONLY_WRITES = "the only writes are CREATE, DROP, INSERT, DELETE, TRUNCATE and ALTER ... RENAME"
 ENDINGS = {"commit", "end", "rollback", "abort"}
 FAILED = "current transaction is aborted, commands ignored until end of transaction block"
 READ_ONLY, BY_DEFAULT = "transaction_read_only", "default_transaction_read_only"
@@ -48,20 +49,19 @@ class Savepoint(NamedTuple):
     """None for the start of the transaction."""
     values: dict[str, str]
     hidden: dict[str, str]
-    write: Write | None
+    writes: Writes
 
 
 class Transaction:
     def __init__(self, settings: SessionSettings) -> None:
-        self._settings = settings
+        self._settings, self.writes = settings, Writes()
         self._start()
 
     def _start(self) -> None:
         self.is_block = self._has_failed = False
         self._hidden: dict[str, str] = {}
         """What `SET LOCAL` has hidden. It is replaced and never changed."""
-        self.write: Write | None = None
-        """What is to be done when it commits."""
+        self.writes = self.writes.ended()
         self._savepoints = [self._savepoint(None)]
         self._set(READ_ONLY, self._settings.get(BY_DEFAULT), is_local=True)
 
@@ -84,7 +84,7 @@ class Transaction:
             self.abort()
 
     def abort(self) -> None:
-        self._settings.values = self._savepoints[0].values
+        _, self._settings.values, _, self.writes = self._savepoints[0]
         self._start()
 
     def admit(self, tokens: list[Token]) -> None:
@@ -119,7 +119,12 @@ class Transaction:
             case ["set", _, _, *_]:
                 self._assign(tokens[1:])
                 return "SET"
+            case ["discard", "temp" | "temporary"]:
+                self._drop_temporary()
+                return "DISCARD TEMP"
             case ["reset" | "discard", "all"]:
+                if words[0] == "discard":
+                    self._drop_temporary()
                 is_read_only, self._hidden = self._settings.get(READ_ONLY), {}
                 self._settings.reset()
                 self._set(READ_ONLY, is_read_only, is_local=True)
@@ -131,8 +136,11 @@ class Transaction:
             raise SqlError("25006", f"{spell(tokens[:2])[:60]} is refused: {ONLY_WRITES}")
         raise SqlError(UNSUPPORTED, f"{spell(tokens[:2])[:60]} is not supported")
 
+    def _drop_temporary(self) -> None:
+        self.writes = self.writes._replace(held=Uncommitted(tuple(self.writes.held.lasting)))
+
     def _savepoint(self, name: str | None) -> Savepoint:
-        return Savepoint(name, self._settings.values, self._hidden, self.write)
+        return Savepoint(name, self._settings.values, self._hidden, self.writes)
 
     def _mark(self, verb: str, name: str) -> str:
         if verb == "release":
@@ -151,7 +159,7 @@ class Transaction:
         return places[-1]
 
     def _roll_back(self, place: int) -> None:
-        _, self._settings.values, self._hidden, self.write = self._savepoints[place]
+        _, self._settings.values, self._hidden, self.writes = self._savepoints[place]
         self._has_failed = False
         del self._savepoints[place + 1 :]
 

@@ -1,31 +1,20 @@
-"""The one write that a transaction holds until it commits.
+"""The writes that a connection holds: its transaction's, and those of its temporary tables.
 
-A write takes effect in one commit of the ledger. So a transaction is atomic if all its statements
-come to one write. A second name is refused, before anything has changed. Every ask names what is
-held, and the coordinator lets the transaction's own queries see it: see `jobs.holding`.
+They have changed nothing. Every ask names them, and the coordinator lets the connection's own
+queries see them. A commit carries out all of a transaction's at once: see `coordinator.writes`.
 """
 
+from collections.abc import Mapping
+from itertools import chain
 from typing import NamedTuple
 
 from cachetools import LRUCache
 
 from foresum.gateway.postgres.messages import UNSUPPORTED, SqlError
-from foresum.model.catalog.access import Uncommitted
-from foresum.model.errors import NotFound
-from foresum.model.job import Request
-from foresum.model.sql.statements import Change
+from foresum.model.catalog.access import Step, Uncommitted
+from foresum.model.sql.lexing import Token
 
-MOST_DATES = 1024
-
-
-class Write(NamedTuple):
-    change: Change
-    request: Request
-    effect: Uncommitted
-    since: int
-    """It fails if another connection has written its name after this revision."""
-    answered: float = 0.0
-    """The `time.monotonic` at which its last statement ended."""
+MOST_DATES, MOST_STEPS = 1024, 1000
 
 
 class Dates:
@@ -46,24 +35,53 @@ class Dates:
         self._renewed[name.lower()] = revision
 
 
-def unseen(held: Write) -> SqlError:
-    return _commit_first(held, f"this query would not see what it does to {held.change.name}")
+class Writes(NamedTuple):
+    held: Uncommitted = Uncommitted()
+    since: Mapping[str, int] = {}
+    """For each name that the transaction writes, in lower case, a revision from before it did."""
+    answered: float = 0.0
+    """The `time.monotonic` at which its last write ended."""
 
+    def require_room(self) -> None:
+        if len(self.held.steps) >= MOST_STEPS:
+            raise SqlError(
+                "54000",
+                f"a transaction and its temporary tables may have {MOST_STEPS} writes at most. "
+                "Put more rows in each INSERT",
+            )
 
-def following(held: Write, change: Change) -> Change:
-    """The change as it is committed in place of the one that is held."""
-    if held.change.kind != change.kind or not held.effect.is_of(change.name):
-        raise _commit_first(held, "a transaction can write only one table or view")
-    match held.change.verb, change.verb:
-        case "drop", "drop" if not change.is_lenient:
-            raise NotFound(f"there is no {change.kind} {change.name}")
-        case _, "drop":
-            return change._replace(is_lenient=True)
-        case "drop", "create":
-            return change
-    raise _commit_first(held, f"this {change.tag} cannot be joined to it")
+    def require_committed(self) -> None:
+        for step in self.held.lasting:
+            what = f"{step.change.tag} {step.change.name}"
+            raise SqlError(UNSUPPORTED, f"{what} takes effect at COMMIT. Commit it before a COPY")
 
+    def require_unshadowed(self, tokens: list[Token]) -> None:
+        """A name loses its `public.` as it is read, and would then mean the temporary table."""
+        names = [token.name.lower() for token in tokens] if self.held.steps else []
+        for at in (at for at, name in enumerate(names[2:], 2) if names[at - 2] == "public"):
+            if names[at - 1] == "." and names[at] in self.held.temporary:
+                why = "is not supported while a temporary table has that name"
+                raise SqlError(UNSUPPORTED, f"public.{names[at]} {why}")
 
-def _commit_first(held: Write, why: str) -> SqlError:
-    what = f"{held.change.tag} {held.change.name}"
-    return SqlError(UNSUPPORTED, f"{what} takes effect at COMMIT, and {why}. Commit it first")
+    def after(self, step: Step, since: Mapping[str, int], now: float) -> "Writes":
+        return Writes(Uncommitted((*self.held.steps, step)), {**since, **self.since}, now)
+
+    def ended(self) -> "Writes":
+        """What outlasts a transaction."""
+        return Writes(Uncommitted(tuple(chain(*self.held.temporary.values()))))
+
+    def fences(self, dates: Dates, sent_after: float) -> dict[str, int]:
+        """By name, the revision after which another's write is to fail its commit.
+
+        Unless that was sent after the reply to its last write, they may have been held up together.
+        An INSERT undoes nothing. A job has been held to its revision as it was submitted, and the
+        commit finds out for itself whether the rows of a CREATE, or of a lone DELETE, still stand.
+        """
+        fences = {}
+        for name, since in self.since.items():
+            own = [s for s in self.held.lasting if name in map(str.lower, s.change.names)]
+            older = min(since, dates.of(name)) if sent_after < self.answered else since
+            is_held = own and own[0].job and (own[0].change.verb == "create" or not own[1:])
+            if any(s.change.verb != "insert" for s in own) and not (is_held and older == since):
+                fences[name] = older
+        return fences

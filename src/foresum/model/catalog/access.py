@@ -4,8 +4,13 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from foresum.model.catalog.view import View
+from foresum.model.sql.change import Change
+
 EVERYONE = "everyone"
 """The group that every caller is in."""
+UNCOMMITTED = "uncommitted"
+"""The id of the guard of a table that only one connection sees."""
 WITHHELD = "those who may read all its columns are told why"
 NO_SOURCE = "(withheld)"
 """In place of a source, which is a path and so may tell of any column."""
@@ -26,27 +31,40 @@ class Token(Struct, frozen=True):
     """These two are Unix times, and are known only to the ledger."""
 
 
-class Uncommitted(Struct, frozen=True):
-    """What an open transaction has done so far to the one name that it writes."""
+class Step(Struct, frozen=True, omit_defaults=True):
+    """One statement that writes, with all that it takes to carry it out."""
 
-    name: str
-    drops: bool = False
-    """Whether it has dropped what is stored. Whatever it then creates has nothing of that."""
-    view: str = ""
-    """The query of the view that it has created."""
+    change: Change
     job: str = ""
-    """The job whose exact answer is the table that it has created."""
+    """The job whose exact answer has its rows. A CREATE that found its name taken has none."""
+    view: View | None = None
     kinds: tuple[tuple[str, str], ...] = ()
-    """Of that table, as in its `Entry`."""
-    rewritten: str = ""
-    """That view's query in DuckDB's dialect, which tells the tables that it reads."""
+    """Of the table that it creates, as in its `Entry`."""
+
+
+class Uncommitted(Struct, frozen=True):
+    """What a connection has written, and only it sees."""
+
+    steps: tuple[Step, ...] = ()
+    """Those that made its temporary tables, and those of its open transaction."""
 
     @property
-    def has_effect(self) -> bool:
-        return bool(self.drops or self.view or self.job)
+    def lasting(self) -> list[Step]:
+        """Those that a commit would carry out."""
+        return [step for step in self.steps if not step.change.is_temporary]
 
-    def is_of(self, name: str) -> bool:
-        return name.lower() == self.name.lower()
+    @property
+    def temporary(self) -> dict[str, list[Step]]:
+        """By name in lower case, the steps of each temporary table that has not been dropped."""
+        tables: dict[str, list[Step]] = {}
+        for step in (step for step in self.steps if step.change.is_temporary):
+            if step.change.is_edit:
+                tables[step.change.name.lower()].append(step)
+            elif step.change.verb == "drop":
+                tables.pop(step.change.name.lower(), None)
+            elif step.job or step.view:
+                tables[step.change.name.lower()] = [step]
+        return tables
 
 
 class Caller(Struct, frozen=True):
@@ -59,10 +77,7 @@ class Caller(Struct, frozen=True):
     groups: frozenset[str] = frozenset()
     token: Token | None = None
     uncommitted: Uncommitted | None = None
-    """Only this caller sees it. With it, a CREATE TABLE AS leaves its rows for a later commit."""
-
-    def has_dropped(self, name: str) -> bool:
-        return bool(self.uncommitted and self.uncommitted.drops and self.uncommitted.is_of(name))
+    """With it, a statement's job leaves its rows for a later commit."""
 
 
 class Guard(Struct, frozen=True, omit_defaults=True):

@@ -6,6 +6,7 @@ from urllib.parse import quote
 from msgspec import Struct
 
 from foresum.model.catalog.access import Guard, Source
+from foresum.model.catalog.view import View as View
 from foresum.model.errors import TableError
 from foresum.model.table import READER_EDITION, ReaderOptions
 
@@ -13,6 +14,7 @@ FENCE = "cluster/fence"
 """A key written before tables' blobs are removed. A commit that newly names one expects it."""
 TABLES, GRANTS = "catalog/tables/", "catalog/grants/"
 TOMBSTONES, RETIRED = "catalog/closed/", "catalog/retired/"
+FORMER_NAMES = "catalog/former/"
 UNWITNESSED = "?"
 """In `SourceState.lost`, in place of a disk: the file has vanished, and nobody saw it deleted."""
 Follow = Literal["watched", "announced"]
@@ -43,6 +45,11 @@ def closed_key(name: str, guard: Guard) -> str:
 def retired_key(name: str) -> str:
     """It is written only together with the table's entry."""
     return RETIRED + key_of(name).removeprefix(TABLES)
+
+
+def former_key(name: str) -> str:
+    """It lists the names that tables had before they were given this one, and outlasts a drop."""
+    return FORMER_NAMES + key_of(name).removeprefix(TABLES)
 
 
 class Retired(Struct, frozen=True):
@@ -127,23 +134,6 @@ class SourceState(Struct, frozen=True):
     """The digest of the table's problem, if that is only about `pending` and `doubted` files."""
     first_later_id: int | None = None
     """The chunks before it came with the add, or before the upgrade that began to note this."""
-
-
-class View(Struct, frozen=True):
-    sql: str
-    """As its maker wrote it."""
-    reads: tuple[str, ...]
-    """The tables and views that it names."""
-    columns: dict[str, str]
-    """Their types, as they were when it was made."""
-    mentions: tuple[str, ...] = ()
-    """The tables that it names and does not read, as in a CTE that it does not use."""
-    granted: dict[str, list[str]] = {}
-    """The columns that its maker could read, of the tables that they had only in part."""
-    was_shared: bool = False
-    """Whether all its tables were when it was made, so that `columns` tell of nothing private."""
-    dialect: Literal["duckdb", "postgres"] | None = None
-    """Whose meaning `sql` has. Up to 0.5.0 that was not kept, and Postgres's SQL was rewritten."""
 
 
 class Entry(Struct, frozen=True, kw_only=True):
@@ -241,6 +231,15 @@ class Entry(Struct, frozen=True, kw_only=True):
     follow: Follow = "watched"
     max_age: float | None = None
     """For so many seconds its files may go unchecked before it is stale, if not the default."""
+    folders: tuple[str, ...] = ()
+    """If statements have written it as files: where those lie. `source` is then a metadata file."""
+    birth: str = ""
+    """Drawn when rows are uploaded or made. An INSERT or a DELETE keeps it."""
+
+    @property
+    def is_written(self) -> bool:
+        """Whether the cluster keeps its rows or its query, so that statements may change it."""
+        return self.is_lookup or bool(self.folders)
 
     @property
     def is_announced(self) -> bool:

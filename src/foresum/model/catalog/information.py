@@ -5,7 +5,9 @@ from collections.abc import Callable, Iterator, Sequence
 
 import pyarrow as pa
 
+from foresum.model.catalog.schemas import Schema
 from foresum.model.messages.service import TableColumns
+from foresum.model.sql.writing import TEMPORARY
 
 DATABASE, SCHEMA = "foresum", "public"
 Spelling = Callable[[str], tuple[str, str]]
@@ -23,22 +25,29 @@ _NUMBERS = {"ordinal_position", "character_maximum_length", "numeric_precision",
 
 
 def relation(
-    name: str, tables: Sequence[TableColumns], spell: Spelling = lambda kind: (kind, kind)
+    name: str,
+    tables: Sequence[TableColumns],
+    schemas: Sequence[Schema] = (),
+    spell: Spelling = lambda kind: (kind, kind),
 ) -> pa.Table:
     """`tables` are those that the caller may read."""
     names = COLUMNS[name].split()
     schema = pa.schema((each, pa.int32() if each in _NUMBERS else pa.string()) for each in names)
-    rows = [dict(zip(names, row, strict=True)) for row in _rows(name, tables, spell)]
+    rows = [dict(zip(names, row, strict=True)) for row in _rows(name, tables, schemas, spell)]
     return pa.Table.from_pylist(rows, schema)
 
 
-def _rows(name: str, tables: Sequence[TableColumns], spell: Spelling) -> Iterator[Sequence[object]]:
+def _rows(
+    name: str, tables: Sequence[TableColumns], schemas: Sequence[Schema], spell: Spelling
+) -> Iterator[Sequence[object]]:
     if name == "schemata":
         yield from ((DATABASE, s, DATABASE) for s in ("information_schema", "pg_catalog", SCHEMA))
+        yield from ((DATABASE, schema.name, schema.owner) for schema in schemas)
     for table in tables:
-        place = DATABASE, SCHEMA, table.name
+        place = DATABASE, table.schema, table.name
         if name == "tables":
-            yield *place, "VIEW" if table.view else "BASE TABLE", "NO"
+            kind = "LOCAL TEMPORARY" if table.schema == TEMPORARY else "BASE TABLE"
+            yield *place, "VIEW" if table.view else kind, "NO"
         elif name == "views" and table.view:
             yield *place, table.view
         elif name == "columns":

@@ -287,6 +287,8 @@ class TableColumns(Struct, frozen=True):
     """With DuckDB's types."""
     view: str = ""
     """A view's query."""
+    schema: str = "public"
+    """If it is in another, `name` is its own name there."""
 
 
 class ListColumns(UsersAsk[list[TableColumns]], frozen=True):

@@ -1,14 +1,41 @@
-"""What a Postgres connection needs besides jobs: to commit its rows, and to hear of a cancel."""
+"""What a Postgres connection needs besides jobs: to commit its writes, and to hear of a cancel."""
 
+from foresum.model.catalog.access import Step
+from foresum.model.catalog.schemas import Schema
 from foresum.model.messages.service import Ask, UsersAsk
 
 
-class CommitTable(UsersAsk[None], frozen=True):
-    """Store the table that the caller's transaction holds. It is safe to repeat."""
+class TryStep(UsersAsk[tuple[Step | None, int]], frozen=True):
+    """Raises unless it can follow the caller's steps. Nothing is changed.
+
+    Gives it as it is to be held, or None if it needs a job first, and the rows that it writes.
+    """
+
+    step: Step
+    rewritten: str = ""
+    """Of a view: its query in DuckDB's dialect, which tells the tables that it reads."""
+
+
+class CommitSteps(UsersAsk[None], frozen=True):
+    """Carry out those of the caller's transaction, all or none. It is safe to repeat."""
 
     ticket: int
-    since: int | None
-    """If it must also follow no write since a revision from before its job."""
+    id: str
+    sent: int
+    """A revision from before its first attempt."""
+    series: str
+    since: dict[str, int]
+    """By name in lower case, a revision after which no other connection may have written it."""
+
+
+class GetTypes(UsersAsk[dict[str, str]], frozen=True):
+    """Of the columns of a table, as the caller's transaction sees it."""
+
+    table: str
+
+
+class ListSchemas(UsersAsk[list[Schema]], frozen=True):
+    pass
 
 
 class HearCancels(Ask[None], frozen=True):

@@ -1,4 +1,4 @@
-"""What a statement asks besides a query: to make or drop a view or a table, or to write files.
+"""What a statement asks besides a query: to write a table, a view or a schema, or files.
 
 Only its opening words are read here. The query within it is left to DuckDB's parser, which gives
 no tree for any other statement, nor for a PIVOT whose values are not listed. So such a PIVOT is
@@ -8,60 +8,37 @@ given a mark in the place of its list.
 import re
 from collections.abc import Iterator
 from itertools import accumulate, pairwise
-from typing import Literal, NamedTuple, cast, get_args
+from typing import NamedTuple, cast, get_args
 
 from foresum.model.errors import QueryError
+from foresum.model.sql import writing
+from foresum.model.sql.change import Change as Change
 from foresum.model.sql.lexing import Token, first_word, spell, statements
 from foresum.model.unload import Compression, Destination
 
-Kind = Literal["view", "table"]
-
-SHOW_TABLES = "SELECT table_name AS name FROM information_schema.tables ORDER BY 1"
-BY_SQL = "SQL cannot drop or replace one"
+SHOW_TABLES = (
+    "SELECT concat_ws('.', nullif(table_schema, 'public'), table_name) AS name "
+    "FROM information_schema.tables ORDER BY 1"
+)
+BY_SQL = "SQL cannot drop, replace or change one"
 MOST_PIVOTS, MOST_SEARCHED = 16, 1_000_000
 """Each may have all the tokens after it searched."""
-_WORTH_READING = re.compile(r"\b(create|drop|copy|explain|show|pivot|pivot_wider)\b", re.IGNORECASE)
-_AFTER_ON = {"using", "group", "order", "limit", "offset", "union", "except", "intersect"}
-_FORMS = (
-    "CREATE [OR REPLACE] VIEW or TABLE [IF NOT EXISTS] name AS SELECT ..., "
-    "or DROP VIEW or TABLE [IF EXISTS] name"
+_WORTH_READING = re.compile(
+    rf"(?i)\b({'|'.join(writing.FORMS)}|copy|explain|show|pivot|pivot_wider)\b"
 )
+_AFTER_ON = {"using", "group", "order", "limit", "offset", "union", "except", "intersect"}
 _UNLOAD = (
     "COPY (query) TO 'folder' (FORMAT parquet, PARTITION_BY (columns), COMPRESSION snappy, zstd, "
     "gzip or uncompressed), where each option may be left out"
 )
 _TEXT_NAME = re.compile(r"(?i)\.([ct]sv|(nd)?jsonl?)(\.gz|\.zst)?$")
 _NOT_EXPLAINED = {"analyze", "analyse", "verbose", "format", "costs", "explain"}
-_NOT_EXPLAINED |= {"create", "drop", "copy"}
-
-
-class Change(NamedTuple):
-    verb: Literal["create", "drop"]
-    kind: Kind
-    name: str
-    replaces: bool = False
-    is_lenient: bool = False
-    """Whether it says IF EXISTS, or IF NOT EXISTS."""
-
-    @property
-    def tag(self) -> str:
-        return f"{self.verb} {self.kind}".upper()
-
-    @property
-    def quoted(self) -> str:
-        return '"' + self.name.replace('"', '""') + '"'
-
-    def spelled(self, query: str) -> str:
-        """The statement that makes this change. A DROP has no query."""
-        is_drop = self.verb == "drop"
-        lenient = ("IF EXISTS " if is_drop else "IF NOT EXISTS ") * self.is_lenient
-        head = f"{self.verb} {'or replace ' * self.replaces}{self.kind}".upper()
-        return f"{head} {lenient}{self.quoted}" + f" AS {query}" * (not is_drop)
+_NOT_EXPLAINED |= {*writing.FORMS, "copy"}
 
 
 class Statement(NamedTuple):
     query: str
-    """Empty for a DROP."""
+    """Empty if it has none, as a DROP has not."""
     change: Change | None = None
     destination: Destination | None = None
     is_explained: bool = False
@@ -70,7 +47,7 @@ class Statement(NamedTuple):
 
     def spelled(self, query: str) -> str:
         """The same statement about another query."""
-        return self.change.spelled(query) if self.change else query.join(self.around)
+        return writing.spelled(self.change, query) if self.change else query.join(self.around)
 
 
 def read_statement(sql: str) -> Statement:
@@ -80,8 +57,9 @@ def read_statement(sql: str) -> Statement:
     tokens = found[0]
     if [token.name for token in tokens] in (["show", "tables"], ["show", "all", "tables"]):
         return Statement(SHOW_TABLES)
-    if tokens[0].kind == "word" and tokens[0].name in ("create", "drop"):
-        return _change(tokens)
+    if tokens[0].kind == "word" and tokens[0].name in writing.FORMS:
+        change, query = writing.read_write(tokens)
+        return Statement(spell(_marked(query)), change)
     if tokens[0].kind == "word" and tokens[0].name == "explain":
         return _explain(tokens)
     if at := place_of_destination(tokens):
@@ -96,8 +74,8 @@ def is_plain_query(sql: str) -> bool:
 
 
 def opens_a_change(sql: str) -> bool:
-    """Whether it is a CREATE or a DROP, sound or not. This costs the same at any length."""
-    return first_word(sql) in ("create", "drop")
+    """Whether it is a CREATE, an INSERT or such, sound or not. Its length costs nothing."""
+    return first_word(sql) in writing.FORMS
 
 
 def opens_a_write(sql: str) -> bool:
@@ -163,34 +141,6 @@ def _options(tokens: list[Token]) -> dict[str, list[str]]:
     if tokens and (depth or tokens[0].text != "(" or len(options) < len(items)):
         raise QueryError(f"This COPY is not supported. Write {_UNLOAD}.")
     return options
-
-
-def _change(tokens: list[Token]) -> Statement:
-    def takes(*words: str) -> bool:
-        is_next = tuple(token.name for token in rest[: len(words)]) == words
-        del rest[: len(words) * is_next]
-        return is_next
-
-    first, *rest = tokens
-    is_drop, replaces = first.name == "drop", takes("or", "replace")
-    kind: Kind | None = "view" if takes("view") else "table" if takes("table") else None
-    is_lenient = takes("if", "exists") if is_drop else takes("if", "not", "exists")
-    takes("public", ".")
-    if kind is None or not rest or rest[0].kind not in ("word", "quoted") or (is_drop and replaces):
-        raise QueryError(f"{spell(tokens[:3])[:60]} is not supported. Write {_FORMS}.")
-    named = rest.pop(0)
-    name = named.text if named.kind == "word" else named.name
-    change = Change("drop" if is_drop else "create", kind, name, replaces, is_lenient)
-    if is_drop and [token.name for token in rest] in ([], ["restrict"]):
-        return Statement("", change)
-    columns = ""
-    if not is_drop and rest and rest[0].text == "(":
-        end = next((at for at, token in enumerate(rest) if token.text == ")"), 0) + 1
-        columns, rest[:end] = spell(rest[:end]), []
-    if is_drop or not takes("as") or not rest:
-        raise QueryError(f"This {change.tag} is not supported. Write {_FORMS}.")
-    query = spell(_marked(rest))
-    return Statement(f"SELECT * FROM ({query}) AS q{columns}" if columns else query, change)
 
 
 def _marked(tokens: list[Token]) -> list[Token]:

@@ -2,12 +2,20 @@
 
 import time
 
+from foresum.model.codec import ChunkSet
 from foresum.model.forecast import Forecast
 from foresum.planner import Planner
 from foresum.planner.composite.graphs import pairs_of
 from foresum.planner.composite.routes import Graph, Leaf, Query, Route
 from foresum.planner.process.graph_jobs import Process
-from foresum.planner.process.pricing import UNSIZED, Work, priced, work_of_graph, work_of_plan
+from foresum.planner.process.pricing import (
+    UNSIZED,
+    Work,
+    priced,
+    pruned_in,
+    work_of_graph,
+    work_of_plan,
+)
 
 
 async def forecast(
@@ -29,3 +37,12 @@ async def forecast(
         if pairs := await process.compile("", job.user, pairs_of, args, query.reused):
             work.append(Work(f"a join may give {pairs:.0e} pairs, so it cannot be sized", UNSIZED))
     return priced(work, planner.pool.usable(now := time.monotonic()).values(), now)
+
+
+async def pruned_of(process: Process, query: Query, route: Route[None], table: str) -> ChunkSet:
+    """None are, unless one plan over that table holds all of the query."""
+    plan = route.plan if isinstance(route, Leaf) else route.alone
+    if plan is None or plan.table != table:
+        return ChunkSet()
+    pinned = next(each for each in query.tables if each.table.name == table)
+    return await process.compile("", query.job.user, pruned_in, (plan, pinned), pinned.reused)

@@ -35,11 +35,15 @@ class Work(NamedTuple):
     """The most machines that can share it."""
 
 
+def pruned_in(engine: Engine, plan: Plan, pinned: PinnedTable) -> ChunkSet:
+    engine.use_time_zone(plan.time_zone)
+    return pruned_by_summaries(engine, plan, pinned.table, pinned.synopsis)
+
+
 def work_of_plan(engine: Engine, plan: Plan, pinned: PinnedTable, is_frank: bool) -> list[Work]:
     """Unless it `is_frank`, the words name no column."""
     _, table, synopsis = pinned
-    engine.use_time_zone(plan.time_zone)
-    pruned = pruned_by_summaries(engine, plan, table, synopsis)
+    pruned = pruned_in(engine, plan, pinned)
     paths = access_paths(engine, plan, table, synopsis, left := table.everything - pruned, pruned)
     work = [Work(f"{table.name}: {len(pruned):,} of {len(table.chunks):,} chunks are pruned")]
     work += map(Work, paths.reasons if is_frank else ())

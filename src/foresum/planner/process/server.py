@@ -29,7 +29,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.config import Config, Member
 from foresum.model.digests import Rerun
 from foresum.model.errors import Error, Fenced, NotFound, OutOfMemory, Overloaded
-from foresum.model.forecast import Predict
+from foresum.model.forecast import FindPruned, Predict
 from foresum.model.job import STAGE_MARK, Job
 from foresum.model.messages.api import Compiled, Outline
 from foresum.model.messages.control import (
@@ -85,7 +85,7 @@ from foresum.planner.partials import Recorder, keep
 from foresum.planner.passing import would_pass
 from foresum.planner.process.evaluating import evaluate
 from foresum.planner.process.executor_queue import COMPILING, CallQueue, Meter, OutOfCpu
-from foresum.planner.process.forecasting import forecast
+from foresum.planner.process.forecasting import forecast, pruned_of
 from foresum.planner.process.graph_jobs import GraphJobs
 from foresum.planner.process.outlining import outline_of
 from foresum.planner.process.plain_finish import finished_here
@@ -138,6 +138,7 @@ class PlannerProcess:
             Excludes: self._excludes,
             Sketch: self._outline,
             Predict: self._predict,
+            FindPruned: self._find_pruned,
             Rerun: self._rerun,
             Evaluate: self._evaluate,
             Translate: self._translate,
@@ -373,6 +374,10 @@ class PlannerProcess:
         return Outline(
             [], [], pa.table({}), forecast=await forecast(self, self._planner, query, route)
         )
+
+    async def _find_pruned(self, _: Link, order: FindPruned) -> ChunkSet:
+        route = await self._route("", query := await self._query(order.job), routes.nothing_more)
+        return await pruned_of(self, query, route, order.table)
 
     async def _outline(self, _: Link, order: Sketch) -> Outline:
         route = await self._route("", await self._query(order.job), outline_of)

@@ -5,6 +5,8 @@ Parsing binds nothing and opens no file. A node is a dict, whose `class` (for an
 `type` (for a query or a table) says what it is.
 """
 
+import re
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from hashlib import sha256
 from itertools import takewhile
@@ -14,6 +16,8 @@ from typing import Any
 import msgspec
 
 from foresum.engine import Engine, literal
+from foresum.model.catalog.schemas import is_reserved
+from foresum.model.sql.writing import DATABASE
 from foresum.sql.syntax.functions import AGGREGATES
 from foresum.sql.syntax.mistake import Mistake, unsupported
 
@@ -24,11 +28,12 @@ _ASCII_LOWER = str.maketrans(ascii_uppercase, ascii_lowercase)
 MOST_KEPT_TEXT = 1 << 20
 _serialized: dict[str, str] = {}
 """The last query's tree, as JSON. It is named, bound, and then searched for what it reads."""
+_HAS_SCHEMA = re.compile(r'"schema_name":"[^"]')
 _GROUPING = "GROUPING_FUNCTION"
 _CLAUSES = ("DISTINCT", "ORDER", "LIMIT")
 OTHER_STATEMENTS = (
-    "The exceptions are CREATE VIEW, CREATE TABLE AS, DROP, DESCRIBE, SHOW TABLES, EXPLAIN "
-    "and COPY (query) TO 'folder'."
+    "The exceptions are CREATE, DROP, INSERT, DELETE, TRUNCATE, ALTER, DESCRIBE, SHOW TABLES, "
+    "EXPLAIN and COPY (query) TO 'folder'."
 )
 
 
@@ -50,7 +55,33 @@ def parse(engine: Engine, sql: str) -> Node:
     if len(tree["statements"]) != 1:
         raise Mistake(f"Expected one statement, but found {len(tree['statements'])}.")
     query: Node = tree["statements"][0]["node"]
+    if _HAS_SCHEMA.search(text):
+        _join_names(query)
     return query
+
+
+def _join_names(query: Node) -> None:
+    """A table in a schema gets the one name that it is stored under, and its own as its alias."""
+    nodes, joined = list(walk(query)), dict[tuple[str, ...], str]()
+    for table in filter(is_table, nodes):
+        *above, name = path = table["qualified_name"]["path"]
+        is_placed = [table_key(each) for each in above[:-1]] in ([], [DATABASE])
+        if above and is_placed and not is_reserved(above[-1]):
+            if not table["alias"]:
+                joined[tuple(map(table_key, path[-2:]))] = table["alias"] = name
+            whole = f"{above[-1]}.{name}"
+            table |= {"table_name": whole, "qualified_name": {"path": [whole]}}
+            table |= {"schema_name": "", "catalog_name": ""}
+    shown = defaultdict[str, set[str]](set)
+    for source in (node for node in nodes if "sample" in node and "alias" in node):
+        own = source.get("table_name", "")
+        shown[table_key(source["alias"] or own)].add(table_key(own))
+    for column in (node for node in nodes if len(node.get("column_names", ())) > 2):
+        names = column["column_names"][table_key(column["column_names"][0]) == DATABASE :]
+        if (own := joined.get(tuple(map(table_key, names[:2])))) and names[2:]:
+            if len(shown[table_key(own)]) > 1:
+                raise Mistake(f"Several tables are named {own}. Give each an alias.", place(column))
+            column["column_names"] = names[1:]
 
 
 def unparse(engine: Engine, query: Node) -> str:

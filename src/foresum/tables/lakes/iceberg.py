@@ -99,7 +99,7 @@ def read(path: str) -> Commit:
     metadata = read_metadata(path)
     schema, snapshot = metadata.schema(), metadata.current_snapshot()
     with SmallThreads() as threads:
-        parts = snapshot.manifests(_Files()) if snapshot else []
+        parts = snapshot.manifests(LogFiles()) if snapshot else []
         listed = list(threads.map(_entries, parts))
         marks = [entry for entries in listed for entry in entries if entry.deletes]
         marked = defaultdict[str, list[Entry]](list)
@@ -258,7 +258,7 @@ class _File(InputFile):
         return io.BytesIO(contents(located(self.location)))
 
 
-class _Files(FileIO):
+class LogFiles(FileIO):
     def new_input(self, location: str) -> InputFile:
         return _File(location)
 

@@ -21,7 +21,8 @@ from msgspec.structs import replace
 
 from foresum.engine import BATCH_ROWS, Engine, quote
 from foresum.model.errors import Crashed, OutOfMemory, Unavailable
-from foresum.model.unload import CloseStaging, OpenStaging, PlaceFiles, PrepareFiles
+from foresum.model.table_files import ListFolder, SweepFolder
+from foresum.model.unload import AddSnapshot, CloseStaging, OpenStaging, PlaceFiles, PrepareFiles
 from foresum.scan.source import ChunkSource
 from foresum.tables import (
     ON_WORKERS,
@@ -44,6 +45,7 @@ from foresum.tables.sources.watching import Look, Seen
 from foresum.tables.stores import s3, storage
 from foresum.tables.stores.holding import HOLDINGS, HoldFiles, Holdings, Loan
 from foresum.unload.committing import close_staging, open_staging, place_files, prepare_files
+from foresum.unload.table_folders import add_snapshot, list_folder, sweep_folder
 from foresum.wire import WHILE_ALIVE, Handlers, Link, Ping
 from foresum.worker.host import WorkerHost
 from foresum.worker.sources.holder import Holder
@@ -137,6 +139,9 @@ def handlers(host: WorkerHost) -> Handlers:
         PrepareFiles: lambda _, order: asyncio.to_thread(prepare_files, order, host.data),
         PlaceFiles: lambda _, order: asyncio.to_thread(place_files, order),
         CloseStaging: lambda _, order: asyncio.to_thread(close_staging, order),
+        AddSnapshot: lambda _, order: asyncio.to_thread(add_snapshot, order),
+        ListFolder: lambda _, order: asyncio.to_thread(list_folder, order),
+        SweepFolder: lambda _, order: asyncio.to_thread(sweep_folder, order),
         HoldFiles: lambda _, order: holder.hold(order),
         HashWhole: lambda _, order: hash_now(order.path),
         ReadWhole: lambda _, order: read_whole(order),

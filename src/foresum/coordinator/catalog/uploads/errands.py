@@ -1,11 +1,13 @@
 """What is done with the rows of uploads and made tables. The main process has only their bytes."""
 
+from functools import cache
 from typing import NamedTuple
 
 import pyarrow as pa
 
 from foresum.coordinator.catalog.uploads import categories, retyping
 from foresum.coordinator.catalog.uploads.trimming import trimmed
+from foresum.engine import Engine
 from foresum.executors.errands import errand
 from foresum.model.arrow.crossing import as_stored
 from foresum.model.codec import decode, encode, table_from_bytes, table_to_bytes
@@ -59,6 +61,42 @@ def made(
     notes = enumerate(field.metadata or {} for field in rows.schema)
     parted = [place for place, each in notes if categories.PART in each]
     return stored(name, trimmed(rows, parted), most_mb)
+
+
+@errand
+def spliced(
+    name: str, now: memoryview, then: memoryview | None, new: memoryview, most_mb: int
+) -> StoredRows | None:
+    """A lookup with the new rows at its end, or else in place of those that it had `then`.
+
+    None if it no longer begins with those. An upload's columns get DuckDB's own Arrow types.
+    """
+    engine = _engine()
+
+    def read(data: memoryview) -> pa.Table:
+        return as_stored(engine.query("FROM given", given=_rows(data)))
+
+    if then is not None and bytes(then) == bytes(now):
+        parts = [read(new)]
+    elif then is None:
+        parts = [read(now), read(new)]
+    elif _same((rows := read(now))[: len(before := read(then))], before):
+        parts = [read(new), rows[len(before) :]]
+    else:
+        return None
+    whole = pa.concat_tables(parts).combine_chunks()
+    if sql_types(whole.schema) != sql_types(_rows(now).schema):
+        raise TableError(f"the columns of {name} would not keep their types")
+    return stored(name, whole, most_mb)
+
+
+_engine = cache(Engine)
+
+
+def _same(one: pa.Table, other: pa.Table) -> bool:
+    """To Arrow a NaN equals nothing, so they may also be the same bytes."""
+    pair = (bytes(table_to_bytes(rows.combine_chunks())) for rows in (one, other))
+    return bool(one.equals(other)) or next(pair) == next(pair)
 
 
 @errand

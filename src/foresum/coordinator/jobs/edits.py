@@ -1,0 +1,119 @@
+"""The query of an INSERT or a DELETE, and the version of the table that a DELETE reads.
+
+An INSERT's answer is its new rows. A DELETE's is the rows that stay, of those files which may hold
+one that is to go. So either costs what it changes, unless the table is a lookup.
+"""
+
+import asyncio
+from collections.abc import Mapping
+
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from foresum.coordinator.planners.supervisor import Planners
+from foresum.coordinator.tables.service import Catalog
+from foresum.coordinator.writes.draft import detached
+from foresum.executors.errands import errand
+from foresum.model.catalog.entry import Entry
+from foresum.model.codec import ChunkSet
+from foresum.model.errors import QueryError, Stale, Unavailable
+from foresum.model.forecast import FindPruned
+from foresum.model.job import Edit, Job, Request
+from foresum.model.messages.api import Outline
+from foresum.model.sql import writing
+from foresum.model.sql.change import Change, quoted
+from foresum.model.sql.nesting import types_in
+from foresum.tables import summaries
+from foresum.wire import WHILE_ALIVE
+
+BEFORE = "(the table before)"
+"""The name under which a job reads the lookup that its INSERT has made too large."""
+
+
+def require_editable(entry: Entry, types: Mapping[str, str]) -> None:
+    if entry.is_outdated:
+        raise Unavailable(f"{entry.name} is being upgraded")
+    if entry.refresh_problem:
+        raise Stale(f"{entry.name} cannot be changed while it is stale: {entry.refresh_problem}")
+    for name in (name for name, kind in types.items() if "ENUM" in types_in(kind)):
+        raise QueryError(
+            f"INSERT and DELETE are not supported beside the ENUM in {name}. Make {entry.name} "
+            "again, with that cast to VARCHAR."
+        )
+
+
+@errand
+def cast_values(query: str, types: list[str]) -> str:
+    return writing.with_cast_values(query, types)
+
+
+def require_fit(given: Outline, listed: Mapping[str, str]) -> None:
+    """Postgres and DuckDB take other bytes from one text."""
+    if len(given.names) != len(listed):
+        raise writing.wrong_count(len(listed))
+    for (name, kind), own in zip(listed.items(), given.types, strict=True):
+        if kind == "BLOB" and own in (pa.string(), pa.large_string()):
+            raise QueryError(f"Text for the bytes in {name} is not supported. Cast it to bytea.")
+
+
+def inserted(query: str, listed: Mapping[str, str], types: Mapping[str, str]) -> str:
+    """With the table's columns, of which the query gives those that are `listed`."""
+    places = {name: f"c{number}" for number, name in enumerate(listed)}
+    items = (f"CAST({places.get(n, 'NULL')} AS {kind}) AS {quoted(n)}" for n, kind in types.items())
+    return f"SELECT {', '.join(items)} FROM (\n{query}\n) AS inserted({', '.join(places.values())})"
+
+
+@errand
+def deletion_of(matching: str) -> tuple[str, str]:
+    return writing.deletion_of(matching)
+
+
+def edit_of(change: Change, entry: Entry) -> Edit:
+    """That of a DELETE is yet to be `narrowed`."""
+    if entry.folders:
+        return Edit("insert" if change.verb == "insert" else "delete", entry.birth, 0)
+    facts = entry.birth, entry.rows, entry.lookup or "", entry.size
+    return Edit("insert" if change.verb == "insert" else "delete", *facts)
+
+
+def with_all_rows(job: Job) -> Job:
+    """For a job whose answer is now to be written as files, in place of a lookup."""
+    if not (job.edit and job.edit.verb == "insert"):
+        return job
+    sql = f"SELECT * FROM {quoted(BEFORE)} UNION ALL SELECT * FROM (\n{job.request.sql}\n)"
+    lookups = job.lookups | {BEFORE: job.edit.lookup}
+    return replace(job, request=replace(job.request, sql=sql), lookups=lookups)
+
+
+def by_the_file(entry: Entry) -> Entry:
+    """So that a DELETE's job lists the files that it reads, and never comes to read others."""
+    return replace(detached(entry), lookup=None) if entry.table else entry
+
+
+async def narrowed(
+    catalog: Catalog, planners: Planners, job: Job, entry: Entry, matching: Request | None
+) -> Job:
+    """A DELETE's job, without the files in which that query is proved to count no row."""
+    assert job.makes
+    assert job.edit
+    if entry.table is None:
+        edit = replace(job.edit, rows=entry.rows, lookup=entry.lookup or "", size=entry.size)
+        return replace(job, makes=job.makes._replace(edit=edit))
+    table, version = await catalog.refresher.table(entry), entry.table
+    order = matching and FindPruned(
+        replace(job, request=matching, makes=None, unloads=None), table.name
+    )
+    if order and (pruned := await planners.least_busy().link.call(order, ChunkSet, WHILE_ALIVE)):
+        places = np.flatnonzero(~np.isin(table.ids, pruned.to_array()))
+        rows = await asyncio.to_thread(summaries.rows_at, table.summaries, places)
+        table = replace(table, chunks=[table.chunks[place] for place in places], summaries=rows)
+        await catalog.entries.write_out(version := await catalog.entries.store(table))
+    count = int(table.summaries["rows"].to_numpy().sum())
+    edit = replace(job.edit, rows=count, lookup="", lineage=entry.lineage)
+    others = {
+        name: replace(pin, table=version) if pin.lineage == entry.lineage else pin
+        for name, pin in job.others.items()
+    }
+    own = version if job.lineage == entry.lineage else job.table
+    return replace(job, table=own, others=others, makes=job.makes._replace(edit=edit))

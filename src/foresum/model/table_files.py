@@ -1,0 +1,100 @@
+"""A table that statements have written as Iceberg, under the first of the cluster's `outputs`.
+
+    _foresum/<folder>/<token>/     the files, manifests and metadata that one job's write added
+
+A job's files stay in its staging. A worker writes metadata that lists them, and the commit that
+names that file in the table's entry also removes the staging's record. So the ledger is the table's
+only catalog, and a file in a folder is needed just if a staging or an entry's metadata has it.
+"""
+
+from collections.abc import Sequence
+
+from msgspec import Struct
+
+from foresum.model.errors import QueryError
+from foresum.model.sql.nesting import types_in
+from foresum.model.table import Column
+
+FOLDERS = "catalog/folders/"
+ROOT = "_foresum"
+"""Listings pass over such a name."""
+COLUMNS = "foresum.columns"
+"""In a file's footer: its query's columns, with the types that they had before `STORED_AS`."""
+STORED_AS = {
+    **dict.fromkeys(("TINYINT", "SMALLINT", "UTINYINT", "USMALLINT"), "INTEGER"),
+    **dict.fromkeys(("HUGEINT", "UHUGEINT"), "DECIMAL(38,0)"),
+    **dict.fromkeys(("TIMESTAMP_S", "TIMESTAMP_MS"), "TIMESTAMP"),
+    "UINTEGER": "BIGINT",
+    "UBIGINT": "DECIMAL(20,0)",
+    "JSON": "VARCHAR",
+}
+"""Iceberg lacks these types. The table states them, so that Foresum reads them as they were."""
+_ICEBERGS = {
+    "BOOLEAN",
+    "INTEGER",
+    "BIGINT",
+    "FLOAT",
+    "DOUBLE",
+    "DECIMAL",
+    "VARCHAR",
+    "BLOB",
+    "UUID",
+}
+_ICEBERGS |= {"DATE", "TIME", "TIMESTAMP", "TIMESTAMP WITH TIME ZONE"}
+
+
+def require_fit(columns: Sequence[Column]) -> None:
+    if len({column.name.lower() for column in columns}) < len(columns):
+        raise QueryError("Each column of a table must have a name of its own.")
+    for column in columns:
+        kinds = types_in(column.type) or {"NULL"}
+        if lacking := kinds - _ICEBERGS - STORED_AS.keys():
+            raise QueryError(
+                f"A table that is stored as files cannot have the {min(lacking)} in {column.name}, "
+                "as that type is not supported by Iceberg. Cast it to another."
+            )
+
+
+class Folder(Struct, frozen=True):
+    """Its record in the ledger, from the first commit of any of its files until all have gone."""
+
+    path: str
+    volume: str
+    tables: frozenset[str]
+    """All the names that its rows have had, in lower case."""
+    workers: tuple[str, ...]
+    is_restored: bool = False
+    """These two are as in a `Staging`."""
+    swept: tuple[str, ...] | None = None
+    """The metadata files that it was last swept by. None if it has been written since."""
+    due: float | None = None
+    """The Unix time at which some of its litter may go."""
+
+
+def folder_key(path: str) -> str:
+    return FOLDERS + path.rpartition("/")[2]
+
+
+class Snapshot(Struct, frozen=True):
+    metadata: str
+    columns: list[Column]
+    """Of the files that were added."""
+
+
+class ListFolder(Struct, frozen=True):
+    """Asks a worker for the paths of all its files."""
+
+    path: str
+    volume: str
+
+
+class SweepFolder(Struct, frozen=True):
+    """Asks a worker to delete those of the files that no such metadata has had for so long.
+
+    The reply is the seconds until more may go, if any litter is left.
+    """
+
+    path: str
+    files: list[str]
+    metadata: list[str]
+    seconds: float

@@ -1,0 +1,75 @@
+"""A worker's part in keeping the folders of written tables: see `model.table_files`.
+
+Only these calls load pyiceberg, which is an extra.
+"""
+
+import os
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec import DecodeError, json
+
+from foresum.model.catalog.purge import CheckVolumes
+from foresum.model.errors import Unavailable
+from foresum.model.table_files import ListFolder, Snapshot, SweepFolder
+from foresum.model.unload import AddSnapshot, Destination
+from foresum.system import drafted
+from foresum.tables.lakes.commit import contents
+from foresum.tables.stores import s3
+from foresum.unload.committing import using
+from foresum.unload.volumes import check_volumes
+
+LITTER = "litter.json"
+"""When each file was first found to be needless. To lose it only puts off their deletion."""
+
+
+def add_snapshot(order: AddSnapshot) -> Snapshot:
+    from foresum.unload import iceberg
+
+    with using(order.destination) as store:
+        return iceberg.add_snapshot(order, store)
+
+
+def list_folder(order: ListFolder) -> list[str]:
+    def refuse(error: OSError) -> None:
+        if not isinstance(error, FileNotFoundError):
+            raise error
+
+    if check_volumes(CheckVolumes({order.path: {order.volume}}, [])):
+        raise Unavailable(f"the volume of {order.path} is not mounted")
+    with using(Destination(order.path, is_table=True)):
+        if s3.is_url(order.path):
+            return [url for url, _, _ in s3.walk(order.path)]
+        walk = os.walk(order.path, onerror=refuse)
+        return [f"{folder}/{name}" for folder, _, names in walk for name in names]
+
+
+def sweep_folder(order: SweepFolder) -> float | None:
+    from foresum.unload import iceberg
+
+    note, now, known = f"{order.path}/{LITTER}", time.time(), dict[str, float]()
+    with using(Destination(order.path, is_table=True)):
+        needed = {path for each in order.metadata for path in iceberg.files_of(each)}
+        with suppress(FileNotFoundError, DecodeError):
+            known = json.decode(contents(note), type=dict[str, float])
+        found = {path: known.get(path, now) for path in {*order.files} - needed - {note}}
+        left = {path: since for path, since in found.items() if now - since < order.seconds}
+        for path in (*found.keys() - left.keys(), *[note] * (not left)):
+            _delete(path, order.path)
+        if left and s3.is_url(note):
+            s3.put(note, json.encode(left))
+        elif left:
+            with drafted(Path(note)) as draft:
+                draft.write_bytes(json.encode(left))
+    return min(left.values()) + order.seconds - now if left else None
+
+
+def _delete(path: str, folder: str) -> None:
+    if s3.is_url(path):
+        return s3.delete(path)
+    Path(path).unlink(missing_ok=True)
+    with suppress(OSError):  # they stay if they hold anything
+        for above in dict.fromkeys((Path(path).parent, Path(folder))):
+            above.rmdir()
+    return None

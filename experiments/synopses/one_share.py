@@ -36,7 +36,7 @@ from foresum.scan.source import ChunkSource
 from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.samples.loan import PackLoan
 from foresum.synopses.shards import dealing, segments
-from foresum.synopses.shards.segments.sparing import with_zeros
+from foresum.synopses.shards.segments.sparing import with_points, with_zeros
 from foresum.tables import survey_here
 from foresum.worker.kinds import Context, Order, perform
 from foresum.worker.work import Inputs
@@ -91,6 +91,7 @@ class Share:
         """Gives its CPU in ms, the MB that it reads, and the kB of its state."""
         plan, layout, folder = self._plan(sql), self._table.layout, self._options.folder
         program = segments.translate(self._engine, plan, layout)
+        known = Summaries(layout, self._table.summaries)
         task = ShardRead(
             "g",
             tuple(map(str, range(SPANS))),
@@ -98,7 +99,7 @@ class Share:
             list(range(1 << BITS)),
             self._key,
             inline_rows=INLINE_ROWS,
-            program=with_zeros(program, plan, Summaries(layout, self._table.summaries)),
+            program=with_points(with_zeros(program, plan, known), plan, known, slice(None)),
             may_spare=True,
         )
         order, times = Order("job", JobSpec("", 0, plan, layout, {}, 64), task, Inputs({}, [])), []

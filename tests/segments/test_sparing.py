@@ -1,5 +1,6 @@
 """Leaves that add nothing are left out, but never if the answer would show it."""
 
+from datetime import datetime, timedelta
 from itertools import product
 from random import Random
 
@@ -65,7 +66,8 @@ def events(tmp_path_factory):
 def program_of(events, plan):
     layout, summaries = events.table.layout, events.table.summaries
     program = segments.translate(events.engine, plan, layout)
-    return sparing.with_zeros(program, plan, Summaries(layout, summaries))
+    known = Summaries(layout, summaries)
+    return sparing.with_points(sparing.with_zeros(program, plan, known), plan, known, slice(None))
 
 
 @pytest.mark.parametrize("first", MEASURES)
@@ -90,6 +92,11 @@ def test_the_answer_is_that_of_every_row(events, first):
         ("shop, count(DISTINCT k) FILTER (won) GROUP BY 1 ORDER BY 2 DESC LIMIT 10", True),
         ("shop, sum(price) GROUP BY 1 ORDER BY 2 DESC LIMIT 190", False),
         ("kind, sum(price) GROUP BY 1", False),
+        ("ts::DATE, sum(price) GROUP BY 1", True),
+        ("date_trunc('hour', ts), count_if(won) WHERE ts >= '1970-01-03 05:10' GROUP BY 1", True),
+        ("date_trunc('day', ts), sum(price) WHERE ts < '1970-01-05' GROUP BY 1", True),
+        ("date_trunc('hour', ts), sum(price) WHERE shop = 3 GROUP BY 1", False),
+        ("date_trunc('minute', ts), sum(price) WHERE ts < '1970-01-01 01:00' GROUP BY 1", False),
         ("shop, count_if(rare), count_if(won) GROUP BY 1 ORDER BY 2 DESC LIMIT 10", True),
         ("shop, sum(CASE WHEN rare THEN shop ELSE 0 END) GROUP BY 1 ORDER BY 2 DESC LIMIT 9", True),
         ("shop, count_if(won) GROUP BY 1 ORDER BY 2 LIMIT 10", False),
@@ -104,6 +111,26 @@ def test_idle_leaves_are_not_read(events, select, spares):
     for may_spare, meter in enumerate(meters):
         events.scan(plan, meter, may_spare=may_spare, program=program).state(events.shards)
     assert (meters[1].bytes_read < meters[0].bytes_read) == spares
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_series_has_the_points_and_the_headline_of_every_row(events, seed):
+    chance = Random(seed)
+    for _ in range(15):
+        start = datetime(1970, 1, 1) + timedelta(minutes=chance.randrange(-900, 17_000))
+        end = start + timedelta(minutes=chance.choice([1, 60, 1440, 9000]))
+        where = f"ts >= '{start}' AND ts {chance.choice(['<', '<='])} '{end}'"
+        where = f"{chance.choice([where, where, 'true'])} AND {chance.choice(FILTERS)}"
+        period = chance.choice(["ts::DATE", "date_trunc('hour', ts)", "date_trunc('day', ts)"])
+        measures = ", ".join(chance.sample(MEASURES[:-2], 2))
+        plan = events.plan(f"SELECT {period}, {measures} FROM events WHERE {where} GROUP BY 1")
+        events.compare_answer(plan, program=program_of(events, plan))
+
+
+def test_a_series_with_too_many_points_for_its_headline_is_not_marked(events, monkeypatch):
+    plan = events.plan("SELECT date_trunc('hour', ts), sum(price) FROM events GROUP BY 1")
+    monkeypatch.setattr(sparing, "MOST_POINTS", 277)
+    assert not events.compare_answer(plan, program=program_of(events, plan))
 
 
 @pytest.mark.parametrize("may_spare", [False, True])

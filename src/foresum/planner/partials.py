@@ -125,8 +125,12 @@ def take(engine: Engine, source: Source, plan: Plan, kept: Kept | None) -> Parti
     return Partials(key, text, runs, empty, _asked(source), tranches, answered, is_repeat)
 
 
-def sparing(source: Source, paths: Paths, pruned: ChunkSet, taken: Partials | None) -> Paths:
+def sparing(
+    source: Source, plan: Plan, paths: Paths, pruned: ChunkSet, taken: Partials | None
+) -> Paths:
     """Lets the reads of shards spare rows, if they count all the chunks of a new query."""
+    if plan.keys and not plan.limit and isinstance(source.job.request.headline, int):
+        return paths  # the groups' sizes then choose the headline, even of a series
     path, count = paths.shards, len(source.table.chunks) - len(pruned)
     if path is None or path.read.totals or len(path.chunks) < count or (taken and taken.is_repeat):
         return paths

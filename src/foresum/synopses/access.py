@@ -20,7 +20,7 @@ from foresum.model.plan import Plan
 from foresum.model.synopses.rollup import Demand, Footprint
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.model.units import chunk_set
+from foresum.model.units import chunk_set, places_of
 from foresum.sql import prune
 from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.bids import Bid, Inquiry, Offer
@@ -32,7 +32,7 @@ from foresum.synopses.shards import access as shards
 from foresum.synopses.shards.access import ShardPath, Way
 from foresum.synopses.shards.effort import decoding_cpu
 from foresum.synopses.shards.segments import translate
-from foresum.synopses.shards.segments.sparing import with_zeros
+from foresum.synopses.shards.segments.sparing import with_points, with_zeros
 
 NONE = ChunkSet()
 
@@ -118,7 +118,9 @@ def _share_out(
 def _with_program(inquiry: Inquiry, path: ShardPath) -> ShardPath:
     engine, plan, table, synopsis, *_ = inquiry
     program = translate(engine, plan, table.layout)
-    program = with_zeros(program, plan, Summaries(table.layout, synopsis.summaries))
+    summaries = Summaries(table.layout, synopsis.summaries)
+    program = with_zeros(program, plan, summaries)
+    program = with_points(program, plan, summaries, places_of(table.ids, inquiry.wanted))
     read = replace(path.read, program=program)
     return path._replace(read=read, cpu=path.cpu + decoding_cpu(program, read.rows))
 

@@ -208,7 +208,7 @@ def _with_kept(
         return _prepare_listing(engine, source, plan)
     if kept is None or (taken := partials.take(engine, source, plan, kept)) is None:
         prepared = _prepare(engine, source, plan, scanned, quick)
-        paths = partials.sparing(source, prepared.paths, prepared.pruned, None)
+        paths = partials.sparing(source, plan, prepared.paths, prepared.pruned, None)
         return prepared._replace(paths=paths)
     rest = table.everything - (counted := taken.chunks) - taken.empty
     if (counted or taken.empty) and is_quick(plan, table, rest, quick):
@@ -216,7 +216,7 @@ def _with_kept(
         prepared = Prepared(plan, pruned, Progress(None, [], False, False))
     else:
         prepared = _prepare(engine, source, plan, counted, quick)
-        paths = partials.sparing(source, prepared.paths, prepared.pruned, taken)
+        paths = partials.sparing(source, plan, prepared.paths, prepared.pruned, taken)
         prepared = prepared._replace(paths=paths)
     return prepared._replace(pruned=prepared.pruned - counted, recorder=Recorder(plan, taken))
 

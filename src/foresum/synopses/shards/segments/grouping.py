@@ -23,7 +23,7 @@ from foresum.synopses.shards.segments import lowering
 from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments.assembly import Assembly, Value
 from foresum.synopses.shards.segments.counting import WordCounts
-from foresum.synopses.shards.segments.forms import ranks_of
+from foresum.synopses.shards.segments.forms import minute_of, ranks_of
 from foresum.synopses.shards.segments.keys import Keys
 
 MOST_NUMBERS = 2**27
@@ -92,6 +92,7 @@ class Grouping:
         self._slots = 0
         """The last numbering is a `_Directory` of this size, unless that is 0."""
         self._lent: list[Int64s] = []
+        self._keys = keys
         self._indexes = [self._index(key) for key in keys]
         self._steps: list[tuple[int, int | None]] = []
         """Each is a key's place, and the numbering that came before it was multiplied in."""
@@ -129,6 +130,21 @@ class Grouping:
     @property
     def is_dense(self) -> bool:
         return self._last is None and self.sorted is None
+
+    def count_possible(self) -> int:
+        """The rows that pass the tests can make no more groups than this, which are dense."""
+        code, counts = self._code, []
+        for key, index in zip(self._keys, self._indexes, strict=True):
+            column = code.source.columns[key.columns[0]] if len(key.columns) == 1 else None
+            is_time = column and key.kind != "Column" and minute_of(column.type)
+            table = lowering.table_of(code, key) if is_time else None
+            if column and table and not code.source.shelf.domain(column).nulls:
+                counts.append(
+                    table.numbered[0].count_between(*code.bounds(column)) + index.has_nulls
+                )
+            else:
+                counts.append(index.size)
+        return prod(counts)
 
     def space(self, cells: int) -> None:
         """Puts groups so many totals apart."""

@@ -39,6 +39,8 @@ class Program(Struct, frozen=True, array_like=True):
     measures: tuple[Measure, ...] = ()
     spares_zeros: bool = False
     """Whether `sparing.with_zeros` has found that rows which add zero cannot change a top N."""
+    has_few_points: bool = False
+    """Whether `sparing.with_points` has found that every row of its series is a headline row."""
 
 
 def serves(plan: Plan) -> bool:

@@ -1,9 +1,9 @@
 """Leaving out the *idle* leaves, in which every aggregate's argument is null or adds zero.
 
 Rows are parted by their sparse columns, so most leaves are idle for a sum of such a column. All
-that their rows add to a state is groups, and those groups' `_rows`. An answer that has a limit or
-no keys makes no use of `_rows`. So idle leaves are read last, and only if they could add a group
-that the answer would show.
+that their rows add to a state is groups, and those groups' `_rows`. An answer makes no use of
+`_rows` if it has a limit or no keys, or is a short series. So idle leaves are read last, and only
+if they could add a group that the answer would show.
 
 A state that lacks them has the column `SPARED`. It is good only for its own plan's exact answer.
 """
@@ -13,11 +13,14 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.fold import leaders, limbs
+from foresum.fold.answer import MOST_POINTS
 from foresum.fold.state import integers, read_limbs
 from foresum.model.codec import encode
 from foresum.model.plan import Plan
 from foresum.model.shortcuts import SPARING
+from foresum.native import Int64s
 from foresum.scan.kernel.formulas import Formula
+from foresum.sql.expressions.expression import column
 from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.shards.segments import lowering
 from foresum.synopses.shards.segments import machine as m
@@ -26,6 +29,11 @@ from foresum.synopses.shards.segments.programs import Measure, Program, program_
 
 MOST_PARTS = 40
 """Arguments with more parts in all are not tried."""
+_PERIODS = {
+    "date_trunc('hour', {})": 3_600,
+    "date_trunc('day', {})": 86_400,
+    "CAST({} AS DATE)": 86_400,
+}
 
 
 def applies_to(plan: Plan, program: Program) -> bool:
@@ -34,7 +42,24 @@ def applies_to(plan: Plan, program: Program) -> bool:
         return False
     listed = {i for i, each in enumerate(plan.aggregates) if each.function == "count_distinct"}
     counts_rows = len(listed | {each.place for each in program.measures}) < len(plan.aggregates)
-    return not counts_rows and bool(plan.limit or not plan.keys) and SPARING.applies_to(plan)
+    needs_sizes = plan.keys and not (plan.limit or program.has_few_points)
+    return not (counts_rows or needs_sizes) and SPARING.applies_to(plan)
+
+
+def with_points(data: bytes, plan: Plan, summaries: Summaries, wanted: Int64s | slice) -> bytes:
+    """Marks the program of a series by hour or day, if the `wanted` chunks span few enough."""
+    if plan.limit or not (plan.is_series and len(plan.keys) == 1):
+        return data
+    for name in plan.columns:
+        time, kind = column("t", name).sql, summaries.types[name]
+        kind = kind.removesuffix(" WITH TIME ZONE" * (plan.time_zone == "UTC"))
+        units = {form.format(time): seconds for form, seconds in _PERIODS.items()}
+        if kind == "TIMESTAMP" and (unit := units.get(plan.keys[0].sql)):
+            span = summaries.seconds(name)
+            seconds = span.high[wanted].max() - span.low[wanted].min()
+            if seconds / unit + 3 <= MOST_POINTS:  # for both ends, and for null
+                return encode(replace(program_of(data), has_few_points=True))
+    return data
 
 
 def with_zeros(data: bytes, plan: Plan, summaries: Summaries) -> bytes:

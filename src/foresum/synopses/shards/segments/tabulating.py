@@ -58,6 +58,11 @@ class Table:
         self._record = np.array([*fields, self.grain], np.int64)
         return address_of(self._record)
 
+    def count_between(self, low: int, high: int) -> int:
+        """Counts the results, other than null, that the values from low to high may have."""
+        own = slice(1 + low // self.step - self.base, 2 + high // self.step - self.base)
+        return len(np.unique(self.results[own][self.known[own]]))
+
     @cached_property
     def numbered(self) -> tuple["Table", np.ndarray]:
         """Gives a table of small numbers, and the result that each stands for."""

@@ -138,7 +138,7 @@ class Pass:
 
     def _can_spare(self, columns: Columns) -> bool:
         groups, filled = self._groups, np.count_nonzero(columns["_rows"])
-        are_all = groups.is_dense and not groups.is_by_shard and filled == len(groups)
+        are_all = groups.is_dense and not groups.is_by_shard and filled == groups.count_possible()
         return sparing.can_spare(
             self._plan, self._program, self._spared, _table(columns), bool(are_all)
         )

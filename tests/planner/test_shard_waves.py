@@ -248,6 +248,22 @@ def test_a_late_job_turns_to_samples_only_if_the_queues_are_short(monkeypatch, b
     )
 
 
+@pytest.mark.parametrize(
+    ("is_crowded", "tiny", "asked"), [(True, 1 / 16, 8), (False, 1 / 16, 0), (True, 1 / 40, 0)]
+)
+def test_in_a_crowd_a_tiny_wave_comes_before_the_samples(monkeypatch, is_crowded, tiny, asked):
+    monkeypatch.setattr(Prospect, "suits_samples", lambda *_: True)
+    monkeypatch.setattr(shard_routes, "TINY_WAVE", tiny)
+    rig = WaveRig(monkeypatch, 20, share=0.2)
+    if not asked:
+        rig.compute = lambda: None
+    (rig.crowded() if is_crowded else rig).start()
+    assert len(rig.asked("fast") + rig.asked("cheap")) == asked
+    for name in ("cheap", "fast") * 2 * bool(asked):
+        rig.answer(name)
+    assert rig.estimates == [8, 20] * bool(asked)
+
+
 @pytest.mark.parametrize("backlog", [0, 30])
 def test_samples_that_wait_in_long_queues_are_not_given_up_for_a_wave(monkeypatch, backlog):
     monkeypatch.setattr(Prospect, "suits_samples", lambda *_: True)

@@ -112,3 +112,13 @@ hopeless job. So a slow job in no crowd now asks for digests of three quarters o
 
 With 112 full chunks, in one run of each, 13 of the week's queries are ready early, where 0.3.0 has 10. The segment's is early on both. The only one that is early
 on 0.3.0 alone asks for the first and last time. On the 56 chunks it is exact in 0.04 s, where 0.3.0 was ready in 0.29.
+
+## In a crowd, the smallest wave decides
+
+In three crowds [on 130 machines](../../measurements/sharded-rollups-and-relays.md), 37 jobs on shards went first to the samples on the strength of the guess. The samples alone made 12 ready. Five more were ready
+from waves afterwards, and 20 only when exact. Those that failed took 11 to 28 s, as they had waited twice in the queues first. Two read the deepest layer for about three times what all their shards cost.
+The guess had never been held against the shards' cost, but only against the samples' depth.
+
+By [the forecasts](the-largest-light-key.md) at 15 billion rows, each of the 12 needs 3 to 19% of the shards. That is about what their samples cost. So while the pool is contended, and the smallest wave is at most a fortieth of
+the shards, such a job begins with that wave. Its estimate then prices both routes from the job's own rows, as it always has. A job that the samples suit best pays one more round. A quiet pool
+still goes straight to the samples. This was not timed on a pool.

@@ -25,3 +25,11 @@ worker to 7.8 and 1.1.
 
 **Gain.** It took the cost of [254 real jobs](../synopses/segment-bytes.md) from 2.59 to 2.42. **The guess was 14%,** but the dearest jobs count
 users, or have no limit. A top N by two ids went from 370 ms and 1.4 million groups to 170 ms and 0.6 million.
+
+## Series
+
+Every point of a series is a headline row, up to 1,000, so a short one makes no use of `_rows` either. The planner proves from the summaries that a series by hour or day has no more. A worker
+counts the points that the window allows, and leaves out the idle leaves if it has met them all. On one worker's share of 15 billion rows, the series of a price or of wins in three real crowds
+read 221 MB in place of 314, and took 28% less CPU on a busy machine.
+
+To leave them out for every query would save a further 0.7 pool seconds a crowd. Any other headline goes by the groups' rows, so that would change which rows it has.

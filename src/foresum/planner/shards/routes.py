@@ -146,6 +146,8 @@ class ShardRoutes:
         waved = prospect._replace(shards=max(prospect.shards, least / self._shards.total))
         is_cheap = waved.shards <= (SMALL_WAVE if self.is_crowded else TINY_WAVE)
         is_cheap |= is_quick or (share is None and self.is_quick(now, SAMPLES_DELAY))
+        if not is_cheap and self._should_ask_a_wave(waved, least, now):
+            return route._replace(share=None)
         if not is_cheap and synopsis and self._suits_samples(waved, synopsis, now):
             why = "they should make it ready for less than shards"
             return route._replace(way="samples", why=why)
@@ -158,6 +160,17 @@ class ShardRoutes:
         if is_light and not self.is_crowded and self.exact_seconds(now) > preview:
             return route._replace(way="preview")
         return Route("exact", "its groups are too small for a sample")
+
+    def _should_ask_a_wave(self, prospect: Prospect, least: int, now: float) -> bool:
+        """Whether the smallest wave is to say if the samples would do, as the guess is often wrong.
+
+        In a crowd, samples that fail have taken two turns in the queues, and may have cost more
+        than all the shards. See journal/design/estimates/waves-or-samples.md.
+        """
+        plan, synopsis = self._context.plan, self._context.source.synopsis
+        is_tiny = least <= TINY_WAVE * self._shards.total and not self.may_stop
+        suits = bool(is_tiny and synopsis and prospect.suits_samples(plan, synopsis))
+        return suits and self.is_contended(now)
 
     def _suits_samples(self, prospect: Prospect, synopsis: Synopsis, now: float) -> bool:
         """By themselves, or by the row groups that they point at."""
@@ -217,6 +230,10 @@ class ShardRoutes:
 
     def is_busy(self, now: float) -> bool:
         return self.is_crowded or self.is_queued(now)
+
+    def is_contended(self, now: float) -> bool:
+        """In a large pool it is from a crowd's first few jobs on, before any queue shows it."""
+        return self._context.dispatcher.pool.is_crowded or self.is_busy(now)
 
     def holders(self, now: float) -> dict[str, Machine]:
         usable, held = self._context.dispatcher.usable(now), self._shards.catalog.held

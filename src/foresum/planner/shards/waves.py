@@ -315,7 +315,7 @@ class ShardWaves:
         drawing = Drawing(shards, machines, self._chance, now, self._request.order == "random")
         drawing.give(self._first - self._asked)
         rows = min(most_rows(self._context.plan), self._route.groups)
-        drawing.draw(count, self._asked | self._first, rows, self._routes.is_busy(now))
+        drawing.draw(count, self._asked | self._first, rows, self._routes.is_contended(now))
         taken = self._asked.union(*map(ChunkSet, (shares := drawing.shares).values()))
         self._missing, self._asked = taken - self._asked, taken
         count, self._waves = len(self._missing), self._waves + 1

@@ -30,6 +30,7 @@ def logs(cluster, tmp_path_factory):
         "FROM logs",  # which is also past `result_mb`
         "SELECT day, n, sum(spend) AS spend FROM logs GROUP BY ALL",
         "SELECT day, n, rank() OVER (PARTITION BY day ORDER BY n) AS spend FROM logs WHERE day < 2",
+        f"FROM logs WHERE day < 2 UNION ALL FROM logs WHERE day = 1 UNION ALL {days(0, 2)}",
         days(0, 100),
         days(0, 600),
     ],
@@ -41,6 +42,13 @@ def test_a_result_of_any_size_is_saved(db, logs, query):
     read = by_pyiceberg(db, "big")
     assert duckdb.sql(TOTALS.format("read")).fetchall() == due and len(read) == rows
     assert run(db, "DESCRIBE big") == run(db, f"DESCRIBE {query}")
+
+
+def test_a_lookup_takes_the_rows_of_a_large_table(db, logs):
+    run(db, f"CREATE TABLE t AS {days(6, 7)}")
+    assert run(db, "INSERT INTO t FROM logs WHERE n % 2 = 0") == [(300_000,)]
+    both = f"(FROM logs WHERE n % 2 = 0 UNION ALL {days(6, 7)})"
+    assert run(db, TOTALS.format("t")) == run(db, TOTALS.format(both))
 
 
 def test_a_small_result_is_still_a_lookup_and_its_jobs_answer(db, logs):

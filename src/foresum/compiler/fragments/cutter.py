@@ -85,8 +85,10 @@ def cut(
         everywhere(with_few_filters),
     )
     exchanges = Exchanges(Sizes(tree, small_bytes), tree.fresh)
-    answer = Placer(tree, exchanges).place(tree.root).rel
-    writer = _Writer(tree, exchanges.made)
+    placed = Placer(tree, exchanges).place(tree.root)
+    if placed.branches[1:]:  # a UNION ALL that no sort follows, though one fragment must end it
+        placed = exchanges.hashed(placed, placed.branches[0].columns)
+    answer, writer = placed.rel, _Writer(tree, exchanges.made)
     pairs = zip(answer.columns, tree.columns, strict=True)
     items = {tree.fresh(column.type): _exactly(x, column.type) for x, column in pairs}
     writer.write(answer, items, Partitioning("gather"))

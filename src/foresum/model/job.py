@@ -115,6 +115,8 @@ class NewRows(NamedTuple):
     """The ledger's revision at submit. The table must not have been written after it."""
     edit: Edit | None = None
     """If the answer is to be only a part of it."""
+    can_be_files: bool = False
+    """Whether an answer that is too large for a lookup can be written as files instead."""
 
 
 class Loan(Struct, frozen=True):

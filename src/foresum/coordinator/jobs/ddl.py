@@ -149,7 +149,7 @@ class Changes:
     async def keep(self, job: Job, manifest: Manifest, rule: Rule) -> None:
         """Publish a statement's exact answer, and carry it out unless that must wait."""
         assert job.makes
-        name, replaces, caller, _, edit = job.makes
+        name, replaces, caller, _, edit, _ = job.makes
         await self._store.mirror.sync()
         if self._was_kept_apart(job):
             return await self._store.settle(rule)

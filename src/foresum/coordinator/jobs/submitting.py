@@ -402,6 +402,8 @@ class Submits:
         (change, caller, *_), request = statement, submission.request
         held = replace(caller, uncommitted=caller.uncommitted and Uncommitted())
         makes, deleted = NewRows(change.name, change.replaces, held, 0), None
+        unloader = self._ownership.unloads
+        makes = makes._replace(can_be_files=bool(unloader and unloader.places))
         if table and change.is_edit:
             types = await self._catalog.columns.all_types(table)
             edits.require_editable(table, types)

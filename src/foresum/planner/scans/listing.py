@@ -97,7 +97,10 @@ class Waves:
 
     def _require_room(self) -> None:
         """Runs may hold more rows than a LIMIT leaves, and only its share of them counts."""
-        runs, most_mb = self._accumulator, self._context.shared.limits.result_mb
+        runs, limits = self._accumulator, self._context.shared.limits
+        makes, most_mb = self._context.source.job.makes, limits.result_mb
+        if makes and makes.can_be_files:  # its owner starts it again, so the sooner the better
+            most_mb = min(most_mb, 2 * limits.lookup_mb)
         rows = runs.rows + sum(run.rows for run in runs.held.values())
         size = runs.size * min(1.0, self._most / max(rows, 1))
         if max(size, self._lineup.least_bytes) > most_mb << 20:

@@ -132,7 +132,8 @@ def test_pandas_writes_replaces_and_appends(cluster, db):
     engine = sqlalchemy.create_engine(url.set(username="ann"), poolclass=sqlalchemy.NullPool)
     at = pd.to_datetime(["2024-01-01 01:02:03.5", None]).as_unit("us")
     frame = pd.DataFrame({"n": [1, 2], "x": [0.1, None], "s": ["007", "it's"], "at": at})
-    for mode, method in ("fail", None), ("replace", "multi"), ("append", None):
+    frame.to_sql("frame", engine)  # with an index
+    for mode, method in ("replace", "multi"), ("append", None):
         frame.to_sql("frame", engine, index=False, if_exists=mode, method=method)
     read = pd.read_sql("SELECT * FROM frame", engine)
     pd.testing.assert_frame_equal(

@@ -331,11 +331,12 @@ class Submits:
         caller, drafting = ask.caller, self._changes.drafting
         step = replace(ask.step, change=(change := self._placed(caller, ask.step.change)))
         await self._store.mirror.sync()
+        held = caller.uncommitted or Uncommitted()
         if not step.job:
             if (
-                change.is_temporary
-                and change.verb == "drop"
-                and change.name.lower() in (caller.uncommitted or Uncommitted()).temporary
+                change.verb == "drop"
+                and change.is_temporary
+                and change.name.lower() in held.temporary
             ):
                 return step, 0  # even one that can no longer be read
             if not (await self._changes.find(caller, change))[0]:
@@ -349,6 +350,7 @@ class Submits:
         draft = await drafting.draft_for(caller, change, step)
         if not change.is_temporary:
             draft.require_room()
+            drafting.require_few([*held.lasting, step])
         return step, await drafting.count(step) if step.job else 0
 
     async def _carry_out(self, submission: Submission, statement: Statement) -> Status:

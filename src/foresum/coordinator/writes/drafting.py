@@ -42,6 +42,7 @@ from foresum.model.snapshot import Manifest
 from foresum.model.sql.change import Change
 from foresum.model.sql.writing import TEMPORARY
 
+MOST_STAGINGS = 64
 Rule = Callable[[Records], Commit | None]
 After = Callable[[Entry, Job, Callable[[], Awaitable[Manifest]]], Awaitable[Entry]]
 Check = Callable[[], Awaitable[None]]
@@ -199,7 +200,7 @@ class Drafting:
             *(Commit({}, dict(self._record_of(caller, step))) for step in audited.values()),
         )
         if max(len(commit.expect), len(commit.put) + len(commit.delete)) > MOST_KEYS:
-            raise Refused("one commit cannot write so many tables. Commit fewer at a time")
+            raise Refused("one commit cannot make so many changes. Commit fewer at a time")
         sources = dict(islice(draft.sources.items(), MOST_KEYS - len(commit.expect)))
         return commit._replace(expect=commit.expect | sources)
 
@@ -262,6 +263,14 @@ class Drafting:
                     name=change.name, uploader=job.user, is_retyped=True, kinds=step.kinds
                 )
                 draft.create_table(await after(blank, job, answer), job)
+
+    def require_few(self, steps: Iterable[Step]) -> None:
+        """A transaction is told at once if its commit could not end all its stagings."""
+        if sum(bool(step.job and self._job(step).unloads) for step in steps) > MOST_STAGINGS:
+            raise Refused(
+                f"a transaction may write to tables of files {MOST_STAGINGS} times at most. "
+                "Put more rows in each INSERT"
+            )
 
     async def count(self, step: Step) -> int:
         job = self._job(step)

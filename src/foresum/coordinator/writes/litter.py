@@ -102,7 +102,7 @@ class Litter:
 
     def _entries(self) -> list[Entry]:
         entries = (decode(self._view[key].value, Entry) for key in keys_under(self._view, TABLES))
-        return [entry for entry in entries if entry.folders]
+        return [entry for entry in entries if f"/{ROOT}/" in entry.source]
 
     async def _sweep(self, key: str, folder: Folder, seconds: float) -> None:
         if not (links := [each.link for each in self._workers.live.values() if each.is_answering]):
@@ -128,7 +128,9 @@ class Litter:
 
 
 def _metadata(folder: Folder, entries: Sequence[Entry]) -> tuple[str, ...]:
-    return tuple(sorted(entry.source for entry in entries if folder.path in entry.folders))
+    """An operator may have added a table from one of its metadata files."""
+    own = (e for e in entries if folder.path in e.folders or e.source.startswith(folder.path))
+    return tuple(sorted(entry.source for entry in own))
 
 
 def _noted(key: str, revision: int, folder: Folder, view: View) -> Change | None:

@@ -389,6 +389,9 @@ class Conversation:
 
     async def _carry_out(self, tokens: list[Token], params: list[Argument]) -> str:
         transaction = self._transaction
+        if [token.name for token in tokens[:2]] == ["create", "index"]:  # as pandas sends unasked
+            self._warn(["Foresum has no indexes, so none is made. No answer depends on one"])
+            return "CREATE INDEX"
         if change := await aside(len(tokens), change_of, tokens):
             transaction.require_writable(change.tag)
             tag, warnings = await self._runner.write(change, tokens, params)

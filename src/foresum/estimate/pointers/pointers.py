@@ -88,6 +88,8 @@ class Pointers:
         self._share = 0.0
         self.replayed: Pointing | None = None
         self._judged_at = np.zeros(0)
+        self._put_off = 0
+        """If scans seemed cheaper than a first wave, it is weighed again after so many."""
         self._aiming: Aiming | None = None
         self._waves: list[Wave] = []
         self._read: Places = np.zeros(0, np.intp)
@@ -101,6 +103,8 @@ class Pointers:
             return self._may_do(job) and self._begin(job)
         if not (aim := self._aim):
             return False
+        if self._put_off:
+            return bool(np.sum(~job.plain.room.live) >= self._put_off) and self._may_pay(aim, job)
         live, money = job.plain.room.live, self._money(aim, job)
         blocks, efforts = self._candidates(aim, live)
 
@@ -114,8 +118,10 @@ class Pointers:
             ladder = ladder[: bisect_left(ladder, True, key=is_dear)]
             at = bisect_left(ladder, True, key=lambda e: job.shortfall(reading.tally(e)) <= MARGIN)
             ladder = ladder[at:]
+        elif is_dear(self._first, FIRST_GAIN):
+            return self._wait(live)
         else:
-            ladder = [] if is_dear(self._first, FIRST_GAIN) else [self._first]
+            ladder = [self._first]
         self._waves += [Wave(effort, blocks[efforts < effort], live) for effort in ladder[:1]]
         self._is_over = not ladder
         return not self._is_over
@@ -132,7 +138,7 @@ class Pointers:
     def wants(self, live: ChunkSet) -> list[Read | Probe]:
         aiming, tasks = self._aiming, list[Read | Probe]()
         self._is_over |= bool(aiming and aiming.chunks is not None and not live <= aiming.chunks)
-        if self._is_over or not (live and (aiming or self.replayed)):
+        if self._is_over or self._put_off or not (live and (aiming or self.replayed)):
             return []
         tasks += aiming.wants(live) if aiming else []
         groups = aiming.groups if aiming else self._aim and self._aim.groups
@@ -176,7 +182,7 @@ class Pointers:
         """About how much of the live chunks the first wave will read, until that is known."""
         aiming = self._aiming
         is_ahead = aiming and (aiming.chunks is None or aiming.groups is not None)
-        is_ahead = is_ahead and not (self._waves or self._is_over)
+        is_ahead = is_ahead and not (self._waves or self._is_over or self._put_off)
         return self._share if is_ahead else 0.0
 
     @property
@@ -217,18 +223,30 @@ class Pointers:
         return is_small and job.shortfall(at_best(plain, terms)) <= HOPE
 
     def _begin(self, job: Standing) -> bool:
-        """If the aim needs no reading, the tickets alone may show that the first wave is dear."""
         assert self._synopsis
         count, live = job.rows + job.rows // 4 + 1, job.plain.room.live
         self._aiming = Aiming(self._study, self._synopsis, self._frame, count, job.only)
         if job.ranked:
-            self._aiming.borrow(job.ranked, ChunkSet(self._study.table.ids[live].tolist()))
-            self._is_over = True
-        if aim := self._aim:
-            blocks, efforts = self._candidates(aim, live)
-            bulk = self._frame.bulk(blocks[efforts < 2 * self._first])
-            self._is_over = FIRST_GAIN * bulk > self._money(aim, job)
-        return not self._is_over
+            self._aiming.borrow(job.ranked, self._ids(live))
+            self._is_over = self._aim is None
+        return self._may_pay(aim, job) if (aim := self._aim) else not self._is_over
+
+    def _may_pay(self, aim: Aim, job: Standing) -> bool:
+        """Before any row has pointed, the tickets alone may show that the first wave is dear."""
+        blocks, efforts = self._candidates(aim, live := job.plain.room.live)
+        effort = self._first * (1 if self._rows.parts(self._ids(live)) else 2)
+        self._put_off = 0
+        is_cheap = FIRST_GAIN * self._frame.bulk(blocks[efforts < effort]) <= self._money(aim, job)
+        return is_cheap or self._wait(live)
+
+    def _wait(self, live: Flags) -> bool:
+        """Scans that count a burst leave a cell that is spread thinly, and are then no cheaper."""
+        pruned = len(self._study.pruned)
+        self._put_off = pruned + 2 * (int(np.sum(~live)) - pruned + 1)
+        return False
+
+    def _ids(self, live: Flags) -> ChunkSet:
+        return ChunkSet(self._study.table.ids[live].tolist())
 
     def _money(self, aim: Aim, job: Standing) -> float:
         """The bulk of the scans that would make the job ready, unless its shards cost less.
@@ -254,7 +272,7 @@ class Pointers:
         hazards = tickets[frame.chunks(blocks)] * frame.likely_rows(blocks)
         efforts = np.full(frame.counts.sum(), np.inf)
         efforts[blocks] = -np.log(uniforms(blocks, self._seed, 1)) / hazards
-        for part in self._rows.parts(ChunkSet(ids[live].tolist())):
+        for part in self._rows.parts(self._ids(live)):
             own = part.moments.filter(np.isin(part.moments["_chunk"].to_numpy(), ids))
             np.minimum.at(efforts, frame.numbers(own), own["effort"].to_numpy())
         return blocks, efforts[blocks]

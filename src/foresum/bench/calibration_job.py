@@ -17,6 +17,7 @@ from foresum.compiler import compile_query
 from foresum.engine import Engine
 from foresum.estimate import Estimate, Estimator, choose_blocks, measure
 from foresum.estimate.excerpt_measure import list_keys, read_excerpt
+from foresum.estimate.measure import read_packs
 from foresum.estimate.pointers.measure import read_blocks, read_pointers
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
@@ -107,11 +108,12 @@ class Rehearsal:
             self.store.take_back(loan.fresh)
             return found
         if isinstance(task, Read):
-            opened = self.store.open(engine, task.packs, columns, self.plan.counts_distinct)
-        else:
-            blocks = choose_blocks(task)
-            opened = self.source.open(engine, self.table.layout, task.chunks, columns, blocks)
-        with opened as rows:
+            loan = self.store.lend(task.packs, columns)
+            found = read_packs(engine, self.plan, self.table.layout, task, loan, self.lookups)
+            self.store.take_back(loan.fresh)
+            return found
+        blocks = choose_blocks(task)
+        with self.source.open(engine, self.table.layout, task.chunks, columns, blocks) as rows:
             return measure(engine, self.plan, rows, task, self.lookups)
 
     def look(self, estimator: Estimator, run: Run) -> Estimate:

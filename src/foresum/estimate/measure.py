@@ -23,16 +23,18 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.engine import Engine
+from foresum.estimate.screening import screens_for
 from foresum.estimate.terms import COUNT, SQUARES, SUM, Term, Terms, terms_of
 from foresum.model.errors import OutOfMemory
 from foresum.model.messages.tasks import Probe, Read
 from foresum.model.plan import Plan
 from foresum.model.rows import Rows
-from foresum.model.table import Chunk
+from foresum.model.table import Chunk, Layout
 from foresum.scan import from_state, to_state
 from foresum.scan.columns import filtered
 from foresum.sql import read_expressions
 from foresum.sql.expressions.expression import conjoin, conjuncts
+from foresum.synopses.samples.loan import PackLoan
 
 COLLAPSED = -1
 BIN_COLUMNS = ("least", "most", "mass", "massvar")
@@ -54,6 +56,21 @@ def choose_blocks(task: Probe) -> Callable[[Chunk, int], list[int]]:
         return [block for block in drawn if block < blocks]
 
     return choose
+
+
+def read_packs(
+    engine: Engine,
+    plan: Plan,
+    layout: Layout,
+    task: Read,
+    loan: PackLoan,
+    lookups: dict[str, pa.Table],
+) -> pa.Table:
+    packs, screens = task.packs, screens_for(engine, plan, task)
+    with loan.open(
+        engine, packs, plan.columns, layout, plan.counts_distinct, screens=screens
+    ) as rows:
+        return measure(engine, plan, rows, task, lookups)
 
 
 def measure(

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from foresum.engine import Engine, quote
 from foresum.estimate.gamma import Floats
 from foresum.estimate.measure import matching_sql, same_group_sql
+from foresum.estimate.screening import screens_for
 from foresum.estimate.terms import COUNT, terms_of
 from foresum.model.messages.tasks import BlockProbe, PointerRead
 from foresum.model.plan import Plan
@@ -56,7 +57,8 @@ def read_pointers(
     unit = f"t._weight::DOUBLE AS w, coalesce(t._block, 0) AS _block, t.{quote(SERIAL)} AS serial"
     select = f"_chunk, _block, serial, least(1, {task.rate:.17e} * w) AS kept, _cap, pull"
     assert task.only is not None
-    with loan.open(engine, task.packs, (*plan.columns, BLOCK), layout, numbers_rows=True) as rows:
+    columns, screens = (*plan.columns, BLOCK), screens_for(engine, plan, task)
+    with loan.open(engine, task.packs, columns, layout, numbers_rows=True, screens=screens) as rows:
         sql = f"SELECT {select} FROM ({_pulling_sql(plan, rows, task.only, unit)})"
         found = _query(engine, plan, sql, rows, task.only, lookups)
     luck = uniforms(found["serial"].to_numpy(), task.seed, 0) * found["kept"].to_numpy()

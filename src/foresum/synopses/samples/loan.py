@@ -6,7 +6,7 @@ of it is in shared memory, so no reader has a copy of its own, and none takes an
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from hashlib import blake2b
@@ -33,6 +33,8 @@ from foresum.synopses.samples.packfile import (
 
 DECODED_CELL_BYTES = 8
 SERIAL = "\x01serial"
+Screen = Callable[[pa.ChunkedArray], pa.ChunkedArray]
+"""Given a column's texts as dictionary codes, which rows are wanted."""
 
 
 class UnreadablePack(NotFound):
@@ -76,14 +78,19 @@ class PackLoan:
         layout: Layout | None = None,
         numbers_packs: bool = False,
         numbers_rows: bool = False,
+        screens: Mapping[str, Screen] = {},
     ) -> Iterator[Rows]:
         """`columns`, `_chunk` and `_weight`, over one or more packs. Raises `UnreadablePack`.
 
         Packs from before the table's columns changed are converted to `layout`. With
         `numbers_packs`, one more column, `_pack`, tells their rows apart. With `numbers_rows` there
-        is `SERIAL`, which is different for each row and the same in any read.
+        is `SERIAL`, which is different for each row and the same in any read. Rows that fail the
+        `screens` may be left out.
         """
         names, alike = with_own(columns), defaultdict[tuple[str | None, ...], list[pa.Table]](list)
+        texts = (
+            {c.name for c in layout.columns if c.type == "VARCHAR"} if layout and screens else ()
+        )
         for place, pack in enumerate(packs):
             self._decode(pack.id, names)
             stored = tuple(map(self.lent.outlines[pack.id].types.get, names))
@@ -94,6 +101,10 @@ class PackLoan:
                 rows = rows.append_column(SERIAL, [first + np.arange(len(rows), dtype=np.uint64)])
             if numbers_packs:
                 rows = rows.append_column("_pack", pa.repeat(place, len(rows)))
+            for column, name in held.items():
+                is_text = name in texts and stored[names.index(name)] == "VARCHAR"
+                if is_text and name in screens and pa.types.is_dictionary(rows[column].type):
+                    rows = rows.filter(screens[name](rows[column]))
             alike[stored].append(rows)
         types = self.lent.outlines[packs[0].id].types | {BLOCK: BLOCK_TYPE}
         numbers = ", _pack" * numbers_packs + f", {quote(SERIAL)}" * numbers_rows

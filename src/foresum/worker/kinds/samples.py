@@ -6,6 +6,7 @@ from typing import Any
 
 from foresum import estimate
 from foresum.engine import Engine
+from foresum.estimate.measure import read_packs
 from foresum.estimate.pointers.measure import read_blocks, read_pointers
 from foresum.model import costs
 from foresum.model.messages.tasks import (
@@ -51,10 +52,9 @@ class ReadKind(MeasureKind[Read]):
 
     def perform(self, engine: Engine, context: Context, order: Order[Read]) -> Product:
         plan, task, loan = order.spec.plan, order.task, context.packs
-        layout = order.spec.layout
-        with loan.open(engine, task.packs, plan.columns, layout, plan.counts_distinct) as rows:
-            context.bytes_read += sum(loan.stored_bytes(pack, plan.columns) for pack in task.packs)
-            return estimate.measure(engine, plan, rows, task, order.inputs.lookups)
+        found = read_packs(engine, plan, order.spec.layout, task, loan, order.inputs.lookups)
+        context.bytes_read += sum(loan.stored_bytes(pack, plan.columns) for pack in task.packs)
+        return found
 
 
 class PointerKind(ReadKind):

@@ -37,6 +37,9 @@ from foresum.model.synopses.synopsis import Synopsis
 DUE = 1.0
 """The τ, in allowed widths, of a chunk that must be scanned before the answer can be ready."""
 GAP_SHARE = 0.1
+RAMP = 3
+"""With no filter, the chunk of the best limit often has the extreme, and ends the contest. So one
+is scanned, and then so many times as many as have been."""
 
 
 class Ranker:
@@ -129,7 +132,10 @@ class Ranker:
             first = np.lexsort((-threat, ~is_first))
             order, significance = order[first], (significance + threat / (threat.sum() or 1))[first]
             significance /= significance.sum() or 1
-            is_needed = contested[order] | (first < needed)
+            is_contested = contested[order]
+            if not (self._plan.filter or self._plan.keys or self._plan.joins):
+                is_contested &= is_contested.cumsum() <= 1 + RAMP * len(run.chunks)
+            is_needed = is_contested | (first < needed)
             needed = int(np.flatnonzero(is_needed).max(initial=-1)) + 1 or len(order)
         if away:
             is_away = np.isin(order, places(table, away))

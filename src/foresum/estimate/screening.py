@@ -19,21 +19,8 @@ from foresum.sql.expressions.expression import conjoin, conjuncts
 from foresum.synopses.samples.loan import Screen
 
 LEAST_REPEATS = 8
-QUICK = {
-    "=",
-    "<>",
-    "<",
-    "<=",
-    ">",
-    ">=",
-    "IN",
-    "NOT IN",
-    "IS NULL",
-    "IS NOT NULL",
-    "AND",
-    "OR",
-    "NOT",
-}
+QUICK = {"=", "<>", "<", "<=", ">", ">=", "IN", "NOT IN", "IS NULL", "IS NOT NULL"}
+QUICK |= {"AND", "OR", "NOT"}
 """DuckDB needs no help with these."""
 
 

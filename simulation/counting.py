@@ -56,7 +56,7 @@ from simulation.patching import patched
 from simulation.sharding import as_chunks, parts_of
 from simulation.world import require
 
-REFERENCE_BYTES = 64_000_000
+REFERENCE_BYTES, WAVE_CHUNKS = 64_000_000, 1000
 FUSED_CPU, FUSED_CPU_EACH = 0.09, 0.0011
 """What a shared scan of a reference chunk takes, and what each job in it adds."""
 
@@ -432,7 +432,8 @@ class Guesser:
         tasks: list[Read | Probe] = [Read(packs, 1.0, scanned)] if packs else []
         if not self._packs and 0 in layers and live and not self.is_hopeless:
             tasks.append(Probe([self._table.by_id[chunk] for chunk in live], 0, 6))
-        if self._waves_sent < self._waves and (ids := list(live)[self._waves % 2 :: 2]):
+        stride = max(2, len(live) // WAVE_CHUNKS)
+        if self._waves_sent < self._waves and (ids := list(live)[self._waves % 2 :: stride]):
             chunks, blocks = [self._table.by_id[id] for id in ids], _blocks(ids, self._waves)
             tasks.append(BlockProbe(chunks, self._waves, 1, only=pa.table({}), blocks=blocks))
         self._waves_sent = self._waves

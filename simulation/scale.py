@@ -35,6 +35,7 @@ KINDS = {
     "broad": Query(depth=1, needs=0),
     "concentrated": Query(depth=4, needs=100, rows=1, groups=1, rereads=False),
     "sparse": Query(depth=5, needs=2000, rows=1, groups=1, rereads=False),
+    "narrow": Query(depth=4, needs=0, rows=1, groups=1, rereads=False, waves=2),
     "census": Query(needs=None, rows=20, groups=10_000),
     "wide": Query(cpu=0.17, share=0.3, needs=None, rows=500_000, groups=10_000_000),
 }

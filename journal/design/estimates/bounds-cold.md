@@ -64,3 +64,11 @@ limits, which also makes a bare `count(*)` exact from the first snapshot.
 Two things were left as they are. A cold float sum stays open: footers omit NaN, one NaN makes the
 sum NaN, and "bounded unless there is one" is not the promise that a bound makes. And a probe with
 over 64 groups a chunk still serves one snapshot only; later ones fall back to the footers' limits.
+
+## A trial first
+
+A probe of a large table drew up to 40,000 row groups, and made 2 jobs of 42 early. Footers cannot say beforehand which: they limit a total only from above.
+So such a probe now draws 1,000. Its variances and τ are then scaled to finer strides, and the coarsest that should make the job ready takes the trial's place. With none, the job reads no more.
+Its first snapshot is the wider for that. Every file is still opened, as a file that is lost only when drawn would bias the rest.
+
+Betting bounds were not built. A draw's square still stands for its variance, so a count needs about 10,000 draws for ±2%, and quantiles have no probe.

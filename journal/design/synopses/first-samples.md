@@ -45,3 +45,17 @@ The analyst's delay falls on the pilot and the trial. A worker's first chore is 
 The pass itself is no faster. A chunk takes twice as long as DuckDB takes to decode it, as before. Compiled ends of texts saved time, and the scan for JSON
 numbers took about as much. Of 460 ms, decoding is 200, the summaries 120, the witness 60, and decoding nested columns again for their proof 50. Half the time
 would need a faster decoder of nested columns. Sharing that proof, and the ends that both the summaries and the witness find, might save a fifth.
+
+## The floor
+
+| | Floor | Taken |
+| --- | --- | --- |
+| That table, on 2.05 cores | 22 s to decode, at 222 ms a file | 56 s. Half of 0.5.0's time would leave 4 s for all else. |
+| 20 files a worker, on [130 machines](../../measurements/sharded-rollups-and-relays.md) | 18.7 s to read at the classes' rates | 49 s: the pilot 4.7, the reading 24.2, drawing 6.4, the ranking packs 6.4, the others 6.0 |
+
+At scale the reading is within a third of its floor, and its profile is flat. The loss is in the steps around it. Two were changed:
+
+- Candidates are weighed in pieces of 16 MB, and not a row group at a time. A file's draw went from 42 ms to 34 on a busy machine.
+- A pack's writer asked 12 sources at once, whatever they held, and a shallow pack has every worker for a source. It now asks up to 32. That was not measured.
+
+To write both samples' packs together should save about 4 s. It would set the estimating rate from the trial's small packs, at some cost in rows for as long as the samples last, and was not built. The aim of 30 s is out of reach of these.

@@ -1,0 +1,76 @@
+# Pointers in a large pool, and the queries that are still late
+
+[Pointers](pointers.md) had run only on small pools, with no fault, and on tables with no shards. All figures here are from a busy machine, and are counts or shares.
+
+## Through cells, and under faults
+
+The table had 10,000 files of 8 row groups, on 7 workers in cells of 3. Waves of 300 to 1,650 row groups went through the relays, with their results inline or held and merged.
+A job that read two waves spent 0.3 s in its executor, and under 0.05 s in the planner. Its messages grow with the row groups that are read, and not with the table. 20,000 files were not tried.
+
+Nine jobs then lost one or two workers, or had one stopped or paused, during the reads for pointers. One lost a relay so. Each gave the estimate of the undisturbed job, from the same
+1,922 row groups, and verified. Five more had such faults while their answers came from scans, and verified too. The simulation now has waves (`--pointed`), and requires that each chunk's row groups are settled once.
+
+A wave's reads were predicted without the opening of their files, and so were duplicated when nothing was late. The prediction now has it.
+
+## Against shards
+
+A job on shards tried the samples only if they alone should make it ready. The bounds from shards allow for the largest key whatever the filter, so a narrow cell needs most of them:
+at 15 billion rows, tens of gigabytes for each job. `cost_of_pointers` now prices the other way from the catalog. For a count of 0.02% on 500 workers it gives about 20 s of CPU, over half of it the fixed cost of calling each worker twice.
+
+| When | What it knows | Pointers are tried if the shards cost |
+| --- | --- | --- |
+| Before anything is read | The catalog's guess, which takes an unknown filter to keep all rows | 4 times as much |
+| After a wave of shards | The cell's total, and the shards' measured pace | Twice as much |
+
+The margin is wider for the guess, as drill-downs must not pay for reads in vain. No table that fits one machine has shards so dear. With the prices scaled by hand, three jobs went from a wave of shards
+to the samples and on to row groups, with the other shards held back, and their bounds held. **The prices themselves have not been checked at full size.**
+
+## Guides
+
+The ad log's files differ sevenfold in price by region, and more at live events. A guess that is even over rows left all that to the variance. The summaries know each file's total
+of each number, so a term's guess may follow one of the query's columns. The ranking sample picks it by likelihood. A group is also guessed to be absent where the summaries say so.
+
+These are row groups read by ready, of 4,000, at ±7% on 16 million rows:
+
+| Query | Before | With guides |
+| --- | --- | --- |
+| A sum of prices, two filters | 437, 579 | 262, 291 |
+| A mean price, two filters | Over half | 949, 742 |
+| A mean price by device | 1,547 | 787 |
+| A sum by region | Over half | 1,130 |
+| A count by region, from the summaries' values alone | 1,843 | 639 |
+| A rate by region | 1,125 | 1,234 |
+| Counts and rates with no guide | 148 to 685 | The same |
+
+A guess is no part of any proof. A ticket is scaled by the greatest of the terms' guides, so τ holds as before. `bursts` has six new cases, and all 34 held on 40 seeds.
+
+## Smaller changes
+
+| Change | By itself |
+| --- | --- |
+| A first wave that seems dearer than scans is weighed again each time that the scans double. The ranking had counted on a burst, and expected 38 files where 126 were needed. | Errors by type: 59% of its cost to 14% |
+| A pack's repeated texts meet the filter once each. DuckDB took 50 ns a row for a `LIKE` on 2,600 values. | A read of 206,000 rows: 14 ms to 7 |
+| A wave of shards is no longer tried for the extreme of an expression, which no fact places. | The longest view: 21% to 8% |
+| With no filter, the file of the best limit is scanned before its rivals. | RAMPED |
+
+**What failed:** sizing the first wave by the Poisson noise of a row group's count, to spare the second. It changed the number of waves in none of 16 jobs, as it is only a floor, and about half of the need.
+
+## The queries that are still late
+
+The table has 33 million rows of URLs and JSON, and jobs ask for ±14%. Of 28 queries, 18 were ready within 5% of their cost, before and after. So were 11 of 14 new ones of the same kinds. The aim is three in four.
+
+| Query | Share of its cost | Cause |
+| --- | --- | --- |
+| A promotion; the longest view | 5%; 8% | Six to twelve files of 200 |
+| The slowest cart page | 8 to 12% | Every file whose greatest latency could win must be scanned. |
+| Mean floor by arm; a quantile of 0.5% of the rows | 8%; 11% | A JSON field has no weight in the samples. Quantiles have no pointers. |
+| Errors by type; spend on checkout pages | 14%; 26 to 34% | A row group holds 2 to 20 matching rows, and 146 to 620 of the 3,200 are read. |
+| Bots by day | 43 to 47% | Each of 14 days needs its own 43 pointers. |
+| Podcasts; carts on iPads | 100% | Too few sampled rows even to point |
+| Leading pages; one request | 100% | A page or a request is under 1 row in 100,000. It needs an index. |
+| A short campaign | 100% | It is pruned to 3% of the table, and is exact in 0.2 s. |
+
+This table has a hundredth of the row groups of 40 TB, and its error is only seven times as wide. So a wave is about 14 times as large a share of it.
+
+Two ideas remain. The ranking sample could join the estimate while nothing has been steered, for a third more rows. And a wave could be combined with the sample, which it now replaces.
+Both help only cells that the sample almost serves. Both need the two estimates' dependence worked out, and neither was built.

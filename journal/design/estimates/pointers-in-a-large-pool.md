@@ -5,7 +5,8 @@
 ## Through cells, and under faults
 
 The table had 10,000 files of 8 row groups, on 7 workers in cells of 3. Waves of 300 to 1,650 row groups went through the relays, with their results inline or held and merged.
-A job that read two waves spent 0.3 s in its executor, and under 0.05 s in the planner. Its messages grow with the row groups that are read, and not with the table. 20,000 files were not tried.
+A job that read two waves spent 0.3 s in its executor, and under 0.05 s in the planner. On a simulated pool of 1,000 workers and 20,000 files, two waves of 1,000 files added 81 ms of planning to a job,
+143 messages and 0.1 MB into the coordinator. The longest step was 31 ms. `python -m simulation scale --only narrow` plays such jobs.
 
 Nine jobs then lost one or two workers, or had one stopped or paused, during the reads for pointers. One lost a relay so. Each gave the estimate of the undisturbed job, from the same
 1,922 row groups, and verified. Five more had such faults while their answers came from scans, and verified too. The simulation now has waves (`--pointed`), and requires that each chunk's row groups are settled once.
@@ -51,18 +52,21 @@ A guess is no part of any proof. A ticket is scaled by the greatest of the terms
 | A first wave that seems dearer than scans is weighed again each time that the scans double. The ranking had counted on a burst, and expected 38 files where 126 were needed. | Errors by type: 59% of its cost to 14% |
 | A pack's repeated texts meet the filter once each. DuckDB took 50 ns a row for a `LIKE` on 2,600 values. | A read of 206,000 rows: 14 ms to 7 |
 | A wave of shards is no longer tried for the extreme of an expression, which no fact places. | The longest view: 21% to 8% |
-| With no filter, the file of the best limit is scanned before its rivals. | RAMPED |
+| With no filter, the file of the best limit is scanned before its rivals. | It then took 1 file and 2%, on a table with samples alone. |
+
+**A wrong answer, never released.** A constant group key now has one known value, so its series can be ready. A slice's plan has `NULL` in the place of a key that no column gives,
+and that was taken for a constant. Every group then seemed closed, and such a series was ready with wrong values and no bounds. `tests/e2e/test_early_shards.py` caught it. The placeholder now has a name, `UNKNOWN_KEY`.
 
 **What failed:** sizing the first wave by the Poisson noise of a row group's count, to spare the second. It changed the number of waves in none of 16 jobs, as it is only a floor, and about half of the need.
 
 ## The queries that are still late
 
-The table has 33 million rows of URLs and JSON, and jobs ask for ±14%. Of 28 queries, 18 were ready within 5% of their cost, before and after. So were 11 of 14 new ones of the same kinds. The aim is three in four.
+The table has 33 million rows of URLs and JSON, and jobs ask for ±14%. Of 28 queries, 18 were ready within 5% of their cost, before and after. The last change, for the longest view, should make that 19. So were 11 of 14 new ones of the same kinds. The aim is three in four.
 
 | Query | Share of its cost | Cause |
 | --- | --- | --- |
-| A promotion; the longest view | 5%; 8% | Six to twelve files of 200 |
-| The slowest cart page | 8 to 12% | Every file whose greatest latency could win must be scanned. |
+| A promotion | 5% | Six files of 200 |
+| The slowest cart page | 8 to 51% | Every file whose greatest latency could win must be scanned. |
 | Mean floor by arm; a quantile of 0.5% of the rows | 8%; 11% | A JSON field has no weight in the samples. Quantiles have no pointers. |
 | Errors by type; spend on checkout pages | 14%; 26 to 34% | A row group holds 2 to 20 matching rows, and 146 to 620 of the 3,200 are read. |
 | Bots by day | 43 to 47% | Each of 14 days needs its own 43 pointers. |

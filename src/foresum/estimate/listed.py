@@ -9,7 +9,7 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.errors import QueryError
-from foresum.model.plan import Plan
+from foresum.model.plan import UNKNOWN_KEY, Plan
 from foresum.model.sql.types import INTEGERS
 from foresum.model.table import Layout
 from foresum.scan import to_state
@@ -25,6 +25,8 @@ def listed_values(
 ) -> KeyValues | None:
     """Of key i. Every chunk may hold each."""
     key, types = plan.keys[i], {each.name: each.type for each in layout.columns}
+    if key.sql == UNKNOWN_KEY:
+        return None
     where, tree = read_expressions(engine, [plan.filter or "true", key.sql])
     if not tree.find("name", "subquery") and key.spelling is None:
         try:

@@ -27,6 +27,10 @@ Function = Literal[
 PLACE_BITS = 32
 
 
+UNKNOWN_KEY = "NULL"
+"""The `sql` of a key that is no expression of the plan's table. It is not a constant."""
+
+
 class Key(Struct, frozen=True):
     sql: str
     type: str

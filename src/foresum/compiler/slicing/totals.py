@@ -165,7 +165,8 @@ def slice_tree(
         (*amounts, *origins),
         " AND ".join(x for each in origins.values() for x in each.conditions) or None,
         tuple(
-            model.Key(origins[n].key if n in origins else "NULL", x.type) for n, x in keys.items()
+            model.Key(origins[n].key if n in origins else model.UNKNOWN_KEY, x.type)
+            for n, x in keys.items()
         ),
         tuple(
             model.Aggregate(each.function, f't."x{i}"', "DOUBLE", each.type, f't."f{i}"')

@@ -93,6 +93,21 @@ def test_it_outlasts_a_writer_that_keeps_giving_it_files(pool):
     assert pool.total() == 11111
 
 
+def test_only_a_drain_has_first_replicas_made_before_the_first_samples(pool):
+    pool.put([0], x=[1])
+    pool.put([1], "b.parquet", x=[10])
+    (slow := Path(os.environ["PHASES"], "slow-build")).touch()
+    try:
+        pool.add(copies=2, samples=True, follow="announced")
+        pool.db.drain("worker-0")
+        eventually(lambda: not pool.workers[0].is_running)
+        assert len(pool.keepers()) == 2 and pool.standing()[0] >= 1
+    finally:
+        slow.unlink()
+    pool.heal()
+    assert len(pool.keepers()) == 3
+
+
 @pytest.mark.parametrize("has_come", [False, True])
 def test_it_looks_again_if_its_synopses_outlast_its_last_proof(tmp_path, monkeypatch, has_come):
     files, proved = [], asyncio.Event()

@@ -81,6 +81,17 @@ def test_a_file_is_set_aside_until_it_changes_or_is_accepted(pool, folder):
     eventually(lambda: answer() == (111, 0))
 
 
+def test_a_file_with_only_replicas_cannot_be_set_aside(pool):
+    pool.put([0], x=[1])
+    pool.put([1], "b.parquet", x=[10])
+    table = pool.add(copies=2)
+    pool.heal()
+    pool.lose(0)
+    with pytest.raises(foresum.TableError, match=r"only replicas are left of \w+/a\.parquet"):
+        table.refresh(forget_absent=True).refresh(set_aside="*")
+    assert pool.total() == 11
+
+
 @pytest.mark.parametrize(
     ("kind", "text", "value"),
     [

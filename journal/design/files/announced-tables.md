@@ -46,3 +46,16 @@ A real catalog and repair ran against workers that only answer, with three copie
 - The stalls were in `plan`. A file's lack of copies, hosts and zones was summed and asked for, so each file was offered to every worker for copies that it did not need.
 - The reckoning now passes over a file that has just its copies. It and the sweep still go through the whole table at each commit, which is most of an announcement's cost.
 - An add read every large file with two originals twice: once to inspect it, and once to compare the copies. It now compares the first hashes.
+
+## First replicas wait for first samples
+
+On 130 machines, with one original of each of 2,600 files and `copies=3`, the first samples took 193 s, against 45 s with two originals. A fast worker
+moved 9.6 GB of replicas meanwhile, which its main process and the kernel did outside its queue, so its executor had 10 to 30% of the core.
+
+| Option | Why not |
+| --- | --- |
+| Rank copies below builds in the worker's queue | Most of their cost is not in that queue. |
+| Wait for the whole build | It takes many minutes, in which one lost disk loses files. |
+| **Wait for the first samples, at most 120 s from the add** | Chosen. Until then the files are as safe as they were before the add. |
+
+A file that has lost a copy, has a replica, or is on a draining worker does not wait. The gain has not been measured.

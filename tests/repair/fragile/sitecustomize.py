@@ -9,6 +9,7 @@ While there is a file `read-only-NAME`, that worker's disk refuses to remove rep
 While there is a file `behind`, labels are dated by a clock that is an hour behind.
 While there is a file `ahead`, that clock is an hour ahead.
 While there is a file `slow-add`, an add waits after its survey, and makes the file `surveyed`.
+While there is a file `slow-build`, a build waits before it begins.
 While there is a file `unnamed`, no repair tells a table of its replicas.
 While there is a file `young`, each file that cannot be read has only just been written.
 While there is a file `hasty`, a drain hardly waits for new files.
@@ -34,6 +35,7 @@ from foresum.coordinator.files import (
     retired_replicas,
 )
 from foresum.coordinator.replicas import draining, repair
+from foresum.coordinator.synopses import sampling
 from foresum.model.errors import Unavailable
 from foresum.pieces.store import Draft
 from foresum.tables import replicas as labels
@@ -145,6 +147,12 @@ async def first_version(self, *args, real=refresher.Refresher.first_version):
     return entry
 
 
+async def build(self, *args, real=sampling._Pool.build):
+    while Path(os.environ["PHASES"], "slow-build").exists():
+        await asyncio.sleep(0.05)
+    return await real(self, *args)
+
+
 async def adding(self, *args, real=retired_replicas.Retirements.adding):
     is_small = Path(os.environ["PHASES"], "forgetful").exists()
     forgetting.MOST_KEPT, retired_replicas.RECENT_BYTES = (4, 0) if is_small else LIMITS
@@ -153,7 +161,7 @@ async def adding(self, *args, real=retired_replicas.Retirements.adding):
 
 LIMITS = forgetting.MOST_KEPT, retired_replicas.RECENT_BYTES
 retired_replicas.Retirements.adding = adding
-refresher.Refresher.first_version = first_version
+refresher.Refresher.first_version, sampling._Pool.build = first_version, build
 repair.FileRepair._record, repair.FileRepair.hand_over = record, hand_over
 reconcile._is_settling = is_settling
 labels.time = SimpleNamespace(time=now)

@@ -46,6 +46,7 @@ from foresum.coordinator.files.worker_calls import process_of
 from foresum.model.catalog.entry import Entry, SourceState, key_of
 from foresum.model.errors import NotFound, TableError, Unavailable
 from foresum.model.messages.api import NO_WAIVER, Waiver
+from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import READER_EDITION, Table
 from foresum.tables import ON_WORKERS, amending, duplicates, replicas
 from foresum.tables.erased import Screen
@@ -81,6 +82,9 @@ class Refresher:
 
     async def table(self, entry: Entry) -> Table:
         return await self._entries.load(entry.table, Table)
+
+    async def synopsis(self, entry: Entry) -> Synopsis | None:
+        return await self._entries.synopsis_of(entry)
 
     @asynccontextmanager
     async def turn(self, name: str) -> AsyncIterator[None]:

@@ -36,7 +36,10 @@ async def as_waived(
         seen = (await looker.look_thoroughly(source, places)).seen
         if any(each.declared for each in seen.values()):
             raise Unmatched(f"the log of {table.name} says which files count: remove it there")
-        copies = [(h, c.path, stamp) for c in table.chunks for h, stamp, _ in c.copies if h != POOL]
+        matching = [chunk for chunk in table.chunks if fnmatchcase(chunk.path, waiver.set_aside)]
+        if bare := [c.path for c in matching if all(h == POOL for h, _, _ in c.copies)]:
+            raise Unmatched(f"only replicas are left of {in_brief(bare)}, so pass remove for that")
+        copies = [(h, c.path, stamp) for c in matching for h, stamp, _ in c.copies if h != POOL]
         copies += [(h, file.path, file.stamp) for h in seen for file in seen[h].files]
         for holder, path, stamp in copies:
             if fnmatchcase(path, waiver.set_aside):

@@ -72,6 +72,11 @@ class Short(NamedTuple):
         lost = self.places.lost
         return [name for name in self.chunk.holders if self.chunk.path not in lost.get(name, ())]
 
+    def may_wait(self, pool: Pool) -> bool:
+        """Whether it has all the copies that it ever had, on workers that are staying."""
+        is_whole = len(staying(self.sound, pool.sites)) == len(self.chunk.holders)
+        return is_whole and not self.chunk.replicas
+
     def can_take(self, name: str, held: list[str]) -> bool:
         """Whether a replica there would count, and help. None counts beside an original."""
         is_original = name in self.chunk.holders[: len(self.chunk.stamps)]

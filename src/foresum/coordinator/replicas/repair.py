@@ -71,6 +71,9 @@ SETTLED_SECONDS = 30.0
 """A worker has been connected for so long before a replica is removed for its sake."""
 RESTART_SECONDS = 30.0
 """A drain that needs a worker which has just gone waits so long for it."""
+SAMPLES_SECONDS = 120.0
+"""For at most so long after an add, its files' first replicas wait for its first samples. Moving
+bytes takes a worker's core from those, and no job is early without them."""
 NEW_FILES_SECONDS = 60.0
 """A drain waits no longer for files that its tables did not have. They may never end, or count."""
 STOCK_SECONDS, REST_SECONDS = 60.0, 10.0
@@ -238,13 +241,15 @@ class FileRepair:
             self._restock(self._members)  # an add may have had replicas copied
         self._lineages, pool = lineages, await self._pool()
         self._reckoned = {e.lineage: r for e in tables if (r := self._reckoned.get(e.lineage))}
-        short, is_recorded = list[Short](), True
+        short, later, is_recorded = list[Short](), set[str](), True
         extra: list[tuple[Copy, Chunk, SourceState]] = []
         for entry in tables:
             try:
                 found = await self._reckon(entry, pool)
                 places = await self._catalog.refresher.places(entry)
                 short, extra = short + found.short, extra or [(*e, places) for e in found.extra]
+                if found.short and await self._awaits_samples(entry):
+                    later.update(file.chunk.piece for file in found.short if file.may_wait(pool))
                 needs = (self._need(file) for file in found.short)
                 is_copying = not is_idle or any(plan(needs, pool.sites))
                 is_recorded &= await self._record(entry, found, pool, is_copying)
@@ -254,7 +259,8 @@ class FileRepair:
                 is_bug = not isinstance(error, Error)
                 log.warning("cannot repair the files of %s: %s", entry.name, error, exc_info=is_bug)
                 is_recorded = False
-        await self._begin_copies(short + draining.set_aside(self._sweeper.aside, pool), pool)
+        due = [file for file in short if file.chunk.piece not in later]
+        await self._begin_copies(due + draining.set_aside(self._sweeper.aside, pool), pool)
         if is_idle and is_recorded and not any(m.queued for m in self._members.values()):
             self._begin_extra(extra)
         await self._sweep(tables)
@@ -264,6 +270,14 @@ class FileRepair:
         self._standing = draining.Standing(began, tables, left, is_recorded)
         self._judged.set()
         self._judged = asyncio.Event()
+
+    async def _awaits_samples(self, entry: Entry) -> bool:
+        """Whether it is new, and its first samples are still being drawn."""
+        is_new = 0 <= time.time() - (entry.added or 0.0) < SAMPLES_SECONDS
+        if not (is_new and entry.samples) or entry.built or entry.problem or entry.delay:
+            return False
+        synopsis = await self._catalog.refresher.synopsis(entry)
+        return not (synopsis and synopsis.recipe and not synopsis.recipe.is_provisional)
 
     async def _sweep(self, tables: list[Entry]) -> None:
         stocks = {name: m.stock for name, m in self._members.items() if m.stock is not None}

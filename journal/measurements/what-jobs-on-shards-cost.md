@@ -90,3 +90,8 @@ The loads differ too much to tell a loss from noise. The table has few shards, s
 - **Bit masks for heavy keys.** Their marks can collide, and the jobs are bound by bytes.
 - **Sparing idle leaves in every query with no limit.** It cost 0.7 pool seconds more.
 - **Bitmaps in segments, bounds of leaves at two levels, and narrower encodings.** None was built or timed. The columns are already packed to about their widths.
+
+## Checks
+
+In the second dense run, all 210 exact answers equalled DuckDB's, and 462 of 467 early bounds held. No case failed in the calibration suites `users`, on 12 seeds, or `dealt`, `journeys` and `auctions`, on 10.
+So few seeds show only a gross fault.

@@ -30,6 +30,8 @@ def test_a_grant_lets_another_read_a_table_and_not_change_it(db, bob, using):
     db.grant("t", "bob", columns=["x"])
     job = db.submit("INSERT INTO t VALUES (2, 'more')")
     job.result(60)
+    with pytest.raises(foresum.Error, match="only counts what it wrote"):
+        job.verify()
     assert run(bob, "FROM t ORDER BY 1") == [(1,), (2,)]
     assert job.id not in [each.id for each in bob.jobs("ann")]
     for sql in "INSERT INTO t (x) VALUES (3)", "DELETE FROM t", "ALTER TABLE t RENAME TO u":

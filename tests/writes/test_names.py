@@ -108,7 +108,8 @@ def test_a_temporary_table_is_its_connections_alone(cluster, db, pg, using):
     assert pg.execute("FROM t ORDER BY 1").fetchall() == [(1,), (2,)]
     with psycopg.connect(cluster.postgres_url, user="ann") as other:
         assert other.execute("FROM t").fetchall() == [(0,)]
-    for sql in "FROM v", "FROM public.t", "DELETE FROM public.t", "CREATE VIEW w AS FROM t":
+    writes = "INSERT INTO public.t VALUES (9)", "DELETE FROM public.t", "CREATE VIEW w AS FROM t"
+    for sql in "FROM v", "FROM public.t", *writes:
         with pytest.raises(errors.FeatureNotSupported, match="temporary table has that name"):
             pg.execute(sql)
     pg.execute("CREATE TABLE kept AS FROM t; DROP TABLE t")
@@ -125,6 +126,9 @@ def test_a_temporary_view_may_read_temporary_tables(db, pg):
     assert pg.execute(listing).fetchall() == [("t", "x"), ("v", "y")]
     pg.execute("DISCARD TEMP")
     assert pg.execute(listing).fetchall() == []
+    pg.execute("CREATE TABLE t (x int); CREATE TEMP VIEW v AS FROM public.t")
+    with pytest.raises(errors.FeatureNotSupported, match="reads another of that name"):
+        pg.execute("CREATE TEMP TABLE t (x int)")
 
 
 def test_pandas_writes_replaces_and_appends(cluster, db):

@@ -260,7 +260,8 @@ class Job:
         from foresum.client.verification import Verification
 
         snapshot, compiled = self.snapshot(version), self.compiled()
-        if compiled.job.makes and (compiled.job.edit or compiled.job.unloads):
+        change = read_statement(self.request.sql).change
+        if change and (change.is_edit or compiled.job.unloads):
             raise Error(f"job {self.id} cannot be recomputed, as it only counts what it wrote")
         if (moves := len(compiled.job.left) - snapshot.moves) > 0:
             is_rehomed = moves <= compiled.job.rehomed  # which also pins the newest synopsis

@@ -6,6 +6,7 @@ one that is to go. So either costs what it changes, unless the table is a lookup
 
 import asyncio
 from collections.abc import Mapping
+from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
@@ -101,10 +102,12 @@ async def narrowed(
         edit = replace(job.edit, rows=entry.rows, lookup=entry.lookup or "", size=entry.size)
         return replace(job, makes=job.makes._replace(edit=edit))
     table, version = await catalog.refresher.table(entry), entry.table
-    order = matching and FindPruned(
-        replace(job, request=matching, makes=None, unloads=None), table.name
-    )
-    if order and (pruned := await planners.least_busy().link.call(order, ChunkSet, WHILE_ALIVE)):
+    pruned = ChunkSet()
+    if matching:
+        order = FindPruned(replace(job, request=matching, makes=None, unloads=None), table.name)
+        with suppress(QueryError):  # the job's own query will be refused, if that is due
+            pruned = await planners.least_busy().link.call(order, ChunkSet, WHILE_ALIVE)
+    if pruned:
         places = np.flatnonzero(~np.isin(table.ids, pruned.to_array()))
         rows = await asyncio.to_thread(summaries.rows_at, table.summaries, places)
         table = replace(table, chunks=[table.chunks[place] for place in places], summaries=rows)

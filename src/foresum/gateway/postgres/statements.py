@@ -188,7 +188,7 @@ class StatementRunner:
         self, change: Change, tokens: list[Token], arguments: list[Argument], tries: int = 1
     ) -> tuple[str, Sequence[str]]:
         """Add to what the transaction is to commit. Gives the statement's tag and its warnings."""
-        before = self._transaction.writes
+        (before := self._transaction.writes).require_unshadowed(tokens)
         if change.verb != "drop":
             before.require_room()
         session, is_outdated = self._plain.seeing(before.held), False

@@ -64,6 +64,12 @@ class Writes(NamedTuple):
                 raise SqlError(UNSUPPORTED, f"public.{names[at]} {why}")
 
     def after(self, step: Step, since: Mapping[str, int], now: float) -> "Writes":
+        change, temporary = step.change, self.held.temporary
+        if change.is_temporary and change.verb == "create" and change.name.lower() not in temporary:
+            views = (steps[0].view for steps in temporary.values())
+            if any(change.name.lower() in map(str.lower, view.reads) for view in views if view):
+                why = "is not supported while a temporary view reads another of that name"
+                raise SqlError(UNSUPPORTED, f"a temporary {change.name} {why}")
         return Writes(Uncommitted((*self.held.steps, step)), {**since, **self.since}, now)
 
     def ended(self) -> "Writes":

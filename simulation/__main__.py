@@ -76,6 +76,7 @@ def trace(seed: int, repairs: bool, **kinds: bool) -> None:
 @click.option("--shards", default=Setting.shards, help="So many, from which all jobs are counted.")
 @click.option("--peers/--no-peers", default=True, help="Whether fetches use simulated links.")
 @click.option("--lost-share", default=0.0, help="Of the workers, lost with a coordinator.")
+@click.option("--seed", default=0, help="Of the draw of those.")
 @click.option("--seconds", default=600.0, help="The most virtual time to play.")
 def scale(seconds: float, **options: Any) -> None:
     """Measure the planners' CPU time on a large pool."""

@@ -72,6 +72,8 @@ class Setting:
     lost_share: float = 0.0
     """Of the workers, that are drawn at random and lost with a coordinator once half of the jobs
     have come. Nothing is repaired."""
+    seed: int = 0
+    """Of that draw."""
 
     def machines(self) -> list[Machine]:
         shares = STANDARD_POOL.items()
@@ -138,8 +140,11 @@ def run_at_scale(setting: Setting, prices: Prices, seconds: float) -> Iterator[s
         planners = [world.nodes[name] for name in cluster.planners]
         if count := round(setting.lost_share * setting.workers):
             at = WARM_UP + jobs[len(jobs) // 2][0] + 0.5
-            for name in *world.random.sample(sorted(cluster.machines), count), "c0":
+            lost = random.Random(setting.seed).sample(sorted(cluster.machines), count)
+            for name in *lost, "c0":
                 world.after(at - world.now, None, world.nodes[name].kill)
+            holders = load.synopsis.shards.holders if load.synopsis and load.synopsis.shards else ()
+            yield f"{sum(map(set(lost).issuperset, holders))} shards will lose every copy"
         world.run(MEETING)
         yield f"meeting the pool took a planner {sum(_upkeep(planners)):.2f} s"
         world.run(WARM_UP)

@@ -35,7 +35,8 @@ STEP_SHARDS = 512
 """One step sends about so many."""
 CELLS_HELPED = 2
 LIGHT = 2
-"""A job is light if its shards need under so many times what its calls do."""
+"""A crowd's job is light if its shards need under so many times what its calls do. A lone job is
+not, as it has had no trial, and a wrong guess could double its time."""
 
 
 class CellShardReads(ShardReads):
@@ -113,7 +114,8 @@ class CellShardReads(ShardReads):
         dispatcher, now = self.dispatcher, self._context.shared.clock()
         need, calls = self.need(now), self.calls(len(dispatcher.machines), now)
         is_levelling = dispatcher.is_urgent and need < self._tuning.levelling
-        aim = Aim(self._may_save, self._tuning.levelling * is_levelling, need < LIGHT * calls)
+        is_light = dispatcher.pool.is_crowded and need < LIGHT * calls
+        aim = Aim(self._may_save, self._tuning.levelling * is_levelling, is_light)
         return standing_plan(dispatcher.pool, self.path.read.generation, self.catalog, aim, now)
 
     def _is_fresh(self, shard: int) -> bool:

@@ -59,6 +59,14 @@ and that was taken for a constant. Every group then seemed closed, and such a se
 
 **What failed:** sizing the first wave by the Poisson noise of a row group's count, to spare the second. It changed the number of waves in none of 16 jobs, as it is only a floor, and about half of the need.
 
+## Narrow cells cost what they did
+
+`benchmarks/latency/narrow.py` ran twice on 72 files of 128 row groups, at ±4%. Counts of 0.02 to 0.05% were ready for 20 to 28% of their cost, and a ratio for 40%, much as before.
+A count of 0.1% took 30 to 33%, and a sum 12 to 14%. The aim of a fifth of 0.5.0's cost is missed.
+
+The guess was that reads of samples were the floor. They are now 5% of the cost, and the waves are over 20%. A file takes 6 to 7 ms in a wave, against 47 to scan, though only four row groups are read.
+Its footer takes 1 ms, a query for the texts that are new 1.3, and checksums 0.7. Files of 2 GB would not notice. A cell of 0.1% is within 7% of ready from the sample, and scans 6 to 13 files.
+
 ## The queries that are still late
 
 The table has 33 million rows of URLs and JSON, and jobs ask for ±14%. Of 28 queries, 18 were ready within 5% of their cost, before and after. The last change, for the longest view, should make that 19. So were 11 of 14 new ones of the same kinds. The aim is three in four.

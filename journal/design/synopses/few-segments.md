@@ -78,4 +78,17 @@ They now begin once the shards are sorted and the chunks' rollups are packed. Th
 On four throttled workers of a busy machine, `dense.py` had 27 served jobs. Alone, they took 0.63 s of CPU and 135 MB, against at least 2.0 s and 353 MB. The crowd's misses cost 18.6 pool seconds to ready against 21.6, and p95 was 9.7 s against 11.2. Each ran once.
 Four workers cannot show most of the gain in calls, and that table is twelve times too thin for one id with labels.
 
+These are from a quiet machine, with 16 throttled workers, in turn, on unseen seeds. The new code also had other changes to calls and queues. All 1,116 answers matched DuckDB's, and 673 of the new code's 677 bounds held.
+
+| 0.5.0, and now | p95 to ready, s | Pool seconds to ready | To exact |
+| --- | --- | --- | --- |
+| Seed 21 | 3.17, 2.68 | 4.27, 3.12 | 5.44, 3.78 |
+| Seed 22 | 3.72, 3.10 | 4.86, 4.05 | 6.57, 4.98 |
+| Seed 23 | 2.39, 2.18 | 3.15, 2.87 | 3.86, 3.19 |
+
+The first build took 55 s and 58, and choosing again 47 and 90. Each of those ran once.
+
+**The aims of a third of the p95, half the cost and half the time to choose again are all missed.** Choosing again nearly doubles on this small table. One worker had to add up nearly all of each rollup, so a segment is now dealt no more than a
+worker's share of the table's rows. That changes nothing on the large table, and was not timed.
+
 **It has not run on separate machines.**

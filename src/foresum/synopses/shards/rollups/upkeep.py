@@ -163,9 +163,11 @@ class _Keeper:
         return whole >= max(spans.LEAST_LIVE * len(span.chunks), LEAST_WHOLE * live)
 
     def _segment_rows(self, source: ShardedRollup) -> float:
-        """Gives the table's rows for a full segment."""
+        """Gives the table's rows for a full segment. It is dealt no more than a worker's share."""
         most = NARROWNESS * min(spans.SEGMENT_CELLS / (len(source.columns) + 2), spans.SEGMENT_ROWS)
-        return min(min(most, self.shards.segment_rows) / source.kept, DEALT_ROWS / source.dealt)
+        usual = max(self._rows / max(len(self.shards.held), 1), PART_ROWS)
+        dealt = min(usual, DEALT_ROWS)
+        return min(min(most, self.shards.segment_rows) / source.kept, dealt / source.dealt)
 
     def _most_rows(self, source: ShardedRollup) -> float:
         """Gives the table's rows in a full span. Its segments are half full at least."""

@@ -8,4 +8,4 @@
 4. How soon are narrow ad-hoc questions ready?
 5. How long do the first samples and all the synopses take?
 
-The run asks for 1,000 machines. A dozen first check that the scripts work unattended.
+The run asks for 1,000 machines. First 130, the fewest that form cells, show whether the new order of jobs, the builds and three copies work with real relays, and that the scripts run unattended.

@@ -94,7 +94,7 @@ def prepare(run, folder, worker):
     say("chunks written")
     if "checked" in run and not (tar := folder / "served" / "parts.tar").exists():
         write_parts(run, folder, worker, folder / "parts")
-        Path(shutil.make_archive(folder / "parts", "tar", folder / "parts")).rename(tar)
+        Path(shutil.make_archive(tar.with_name("draft"), "tar", folder / "parts")).rename(tar)
         say("parts written")
     makers, held = layout.makers(*pool), layout.held(*pool, [worker])[worker]
 

@@ -91,4 +91,6 @@ The first build took 55 s and 58, and choosing again 47 and 90. Each of those ra
 **The aims of a third of the p95, half the cost and half the time to choose again are all missed.** Choosing again nearly doubles on this small table. One worker had to add up nearly all of each rollup, so a segment is now dealt no more than a
 worker's share of the table's rows. That changes nothing on the large table, and was not timed.
 
+On 36 million parcels, with the budget raised to make room, they served 75 of a crowd's 600 jobs, and all those answers matched DuckDB's. That pool had cells, relays, and three copies of files on its own disks.
+
 **It has not run on separate machines.**

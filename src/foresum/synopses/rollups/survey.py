@@ -29,6 +29,7 @@ MOST_CELLS, MEASURED_ROWS = 48_000_000, 65_536
 """The hashes that are kept of all chunks together, and the rows that a measure is tried on."""
 THINNING, COMPARED_ROWS, MEASURED_AT_ONCE = 8, 30_000, 64
 FEW_GROUPS = 64
+"""Fewer tell too little of the rest."""
 PROJECTED_THINNINGS = (32, 4000), (THINNING, FEW_GROUPS), (1, 0)
 """Each is tried until one leaves so many groups."""
 ROW_BYTES, KEY_BYTES, COUNT_BYTES = 1.0, 0.15, 0.6

@@ -1,6 +1,6 @@
 # Pointers in a large pool, and the queries that are still late
 
-[Pointers](pointers.md) had run only on small pools, with no fault, and on tables with no shards. All figures here are from a busy machine, and are counts or shares.
+[Pointers](pointers.md) had run only on small pools, with no fault, and on tables with no shards. Figures are from a busy machine unless they say otherwise, and are counts or shares.
 
 ## Through cells, and under faults
 
@@ -63,6 +63,19 @@ and that was taken for a constant. Every group then seemed closed, and such a se
 
 `benchmarks/latency/narrow.py` ran twice on 72 files of 128 row groups, at ±4%. Counts of 0.02 to 0.05% were ready for 20 to 28% of their cost, and a ratio for 40%, much as before.
 A count of 0.1% took 30 to 33%, and a sum 12 to 14%. The aim of a fifth of 0.5.0's cost is missed.
+
+On an idle machine of 32 cores, with 24 workers and 288 files at ±2%, 0.5.0 and e95fb931 ran in turn, three times each. These are medians, in microdollars:
+
+| Cell | 0.5.0: ready, exact | Now: ready, exact | Ready, against 0.5.0 |
+| --- | --- | --- | --- |
+| A count of 0.05% | 36,700, 48,400 | 13,500, 58,900 | 0.37 |
+| A count of 0.02% | 39,900, 42,900 | 13,900, 52,500 | 0.35 |
+| Two groups of 0.05% | 37,200, 48,700 | 12,600, 59,300 | 0.34 |
+| A ratio | 34,500, 38,700 | 17,800, 53,500 | 0.51 |
+| A campaign | 10,800, 47,900 | 5,900, 49,000 | 0.55 |
+| Geometric mean of all ten, to ready, and its range | 11,720 (10,832 to 12,022) | 7,195 (6,925 to 7,783) | 0.61 |
+
+The four cells of about 0.1% gained nothing. The exact answer costs more by what the waves cost, as it reads their row groups again.
 
 The guess was that reads of samples were the floor. They are now 5% of the cost, and the waves are over 20%. A file takes 6 to 7 ms in a wave, against 47 to scan, though only four row groups are read.
 Its footer takes 1 ms, a query for the texts that are new 1.3, and checksums 0.7. Files of 2 GB would not notice. A cell of 0.1% is within 7% of ready from the sample, and scans 6 to 13 files.

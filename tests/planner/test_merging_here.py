@@ -6,6 +6,7 @@ import pytest
 
 from foresum import fold, scan
 from foresum.engine import Engine
+from foresum.fold import loops
 from foresum.model.codec import ChunkSet
 from foresum.model.messages.tasks import ALL_ROWS, Held
 from foresum.model.plan import Aggregate, Key, Plan
@@ -38,10 +39,21 @@ def test_plain_runs_become_one_and_held_ones_stay(keys):
     assert (made.value, made.of, rest) == (wanted, [0, 1, 2, 3], held)
 
 
+@pytest.mark.parametrize(("most_rows", "count"), [(11, 1), (10, 4)])
+def test_runs_are_merged_a_few_at_a_time(monkeypatch, most_rows, count):
+    plan, parts = parts_of(engine := Engine(), (TEXT,), (SUM,))
+    wanted = fold.merge(engine, plan, [part.value for part in parts])
+    monkeypatch.setattr(loops, "LEAST_ROWS", most_rows)
+    made = merged_here(plan, parts, ALL_ROWS)
+    got = fold.merge(engine, plan, [part.value for part in made])
+    assert len(made) == count and [n for part in made for n in part.of] == [0, 1, 2, 3]
+    assert got.chunks == wanted.chunks and got.state.sort_by("k0") == wanted.state.sort_by("k0")
+
+
 @pytest.mark.parametrize(
     ("keys", "aggregate", "most"),
     [((LIST,), SUM, ALL_ROWS), ((), MOST, ALL_ROWS), ((TEXT,), SUM, 4)],
 )
 def test_what_takes_sql_or_must_be_held_is_left_to_an_executor(keys, aggregate, most):
     plan, parts = parts_of(Engine(), keys, (aggregate,))
-    assert merged_here(plan, parts, most) is parts
+    assert merged_here(plan, parts, most) == parts

@@ -7,8 +7,10 @@ one that is late is duplicated and one that fails is tried elsewhere. Whatever h
 ends up in exactly one of the results, or among the lost.
 """
 
+from bisect import bisect_left
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from itertools import accumulate
 from math import inf
 from typing import Any, NamedTuple, cast
 
@@ -46,20 +48,24 @@ Then = Callable[[list[Partial], list[Partial]], None]
 
 
 def merged_here(plan: Plan, parts: list[Partial], inline_rows: int) -> list[Partial]:
-    """Makes one of the runs that are here, if they are small and plain, and that one may be sent.
+    """Merges the runs that are here, a few at a time, for as long as what they make is small.
 
-    That takes less time than to send them to be merged. No SQL runs: there is no engine.
+    That takes less time than to send them to be merged. No SQL runs, as there is no engine. A last
+    run that would have to be held is left for a worker to make.
     """
     here = [part for part in parts if isinstance(part.value, Run)]
-    runs = [cast(Run, part.value) for part in here]
-    if len(runs) < 2 or sum(len(run.state) for run in runs) >= loops.LEAST_ROWS:
-        return parts
+    others = [part for part in parts if not isinstance(part.value, Run)]
     with suppress(Exception):
-        merged = fold.merge(no_engine(), plan, runs)
-        if weight(merged.state) <= inline_rows:
-            others = [part for part in parts if not isinstance(part.value, Run)]
-            return [Partial(merged, [each for part in here for each in part.of]), *others]
-    return parts
+        while True:
+            runs = [cast(Run, part.value) for part in here]
+            count = bisect_left([*accumulate(len(run.state) for run in runs)], loops.LEAST_ROWS)
+            if count < 2:
+                break
+            merged = fold.merge(no_engine(), plan, runs[:count])
+            if weight(merged.state) > inline_rows:
+                break
+            here[:count] = [Partial(merged, [each for part in here[:count] for each in part.of])]
+    return here + others
 
 
 class MergeTree(TaskSet):

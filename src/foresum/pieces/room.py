@@ -10,6 +10,7 @@ refused and no job is blamed. A build or a repair evicts nobody, and is simply r
 """
 
 import errno
+import os
 import shutil
 import time
 from collections.abc import Callable, Sequence
@@ -48,7 +49,17 @@ class Room:
 
     @property
     def folder(self) -> Path:
-        return self.root / quote(self.owner, safe="").replace(".", "%2E")
+        return self.root / self._name
+
+    @property
+    def _name(self) -> str:
+        return quote(self.owner, safe="").replace(".", "%2E")
+
+    @property
+    def is_unused(self) -> bool:
+        """Whether it has no folder, and no mark of an eviction. Most jobs leave none."""
+        folder = f"{self.root}/{self._name}"  # paths as text take a tenth of the time
+        return not (os.access(folder, os.F_OK) or os.access(f"{folder}.evicted0", os.F_OK))
 
     def create(self) -> Path:
         """An empty working file, which goes with the lease at the latest."""

@@ -65,7 +65,9 @@ class PieceServer:
         await asyncio.to_thread(self._store.of(lease).remove, ids)
 
     def release(self, lease: Lease) -> None:
-        self._store.of(lease).discard(trash := self._store.trash / uuid4().hex)
+        if (pieces := self._store.of(lease)).is_unused:
+            return
+        pieces.discard(trash := self._store.trash / uuid4().hex)
         if trash.exists():
             self._deleter.submit(shutil.rmtree, trash, ignore_errors=True)
 

@@ -203,3 +203,13 @@ def test_a_backlog_is_in_the_seconds_that_reads_lately_take():
         return rig.core.backlogs()[0] / (9.5 * seconds)
 
     assert 0.9 < backlog(0.033) < 1.1 and 0.55 < backlog(0.1) < 1.1
+
+
+@pytest.mark.parametrize("jobs", [3, 30])
+def test_only_a_crowds_reads_share_a_slice_for_one_column_in_four(jobs):
+    rig = Rig()
+    for job in JOBS[:jobs]:
+        planned(rig, job, 1, need=0.2, columns=("ts", job, f"{job} b", f"{job} c"))
+    rig.run()
+    assert all(len(rig.outcomes(job, ShardsCounted)) == 1 for job in JOBS[:jobs])
+    assert len(rig.steps) == 3 if jobs == 3 else len(rig.steps) < jobs / 2

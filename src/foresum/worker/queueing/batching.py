@@ -13,7 +13,8 @@ of their number. A job that has proved far slower than another does not share wi
 
 Reads of shards share a slice in the same way, and so one call of an executor and one reading of
 each byte. No read is reported until the slice ends, so only half of those that are near may join
-it, and only if they are tiny or want much the same bytes. Others would just blur the order of jobs.
+it, and only if they are tiny or want much the same bytes. Others would just blur the order of jobs,
+but in a crowd a few that have any bytes in common may join too, as each saves a call.
 Ready jobs gain more from the bytes than from their order, so all that are near share a *pass*.
 """
 
@@ -76,16 +77,21 @@ def shared_read(machine: MachineClass, tuning: WorkerTuning, queue: Queue, leade
             if work.left <= trifle:
                 trifle -= work.left
                 works.append(work)
-            elif work.left <= SHARED_GAIN * room and _reads_alike(leader, work):
+            elif work.left > SHARED_GAIN * room:
+                continue
+            elif (overlap := _overlap(leader, work)) >= LEAST_OVERLAP:
                 room -= work.left / SHARED_GAIN
+                works.append(work)
+            elif overlap and work.left <= room and queue.is_crowded and not leader.is_early:
+                room -= work.left
                 works.append(work)
     total = sum(work.left for work in works)
     shares: dict[Turn, float] = {work: work.left / total for work in works if len(works) > 1}
     return Slice(works, max(total, leader.least_length), shares=shares)
 
 
-def _reads_alike(leader: Work, work: Work) -> bool:
-    """Whether the leader should read much of the other's bytes. In a pass, some member should."""
+def _overlap(leader: Work, work: Work) -> float:
+    """The share of the other's bytes that the leader should read, or in a pass some member."""
     ours, theirs = leader.task, work.task
     assert isinstance(ours, ShardRead) and isinstance(theirs, ShardRead)
     share = len(set(theirs.shards).intersection(ours.shards)) / len(theirs.shards)
@@ -93,7 +99,7 @@ def _reads_alike(leader: Work, work: Work) -> bool:
         columns = work.job.spec.plan.columns
         share *= len(set(columns).intersection(leader.job.spec.plan.columns)) / max(1, len(columns))
         share *= min(1.0, ours.size / max(1, theirs.size))
-    return share >= LEAST_OVERLAP
+    return share
 
 
 def _likeness(work: Work) -> tuple[object, ...] | None:

@@ -170,8 +170,8 @@ def test_a_purge_reaches_the_replicas_of_a_removed_file(pool):
 
 def test_a_purge_names_the_originals_that_have_left_the_table_but_not_their_disks(pool):
     put_text(pool, 0, "a.csv", b"x,who\n1,somebody\n")
-    removed = put_text(pool, 1, "b.csv", b"x,who\n10,zq7secret\n")
-    replaced = put_text(pool, 1, "c.csv", b"x,who\n100,zq7secret\n")
+    removed = put_text(pool, 1, "b.csv", b"x,who\n10,kw9private\n")
+    replaced = put_text(pool, 1, "c.csv", b"x,who\n100,kw9private\n")
     table = pool.add(follow="announced", copies=2)
     put_text(pool, 2, "c.csv", b"x,who\n100,nobody\n")
     put_text(pool, 2, "next.csv", b"x,who\n1000,not yet announced\n")
@@ -185,7 +185,7 @@ def test_a_purge_names_the_originals_that_have_left_the_table_but_not_their_disk
     assert again.old_originals == (f"{pool.name}/old.csv on worker-1",)
     replaced.unlink()
     assert pool.db.last_purge(pool.name).is_clean
-    assert not files_with("zq7secret", pool.cluster.folder)
+    assert not files_with("kw9private", pool.cluster.folder)
 
 
 def test_nothing_changes_until_the_new_files_have_their_copies(pool):

@@ -182,7 +182,7 @@ async def _others_at(
     if on and isinstance(error := looks.failed.get(on), Unavailable):
         raise error
     earlier, known = _read.get(source, {}), dict[str, dict[Listed, Chunk]]()
-    failed = set(holders)
+    failed = {*looks.failed, *looks.seen}
 
     async def ask(holder: str) -> None:
         files, only = looks.seen[holder].files, [holder] if holder else []

@@ -74,6 +74,15 @@ def test_a_lookup_that_outgrows_its_limit_becomes_files(db, rows):
     assert len(by_pyiceberg(db, "t")) == 30_000 + rows and db.table("t").info.readers == ("bob",)
 
 
+def test_one_of_two_that_together_outgrow_a_lookup_is_to_be_sent_again(db, pg):
+    pg.execute("CREATE TABLE t (x bigint)")
+    pg.execute("BEGIN; " + (insert := "INSERT INTO t FROM range(100000)"))
+    run(db, insert)
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        pg.execute("COMMIT")
+    assert pg.execute(insert).rowcount == 100_000 and len(by_pyiceberg(db, "t")) == 200_000
+
+
 def test_an_upload_takes_rows_and_keeps_its_types(db, pg):
     frame = {"code": pd.Categorical(["a"]), "at": pd.to_datetime(["2024-01-01T00:00Z"]), "x": [0.5]}
     db.upload("t", pd.DataFrame(frame))

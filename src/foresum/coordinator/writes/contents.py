@@ -120,7 +120,13 @@ class Contents:
             now = memoryview(await blobs.get_or_draft(old.lookup))
             then = memoryview(await blobs.get(edit.lookup)) if edit.verb == "delete" else None
             facts = old.name, now, then, rows.data, self._most_mb
-            if not (spliced := await self._entries.errands.run(job.user, errands.spliced, *facts)):
+            try:
+                spliced = await self._entries.errands.run(job.user, errands.spliced, *facts)
+            except Refused:  # others have filled it. Sent again, the statement will make it files
+                if old.lookup == edit.lookup:
+                    raise
+                spliced = None
+            if spliced is None:
                 raise Overtaken.of(old.name)
             rows = spliced
         return replace(old, lookup=await keep(rows.data), rows=rows.rows, size=len(rows.data))

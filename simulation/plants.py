@@ -91,7 +91,7 @@ PLANTS = {
         receipts, "take_turn", "mark: revision_of(view, mark), ", ""
     ),
     "an attempt outlives its receipt": Plant(
-        receipts, "require_turn", "call.since < _floor(view)", "False"
+        receipts, "require_turn", "call.since < floor_of(view)", "False"
     ),
     "an old owner is not fenced": Plant(rules, "_held", "progress.epoch != epoch", "False"),
 }

@@ -12,8 +12,9 @@ from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.ddl import assume_waiting
 from foresum.coordinator.upgrade.records import record_old_intents
 from foresum.model.catalog.access import Caller
+from foresum.model.catalog.entry import FENCE
 from foresum.model.codec import encode
-from foresum.model.errors import Fenced, TableError
+from foresum.model.errors import Fenced, NoBlob, TableError, Unavailable
 from foresum.model.job import Request
 from foresum.model.messages.api import Outline
 from foresum.model.messages.control import Spelled
@@ -94,6 +95,19 @@ async def test_a_statement_under_an_id_that_was_forgotten_takes_effect(node, led
         assert MADE not in ledger.records
         await node.jobs.delete("tidy")
         await ledger.commit({}, {}, ["deleted/tidy"])
+
+
+async def test_a_statement_that_a_sweep_overtakes_can_be_sent_again(node, ledger):
+    async def swept(*_):
+        node.planners.table_names = names
+        await ledger.commit({}, {FENCE: b""})
+        raise NoBlob("there is no blob")
+
+    names, node.planners.table_names = node.planners.table_names, swept
+    sent = Sent(node.store.mirror.revision)
+    with pytest.raises(Unavailable):
+        await node.jobs.submit("a", ANN, MAKE, sent=sent)
+    await node.jobs.submit("a", ANN, MAKE, sent=sent)
 
 
 async def test_a_drop_that_has_taken_effect_is_not_called_cancelled(node):

@@ -318,7 +318,8 @@ class Submits:
     async def _settle(self, submission: Submission, statement: Statement) -> Status:
         """An error is final for all its attempts, unless it asks for another."""
         try:
-            return await self._carry_out(submission, statement)
+            async with if_overtaken(self._store, Unavailable):
+                return await self._carry_out(submission, statement)
         except (Unavailable, Fenced, Overloaded):
             raise
         except Error as error:

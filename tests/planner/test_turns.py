@@ -119,3 +119,18 @@ def test_a_light_job_leaves_out_many_of_the_slowest_workers(uneven):
     cheap = {name for name, m in workers.machines.items() if m.cpu == CLASSES["cheap"].cpu}
     light, heavy = (cheap & plan(Aim(False, 2.0, is_light)).keys() for is_light in (True, False))
     assert len(light) < 0.7 * len(heavy)
+
+
+@pytest.mark.parametrize(("planners", "least"), [(1, 8), (6, 6), (12, 3), (40, 3)])
+def test_many_planners_know_a_crowd_by_its_first_few_jobs(planners, least):
+    workers = Pool(Tuning().planner)
+    workers.planners, workers.cells["relay"] = planners, SimpleNamespace()
+    for jobs in least - 1, least:
+        workers.heed_crowd(jobs)
+        assert workers.is_crowded == (jobs == least)
+
+
+def test_a_worker_that_is_far_behind_is_not_called(uneven):
+    workers, plan = uneven
+    workers.machines["w0"].early_free = NOW + 7.0
+    assert "w0" not in plan(Aim(False, 2.0, False))

@@ -59,13 +59,35 @@ The jobs that are ready by p95 take the mean worker 12 to 13 s, after 1.2 s of a
 
 **Rollups' jobs gain, but the gain in p95 is within the noise.** These hosts are alike and this crowd is short, so there is little to level. The whole run took 4% more CPU, and dear jobs end later.
 
+## On 130 machines
+
+Two crowds then ran on 4eb56ecd, with three copies. It had other changes too, and other hosts and seeds, so the gain is not this entry's alone.
+
+| Seconds | Before | Then |
+| --- | --- | --- |
+| Median | 5.2 to 6.6 | 3.3, 2.5 |
+| p95 | 20.0 to 21.7 | 16.6, 15.5 |
+| Work for the jobs that were not ready by p95 | 6.5 to 8.0 | 4.4, 6.2 |
+
+In the first, relays held up 94 of the slowest 120 jobs. Reads waited 4 to 7 s for a worker after their turn, and a light job still cost 0.04 pool seconds. So four values were changed:
+
+| Change | Why |
+| --- | --- |
+| Among twelve planners, three jobs are a crowd, and not eight | The first seven of each were placed as if relays had whole cores. |
+| A busy relay counts as 0.2 of a core, and not 0.3 | It has about that in the first seconds, when many reads are placed. Levelling gives it more later. |
+| A lag counts up to three runs, and not one | A job waits as long for one shard on a late worker as for ten. |
+| A call costs 14 ms, and not 8 | That is what light jobs were billed. |
+
+In simulation they took p95 from 15.4 to 14.3 s in crowd 1, and from 15.9 to 16.4 in crowd 2. **They were not run on real processes under a crowd.** Waves still take no turn, and some have half of the shards.
+
 ## Overload, and losses
 
 The scenario `overload` refused 22 of 167 ordinary jobs, on six workers for 80 s. They scanned less than the flood's jobs, but a guess from bytes refused them alike. A scan is now let in if the jobs that queue are larger.
 It then refused none. Its p95 was 3.9 s, so it still misses its mark of 1.7. Each was one run, on a busy machine.
 
 `python -m simulation scale --lost-share 0.05 --copies 3` sent 40 jobs a second for a few seconds, all on shards, and lost a coordinator and a twentieth of the workers halfway. That is several times what the pool can do.
-No job failed on 160, 300, 500 or 1,000 workers, and the planners were under a third busy. A plan takes one of them 16 to 30 ms at 500 workers, and 110 to 300 at 3,000. Five minutes of such traffic were not simulated.
+No job failed on 160, 300, 500 or 1,000 workers, and the planners were under a third busy. A plan takes one of them 16 to 30 ms at 500 workers, and 110 to 300 at 3,000. On 3,000 workers ten jobs all ended, with a hundredth lost.
+Five minutes of such traffic were not simulated.
 
 **On 500 workers, 11 of 60 draws lose every copy of some shard.** Every job on shards then scans files, and the queue grows until repair has ended. One run that ended only four jobs in 10 s most likely met that, but its draw was not recorded.
 

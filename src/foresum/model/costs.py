@@ -27,7 +27,7 @@ HASHED_ROW_CPU = 3e-8
 """For finding the key of each row's id."""
 SHARD_CALL_CPU, SEGMENT_CPU, SHARD_ROW_CPU = 0.002, 2e-5, 1e-9
 """For a read of shards, for each segment that it opens, and for each row of its chunks there."""
-CALL_CPU = 0.008
+CALL_CPU = 0.014
 """All that a read of a few shards takes from a worker's core, with its messages and its merge."""
 STORED_BYTE_CPU = 3e-9
 """For each byte of the columns that are read. Wide columns cost more than their rows."""

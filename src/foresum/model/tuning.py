@@ -78,8 +78,9 @@ class PlannerTuning(Section, frozen=True):
 
     # Crowds in a pool that has cells
     relay_crowd: int = 8
-    busy_relay_cpu: float = 0.3
-    """With so many jobs on a planner, a relay's own tasks are taken to get so much of its core."""
+    busy_relay_cpu: float = 0.2
+    """With so many jobs on a planner, or fewer on each of many planners, a relay's own tasks are
+    taken to get so much of its core."""
     lead: float = 2.5
     """A job's read of all its shards is sent once about so much work is left ahead of it."""
     levelling: float = 2.5

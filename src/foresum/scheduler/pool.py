@@ -22,6 +22,8 @@ from foresum.scheduler.recruits import Recruits
 
 LOSSES_KEPT, TOGETHER = 8, 0.1
 NEARLY_IDLE = 0.005
+FEW_JOBS, POOL_CROWD = 3, 36
+"""Among many planners, the first number of jobs is a crowd if they would have the second in all."""
 POLLED, POLL_GAP = 32, 0.05
 """The usual wait is that of about so many machines, and is looked up again after so long."""
 SURVEY_GAP_EACH = 3e-5
@@ -110,10 +112,8 @@ class Pool:
 
     def heed_crowd(self, jobs: int) -> None:
         """A relay's reports cannot show that a crowd which has just come will take its core."""
-        was, self.is_crowded = (
-            self.is_crowded,
-            bool(self.cells) and jobs >= self._tuning.relay_crowd,
-        )
+        least = min(self._tuning.relay_crowd, max(FEW_JOBS, POOL_CROWD / self.planners))
+        was, self.is_crowded = self.is_crowded, bool(self.cells) and jobs >= least
         if self.is_crowded != was:
             for name, machine in self.machines.items():
                 is_busy = self.is_crowded and name in self.cells

@@ -34,7 +34,7 @@ LEAST_STANDING = 512
 STEP_SHARDS = 512
 """One step sends about so many."""
 CELLS_HELPED = 2
-LIGHT = 2
+LIGHT = 1.2
 """A crowd's job is light if its shards need under so many times what its calls do. A lone job is
 not, as it has had no trial, and a wrong guess could double its time."""
 

@@ -47,7 +47,7 @@ CROWD = 4
 """So many jobs on the planner, or users on the usual worker, make the order of jobs matter."""
 LEAST_TRIED = 0.01
 """A job that should need fewer seconds of the pool is not worth a trial."""
-DOUBTED = 4
+DOUBTED = 2.5
 """A trial is made again if it shows a need of so many times the job's calls. A cold executor or an
 outsize shard would otherwise put a small job behind the whole crowd. The lesser time counts."""
 TRIAL_LOTS = 8

@@ -26,6 +26,8 @@ SECONDS_EACH, LEAST_SECONDS = 1e-3, 0.4
 """It is kept for so long for each worker, which is some twenty times what it takes to make."""
 DRIFT = 0.1
 """After that it is made again if some queue has changed by this share of its run."""
+LONGEST = 3
+"""A worker that is so many runs behind is given only the shards that no other can read."""
 CALLS_SHARE = 0.5
 """Of a light job's time, that goes on calling the workers."""
 STEP_SHARDS, PLANS_KEPT = 2048, 16
@@ -58,12 +60,16 @@ class _Plan:
         return any(abs(lags.get(n, 0) - self._lags.get(n, 0)) > most for n in lags | self._lags)
 
     def _lags_at(self, now: float) -> dict[str, float]:
-        """By how much each queue is longer than usual. None counts for more than a run."""
+        """By how much each queue is longer than usual. A short one counts for a run at most."""
         if not (run := self._aim.levelling):
             return {}
         waits = {name: m.wait("early", now) for name, m in self._pool.usable(now).items()}
         usual = median_low(waits.values()) if waits else 0.0
-        return {n: min(max(wait - usual, -run), run) for n, wait in waits.items() if wait != usual}
+        return {
+            n: min(max(wait - usual, -run), LONGEST * run)
+            for n, wait in waits.items()
+            if wait != usual
+        }
 
     def _make(self, now: float) -> Steps[None]:
         pool, aim, usable = self._pool, self._aim, self._pool.usable(now)

@@ -31,7 +31,7 @@ These are the totals of three runs, with 49 faults, between 13080e6b and 1dfc9da
 | An answer is at most 30 s or `max_age` old, or says so; it heeds `checked` and each refresh | Against the times of 60 changes | All answers; 6 were stale |
 | `on_limit="best"` gives an estimate that says so, or an error | Postgres's answers with no notice had to be exact | 273 in Python, 358 over Postgres |
 | An announced file counts, and outlives its zone | No answer lacked one, and none was short of copies in the end | 164 files, 734 answers |
-| A revoke holds at once on every coordinator, for columns, groups, views, cached plans and earlier jobs | By HTTP, and by prepared statements over Postgres | 7,617 probes |
+| A revoke holds at once on every coordinator, for columns, groups, views, cached plans and earlier jobs | By HTTP, and by prepared statements over Postgres | 7,597 probes |
 | A clean purge leaves nothing, in the store too | The store was searched after each clean one, and every node in the end. Files over 200 KB were not. | 19 purges, 14 clean at once |
 | The audit log has each submit once, and each read | For every job that Python or HTTP read | All |
 
@@ -46,7 +46,7 @@ and a new seed for each of 57 tables of 2.7 million rows. They had heavy and nul
 
 | First ready answers from | Jobs | Cells | Missed |
 | --- | --- | --- | --- |
-| Samples | 1,490 | 6,334 | 3.4% |
+| Samples | 1,490 | 6,334 | 3.5% |
 | Waves of shards | 178 | 1,472 | 0.9% |
 | Waves, with two of five workers dead and six ids of huge values | 72 | 446 | 0.2% |
 | Pointers, about half of them forced | 208 | 528 | 0.9% |

@@ -16,6 +16,7 @@ empty disk. A zone was cut off with a coordinator, or lost with its disks and fi
 reset every connection or dropped a tenth of its traffic, for 12 s or for longer than `max_age`.
 
 The oracle was DuckDB, over each state that the files had had. Floats were summed as 128-bit integers and rounded once, so they were compared bit for bit.
+The checks caught both bugs that were planted to try them: a blindness to new files, and a commit that ignores a racing write.
 
 ## The promises, and the outcome
 
@@ -38,6 +39,13 @@ These are the totals of three runs, with 49 faults, between 13080e6b and 1dfc9da
 Left to the project's own harness: cancels, backups and restores, `COPY`, lakes, revoked tokens, full disks and skewed clocks. Not checked here: power loss,
 the shares that groups get, and any promise of speed.
 
+## Tables that analysts write
+
+Two more runs, with 38 faults, had four writers in place of the purger and one reader: Python, HTTP, and Postgres with and without transactions of two tables.
+They inserted and deleted numbered batches in a lookup, two Iceberg tables and a lookup that outgrew its limit. Old files were swept after 11 s. Each writer read its
+table back after every write. **All 671 acknowledged writes held, none of the 92 refused ones took effect, and no batch was ever partial or doubled.** Seven had an
+unknown outcome. The other checks of those runs, with 1,739 exact answers, found nothing either.
+
 ## Bounds
 
 Jobs share their table's samples, so one run's misses are not independent. Ready answers from samples missed in 3.4%, 2.5% and 8.2% of their cells in those runs.
@@ -51,8 +59,16 @@ and a new seed for each of 57 tables of 2.7 million rows. They had heavy and nul
 | Waves, with two of five workers dead and six ids of huge values | 72 | 446 | 0.2% |
 | Pointers, about half of them forced | 208 | 528 | 0.9% |
 
-## What was found by reading and then trying
+## What was found
 
-| Fault | Mended in |
+The faults found nothing. All of these came from reading new code, and then trying an ordinary statement or sequence on a calm cluster.
+
+| Fault | Mended |
 | --- | --- |
 | A file that was deleted on one of two holders counted twice, in a fresh answer, if its merged file came in the same survey and sorted first | 5e70e94f |
+| `DELETE ... USING` with an ambiguous column, and some malformed `DELETE`s, deleted every row | Before it landed. They are refused. |
+| Over Postgres, a bare `numeric` column rounded to three places, and a `bytea` literal was stored as other bytes | Before it landed |
+| A shared table that was renamed and then made private left its earlier jobs open | Before it landed |
+| A `COPY`, `CREATE TABLE AS` or `INSERT` failed if its rows were a `UNION ALL` over a large table | 9e76df29 |
+| `INSERT INTO public.t` put its rows in a temporary table of that name | 4f93f7b3 |
+| `set_aside` passed over a file that had only replicas | 6b14bfd2 |

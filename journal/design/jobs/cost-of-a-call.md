@@ -71,3 +71,9 @@ The price of the chosen one is that a lone job may read a pack at half the speed
 - I had expected the plan's bytes to matter. They are 3 kB a task, where results are 13.
 - A rollup's filter is still translated by each worker. To send formulas should save a third of a small read, or 1% of a crowd.
 - Results cross the network as 64-bit integers. To narrow them should save about 1% more.
+
+## A lone job
+
+`benchmarks/latency/lone.py` ran once on 16 million rows, with four workers. A job took 34 ms from rollups and 58 from shards. Its compile took 12 and 16 of those, and its commit 9.
+Those two alone are more than ClickHouse has taken for a filter on one id, so cheaper calls cannot meet that aim. **The comparison on 354 million rows was not made:** the disk filled
+while ClickHouse loaded its table beside the files and two clusters.

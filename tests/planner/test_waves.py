@@ -21,7 +21,7 @@ def scanned_and_wanted(most, first_wave, sharded=(), loses_shards=False):
     scans, context = Mock(waiting=BitMap()), Mock()
     scans.add, scans.withdraw = scans.waiting.update, scans.waiting.difference_update
     context.plan.listing.most, context.shared.limits.result_mb = most, 1
-    context.compute.call = judge
+    context.compute.call, context.source.job.makes = judge, None
     lineup, floor = Lineup(list(range(8)), first_wave), ChunkSet([2, 5, 9])
     waves = Waves(context, runs, scans, Mock(), lineup, floor, ChunkSet(sharded))
     for turn in range(20):

@@ -64,10 +64,14 @@ def test_a_views_text_leaves_the_receipt_that_an_earlier_release_wrote():
     assert b"ann@" not in blank_receipts(view, purge_key("people")).put[RECEIPTS + "call"]
 
 
+def store_of(job):
+    return Mock(jobs={"j": (job, None)}, mirror=Mock(records={}))
+
+
 async def test_an_old_job_whose_version_is_lost_fails_no_purge_and_goes_with_the_next():
     job = Job("j", "ann", 0.0, Request(""), "lost", None)
     entries = Mock(**{"blobs.versions.load": AsyncMock(side_effect=NotFound("no such blob"))})
-    beginning = Beginning(entries, Mock(jobs={"j": (job, None)}), Mock(), frozenset(), Mock())
+    beginning = Beginning(entries, store_of(job), Mock(), frozenset(), Mock())
     assert await beginning.jobs_on("people") == [job]
 
 
@@ -75,7 +79,7 @@ async def test_an_old_job_whose_version_is_lost_fails_no_purge_and_goes_with_the
 async def test_an_earlier_releases_statement_is_on_the_tables_that_its_text_names(table, is_on):
     written = Request("""CREATE VIEW v AS FROM "people" WHERE name = 'ann'""")
     job = Job("j", "ann", 0.0, Request(""), "", None, guards={"v": Guard()}, written=written)
-    beginning = Beginning(Mock(), Mock(jobs={"j": (job, None)}), Mock(), frozenset(), Mock())
+    beginning = Beginning(Mock(), store_of(job), Mock(), frozenset(), Mock())
     assert await beginning.jobs_on(table) == [job] * is_on
 
 

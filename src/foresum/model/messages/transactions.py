@@ -11,6 +11,8 @@ class TryStep(UsersAsk[tuple[Step | None, int]], frozen=True):
     Gives it as it is to be held, or None if it needs a job first, and the rows that it writes.
     """
 
+    is_cancellable = True
+
     step: Step
     rewritten: str = ""
     """Of a view: its query in DuckDB's dialect, which tells the tables that it reads."""

@@ -93,6 +93,24 @@ def test_a_purge_deletes_the_files_that_had_a_deleted_row_under_any_name(lasting
         assert purge(db, "t").is_clean and not files_in(lasting)
 
 
+def test_no_table_is_written_to_a_bare_mount_point(lasting):
+    place = Path(lasting.config.outputs[0])
+    with foresum.connect(lasting.url) as db:
+        run(db, "CREATE TABLE one USING iceberg AS SELECT 1 AS x")
+        volume = place.rename(place.with_name("unmounted"))
+        place.mkdir()
+        try:
+            with pytest.raises(foresum.TableError, match="Mount its volume"):
+                run(db, "CREATE TABLE two USING iceberg AS SELECT 2 AS x")
+        finally:
+            volume.rename(place)
+        run(db, "CREATE TABLE two USING iceberg AS SELECT 2 AS x")
+        assert run(db, "FROM one, two") == [(1, 2)]
+        for name in "one", "two":
+            run(db, f"DROP TABLE {name}")
+            assert purge(db, name).is_clean
+
+
 def test_a_restored_copy_reads_its_tables_and_leaves_the_originals_files(lasting, tmp_path):
     with foresum.connect(lasting.url) as db:
         run(db, "CREATE SCHEMA lab")

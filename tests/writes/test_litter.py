@@ -9,13 +9,14 @@ import pytest
 from msgspec.structs import replace
 from pyiceberg.table import StaticTable
 
+from foresum.coordinator.backup import _rebased
 from foresum.coordinator.restoring import CLOSED
-from foresum.coordinator.writes.litter import Litter
+from foresum.coordinator.writes.litter import Litter, adopting
 from foresum.engine import Engine
 from foresum.ledger import Record
 from foresum.model.catalog.access import Caller
 from foresum.model.catalog.entry import Entry, key_of
-from foresum.model.codec import encode
+from foresum.model.codec import decode, encode
 from foresum.model.errors import Error
 from foresum.model.table import Column
 from foresum.model.table_files import Folder, ListFolder, folder_key
@@ -92,6 +93,24 @@ async def test_litter_is_kept_for_a_while_and_may_be_needed_again_after_a_restor
     monkeypatch.setattr("foresum.unload.table_folders.time", SimpleNamespace(time=lambda: 1e12))
     await rig.litter._sweep("", rig.folder, 3600)
     assert (rig.on_disk(), rig.in_table()) == ([2, 3, 4], [2, 3])
+
+
+async def test_a_restore_starts_the_wait_again_though_a_write_comes_before_any_sweep(
+    rig, monkeypatch
+):
+    then, key = (rig.view[key_of("t")], rig.source), folder_key(rig.path)
+    rig.commit(rig.stage(4), 2)
+    with monkeypatch.context() as past:
+        past.setattr("foresum.unload.table_folders.time", SimpleNamespace(time=lambda: 1.0))
+        await rig.litter._sweep("", rig.folder, 3600)
+    rig.view[key_of("t")], rig.source = then
+    rig.view[key] = Record(_rebased(key, rig.view[key].value, "attempt", 2), 2)
+    order = rig.stage(5)
+    job = SimpleNamespace(id="job", makes=SimpleNamespace(name="t"), unloads=order.destination)
+    folder = decode(adopting(rig.view, [job], []).put[key], Folder)
+    rig.commit(order, 2)
+    await rig.litter._sweep("", replace(folder, volume=rig.folder.volume), 3600)
+    assert rig.on_disk() == [1, 2, 3, 4, 5]
 
 
 async def test_a_table_that_was_added_from_its_metadata_keeps_the_files(rig):

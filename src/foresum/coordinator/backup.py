@@ -7,6 +7,7 @@ begins by removing what the first has loaded.
 
 import asyncio
 import hashlib
+import time
 from collections.abc import Callable, Iterable
 from functools import partial
 
@@ -264,7 +265,8 @@ def _rebased(
     if key.startswith(RETIRED):
         return encode(as_restored(decode(value, Retired)))
     if key.startswith(FOLDERS):
-        return encode(replace(decode(value, Folder), is_restored=True, swept=None))
+        folder = decode(value, Folder)
+        return encode(replace(folder, is_restored=True, swept=None, since=time.time()))
     if key.startswith(STAGINGS):  # no job goes on with it
         return encode(replace(decode(value, Staging), job="", is_restored=True))
     return value

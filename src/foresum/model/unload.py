@@ -143,6 +143,8 @@ class OpenStaging(Struct, frozen=True):
 
     destination: Destination
     allowance: Allowance
+    root: str = ""
+    """A folder that has tables' files, if any is known. Where it is missing, so is its volume."""
 
 
 class PrepareFiles(Struct, frozen=True):

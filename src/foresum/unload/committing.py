@@ -51,6 +51,11 @@ def open_staging(order: OpenStaging, data: Path) -> str:
     if order.destination.is_table and find_spec("pyiceberg") is None:
         raise TableError("to store a table as files, workers need `pip install 'foresum[iceberg]'`")
     with using(order.destination) as store:
+        if order.root and not s3.is_url(order.root) and not Path(order.root).is_dir():
+            raise TableError(
+                f"tables are stored in {order.root}, but a worker has no such folder. Mount its "
+                "volume on every worker or, if those files have gone for good, make the folder"
+            )
         volume = volume_of(order.destination.path, order.allowance.places)
         store.open()
     return volume

@@ -53,6 +53,7 @@ def sweep_folder(order: SweepFolder) -> float | None:
         needed = {path for each in order.metadata for path in iceberg.files_of(each)}
         with suppress(FileNotFoundError, DecodeError):
             known = json.decode(contents(note), type=dict[str, float])
+        known = {path: since for path, since in known.items() if since >= order.since}
         found = {path: known.get(path, now) for path in {*order.files} - needed - {note}}
         left = {path: since for path, since in found.items() if now - since < order.seconds}
         for path in (*found.keys() - left.keys(), *[note] * (not left)):

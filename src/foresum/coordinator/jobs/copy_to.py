@@ -24,7 +24,7 @@ from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.manifests import owner_for
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.pool.workers import Workers
-from foresum.ledger import Change, Record, View
+from foresum.ledger import Change, Record, View, keys_under
 from foresum.model.catalog.access import Caller
 from foresum.model.catalog.entry import Entry
 from foresum.model.codec import decode, encode, table_from_bytes
@@ -42,7 +42,7 @@ from foresum.model.job import Job
 from foresum.model.messages.api import Outline
 from foresum.model.snapshot import Answer, Manifest
 from foresum.model.table import Table
-from foresum.model.table_files import ROOT, Folder
+from foresum.model.table_files import FOLDERS, ROOT, Folder
 from foresum.model.unload import (
     STAGINGS,
     Allowance,
@@ -130,12 +130,20 @@ class Unloads:
             allowance = (
                 Allowance(self.places, []) if destination.is_table else await self._allowance()
             )
-            volume = await self._make(OpenStaging(destination, allowance))
+            volume = await self._make(OpenStaging(destination, allowance, self._root(destination)))
         except Error as error:
             if not isinstance(error, Unavailable):
                 await self._forget(key)
             raise
         return replace(destination, volume=volume)
+
+    def _root(self, destination: Destination) -> str:
+        """That of a table's staging, if the ledger says that other files are under it."""
+        if not destination.is_table:
+            return ""
+        root, view = destination.path.rsplit("/", 2)[0], self._records
+        folders = (decode(view[key].value, Folder) for key in keys_under(view, FOLDERS))
+        return root if any(folder.path.startswith(f"{root}/") for folder in folders) else ""
 
     async def _make(self, order: OpenStaging) -> str:
         """A stalled disk may make the folder after its record has gone, so the call is seen out."""

@@ -63,7 +63,8 @@ def adopting(view: View, jobs: Iterable[Job], tables: Iterable[Entry | None]) ->
             key, path = STAGINGS + job.unloads.token, job.unloads.path.rpartition("/")[0]
             expect[key], old = view[key].revision, known(path)
             names = frozenset((job.makes.name.lower(), *(old.tables if old else ())))
-            folders[folder_key(path)] = Folder(path, job.unloads.volume, names, staging.workers)
+            new = Folder(path, job.unloads.volume, names, staging.workers)
+            folders[folder_key(path)] = replace(new, since=old.since) if old else new
     for entry in filter(None, tables):
         for old in filter(None, map(known, entry.folders)):
             folders[folder_key(old.path)] = replace(old, tables=old.tables | {entry.name.lower()})
@@ -120,7 +121,7 @@ class Litter:
         if files := [path for path in files if not path.startswith(busy)]:
             if is_foreign(folder, self._workers):
                 return
-            order = SweepFolder(folder.path, files, list(metadata), seconds)
+            order = SweepFolder(folder.path, files, list(metadata), seconds, folder.since)
             left = await call(order, float | None, CALL_SECONDS)  # type: ignore[arg-type]
         new = replace(folder, swept=metadata, due=left and time.time() + left)
         with suppress(Unavailable):

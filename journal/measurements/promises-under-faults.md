@@ -59,6 +59,15 @@ and a new seed for each of 57 tables of 2.7 million rows. They had heavy and nul
 | Waves, with two of five workers dead and six ids of huge values | 72 | 446 | 0.2% |
 | Pointers, about half of them forced | 208 | 528 | 0.9% |
 
+## Again, after the last changes
+
+Two runs on dbf46608, one with cells and purges and one with the writers, met 46 faults and **broke no promise.** They had 5,199 exact answers, 1,000 snapshots read back,
+21,697 probes of grants, 11 purges, and 513 acknowledged and 67 refused writes. On 28 new tables at 93521bf2, first ready bounds missed in 21 of 776 cells from samples,
+9 of 744 from waves and 7 of 640 from pointers, none of which were forced.
+
+One cost showed. Over Postgres with `autocommit`, a `DELETE` gets `40001` if anyone has written its table since the connection was made or last refused. Beside three other
+writers, that refused 53 of 74.
+
 ## What was found
 
 The faults found nothing. All of these came from reading new code, and then trying an ordinary statement or sequence on a calm cluster.

@@ -32,7 +32,8 @@ Table and traffic had new seeds. Each load ran once. The run took 532 core-hours
 The earlier run had two originals, other seeds and other hosts, so no difference can be put down to the code alone.
 
 All 134 exact answers that were checked matched DuckDB's. All 475 that repeated an earlier text matched its first answer, among them all 200 of the load with lost machines.
-Of 10,626 bounds 96.5% held. The worst load was crowd 2, with 94.3%, where two series of 30 points each missed at every point.
+Of 10,626 bounds 96.5% held. The worst load was crowd 2, with 94.3%, where two daily distinct counts, each ready from 8 shards of 4,096, missed at all 30 points.
+A series from one draw of users misses together, and two in 172 early jobs is within 5%, but so small a first wave deserves a calibration case.
 [The tables](the-full-run/tables.md) have the rest, and [`jobs.csv`](the-full-run/jobs.csv) has each crowd's waits.
 
 ## The crowd

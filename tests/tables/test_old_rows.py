@@ -9,6 +9,7 @@ import pytest
 from foresum.client.uploading import rows_of
 from foresum.coordinator.catalog.receipts import Call
 from foresum.coordinator.catalog.uploads import errands
+from foresum.coordinator.upgrade.old_rows import renewed
 from foresum.model.catalog.access import Guard
 from foresum.model.catalog.entry import Entry
 from foresum.model.codec import table_from_bytes, table_to_bytes
@@ -89,3 +90,25 @@ async def test_a_made_tables_rows_that_lack_their_types(engine, tmp_path, value,
         for _ in range(2):
             new = await catalog.following.for_job(old, is_joined=True)
             assert f"x ({lost})" in new.refresh_problem if lost else not new.refresh_problem
+
+
+@pytest.mark.parametrize(
+    ("value", "fields", "lost"),
+    [
+        ("md5('')::UUID", {}, "UUID"),
+        ("['a']::ENUM('b', 'a')[1]", {}, "ENUM"),
+        ("union_value(e := 'a'::ENUM('b', 'a'))", {}, "ENUM"),
+        ("['a']", {}, ""),
+        ("md5('')::UUID::TEXT", {"kinds": ()}, ""),
+        ("md5('')::UUID::TEXT", {"origins": {}}, ""),
+    ],
+)
+async def test_lost_types_that_a_later_release_passed_over(engine, tmp_path, value, fields, lost):
+    """0.4.0 and 0.5.0 stamped each table whose rows they converted."""
+    rows = engine.query(f"SELECT {value} AS x, ['a']::ENUM('b', 'a')[1] AS why")
+    rows = table_from_bytes(bytes(renewed(table_to_bytes(rows)))).select(["x"])
+    async with catalog_in(tmp_path) as (catalog, _):
+        entry = await stored(catalog._entries, rows, guard=Guard("g"), is_retyped=True, **fields)
+        for _ in range(2):
+            entry = await catalog.following.for_job(entry, is_joined=True)
+            assert f"x ({lost})" in entry.refresh_problem if lost else not entry.refresh_problem

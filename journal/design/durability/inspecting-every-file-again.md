@@ -49,5 +49,9 @@ attempt, and the first to finish ends the others'. The time of an upgrade was no
 had made them. Calling every such table stale would hit each old upload. So a table is stale only if every value of some
 column is one that such a type leaves, it has no mark of pandas, and the audit log does not show it to be an upload. A
 plain `TIME` cannot be told from a `TIMETZ`, so it is doubted too. Text is doubted if DuckDB would take all of it for JSON. The first
-rule also asked for a brace, bracket or quote, to spare codes such as `'12'`, and so missed JSON of numbers. One case is missed:
-a table whose rows 0.3.0 to 0.5.0 converted for another reason. Its entry and rows are then those of an upload to that release.
+rule also asked for a brace, bracket or quote, to spare codes such as `'12'`, and so missed JSON of numbers.
+
+0.4.0 and 0.5.0 stamped a table as retyped when they converted its rows, as for an `ENUM` in an array, and the first rule trusted
+that stamp. It was thought that such a table could not be told from a later upload. But 0.5.0 gave `kinds` to all that it stored, 0.4.0
+gave `origins` to all that it made, and the audit log shows its uploads. So the rest are now looked at too. The conversion made those
+`ENUM`s plain text, so in such a table any text in an array or a union is doubted.

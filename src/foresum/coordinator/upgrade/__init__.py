@@ -5,7 +5,7 @@
 | Before a backup is loaded | `backups` | Adds and trims records | |
 | At start-up, and after a restore | `records` | Mends the ledger's records | |
 | Before a table's first job or build | `tables` | Inspects every file again | `Entry.is_outdated` |
-| Before an upload's first job | `uploads` | Gives its columns today's types | `Entry.is_retyped` |
+| Before an upload's first job | `uploads` | Gives its columns today's types | `_is_settled` |
 
 A running job whose `edition` is not `ANSWERS_EDITION` is then pinned again: see `jobs.repinning`.
 Keep every step, as a folder may hold records that no later release has touched.

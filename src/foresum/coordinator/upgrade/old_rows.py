@@ -12,6 +12,7 @@ from foresum.engine import Engine
 from foresum.executors.errands import errand
 from foresum.model.arrow.crossing import stored_types
 from foresum.model.arrow.intervals import with_intervals
+from foresum.model.arrow.spelling import types_in
 from foresum.model.codec import table_from_bytes, table_to_bytes
 from foresum.model.errors import TableError
 
@@ -35,17 +36,26 @@ def renewed(data: memoryview) -> memoryview | None:
 
 
 @errand
-def lost_types(data: memoryview) -> dict[str, str]:
+def lost_types(data: memoryview, is_retyped: bool) -> dict[str, str]:
     """By column, a type that it, or a member of it, may have had before 0.2.0 stored it.
 
     That release kept no note of a query's types, so a `UUID` is stored just as text is. A column is
     in doubt only if every one of its values is one that such a type would have left.
+
+    Retyping turns the `ENUM`s of a column that has one in an array or a union into plain text.
     """
     rows = table_from_bytes(bytes(data))
     if b"pandas" in (rows.schema.metadata or {}) or stored_types(rows.schema):
         return {}
     engine, columns = Engine(), zip(rows.column_names, rows.columns, strict=True)
-    return {name: kind for name, each in columns for kind in _kinds(engine, each.combine_chunks())}
+    lost = {name: kind for name, each in columns for kind in _kinds(engine, each.combine_chunks())}
+    decoded = (field.name for field in rows.schema if is_retyped and _may_be_decoded(field.type))
+    return dict.fromkeys(decoded, "ENUM") | lost
+
+
+def _may_be_decoded(kind: pa.DataType) -> bool:
+    holders = (k for k in types_in(kind) if pa.types.is_fixed_size_list(k) or pa.types.is_union(k))
+    return any(pa.string() in types_in(holder) for holder in holders)
 
 
 def _kinds(engine: Engine, values: pa.Array) -> Iterator[str]:

@@ -60,6 +60,14 @@ are idle, a long call is late if it takes much longer than a fast worker would a
 log = logging.getLogger(__name__)
 
 
+class Ending(NamedTuple):
+    """Of the first call that did a task."""
+
+    at: float
+    worker: str
+    seconds: float
+
+
 @dataclass(eq=False)
 class RemoteTask:
     run: Callable[[Worker], Awaitable[None]]
@@ -76,6 +84,7 @@ class RemoteTask:
     """Why it was given up, if it was."""
     refusals: int = 0
     """Its failures that may not have been the worker's fault."""
+    ending: Ending | None = None
 
 
 class Lane(NamedTuple):
@@ -296,6 +305,7 @@ class _Batch(TaskSet):
             task.error = error
         if error is None:
             line.failures, self._done_at = 0, now
+            task.ending = task.ending or Ending(now, machine.name, now - line.began)
         elif isinstance(error, Unavailable):  # it rests, for longer each time, lest it fail all
             line.rest_until = now + TICK * 2 ** min(line.failures, 8)
             line.failures += 1

@@ -42,7 +42,7 @@ Ask = Callable[[Chunk, list[Chunk]], object]
 BUILD_BYTES_S, CHUNK_SECONDS, CHOICE_SECONDS = 150e6, 0.05, 5.0
 """What a full core is first expected to need."""
 CHOOSERS = 3
-LOGGED_SECONDS = 1.0
+LOGGED_SECONDS, LOGGED_WORKERS = 1.0, 3
 log = logging.getLogger(__name__)
 
 
@@ -77,7 +77,7 @@ class Crew:
 
     async def log_costs(self) -> None:
         """The costs are those of all the workers' chores since the last long build."""
-        if (seconds := monotonic() - self._began) > 5 * LOGGED_SECONDS:
+        if (seconds := self.age) > 5 * LOGGED_SECONDS:
             asks = dict.fromkeys(self._joined, calls.TakeCosts())
             replies = await ask_all(self.workers, asks, dict[str, float])
             costs = sum(map(Counter, replies.values()), Counter[str]()).most_common()
@@ -133,13 +133,37 @@ class Crew:
         self.workers.charge(self._lineage, busy)
         if tasks and (seconds := monotonic() - began) > LOGGED_SECONDS:
             log.info(
-                "a build took %.1f s, from %.1f s on, with %.1f cores at %d tasks such as %s",
+                "a build took %.1f s, from %.1f s on, with %.1f cores at %d tasks such as %s%s",
                 seconds,
                 began - self._began,
                 busy / seconds,
                 len(tasks),
                 tasks[0].purpose,
+                self._tail(tasks, began),
             )
+
+    @property
+    def age(self) -> float:
+        return monotonic() - self._began
+
+    def _tail(self, tasks: list[RemoteTask], began: float) -> str:
+        """Says when the tasks ended, and what the last workers did."""
+
+        def told(name: str) -> str:
+            own, worker = [e for e in ends if e.worker == name], self.workers.live.get(name)
+            return (
+                f"{name} (speed {speed(worker) if worker else 0:g}) at {own[-1].at - began:.1f} s, "
+                f"with {len(own)} in {sum(each.seconds for each in own):.1f} s"
+            )
+
+        if not (ends := sorted(task.ending for task in tasks if task.ending)):
+            return ""
+        half, most = (ends[int(share * len(ends))].at - began for share in (0.5, 0.9))
+        last = [*dict.fromkeys(each.worker for each in reversed(ends))][:LOGGED_WORKERS]
+        return (
+            f". Half were done after {half:.1f} s, and nine tenths after {most:.1f}. "
+            f"The last were {'; '.join(map(told, last))}"
+        )
 
     async def for_bundles(
         self,

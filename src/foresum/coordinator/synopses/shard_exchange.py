@@ -14,6 +14,7 @@ import asyncio
 import logging
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import accumulate, pairwise
@@ -25,7 +26,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.pool.workers import Worker
 from foresum.coordinator.synopses.build_tasks import Lane, RemoteTask, speed
-from foresum.coordinator.synopses.build_workers import CHUNK_SECONDS, Crew
+from foresum.coordinator.synopses.build_workers import CHUNK_SECONDS, LOGGED_SECONDS, Crew
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import DiskFull, Error
 from foresum.model.pieces import Lease, Parts, Release
@@ -54,6 +55,15 @@ def lane_for(crew: Crew, span: Span, *, is_dealing: bool = False) -> Lane:
     """
     age = -max(span.chunks, default=0)
     return crew.shard_lane.at(age) if is_dealing else crew.shard_lane.at(1, age)
+
+
+@contextmanager
+def phase(crew: Crew, span: Span, done: str) -> Iterator[None]:
+    began = crew.age
+    yield
+    if crew.age > began + LOGGED_SECONDS:
+        facts = span.name, len(span.chunks), "totals" if span.rollup else "rows", done
+        log.info("span %s of %d chunks' %s was %s from %.1f to %.1f s", *facts, began, crew.age)
 
 
 _Holders = list[tuple[Worker, Iterable[str]]]
@@ -135,7 +145,8 @@ class Exchange:
     async def begin(self, may_shrink: bool) -> None:
         """Deals all the chunks. Raises `Incomplete`."""
         (whole,) = self._teams
-        await self._replenish(whole, lane_for(self._crew, self.span, is_dealing=True))
+        with phase(self._crew, self.span, "dealt"):
+            await self._replenish(whole, lane_for(self._crew, self.span, is_dealing=True))
         if not _size(whole.dealt) or (whole.lacking and not may_shrink):
             raise Incomplete
         whole.chunks = whole.chunks - whole.lacking
@@ -143,7 +154,8 @@ class Exchange:
         self.rows, self._size = sum(each.parcels.rows for each in whole.dealt), _size(whole.dealt)
         if len(self._stored) > self._most_direct:
             self._teams = list(self._teams_of(whole.dealt))
-        await self._relay()
+        with phase(self._crew, self.span, f"relayed, as {self._size:,} bytes,"):
+            await self._relay()
 
     def mend(self) -> asyncio.Task[None]:
         """Makes again what lost workers had. It raises `Incomplete`, and from then on always does.

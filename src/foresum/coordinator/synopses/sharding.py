@@ -19,7 +19,7 @@ from foresum.coordinator.pool.workers import Worker
 from foresum.coordinator.synopses.build_tasks import RemoteTask, speed
 from foresum.coordinator.synopses.build_workers import CHUNK_SECONDS, Crew
 from foresum.coordinator.synopses.pack_holders import Holdings, addresses, ask_all, peers_of
-from foresum.coordinator.synopses.shard_exchange import Exchange, Incomplete, lane_for
+from foresum.coordinator.synopses.shard_exchange import Exchange, Incomplete, lane_for, phase
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Crashed, DiskFull, Error, OutOfMemory, Unavailable
 from foresum.model.synopses.placement import place_shards, site_of
@@ -106,7 +106,8 @@ class PoolShards:
         )
         try:
             await exchange.begin(may_shrink=only is None)
-            facts = await making.run(exchange.write, exchange.mend)
+            with phase(self._crew, span, "written and copied"):
+                facts = await making.run(exchange.write, exchange.mend)
         except Incomplete:
             return Stored(ChunkSet(), exchange.refused, {}, ())
         finally:
@@ -135,7 +136,8 @@ class PoolShards:
         crew, lacking = self._crew, set[int]()
         batches = await (making := self._making(shards, span)).plan(None, MERGER_COST)
         try:
-            return await making.run(write, go_on)
+            with phase(crew, span, "merged and copied"):
+                return await making.run(write, go_on)
         except Incomplete:
             return None
 

@@ -262,6 +262,8 @@ class Keeper:
             free = self._peak - sum((before | now).values())
             count, before = sum(need <= free for need in needs), now
             count = min(max(count - (count < len(due)), 1), self._executor.spans_at_once)
+            if count < min(len(due), self._executor.spans_at_once):
+                log.info("%d spans wait for room, as %d bytes are free", len(due) - count, free)
             yield due[:count]
             due = due[count:]
 

@@ -19,6 +19,7 @@ Cause = Literal[
     "function",
     "conversion",
     "range",
+    "length",
     "division",
     "read_only",
     "memory",
@@ -66,6 +67,8 @@ _BY_PHRASE: dict[str, Cause] = {words: cause for cause, words in DUCKDB_WORDS.it
 """By the first in its message, as DuckDB and SQL's `error()` give only words."""
 _IN_A_CAST = " is not supported over Postgres. "
 """A translated query refuses a row by casting a text that says this, so it comes as a quote."""
+TOO_LONG = "value too long for type character varying"
+"""An INSERT refuses a row in the same way."""
 _QUOTED_DATA = re.compile(r"""(?s)\A(Invalid Input Error: [^'"]*).*""")
 
 
@@ -93,5 +96,7 @@ def cause_of(error: BaseException) -> Cause:
         return known or "internal"
     if _IN_A_CAST in str(error):
         return "unsupported"
+    if f"'{TOO_LONG}(" in str(error):
+        return "length"
     first = re.search("|".join(map(re.escape, _BY_PHRASE)), _QUOTED_DATA.sub(r"\1", str(error)))
     return _BY_PHRASE[first[0]] if first else "query"

@@ -17,6 +17,7 @@ from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.writes.draft import detached
 from foresum.executors.errands import errand
 from foresum.model.catalog.entry import Entry
+from foresum.model.causes import TOO_LONG
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError, Stale, Unavailable
 from foresum.model.forecast import FindPruned
@@ -25,6 +26,7 @@ from foresum.model.messages.api import Outline
 from foresum.model.sql import writing
 from foresum.model.sql.change import Change, quoted
 from foresum.model.sql.nesting import types_in
+from foresum.sql.syntax.parse import table_key
 from foresum.tables import summaries
 from foresum.wire import WHILE_ALIVE
 
@@ -58,11 +60,22 @@ def require_fit(given: Outline, listed: Mapping[str, str]) -> None:
             raise QueryError(f"Text for the bytes in {name} is not supported. Cast it to bytea.")
 
 
-def inserted(query: str, listed: Mapping[str, str], types: Mapping[str, str]) -> str:
+def inserted(query: str, listed: Mapping[str, str], types: Mapping[str, str], table: Entry) -> str:
     """With the table's columns, of which the query gives those that are `listed`."""
     places = {name: f"c{number}" for number, name in enumerate(listed)}
-    items = (f"CAST({places.get(n, 'NULL')} AS {kind}) AS {quoted(n)}" for n, kind in types.items())
+    lengths = {name: writing.length_in(kind) for name, kind in table.kinds or ()}
+    casts = {name: f"CAST({places.get(name, 'NULL')} AS {kind})" for name, kind in types.items()}
+    items = (f"{_within(x, lengths.get(table_key(n)))} AS {quoted(n)}" for n, x in casts.items())
     return f"SELECT {', '.join(items)} FROM (\n{query}\n) AS inserted({', '.join(places.values())})"
+
+
+def _within(text: str, length: int | None) -> str:
+    """As in Postgres, only blanks may be cut off. It fails by a cast: no query may call `error`."""
+    if length is None:
+        return text
+    failure = f"CAST('{TOO_LONG}({length})' || left({text}, 0) AS INTEGER)"
+    is_long = f"length(rtrim({text}, ' ')) > {length}"
+    return f"CASE WHEN {is_long} THEN CAST({failure} AS VARCHAR) ELSE left({text}, {length}) END"
 
 
 @errand

@@ -411,8 +411,8 @@ class Submits:
             types = await self._catalog.columns.all_types(table)
             edits.require_editable(table, types)
             makes = makes._replace(edit=edits.edit_of(change, table))
-        if change.verb == "insert":
-            request = await self._inserting(caller, request, change, types)
+        if table and change.verb == "insert":
+            request = await self._inserting(caller, request, change, types, table)
         elif change.verb == "delete":
             deleted = await self._errands.run(caller.user, edits.deletion_of, request.sql)
             request = replace(request, sql="SELECT * FROM {} WHERE {} IS NOT TRUE".format(*deleted))
@@ -429,14 +429,14 @@ class Submits:
         )
 
     async def _inserting(
-        self, caller: Caller, request: Request, change: Change, types: dict[str, str]
+        self, caller: Caller, request: Request, change: Change, types: dict[str, str], table: Entry
     ) -> Request:
         listed = writing.listed_types(change, types)
         sql = await self._errands.run(
             caller.user, edits.cast_values, request.sql, [*listed.values()]
         )
         edits.require_fit(await self._outline(caller, replace(request, sql=sql)), listed)
-        return replace(request, sql=edits.inserted(sql, listed, types))
+        return replace(request, sql=edits.inserted(sql, listed, types, table))
 
     async def _deleting(self, submission: Submission, job: Job, entries: dict[str, Entry]) -> Job:
         """A condition that reads the table must see all of it."""

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 from foresum.model import errors
-from foresum.model.causes import Cause, cause_of
+from foresum.model.causes import TOO_LONG, Cause, cause_of
 
 OPENING_BYTES = 10_000
 CHANGED = "cached plan must not change result type"
@@ -24,6 +24,7 @@ STATES: dict[Cause, str] = {
     "function": "42883",
     "conversion": "22P02",
     "range": "22003",
+    "length": "22001",
     "division": "22012",
     "read_only": "25006",
     "memory": "53200",
@@ -148,6 +149,8 @@ def report(severity: str, state: str, text: str) -> bytes:
     if state == STATES["division"]:  # DuckDB's advice is a setting that no client can make
         text = text.partition("Division by zero")[0].removesuffix("Invalid Input Error: ")
         text += " " * text.endswith(")") + "division by zero. Write x / nullif(y, 0) to get a null."
+    elif state == STATES["length"]:  # it came as a quote in a cast's error
+        text = TOO_LONG + text.partition(TOO_LONG)[2].partition("'")[0]
     letter = b"N" if severity in ("WARNING", "NOTICE") else b"E"
     routine = ["RRevalidateCachedQuery"] * (text == CHANGED)  # JDBC then prepares it again
     return message(letter, f"S{severity}", f"V{severity}", f"C{state}", f"M{text}", *routine, "")

@@ -212,8 +212,8 @@ class Entry(Struct, frozen=True, kw_only=True):
     """If a query made it, as `Job.origins`. 0.3.0 kept none."""
     kinds: tuple[tuple[str, str], ...] | None = None
     """If a query made it over Postgres, columns with the kind of number that each is there. A mean
-    is stored as a DOUBLE, but rounds as a `numeric` does. It is None in a made table or a view only
-    if 0.4.0 or earlier made that."""
+    is stored as a DOUBLE, but rounds as a `numeric` does. A table's also has its texts of a stated
+    length. It is None in a made table or a view only if 0.4.0 or earlier made that."""
     copies: int | None = None
     """How many live copies of each file the workers' own disks should have, if that is stated."""
     retention: float | None = None

@@ -95,6 +95,15 @@ def with_cast_values(query: str, types: Sequence[str]) -> str:
     return "VALUES " + ", ".join(f"({', '.join(map(cast, row, kinds))})" for row in rows)
 
 
+def bounded_text(length: int) -> str:
+    """As `Entry.kinds` has it."""
+    return f"VARCHAR({length})"
+
+
+def length_in(kind: str) -> int | None:
+    return int(found[1]) if (found := re.fullmatch(r"VARCHAR\((\d+)\)", kind)) else None
+
+
 def wrong_count(columns: int) -> QueryError:
     return QueryError(f"Each row of this INSERT must have {columns} values, one for each column.")
 

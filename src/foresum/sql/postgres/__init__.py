@@ -108,13 +108,16 @@ def translate(
         long = precision.Precision(reading)
         shown, used = list(long.shown(numerics)) * (not makes), long.due()
         doubt = "" if is_tools and _needs_no_types(reading) else reading.doubt
-        numbered = list(kinds_of_columns(reading)) if makes else []
+        kinds = (
+            [(n, item, kind.name) for n, item, kind in kinds_of_columns(reading)] if makes else []
+        )
+        kinds += texts.bounded_columns(reading) if makes == "table" else ()
     with _noting(sql, refusals):
         for node, new in chain(ordering.nulls_first(reading), names.other_cases(reading)):
             changes[id(node)] = new
     changes |= {id(node): new for node, new in zeros.checked(reading, zeros.due(reading))}
     changes |= precision.checked(reading, used)
-    items = (item for _, item, _ in (numbered if makes == "table" else shown))
+    items = (item for _, item, _ in (kinds if makes == "table" else shown))
     name_items(engine, [*numerics, *(x for x in items if isinstance(x, dict))])
     keep_names(engine, query, lambda item: any(id(node) in changes for node in walk(item)))
     for node in (node for layer in layers for node in layer if id(node) in changes):
@@ -127,7 +130,7 @@ def translate(
         limits={(name or output_name(item)).lower(): limit for name, item, limit in shown},
         sides=sides,
         refusal=next(iter(refusals), doubt),
-        kinds={name or output_name(item): kind.name for name, item, kind in numbered},
+        kinds={name or output_name(item): kind for name, item, kind in kinds},
     )
 
 

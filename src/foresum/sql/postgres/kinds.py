@@ -153,7 +153,8 @@ def _of_stored(reading: Reading, column: Stored, type: str) -> Kind:
 
 
 def _as_made(reading: Reading, column: Stored) -> Kind:
-    return Kind[reading.made.get(column.table, {}).get(table_key(column.column), "UNTYPED")]
+    kind = reading.made.get(column.table, {}).get(table_key(column.column), "")
+    return Kind.__members__.get(kind, Kind.UNTYPED)
 
 
 def _target(node: Node) -> str:

@@ -1,10 +1,11 @@
 """Patterns, substrings, and values that are turned into text."""
 
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 from foresum.engine import literal
 from foresum.model.sql.types import INTEGERS, decimal_scale
+from foresum.model.sql.writing import bounded_text, length_in
 from foresum.sql.postgres.inexact import as_cast
 from foresum.sql.postgres.kinds import Kind, holds_numerics, items_of, kind_of
 from foresum.sql.postgres.numbers import (
@@ -19,8 +20,11 @@ from foresum.sql.postgres.origins import Source, Stored, named
 from foresum.sql.postgres.patterns import PART, Pattern, agreeing
 from foresum.sql.postgres.reading import Reading, Rule, form_of, operands, refusing, with_operands
 from foresum.sql.syntax.mistake import unsupported
-from foresum.sql.syntax.parse import Node, place, walk
+from foresum.sql.syntax.parse import Node, place, table_key, walk
 
+_TEXTS = "VARCHAR", "TEXT", "BPCHAR", "CHAR"
+_PADDED = re.compile(r"n?char(acter)?\b(?!\s+varying)|bpchar\s*\(")
+_LIMITED_ITEMS = re.compile(r"\b(n?char(acter)?|bit|timestamp\s*\(\s*[1245]\s*\))[\s\[\]]+\)?$")
 _LIKES = {"~~": "like", "~~*": "ilike", "!~~": "not_like", "!~~*": "not_ilike"}
 _INTERVAL_TEXT = r"""regexp_replace(regexp_replace(replace(CAST(_0 AS VARCHAR), ' month', ' mon'),
     '(-1 (year|mon|day))( |$)', '\1s\3', 'g'), '(-\d+ [a-z]+ )(\d)', '\1+\2', 'g')"""
@@ -157,18 +161,48 @@ def _cast(reading: Reading, node: Node) -> Node | None:
         if item["type_name"].upper() == "VARCHAR" and item["children"]:
             what = "Over Postgres, an array of texts of a stated length"
             raise unsupported(what, place(item), "Write text[].")
-    if target["type_name"].upper() not in ("VARCHAR", "TEXT", "BPCHAR", "CHAR"):
+    if target["type_name"].upper() == "LIST" and _LIMITED_ITEMS.search(reading.written(node)):
+        what = "Over Postgres, an array of items of a limited length"
+        raise unsupported(what, place(target), "Write text[], or timestamp[].")
+    if target["type_name"].upper() not in _TEXTS:
         return None
-    length = reading.whole(target["children"][0]) if target["children"] else None
-    is_padded = re.match(r"n?char(acter)?\b(?!\s+varying)|bpchar\s*\(", reading.written(target))
-    if is_padded and (length := length or 1) > 1:
+    length = _stated_length(reading, target)
+    if _PADDED.match(reading.written(target)) and length and length > 1:
         hint = f"Write varchar({length}), or rpad for its blanks."
         raise unsupported(f"Over Postgres, char({length})", place(target), hint)
-    length = 1 if reading.written(target) == '"char"' else length
     spelled = _spelled(reading, node["child"])
     if length is None:
         return spelled
     return reading.write(f"left(CAST(_0 AS VARCHAR), {length})", spelled or node["child"])
+
+
+def _stated_length(reading: Reading, target: Node) -> int | None:
+    if target["children"]:
+        return reading.whole(target["children"][0])
+    written = reading.written(target)
+    return 1 if _PADDED.match(written) or written == '"char"' else None
+
+
+def bounded_columns(reading: Reading) -> Iterator[tuple[str, Source, str]]:
+    """Of the query's own, each text of a stated length, with its name if any, item and kind."""
+    for name, sources in reading.origins.columns(reading.query):
+        if length := _common_length(reading, sources):
+            yield name, sources[0], bounded_text(length)
+
+
+def _common_length(reading: Reading, sources: Sequence[Source]) -> int | None:
+    lengths = {_length(reading, source) for source in sources}
+    return lengths.pop() if len(lengths) == 1 else None
+
+
+def _length(reading: Reading, text: Source) -> int | None:
+    if isinstance(text, Stored):
+        if view := reading.view(text.table):
+            return _common_length(view, named(view.origins.columns(view.query), text.column) or ())
+        return length_in(reading.made.get(text.table, {}).get(table_key(text.column), ""))
+    if form_of(text) == "CAST" and text["type_expr"]["type_name"].upper() in _TEXTS:
+        return _stated_length(reading, text["type_expr"])
+    return _common_length(reading, reading.origins.sources(text))
 
 
 def _concatenate(reading: Reading, node: Node) -> Node | None:

@@ -132,3 +132,24 @@ def test_a_restored_copy_reads_its_tables_and_leaves_the_originals_files(lasting
             assert len(purge(other, "lab.t").stray_folders) == 1
             eventually(lambda: files_in(lasting) == theirs)
         assert run(db, "FROM lab.t ORDER BY 1") == [(1,), (2,), (7,)]
+
+
+@pytest.mark.filterwarnings("ignore:job .* may differ from its files")
+def test_a_restored_table_that_lacks_some_files_gives_no_answer(tmp_path):
+    lost = {"rows": "*.parquet", "manifest": "[0-9]*.avro", "metadata": "*.json", "all": "*"}
+    options = {"workers": 1, "planners": 1, "outputs": [tmp_path / "out"]}
+    with foresum.LocalCluster(**options) as cluster, foresum.connect(cluster.url) as db:
+        for name, files in lost.items():
+            run(db, f"CREATE TABLE no_{name} USING iceberg AS FROM range(3)")
+            run(db, f"INSERT INTO no_{name} VALUES (3)")
+            lost[name] = list(Path(db.table(f"no_{name}").info.source).parent.glob(files))
+        operate.backup(cluster.config, tmp_path / "backup.tar")
+    for files in lost.values():
+        for file in files:
+            file.unlink()
+    with foresum.LocalCluster(**options) as cluster, foresum.connect(cluster.url) as db:
+        operate.restore(cluster.config, tmp_path / "backup.tar")
+        for name in lost:
+            for sql in "SELECT count(*) FROM {}", "INSERT INTO {} VALUES (4)", "FROM {}":
+                with pytest.raises(foresum.Error, match=r"is missing|No such file"):
+                    run(db, sql.format(f"no_{name}"))

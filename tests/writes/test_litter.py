@@ -11,7 +11,7 @@ from pyiceberg.table import StaticTable
 
 from foresum.coordinator.backup import _rebased
 from foresum.coordinator.restoring import CLOSED
-from foresum.coordinator.writes.litter import Litter, adopting
+from foresum.coordinator.writes.litter import Litter, folder_for
 from foresum.engine import Engine
 from foresum.ledger import Record
 from foresum.model.catalog.access import Caller
@@ -95,22 +95,21 @@ async def test_litter_is_kept_for_a_while_and_may_be_needed_again_after_a_restor
     assert (rig.on_disk(), rig.in_table()) == ([2, 3, 4], [2, 3])
 
 
-async def test_a_restore_starts_the_wait_again_though_a_write_comes_before_any_sweep(
-    rig, monkeypatch
-):
+async def test_a_restored_folder_keeps_the_files_of_later_writes_until_a_purge(rig, monkeypatch):
     then, key = (rig.view[key_of("t")], rig.source), folder_key(rig.path)
     rig.commit(rig.stage(4), 2)
-    with monkeypatch.context() as past:
-        past.setattr("foresum.unload.table_folders.time", SimpleNamespace(time=lambda: 1.0))
-        await rig.litter._sweep("", rig.folder, 3600)
     rig.view[key_of("t")], rig.source = then
     rig.view[key] = Record(_rebased(key, rig.view[key].value, "attempt", 2), 2)
-    order = rig.stage(5)
-    job = SimpleNamespace(id="job", makes=SimpleNamespace(name="t"), unloads=order.destination)
-    folder = decode(adopting(rig.view, [job], []).put[key], Folder)
-    rig.commit(order, 2)
-    await rig.litter._sweep("", replace(folder, volume=rig.folder.volume), 3600)
-    assert rig.on_disk() == [1, 2, 3, 4, 5]
+    monkeypatch.setattr("foresum.coordinator.writes.litter.is_foreign", lambda *_: False)
+    entry, folder = decode(then[0].value, Entry), decode(rig.view[key].value, Folder)
+    assert folder_for(rig.view, str(Path(rig.path).parents[1]), entry) != rig.path
+    await rig.litter._sweep(key, folder, 0)
+    del rig.view[key_of("t")]
+    await rig.litter._sweep(key, folder, 0)
+    assert rig.on_disk() == [1, 2, 3, 4]
+    rig.view[key_of("t")] = then[0]
+    await rig.litter.purge(["t"])
+    assert rig.on_disk() == rig.in_table() == [2, 3]
 
 
 async def test_a_table_that_was_added_from_its_metadata_keeps_the_files(rig):

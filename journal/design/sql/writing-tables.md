@@ -58,7 +58,26 @@ Such forms are now refused, with all of `USING`.
 A list of garbage in each commit would miss the drops and replacements that other calls make. So a folder is swept by what its tables' metadata
 can reach. It is listed before the ledger is read, which makes that safe with no clock. The clock only delays a deletion, for running jobs and for restores.
 A restored cluster may share the folder with the one that is still running, and each would take the other's new files for garbage. So it writes
-elsewhere and deletes nothing, unless it has one of the old workers.
+elsewhere and deletes nothing. At first one that had an old worker swept as usual, which after a day took the only copy of every write
+since the backup. Now only a purge sweeps there. The cost is that such a folder keeps its size until then.
+
+A backup does not hold or pin the files. To hold them would send terabytes through a coordinator, and a pin needs to know when a tar
+file has been deleted. A restore was tried with a data file, a manifest, the metadata, a write's folder and the table's folder gone. Each
+query and write failed or was marked stale, and none gave fewer rows.
+
+## A volume that is not mounted
+
+A bare mount point is an empty folder, and so is a good new one. Once the ledger has a table there, a missing `_foresum` tells them apart. For the first:
+
+| Option | Outcome |
+| --- | --- |
+| The operator makes `_foresum` | Sound, but an empty folder in `outputs` must work with no further step, as it does for `COPY`. |
+| A marker made when the cluster first starts | It would be made beneath the mount point too, and every user of `COPY` would find it among their outputs. |
+| `/etc/fstab` against the mounts (built) | Covers a mount that failed at boot, and covers `COPY` too. |
+| A worker on another machine must see the new folder (built) | Covers every cluster of several machines, as no two share a bare mount point. |
+| The ledger notes each mount that the place is seen on (built) | Covers a volume that was mounted by hand, and lost at a restart. |
+
+What is left is one machine, with a volume that it neither lists nor has shown. Nothing distinguishes that from a plain folder.
 
 ## Not built
 

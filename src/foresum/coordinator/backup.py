@@ -7,7 +7,6 @@ begins by removing what the first has loaded.
 
 import asyncio
 import hashlib
-import time
 from collections.abc import Callable, Iterable
 from functools import partial
 
@@ -156,6 +155,8 @@ class Backups:
             for key in records.keys() & view.keys():
                 if key.startswith(PURGES):
                     put[key] = encode(_resumed(purge_of(view, key), decode(records[key], Purge)))
+                elif key.startswith(FOLDERS):
+                    put[key] = rebased(key, view[key].value)
             if ROSTER in records and ROSTER in view:
                 rosters = records[ROSTER], view[ROSTER].value
                 put[ROSTER] = encode({name for each in rosters for name in decode(each, set[str])})
@@ -265,8 +266,7 @@ def _rebased(
     if key.startswith(RETIRED):
         return encode(as_restored(decode(value, Retired)))
     if key.startswith(FOLDERS):
-        folder = decode(value, Folder)
-        return encode(replace(folder, is_restored=True, swept=None, since=time.time()))
+        return encode(replace(decode(value, Folder), is_restored=True, swept=None))
     if key.startswith(STAGINGS):  # no job goes on with it
         return encode(replace(decode(value, Staging), job="", is_restored=True))
     return value

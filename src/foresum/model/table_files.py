@@ -16,6 +16,8 @@ from foresum.model.sql.nesting import types_in
 from foresum.model.table import Column
 
 FOLDERS = "catalog/folders/"
+MOUNTS = "cluster/outputs-mounts"
+"""The mount points that workers have seen the first of the `outputs` on."""
 ROOT = "_foresum"
 """Listings pass over such a name."""
 COLUMNS = "foresum.columns"
@@ -69,8 +71,6 @@ class Folder(Struct, frozen=True):
     """The metadata files that it was last swept by. None if it has been written since."""
     due: float | None = None
     """The Unix time at which some of its litter may go."""
-    since: float = 0.0
-    """The Unix time of its last restore, which may have made its litter needed again."""
 
 
 def folder_key(path: str) -> str:
@@ -100,5 +100,3 @@ class SweepFolder(Struct, frozen=True):
     files: list[str]
     metadata: list[str]
     seconds: float
-    since: float = 0.0
-    """A file that was found to be needless before this time starts its wait again."""

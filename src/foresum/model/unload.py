@@ -145,6 +145,14 @@ class OpenStaging(Struct, frozen=True):
     allowance: Allowance
     root: str = ""
     """A folder that has tables' files, if any is known. Where it is missing, so is its volume."""
+    mounts: frozenset[str] = frozenset()
+    """Those that must be there for a table's folder to be the first in its place."""
+
+
+class FindMount(Struct, frozen=True):
+    """Asks a worker for the mount point that a folder is on. It is empty if there is no folder."""
+
+    path: str
 
 
 class PrepareFiles(Struct, frozen=True):

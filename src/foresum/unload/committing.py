@@ -25,7 +25,7 @@ from foresum.tables.sources.listing import ON_WORKERS
 from foresum.tables.stores import s3
 from foresum.tables.stores.s3_client import NoCredentials, Outage
 from foresum.unload.stores import Store, store_of
-from foresum.unload.volumes import volume_of
+from foresum.unload.volumes import missing_mount, volume_of
 
 
 @contextmanager
@@ -51,14 +51,27 @@ def open_staging(order: OpenStaging, data: Path) -> str:
     if order.destination.is_table and find_spec("pyiceberg") is None:
         raise TableError("to store a table as files, workers need `pip install 'foresum[iceberg]'`")
     with using(order.destination) as store:
-        if order.root and not s3.is_url(order.root) and not Path(order.root).is_dir():
-            raise TableError(
-                f"tables are stored in {order.root}, but a worker has no such folder. Mount its "
-                "volume on every worker or, if those files have gone for good, make the folder"
-            )
+        if not s3.is_url(order.destination.path):
+            _require_mounted(order)
         volume = volume_of(order.destination.path, order.allowance.places)
         store.open()
     return volume
+
+
+def _require_mounted(order: OpenStaging) -> None:
+    path = order.destination.path
+    if mount := missing_mount(path):
+        raise TableError(
+            f"{mount} is not mounted on a worker, so files in {path} would be hidden once it is. "
+            "Mount it, or take it out of /etc/fstab"
+        )
+    if not order.destination.is_table or (root := Path(path).parents[1]).is_dir():
+        return
+    if order.root or missing_mount(path, order.mounts):
+        raise TableError(
+            f"tables are stored in {root}, but a worker has no such folder. Mount its "
+            "volume on every worker or, if that has gone for good, make the folder"
+        )
 
 
 def prepare_files(order: PrepareFiles, data: Path) -> str:

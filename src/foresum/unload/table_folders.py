@@ -11,7 +11,7 @@ from pathlib import Path
 from msgspec import DecodeError, json
 
 from foresum.model.catalog.purge import CheckVolumes
-from foresum.model.errors import Unavailable
+from foresum.model.errors import TableError, Unavailable
 from foresum.model.table_files import ListFolder, Snapshot, SweepFolder
 from foresum.model.unload import AddSnapshot, Destination
 from foresum.system import drafted
@@ -28,6 +28,8 @@ def add_snapshot(order: AddSnapshot) -> Snapshot:
     from foresum.unload import iceberg
 
     with using(order.destination) as store:
+        if order.base and not s3.is_url(order.base) and not Path(order.base).exists():
+            raise TableError(f"the table's metadata, {order.base}, is missing")
         return iceberg.add_snapshot(order, store)
 
 
@@ -53,7 +55,6 @@ def sweep_folder(order: SweepFolder) -> float | None:
         needed = {path for each in order.metadata for path in iceberg.files_of(each)}
         with suppress(FileNotFoundError, DecodeError):
             known = json.decode(contents(note), type=dict[str, float])
-        known = {path: since for path, since in known.items() if since >= order.since}
         found = {path: known.get(path, now) for path in {*order.files} - needed - {note}}
         left = {path: since for path, since in found.items() if now - since < order.seconds}
         for path in (*found.keys() - left.keys(), *[note] * (not left)):

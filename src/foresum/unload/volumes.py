@@ -2,16 +2,54 @@
 
 A COPY records its volume: the mount point, and the inode of the folder of `outputs` that it is in.
 A worker's word that an output has gone counts only if it sees that same volume there.
+
+For the same reason, nothing is written where a mount is known to be missing.
 """
 
 import os
+import re
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
 from foresum.model.catalog.purge import CheckVolumes
+from foresum.model.unload import FindMount
 from foresum.tables.stores import s3
 from foresum.tables.stores.storage import inode
+
+DECLARED, MOUNTED = Path("/etc/fstab"), Path("/proc/self/mounts")
+
+
+def mount_of(path: str) -> str:
+    """Unlike `os.path.ismount`, it knows a folder that is bound from the same disk."""
+    return _deepest(path, _points(MOUNTED))
+
+
+def find_mount(order: FindMount) -> str:
+    return mount_of(order.path) if Path(order.path).is_dir() else ""
+
+
+def missing_mount(path: str, known: Iterable[str] = ()) -> str:
+    """One of these, or of this machine's own list, that would hide the path once it is mounted."""
+    mounted = _points(MOUNTED)
+    due = _deepest(path, {*known, *_points(DECLARED), *mounted})
+    return due if mounted and due not in {"/", *mounted} else ""
+
+
+def _points(table: Path) -> set[str]:
+    try:
+        rows = [line.split() for line in os.fsdecode(table.read_bytes()).splitlines()]
+    except OSError:
+        return set()
+    points = (row[1] for row in rows if len(row) > 2 and row[0][0] != "#" and row[1][0] == "/")
+    return {
+        os.path.normpath(re.sub(r"\\([0-7]{3})", lambda m: chr(int(m[1], 8)), p)) for p in points
+    }
+
+
+def _deepest(path: str, points: set[str]) -> str:
+    folders = map(str, (real := _real(path), *real.parents))
+    return next((folder for folder in folders if folder in points), "/")
 
 
 def volume_of(path: str, places: Iterable[str]) -> str:

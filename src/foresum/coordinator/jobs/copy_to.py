@@ -11,6 +11,7 @@ import secrets
 import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 
 import pyarrow as pa
 from msgspec.structs import replace
@@ -24,7 +25,7 @@ from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.manifests import owner_for
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.pool.workers import Workers
-from foresum.ledger import Change, Record, View, keys_under
+from foresum.ledger import Change, Record, View, keys_under, revision_of
 from foresum.model.catalog.access import Caller
 from foresum.model.catalog.entry import Entry
 from foresum.model.codec import decode, encode, table_from_bytes
@@ -42,12 +43,13 @@ from foresum.model.job import Job
 from foresum.model.messages.api import Outline
 from foresum.model.snapshot import Answer, Manifest
 from foresum.model.table import Table
-from foresum.model.table_files import FOLDERS, ROOT, Folder
+from foresum.model.table_files import FOLDERS, MOUNTS, ROOT, Folder
 from foresum.model.unload import (
     STAGINGS,
     Allowance,
     CloseStaging,
     Destination,
+    FindMount,
     OpenStaging,
     PlaceFiles,
     PrepareFiles,
@@ -62,7 +64,7 @@ __all__ = ["STAGINGS", "Staging", "Unloads", "is_foreign", "is_held", "outline_o
 
 SWEEP_SECONDS, SUBMIT_SECONDS = 2.0, 120.0
 """A submit that has not recorded its job after the second of these must begin again."""
-RETRY_SECONDS, CLOSE_SECONDS = 1.0, 120.0
+RETRY_SECONDS, LOOK_SECONDS, CLOSE_SECONDS = 1.0, 30.0, 120.0
 MOST_WORKERS, FOREIGN_SECONDS = 32, 86_400.0
 HELD_SECONDS = 86_400.0
 """For so long, the files of a transaction or of a temporary table are kept."""
@@ -130,7 +132,8 @@ class Unloads:
             allowance = (
                 Allowance(self.places, []) if destination.is_table else await self._allowance()
             )
-            volume = await self._make(OpenStaging(destination, allowance, self._root(destination)))
+            order = OpenStaging(destination, allowance, self._root(destination), self._mounts())
+            volume = await self._make(order)
         except Error as error:
             if not isinstance(error, Unavailable):
                 await self._forget(key)
@@ -163,7 +166,46 @@ class Unloads:
                 self._background.start(undo())
         if not is_made_in_time:
             raise Unavailable(f"a worker's disk is stalled at {order.destination.path}")
-        return making.result()
+        volume = making.result()
+        if order.destination.is_table and not order.root and volume:
+            await self._require_shared(order.destination, link)
+        return volume
+
+    async def _require_shared(self, destination: Destination, maker: Link) -> None:
+        """A bare mount point is its machine's alone, so any other machine can tell it."""
+        hosts = {w.link: w.hello.address.rpartition(":")[0] for w in self.workers.live.values()}
+        if maker not in hosts:
+            raise Unavailable("a worker has left")
+        witness = next((link for link in self._links() if hosts[link] != hosts[maker]), None)
+        if witness and not await witness.call(FindMount(destination.path), str, CLOSE_SECONDS):
+            await maker.call(CloseStaging(destination), type(None), CLOSE_SECONDS)
+            raise TableError(
+                f"the workers at {hosts[maker]} and {hosts[witness]} do not share "
+                f"{self.places[0]}. Mount its volume on every worker"
+            )
+
+    def _mounts(self) -> frozenset[str]:
+        record = self._records.get(MOUNTS)
+        return decode(record.value, frozenset[str]) if record else frozenset()
+
+    async def note_mounts(self, is_my_turn: Callable[[], bool]) -> None:
+        """Before any table is written, only this can tell that a volume belongs there."""
+
+        def adding(mount: str, view: View) -> Change | None:
+            if mount in {"", "/", *self._mounts()}:
+                return None
+            put = {MOUNTS: encode(self._mounts() | {mount})}
+            return Change({MOUNTS: revision_of(view, MOUNTS)}, put)
+
+        while self.places and self.places[0].startswith("/"):
+            await asyncio.sleep(RETRY_SECONDS)
+            with suppress(Error):
+                if is_my_turn():
+                    mount = await self._links()[0].call(
+                        FindMount(self.places[0]), str, LOOK_SECONDS
+                    )
+                    await self._store.settle(partial(adding, mount))
+                    await asyncio.sleep(LOOK_SECONDS)
 
     async def resume(self, job: Job) -> Manifest | None:
         """As `decided`. A restored job must not run, as its folder may be another cluster's."""

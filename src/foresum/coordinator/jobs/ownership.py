@@ -268,10 +268,8 @@ class Ownership:
         """A staging for the next files of this table, or for the first of a new one."""
         if not (self.unloads and self.unloads.places):
             raise Refused("to store a table as files, the cluster's configuration needs `outputs`")
-        facts = self._store.mirror.records, self.unloads.workers, self.unloads.places[0]
-        return await self.unloads.open(
-            job, caller, Destination(folder_for(*facts, table), is_table=True)
-        )
+        folder = folder_for(self._store.mirror.records, self.unloads.places[0], table)
+        return await self.unloads.open(job, caller, Destination(folder, is_table=True))
 
     async def note_size(self, id: str, size: int) -> None:
         """A job whose answer is plainly too large for its lookup need not finish it."""

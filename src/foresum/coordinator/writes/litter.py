@@ -3,8 +3,9 @@
 A folder is listed first, and the ledger is read after that. So each file in the list was either in
 an open staging, or in a version that an entry named, or can never be needed again.
 
-A folder that came with a backup may be in use by another cluster. It is neither written nor swept
-until one of that cluster's workers shows that this is its successor.
+A folder that came with a backup may have the only copy of writes that were made since, and may be
+in use by another cluster. So it is never written again, and only a purge sweeps it, once one of
+that cluster's workers shows that this is its successor.
 """
 
 import asyncio
@@ -39,12 +40,12 @@ def folders_in(view: View) -> dict[str, Folder]:
     return {key: decode(view[key].value, Folder) for key in keys_under(view, FOLDERS)}
 
 
-def folder_for(view: View, workers: Workers, place: str, table: Entry | None) -> str:
+def folder_for(view: View, place: str, table: Entry | None) -> str:
     """Where a table's next files are to go."""
     root = f"{place.rstrip('/')}/{ROOT}/"
     for path in table.folders[-1:] if table else ():
         record = view.get(folder_key(path))
-        is_ours = record is None or not is_foreign(decode(record.value, Folder), workers)
+        is_ours = record is None or not decode(record.value, Folder).is_restored
         if is_ours and path.startswith(root):
             return path
     return root + secrets.token_hex(8)
@@ -63,8 +64,7 @@ def adopting(view: View, jobs: Iterable[Job], tables: Iterable[Entry | None]) ->
             key, path = STAGINGS + job.unloads.token, job.unloads.path.rpartition("/")[0]
             expect[key], old = view[key].revision, known(path)
             names = frozenset((job.makes.name.lower(), *(old.tables if old else ())))
-            new = Folder(path, job.unloads.volume, names, staging.workers)
-            folders[folder_key(path)] = replace(new, since=old.since) if old else new
+            folders[folder_key(path)] = Folder(path, job.unloads.volume, names, staging.workers)
     for entry in filter(None, tables):
         for old in filter(None, map(known, entry.folders)):
             folders[folder_key(old.path)] = replace(old, tables=old.tables | {entry.name.lower()})
@@ -92,10 +92,13 @@ class Litter:
                         log.warning("cannot sweep %s yet: %s", folder.path, error)
 
     async def purge(self, tables: Collection[str]) -> None:
-        """All that they no longer have goes now, unless it is in another cluster's folder."""
+        """All that they no longer have goes now, unless it is in another cluster's folder.
+
+        That leaves a restored folder like any other.
+        """
         for key, folder in folders_in(self._view).items():
             if not (folder.tables.isdisjoint(tables) or is_foreign(folder, self._workers)):
-                await self._sweep(key, folder, 0.0)
+                await self._sweep(key, replace(folder, is_restored=False), 0.0)
 
     def foreign(self, table: str) -> tuple[str, ...]:
         folders = (f for f in folders_in(self._view).values() if table.lower() in f.tables)
@@ -109,7 +112,7 @@ class Litter:
         if not (links := [each.link for each in self._workers.live.values() if each.is_answering]):
             raise Unavailable("no worker is up")
         call, view, revision = random.choice(links).call, self._view, revision_of(self._view, key)
-        if is_foreign(folder, self._workers) and _metadata(folder, self._entries()):
+        if folder.is_restored and _metadata(folder, self._entries()):
             return
         files = await call(ListFolder(folder.path, folder.volume), list[str], CALL_SECONDS)
         await self._store.mirror.sync()
@@ -119,9 +122,9 @@ class Litter:
         busy = tuple(f"{staging.destination.staging}/" for staging in stagings)
         metadata, left = _metadata(folder, self._entries()), None
         if files := [path for path in files if not path.startswith(busy)]:
-            if is_foreign(folder, self._workers):
+            if folder.is_restored:
                 return
-            order = SweepFolder(folder.path, files, list(metadata), seconds, folder.since)
+            order = SweepFolder(folder.path, files, list(metadata), seconds)
             left = await call(order, float | None, CALL_SECONDS)  # type: ignore[arg-type]
         new = replace(folder, swept=metadata, due=left and time.time() + left)
         with suppress(Unavailable):

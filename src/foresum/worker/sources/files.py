@@ -22,7 +22,14 @@ from msgspec.structs import replace
 from foresum.engine import BATCH_ROWS, Engine, quote
 from foresum.model.errors import Crashed, OutOfMemory, Unavailable
 from foresum.model.table_files import ListFolder, SweepFolder
-from foresum.model.unload import AddSnapshot, CloseStaging, OpenStaging, PlaceFiles, PrepareFiles
+from foresum.model.unload import (
+    AddSnapshot,
+    CloseStaging,
+    FindMount,
+    OpenStaging,
+    PlaceFiles,
+    PrepareFiles,
+)
 from foresum.scan.source import ChunkSource
 from foresum.tables import (
     ON_WORKERS,
@@ -46,6 +53,7 @@ from foresum.tables.stores import s3, storage
 from foresum.tables.stores.holding import HOLDINGS, HoldFiles, Holdings, Loan
 from foresum.unload.committing import close_staging, open_staging, place_files, prepare_files
 from foresum.unload.table_folders import add_snapshot, list_folder, sweep_folder
+from foresum.unload.volumes import find_mount
 from foresum.wire import WHILE_ALIVE, Handlers, Link, Ping
 from foresum.worker.host import WorkerHost
 from foresum.worker.sources.holder import Holder
@@ -140,6 +148,7 @@ def handlers(host: WorkerHost) -> Handlers:
         PlaceFiles: lambda _, order: asyncio.to_thread(place_files, order),
         CloseStaging: lambda _, order: asyncio.to_thread(close_staging, order),
         AddSnapshot: lambda _, order: asyncio.to_thread(add_snapshot, order),
+        FindMount: lambda _, order: asyncio.to_thread(find_mount, order),
         ListFolder: lambda _, order: asyncio.to_thread(list_folder, order),
         SweepFolder: lambda _, order: asyncio.to_thread(sweep_folder, order),
         HoldFiles: lambda _, order: holder.hold(order),

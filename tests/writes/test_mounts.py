@@ -1,0 +1,96 @@
+"""Nothing is written beneath the mount point of a volume that is away, not even the first table."""
+
+import asyncio
+from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from foresum.coordinator.jobs import copy_to
+from foresum.ledger import Record
+from foresum.model.catalog.access import Caller
+from foresum.model.errors import TableError
+from foresum.model.unload import Destination, FindMount, OpenStaging
+from foresum.unload import volumes
+from foresum.unload.committing import close_staging, open_staging
+
+
+class Link:
+    def __init__(self, is_apart):
+        self.is_apart = is_apart
+
+    async def call(self, order, *_):
+        if isinstance(order, FindMount):
+            return "" if self.is_apart else volumes.find_mount(order)
+        if isinstance(order, OpenStaging):
+            return open_staging(order, Path("/nowhere"))
+        return close_staging(order)
+
+
+class Rig:
+    def __init__(self, place, *apart):
+        self.place, self.view = place, {}
+        hellos = (SimpleNamespace(address=f"host{n}:1") for n in range(len(apart)))
+        live = {h.address: Mock(hello=h, link=Link(a)) for h, a in zip(hellos, apart, strict=True)}
+        store = Mock(settle=self.settle, mirror=Mock(records=self.view))
+        self.unloads = copy_to.Unloads([str(place)], store, Mock(), Mock(), Mock(live=live))
+
+    async def settle(self, rule):
+        if change := rule(self.view):
+            self.view |= {key: Record(value, 1) for key, value in change.put.items()}
+
+    async def write(self, is_table=True):
+        path = self.place / ("_foresum/f" if is_table else "copied")
+        await self.unloads.open(
+            "job", Caller("ann", False, False), Destination(str(path), is_table=is_table)
+        )
+
+
+@pytest.fixture
+def place(tmp_path, monkeypatch):
+    monkeypatch.setattr(copy_to, "_folder_ids", lambda _: set())
+    monkeypatch.setattr(copy_to, "RETRY_SECONDS", 0)
+    for name in "DECLARED", "MOUNTED":
+        monkeypatch.setattr(volumes, name, tmp_path / name)
+        list_in(tmp_path / name)
+    (place := tmp_path / "a volume").mkdir()
+    return place
+
+
+def list_in(table, *points):
+    points = (str(point).replace(" ", r"\040") for point in ("/", *points))
+    table.write_text("# a comment\n" + "".join(f"disk {p} ext4 defaults 0 0\n" for p in points))
+
+
+@pytest.mark.parametrize("is_table", [True, False])
+async def test_a_volume_that_the_machine_lists_must_be_mounted(place, is_table):
+    list_in(volumes.DECLARED, place.parent, f"{place}/")
+    with pytest.raises(TableError, match="is not mounted"):
+        await Rig(place, False).write(is_table)
+    assert not any(place.iterdir())
+    list_in(volumes.MOUNTED, place)  # which hides whatever is missing above it
+    await Rig(place, False).write(is_table)
+
+
+async def test_so_must_one_that_the_cluster_has_seen_until_its_folder_is_made(place):
+    rig = Rig(place, False)
+    list_in(volumes.MOUNTED, place)
+    noting = asyncio.create_task(rig.unloads.note_mounts(lambda: True))
+    async with asyncio.timeout(30):
+        while not rig.view:
+            await asyncio.sleep(0)
+    noting.cancel()
+    list_in(volumes.MOUNTED)
+    with pytest.raises(TableError, match="Mount its volume"):
+        await rig.write()
+    assert not any(place.iterdir())
+    (place / "_foresum").mkdir()
+    await rig.write()
+
+
+async def test_another_machine_must_see_the_first_tables_folder(place):
+    with pytest.raises(TableError, match="do not share"):
+        await Rig(place, True, True).write()
+    assert not any(place.iterdir())
+    await Rig(place, False, False).write()

@@ -270,3 +270,22 @@ def test_one_vast_key_does_not_leave_larger_ones_unfollowed():
         for sizes in (np.append([1, *vast], rows.round())[None] for vast in ([], [100_000]))
     )
     assert beside < 1.1 * alone
+
+
+def test_a_count_of_keys_holds_when_only_a_lucky_first_wave_is_ready(bench, monkeypatch):
+    """Waves of 8 and then 11 shards of very many, with the margin that the estimator adds."""
+
+    def width():
+        answer, _ = next(bench.dealt("shards").waves(bench.jobs["users"], 0))
+        (row,) = answer.cells.to_pylist()
+        return row["hi0"] - row["lo0"]
+
+    raised = width()
+    monkeypatch.setattr(ShardEstimator, "_second_look", 1.0)
+    early, rest = np.random.default_rng(0).normal(size=(2, 400_000))
+    late = (np.sqrt(8) * early + np.sqrt(3) * rest) / np.sqrt(11)
+    misses = [
+        np.mean(np.abs(np.where(early > z, early, late)) > z)
+        for z in (1.96 * raised / width(), 1.96)
+    ]
+    assert misses[0] < 0.05 < misses[1]

@@ -21,6 +21,32 @@ Slices have the same rule, with 15% and 75% of the keys, and held 95.1% at the l
 
 The price is 235 shards where 100 are needed, against 154 for Student's and 193 for the second rule. The shares of shards below were measured under the second.
 
+## A first wave of 8 shards in thousands
+
+On [496 machines](../../measurements/the-full-run.md) two daily distinct counts, each ready from 8 shards of 4,096, missed at all 30 points. Was so small a wave sound?
+
+| Suspect | Finding |
+| --- | --- |
+| Seven degrees of freedom | A count of keys takes its variance from the count itself, and not from the batches. |
+| Shards of unequal size | Over the table's ten million ids, the real hash gives shards a variance of 0.99 times their mean. |
+| Heavy users | A user counts once. The listed ones widen the bounds by their number. |
+| A series from one draw | Nearly every user comes every day, so 30 points are one trial. They miss together one time in twenty, as they may. |
+| **Stopping at the first wave that looks ready** | **A real, small fault.** |
+
+Other totals have their variance raised, which pays for stopping. A count of keys had no such margin. If it is just too small for one wave, that wave is ready only when it drew too many keys,
+and the next has a second chance to miss. With Poisson counts and the product's limits, over 100,000 runs at each size:
+
+| Its variance in a first wave | Held at most sizes | At the worst, at ±2% and ±10% |
+| --- | --- | --- |
+| As it is | 95.1% | 93.9%, 94.3% |
+| 1.1 times | 96.0% | 95.3%, 95.5% |
+| **1.15 times** | 96.5% | 96.0%, 96.0% |
+
+The worst sizes are a band about as wide as the asked error, so the two jobs, which had twice the keys that they needed, were plain bad luck. The grid may miss the very worst size. By normal theory that holds 95.0% at 1.1, hence 1.15.
+Only waves of up to an eighth of the shards pay it, and slices too. A later wave is sized with a margin from a rough forecast, so it seldom falls in the band.
+
+The suite `regulars` now has this shape. Before the change its daily users held 95.1% over 4,000 seeds, and those just too few for one wave 94.8%. At 1.1 they held 96.0 and 95.7%.
+
 ## Heavy keys are spread, and new ones are counted first
 
 To count the heavy keys first would read their rows in every job. The reference table's 1,000 largest have 5.6% of its rows, which is as much as

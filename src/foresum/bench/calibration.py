@@ -39,7 +39,7 @@ from foresum.synopses.samples.summary import complete
 from foresum.system import spawning
 from foresum.tables import survey_here
 
-WAVE_MODES = (*calibration_shards.MODES, *calibration_slices.MODES)
+WAVE_MODES = (*calibration_shards.MODES, calibration_shards.MANY, *calibration_slices.MODES)
 MODES = ("warm", "half warm", "cold", "slid", "pointed", *WAVE_MODES)
 ERROR, CONFIDENCE = 0.1, 0.95
 STEP = 0.15

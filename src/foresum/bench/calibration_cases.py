@@ -15,6 +15,7 @@ from foresum.bench.calibration_bursts import BURSTS
 from foresum.bench.calibration_computed import COMPUTED
 from foresum.bench.calibration_ids import IDS
 from foresum.bench.calibration_journeys import JOURNEYS
+from foresum.bench.calibration_regulars import REGULARS
 from foresum.bench.calibration_shops import SHOPS
 from foresum.bench.calibration_suite import Case, Suite
 from foresum.bench.calibration_users import USERS_SUITE
@@ -212,6 +213,7 @@ SUITES = {
     "dealt": _TRAPS._replace(cases=_DEALT, key="visitor"),
     "bursts": BURSTS,
     "users": USERS_SUITE,
+    "regulars": REGULARS,
     "journeys": JOURNEYS,
     "auctions": AUCTIONS_SUITE,
     "ids": IDS,

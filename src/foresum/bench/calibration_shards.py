@@ -18,8 +18,8 @@ from msgspec.structs import replace
 from foresum import fold
 from foresum.bench.calibration_job import Rehearsal
 from foresum.estimate.shards import ShardEstimator, digest, significant
-from foresum.estimate.shards.estimator import FIRST_SHARE, NEW_BATCHES
-from foresum.estimate.shards.tally import FIRST_WAVE
+from foresum.estimate.shards.estimator import NEW_BATCHES
+from foresum.estimate.shards.tally import FIRST_SHARE, FIRST_WAVE
 from foresum.model.codec import ChunkSet
 from foresum.model.snapshot import Answer, Run
 from foresum.model.synopses.shards import SPREAD, Sharding, Shards, Span, tabulate
@@ -33,14 +33,16 @@ from foresum.synopses.shards import dealing, peaks, segments
 
 MODES = "shards", "new shards", "keyless shards"
 """New shards are half as many, have no peaks, and lack the table's last file."""
-BITS, HEAVY_KEYS = 7, 100
+MANY = "many shards"
+"""There are thousands, and a first wave is always the least that a planner asks for."""
+BITS, MANY_BITS, HEAVY_KEYS = 7, 11, 100
 
 
 class DealtTable:
     """A table's shards, in memory. Its heavy keys are chosen from the first half of its files."""
 
     def __init__(self, table: Table, synopsis: Synopsis, key: str, mode: str) -> None:
-        is_new = mode == "new shards"
+        is_new, self._are_many = mode == "new shards", mode == MANY
         chunks = table.chunks[: len(table.chunks) - is_new]
         files = [pq.read_table(chunk.path) for chunk in chunks]
         ids = np.repeat([chunk.id for chunk in chunks], list(map(len, files))).astype(np.uint32)
@@ -52,13 +54,15 @@ class DealtTable:
             marks = np.unique(dealing.marks(dealing.hashes(heavy))).tobytes()
             (column,) = (each for each in table.layout.columns if each.name == key)
             sharding, keys = (
-                Sharding("g", column, BITS - is_new, marks),
+                Sharding("g", column, MANY_BITS if self._are_many else BITS - is_new, marks),
                 Entries(rows[key].chunk(0), None),
             )
         places = np.concatenate([np.arange(len(file), dtype=np.uint64) for file in files])
         dealt = dealing.deal(sharding, keys, ids, places)
         rows = rows.append_column(SPREAD, [dealt.is_spread])
-        self.shards = [rows.filter(dealt.shards == shard) for shard in range(sharding.count)]
+        order = np.argsort(dealt.shards, kind="stable")
+        cuts = dealt.shards[order].searchsorted(np.arange(1, sharding.count))
+        self.shards = [rows.take(own) for own in np.split(order, cuts)]
         stored = ChunkSet(np.unique(ids).tolist()), table.layout.columns
         with TemporaryDirectory(prefix="foresum-calibration-") as folder:
             path, own = Path(folder, "segment"), key if sharding.key else None
@@ -90,7 +94,7 @@ class DealtTable:
             first_wave or FIRST_WAVE,
         )
         more //= 2 if count <= FEW_SHARDS else 1
-        more = int(FIRST_SHARE * count) if seed % 2 and not first_wave else more
+        more = int(FIRST_SHARE * count) if seed % 2 and not (first_wave or self._are_many) else more
         is_late = False
         while more:
             batches = np.array_split(

@@ -193,6 +193,7 @@ def check(answers: TextIO, data: Path, threads: int) -> None:
             "users",
             "journeys",
             "auctions",
+            "regulars",
             "ids",
             "shops",
             "computed",

@@ -24,7 +24,7 @@ from foresum.estimate.reach import Design
 from foresum.estimate.shards.digests import as_totals, key_counts
 from foresum.estimate.shards.reach import KeyReach
 from foresum.estimate.shards.significance import best_scores
-from foresum.estimate.shards.tally import FIRST_WAVE, Sample, ShardTally
+from foresum.estimate.shards.tally import SECOND_LOOK, Sample, ShardTally, may_be_first
 from foresum.estimate.tally import Contest, Scanned, floats, is_number
 from foresum.estimate.terms import COUNT, aggregates_in
 from foresum.model.codec import ChunkSet, encode
@@ -44,8 +44,6 @@ past its first wave seldom gives up, or the runs that were ready would be just t
 LATE_SHARE, LATE_HOPE = 0.75, 2
 """A slow job that counts them all is estimated once more at this share, unless its bounds are then
 forecast to be over so many times too wide. A forecast from a few shards is that rough."""
-FIRST_SHARE = 1 / 8
-"""A first wave has at most this share of the shards, unless that is under `FIRST_WAVE`."""
 NEW_BATCHES = 8
 """A further wave comes in at least so many batches."""
 LEAST_WORKERS = 32
@@ -64,7 +62,7 @@ class ShardBasis(Struct, frozen=True, tag="shards"):
     first: ChunkSet
     """These shards were chosen for their facts, and so are no part of the sample."""
     is_tight: bool = False
-    """0.5.0's bounds allowed more for an unseen key."""
+    """0.5.0's bounds allowed more for an unseen key, and nothing for a second look."""
 
 
 class Forecast(NamedTuple):
@@ -122,7 +120,7 @@ class ShardEstimator(Question):
         sizes = np.array([len(batch - first) for batch in batches], np.float64)
         heavy = len(self._catalog.sharding.heavy) // 4
         states = [each.state for each in digests]
-        sample = Sample(states, sizes, frame, heavy, unread_keys, self._is_tight)
+        sample = Sample(states, sizes, frame, heavy, unread_keys, self._is_tight, self._second_look)
         scanned = self._exact_part(exact)
         tally = ShardTally(self, scanned, sample, self._key_reach, self._live)
         tally.contests = {
@@ -146,6 +144,10 @@ class ShardEstimator(Question):
         return Estimate(
             verdict.answer, self._chunks, basis, not verdict.answer.ready, verdict.shortfall
         ), forecast
+
+    @property
+    def _second_look(self) -> float:
+        return SECOND_LOOK if self._is_tight else 1.0
 
     @cached_property
     def axes(self) -> list[Axis]:
@@ -191,7 +193,7 @@ class ShardEstimator(Question):
         """Widths fall as a power of the odds against a shard's being read: a half where variance
         rules them, and more where the unseen key does. One trial further on measures the power."""
         frame, now = int(sample.frame.sum()), int(sample.sizes.sum())
-        is_first = now <= max(FIRST_WAVE, FIRST_SHARE * len(sample.frame))
+        is_first = may_be_first(now, len(sample.frame))
         most = int(frame * (most_share if is_first else MOST_LATER))
 
         def odds(shards: float) -> float:

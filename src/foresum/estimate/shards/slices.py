@@ -22,6 +22,7 @@ from foresum.estimate.formulas import Evaluator
 from foresum.estimate.reach import Design
 from foresum.estimate.shards.digests import totals_digest
 from foresum.estimate.shards.estimator import ShardEstimator
+from foresum.estimate.shards.tally import SECOND_LOOK
 from foresum.estimate.tally import Scanned, Tally, floats
 from foresum.fold import empty
 from foresum.model.codec import ChunkSet
@@ -176,7 +177,7 @@ def _has_all_groups(engine: Engine, outer: Outer, table: Table, slices: list[Tot
 
 
 class _Estimator(ShardEstimator):
-    has_all_groups = False
+    has_all_groups, _second_look = False, SECOND_LOOK
     edges: pa.Table | None = None
     """These groups have been counted in full, and the plan's filter keeps the sample from them."""
 

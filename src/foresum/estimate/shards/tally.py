@@ -26,10 +26,14 @@ from foresum.estimate.shards.reach import KeyReach
 from foresum.estimate.tally import Scanned, Tally, floats
 from foresum.estimate.terms import COUNT, ROWS
 
-FIRST_WAVE = 8
+FIRST_WAVE, FIRST_SHARE = 8, 1 / 8
+"""A first wave has at least so many shards, and beyond that at most this share of them."""
 LUCKY, LUCKY_LATER = 0.15, 0.05
 """The estimated variance is taken to be as low as it is this often. A job that has more batches
 than a first wave may have gone on only because that wave was lucky."""
+SECOND_LOOK = 1.15
+"""A count of keys needs no estimate of its variance. But if a first wave is ready only when it has
+too many keys, the next has a second chance to miss. So its variance is raised so many times."""
 MOST_RATE = 2.0
 """The bounds allow for about three times τ, so up to this rate they still allow for a whole key."""
 HEAVY_SCORE = 5.0
@@ -52,6 +56,12 @@ class Sample(NamedTuple):
     """So many keys are in no shard. All the terms must then be counts."""
     is_tight: bool = True
     """If not, τ is as 0.5.0 had it, so that its snapshots can be recomputed."""
+    second_look: float = SECOND_LOOK
+
+
+def may_be_first(shards: float, total: int) -> bool:
+    """Whether a first wave can have so many."""
+    return shards <= max(FIRST_WAVE, FIRST_SHARE * total)
 
 
 class ShardTally(Tally):
@@ -60,7 +70,8 @@ class ShardTally(Tally):
     ) -> None:
         engine, plan, terms = question.engine, question.plan, question.terms
         self._sizes, self._frame = sample.sizes, int(sample.frame.sum())
-        self._is_tight = sample.is_tight
+        self._is_tight, self._second_look = sample.is_tight, sample.second_look
+        self._total = len(sample.frame)
         self._scale = self._frame / sample.sizes.sum()
         self._weights = np.where(sample.sizes > 0, self._scale, 1)
         self._share, self._freedom = 1 / self._scale, int(np.count_nonzero(sample.sizes)) - 1
@@ -203,11 +214,13 @@ class ShardTally(Tally):
         no estimate."""
         total = self._totals[t]
         is_count = self.terms.totals[t].power == COUNT
-        least = total if is_count else total**2 / self._totals[ROWS]
-        spread = np.maximum(spread, np.nan_to_num(least, posinf=0))
+        least = np.nan_to_num(total if is_count else total**2 / self._totals[ROWS], posinf=0)
         if not self.terms.is_alone(t) or self._overall[t, 1]:
-            return np.asarray(spread)
-        return np.asarray(np.fmin(spread, total * self._reach[t, 0]))
+            return np.asarray(np.maximum(spread, least))
+        is_first = may_be_first(round(self._share * self._frame), self._total)
+        raised = self._second_look if is_first else 1
+        most = total * self._reach[t, 0] * raised
+        return np.asarray(np.fmin(np.maximum(spread, least * raised), most))
 
     def _sides(self, t: int, variance: Floats) -> dict[str, Floats]:
         total = self._totals[t]

@@ -24,8 +24,8 @@ from foresum.estimate.shards import (
     significant,
 )
 from foresum.estimate.shards.digests import most_rows
-from foresum.estimate.shards.estimator import FIRST_SHARE, NEW_BATCHES
-from foresum.estimate.shards.tally import FIRST_WAVE
+from foresum.estimate.shards.estimator import NEW_BATCHES
+from foresum.estimate.shards.tally import FIRST_SHARE, FIRST_WAVE
 from foresum.model import costs
 from foresum.model.codec import ChunkSet
 from foresum.model.messages.tasks import ShardsCounted

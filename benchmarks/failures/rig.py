@@ -24,7 +24,7 @@ from pyarrow import fs
 import foresum
 
 FORESUM = [sys.executable, "-m", "foresum"]
-CLIENTS, PORT, S3_PORT, RACKS = "10.77.0.1", 22400, 9000, 3
+CLIENTS, PORT, S3_PORT, RACKS = "10.88.0.1", 22400, 9000, 3
 KEY, SECRET = "analyst", "a-secret"
 S3_ENV = {
     "AWS_EC2_METADATA_DISABLED": "true",
@@ -70,18 +70,18 @@ def send(pids, number):
 
 def address(slot):
     """The slot's network is made at its first use."""
-    space, link, gate = f"n{slot}", f"to{slot}", f"10.77.{slot}.1"
+    space, link, gate = f"n{slot}", f"to{slot}", f"10.88.{slot}.1"
     if not Path("/run/netns", space).exists():
         sh("ip", "netns", "add", space)
         sh("ip", "link", "add", link, "type", "veth", "peer", "name", "eth0", "netns", space)
         sh("ip", "address", "add", f"{gate}/24", "dev", link)
         sh("ip", "link", "set", link, "up")
-        sh("ip", "-n", space, "address", "add", f"10.77.{slot}.2/24", "dev", "eth0")
+        sh("ip", "-n", space, "address", "add", f"10.88.{slot}.2/24", "dev", "eth0")
         for device in "eth0", "lo":
             sh("ip", "-n", space, "link", "set", device, "up")
         sh("ip", "-n", space, "route", "add", "default", "via", gate)
-        sh("ip", "route", "add", f"10.77.{slot}.2", "dev", link, "src", CLIENTS)
-    return f"10.77.{slot}.2"
+        sh("ip", "route", "add", f"10.88.{slot}.2", "dev", link, "src", CLIENTS)
+    return f"10.88.{slot}.2"
 
 
 class Node:
@@ -142,7 +142,7 @@ class Rig:
         self.config, self.secrets = folder / "foresum.toml", folder / "secrets"
         self.has_zones = has_zones
         folder.mkdir(parents=True, exist_ok=True)
-        hosts = [f"10.77.{slot}.2" for slot in range(1, 5 + 2 * workers)]
+        hosts = [f"10.88.{slot}.2" for slot in range(1, 5 + 2 * workers)]
         members = [f'{{name = "c{n}", host = "{hosts[n]}", port = {PORT}}}' for n in range(3)]
         self.config.write_text(
             f"coordinators = [{', '.join(members)}]\nplanners = 1\ngateways = 1\n{settings}\n"

@@ -6,10 +6,12 @@ from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
+import psutil
 import pyarrow as pa
 import pytest
 
 import foresum
+from tests.durability.test_cluster import paused
 from tests.tables.rig import write
 from tests.waiting import eventually
 
@@ -17,16 +19,19 @@ HOUR = timedelta(hours=1)
 
 
 @pytest.fixture(scope="module")
-def db(tmp_path_factory):
+def cluster(tmp_path_factory):
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("PYTHONPATH", str(Path(__file__).with_name("keeping")))
         (kept := tmp_path_factory.mktemp("kept") / "heard").touch()
         patch.setenv("KEPT_FILE", str(kept))
-        with (
-            foresum.LocalCluster(coordinators=3, workers=2, planners=1) as cluster,
-            foresum.connect(cluster.url) as db,
-        ):
-            yield db
+        with foresum.LocalCluster(coordinators=3, workers=2, planners=1) as cluster:
+            yield cluster
+
+
+@pytest.fixture(scope="module")
+def db(cluster):
+    with foresum.connect(cluster.url) as db:
+        yield db
 
 
 @contextmanager
@@ -43,8 +48,12 @@ def ask(db, sql, **options):
     with runs_kept(3 * options.get("reuse", True)):
         job = db.submit(sql, **options)
         value = job.result()[0][0].as_py()
+    return value, taken_by(job)
+
+
+def taken_by(job):
     taken = re.search(r"took (\d+) chunks", " ".join(event.text for event in job.log()))
-    return value, int(taken[1]) if taken else 0
+    return int(taken[1]) if taken else 0
 
 
 def put(folder, hour, start):
@@ -106,3 +115,32 @@ def test_a_window_that_slides_reads_its_edge(db, tmp_path):
         assert count == 2 * (99 - hour) - 1
         read += (99 - hour - taken) * (hour > 1)
     assert read < 60
+
+
+def planner_of(cluster, name):
+    (member,) = (each for each in cluster.config.coordinators if each.name == name)
+    (node,) = (each for each in cluster.nodes if each.name == name)
+    for process in map(psutil.Process, node.pids):
+        for port in (each.laddr.port for each in process.net_connections()):
+            if member.planner_address(0).endswith(f":{port}"):
+                return process
+    raise AssertionError(f"{name} has no planner")
+
+
+def test_a_job_that_is_adopted_still_takes_and_keeps_runs(cluster, db, tmp_path):
+    for hour in range(5):
+        put(tmp_path, hour, start := datetime(2026, 1, 1))
+    table = db.add_table("adopted", tmp_path, samples=False)
+    sql = "SELECT count(*) FROM adopted WHERE minute(ts) = 30"
+    assert ask(db, sql) == (5, 0)
+    put(tmp_path, 5, start)
+    table.refresh()
+    with runs_kept():
+        with paused(*(node for node in cluster.nodes if node.role == "worker")):
+            job = db.submit(sql)
+            planner_of(cluster, job.progress.owner).kill()
+        assert job.result()[0][0].as_py() == 6
+    assert taken_by(job) == 5
+    put(tmp_path, 6, start)
+    table.refresh()
+    assert ask(db, sql) == (7, 6)

@@ -36,6 +36,11 @@ def hint(job: Job) -> bytes | None:
     return hashlib.sha256(encode((asked, job.lineage, job.lookups))).digest()
 
 
+def afresh(job: Job) -> KeepPartials | None:
+    """For a job that is to take nothing, and still keep its own runs."""
+    return KeepPartials(key, b"") if (key := hint(job)) else None
+
+
 class Keeping:
     def __init__(self, config: Config, me: str) -> None:
         self._me, self._background = me, Background()

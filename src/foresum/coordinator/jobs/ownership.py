@@ -25,7 +25,7 @@ from foresum.coordinator.jobs.ddl import Changes, Check, Rule, Settle, assume_wa
 from foresum.coordinator.jobs.edits import with_all_rows
 from foresum.coordinator.jobs.failure_detector import FAILOVER_SECONDS, FailureDetector
 from foresum.coordinator.jobs.holds import Answer, Hold, Offer
-from foresum.coordinator.jobs.kept_partials import Keeping
+from foresum.coordinator.jobs.kept_partials import Keeping, afresh
 from foresum.coordinator.jobs.manifests import Manifests
 from foresum.coordinator.jobs.repinning import Told
 from foresum.coordinator.jobs.store import JobStore, Status
@@ -469,6 +469,10 @@ class Ownership:
             if version := progress.version:
                 data = await self._persist(owned, lambda: self._manifests.get(id, version))
                 last = resumable(owned.job, decode(data, Manifest))
+            elif self.moves:  # it starts as a new job does
+                owned.kept = kept = await self.keeping.for_job(owned.job)
+                if kept and kept.data and not await self.moves.may_reuse(owned.job):
+                    owned.kept = afresh(owned.job)
             try:
                 await self._start(owned, last)
             except NeedsRows:

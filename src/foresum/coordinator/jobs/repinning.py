@@ -95,6 +95,15 @@ class Repinning:
         later = {pin.table: await self._located(pin) for pin in job.pins}
         return {version: found for version, found in later.items() if found}
 
+    async def may_reuse(self, job: Job) -> bool:
+        """As `Following.may_reuse`, of all its tables. They must still be at its versions."""
+        for pin in job.pins:
+            entry = await self._entry(job, pin)
+            is_current = entry and entry.table == pin.table
+            if not (entry and is_current and await self._catalog.following.may_reuse(entry)):
+                return False
+        return True
+
     async def has_new_holders(self, pin: Pin, told: Told) -> bool:
         """Whether some file can now do without an absent holder that the job was told of."""
         are_absent = self._catalog.are_absent

@@ -35,6 +35,7 @@ from foresum.coordinator.jobs.ddl import Changes, Check, Settle, Statement, assu
 from foresum.coordinator.jobs.forecasts import Forecaster
 from foresum.coordinator.jobs.governor import Governor
 from foresum.coordinator.jobs.holds import Hold, Shown
+from foresum.coordinator.jobs.kept_partials import afresh
 from foresum.coordinator.jobs.overtaking import if_overtaken
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.pinning import excused, large_of, pin
@@ -531,7 +532,7 @@ class Submits:
         if not may_reuse:
             request, newer = await self._refreshed(resolved, with_rows)
             job = await self._job_of(submission._replace(request=request), newer, with_rows)
-            kept = None
+            kept = afresh(job)
         if earlier := self._ownership.owned_jobs.get(id):  # another try at the same submit
             async with earlier.turn:
                 return None

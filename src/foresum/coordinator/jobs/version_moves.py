@@ -87,7 +87,7 @@ class Moves:
         self._store, self._following, self._repinning = store, following, repinning
         self._rereads: LRUCache[tuple[str, float], int] = LRUCache(4096)
         self._followed: LRUCache[str, int] = LRUCache(1 << 16)
-        self.holders = repinning.holders
+        self.holders, self.may_reuse = repinning.holders, repinning.may_reuse
 
     def is_following(self, job: str, epoch: int) -> bool:
         """Whether that epoch was ended only so that the job would learn of new holders."""

@@ -7,6 +7,7 @@ since its jobs will be given to another under a new epoch.
 
 import asyncio
 import gc
+import logging
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -102,6 +103,7 @@ from foresum.wire import Handlers, Link, dial, listen
 from foresum.wire.tls import node_context
 
 T = TypeVar("T")
+log = logging.getLogger(__name__)
 
 
 class PlannerProcess:
@@ -175,8 +177,7 @@ class PlannerProcess:
 
     async def _publish(self, order: Publish) -> None:
         job, epoch, planner = order.manifest.job, order.epoch, self._planner
-        if order.manifest.exact and (running := planner.jobs.get(f"{job}/{epoch}")):
-            self._background.start(self._keep(running, order.manifest.pruned))
+        running = planner.jobs.get(f"{job}/{epoch}")
         try:
             if STAGE_MARK not in job:
                 await publish(self._coordinator, order, lambda: f"{job}/{epoch}" in planner.jobs)
@@ -186,6 +187,8 @@ class PlannerProcess:
             planner.reject(job, epoch, error)
         else:
             planner.acknowledge(job, epoch)
+            if running and order.manifest.exact:  # a try that is given up leaves nothing
+                self._background.start(self._keep(running, order.manifest.pruned))
         self._stepper.wake()
 
     async def _keep(self, job: RunningJob, pruned: ChunkSet) -> None:
@@ -195,9 +198,13 @@ class PlannerProcess:
             call = Computation(
                 "", user, "keeping runs", keep, (recorder, pruned), (), is_urgent=False
             )
-            with suppress(Exception):  # it is only a hint, and the executors log what is odd
-                id, data = job.inputs.job.id, cast(bytes, await self._calls.submit(call, seconds))
+            id = job.inputs.job.id
+            try:
+                data = cast(bytes, await self._calls.submit(call, seconds))
                 data = self._staged.bundle(id, data) if STAGE_MARK in id else data
+            except Exception as error:  # its message may quote rows
+                log.warning("cannot keep the runs: %s", type(error).__name__, extra={"job": id})
+            else:
                 self._coordinator.send(KeepPartials(hint, data))
 
     def to_executor(self, computation: Computation) -> None:

@@ -51,3 +51,14 @@ tiny files, and the aim would still be missed.
 - The request must be the same but for its times. Jobs that differ in their seed or target are how
   bounds are measured, and must not be handed the exact answer.
 - Reads of rollups are not cut by tranche, as each would read the same packs again.
+
+## A test that failed now and then
+
+`test_a_new_file_is_all_that_is_read` failed in two ways. A longer timeout for telling the other coordinators was tried first, and was not the cause.
+
+| Seen | Cause | Mended by |
+| --- | --- | --- |
+| "Took 8 chunks" for 7, once in 24 under stress | Runs were kept as the exact answer was offered. A submit's first try may be given up after that, and its second try then took the first's runs. | Keeping them once the answer is committed. That also takes the call out of the commit's way. |
+| No coordinator heard of a job's runs, once in CI | Only a submit gave a job its hint. So one that was adopted, moved or queued took nothing and kept nothing, and nor did one that met a lost file. | Any job with no snapshot starts as a new one does. |
+
+Both causes were found by reading. To kill a job's planner gives the second symptom every time, but CI's logs were gone, so that it was the cause there is not proved. A failure to keep runs is now logged.

@@ -1,4 +1,4 @@
-"""Replays a crowd that was measured on 130 machines, on a simulated pool of any size.
+"""Replays a crowd that was measured on 496 machines, on a simulated pool of any size.
 
     python -m benchmarks.load.ordering --workers 256 --crowd crowd1
 
@@ -44,8 +44,8 @@ from simulation.scale import Setting, placed_shards
 from simulation.workers import Runner
 from simulation.world import World, this_node
 
-RECORDS = Path(__file__).parents[2] / "journal/measurements/sharded-rollups-and-relays/jobs.csv"
-POOL_PRICE, BILLED = 271 / 3600, 1.4
+RECORDS = Path(__file__).parents[2] / "journal/measurements/the-full-run/jobs.csv"
+POOL_PRICE, BILLED = 1040 / 3600, 1.55
 """Of a second of that pool, and how many times its limit each job was billed."""
 CPU_SHARE, CHUNKS, ROLLUPS, START = 0.68, 200, 6, 3.0
 """A read of shards needs about this share of its time for CPU, and all of it for bytes."""

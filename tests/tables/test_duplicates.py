@@ -50,8 +50,6 @@ def test_of_new_files_that_are_alike_one_counts(engine, tmp_path, stems):
         (["a", "a (1)", "a (2)"], ["b"]),
         (["a", "a (1)", "a (2)"], []),
         (["a", "a.final"], []),
-        (["in/a", "done/a"], []),
-        (["0", "1"], []),
     ],
 )
 def test_an_add_refuses_copies_however_many(engine, tmp_path, copies, others):
@@ -74,10 +72,11 @@ def test_files_may_take_each_others_places(engine, tmp_path):
     assert names(add(engine, tmp_path, before)) == ["1.csv", "2.csv"]
 
 
-def test_batches_that_repeat_from_the_start_count_and_may_move(engine, tmp_path):
-    before = table_of(engine, tmp_path, *["x\n1\n"] * 3)
+@pytest.mark.parametrize("count", [2, 3])
+def test_batches_that_repeat_from_the_start_count_and_may_move(engine, tmp_path, count):
+    before = table_of(engine, tmp_path, *["x\n1\n"] * count)
     shutil.copy(tmp_path / "0.csv", tmp_path / "moved.csv")
-    assert len(before.chunks) == 3 and names(add(engine, tmp_path, before)) == names(before)
+    assert len(before.chunks) == count and names(add(engine, tmp_path, before)) == names(before)
     (tmp_path / "0.csv").unlink()
     assert names(add(engine, tmp_path, before)) == [*names(before)[1:], "moved.csv"]
 
@@ -99,17 +98,16 @@ def test_only_the_same_partition_makes_a_duplicate(engine, tmp_path):
     assert names(add(engine, tmp_path, before)) == ["a.parquet", "b.parquet"]
 
 
-def test_a_table_of_one_file_cannot_be_added_in_the_middle_of_its_move(db, tmp_path):
+def test_a_table_that_is_one_pair_says_so_until_either_goes(db, tmp_path):
     for folder in "in", "done":
         path = write(tmp_path / folder / "a.parquet", {"x": [1]})
-    with pytest.raises(TableError, match=r"a\.parquet has the same bytes as .*accept_duplicates"):
-        db.add_table("pair", tmp_path, samples=False)
+    with pytest.warns(UserWarning, match=r"in/a\.parquet has the same bytes as .*both count"):
+        table = db.add_table("pair", tmp_path, samples=False)
     meant = db.add_table("meant", tmp_path, samples=False, accept_duplicates=True)
     assert (meant.info.rows, meant.info.warnings) == (2, ())
     meant.drop()
     path.unlink()
-    table = db.add_table("pair", tmp_path, samples=False)
-    assert (table.info.rows, table.info.warnings) == (1, ())
+    assert (table.refresh().info.rows, table.info.warnings) == (1, ())
     table.drop()
 
 

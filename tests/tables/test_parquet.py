@@ -190,7 +190,7 @@ def test_columns_may_have_the_names_of_duckdbs_virtual_ones(engine, tmp_path):
     for number in range(2):
         columns = {"file_index": [50, 60], "file_row_number": [70, 80]}
         write(tmp_path / f"{number}.parquet", columns, row_group_size=1)
-    table = add(engine, tmp_path, accept_duplicates=True)
+    table = add(engine, tmp_path)
     sql = "SELECT _chunk, sum(file_index + file_row_number) FROM t GROUP BY 1 ORDER BY 1"
     assert table.summaries["blocks"].to_pylist() == [1, 1]
     assert ask(engine, table, sql) == [(0, 260), (1, 260)]

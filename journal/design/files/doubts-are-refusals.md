@@ -47,13 +47,11 @@ The first design refused any two files that were alike, also at an add. A search
 that add a folder of identical files, as anyone does who wants a table quickly. None is a move. The second design
 let any three or more count, and two that are the whole table. But a file that is copied to two places, or downloaded three times,
 then counted three times, at an add or at any later look. Now a look counts one of any that are alike. An add counts them all only
-if they are three or more, none is named after another, and they are the whole table or lie in one folder, or in numbered ones. That is still a guess, and the manual lists it.
-But it is never wrong about a move, which makes two of a file and not three.
-
-For a while a pair that was the whole table counted too, with a warning, as four regression scripts make their table so. But `first/f.parquet` beside `second/f.parquet`
-is also a table's only file in the middle of a move, and no query sees the warning. To count one would be as wrong for the scripts, and the files' times
-tell nothing, as a file can be moved as soon as it is written. So the pair is refused like any other, and such a script states `accept_duplicates`.
-
+if none is named after another, and they are the whole table or three or more in one folder, or in numbered ones. That is still a guess, and the manual lists it.
+It cannot go: `first/f.parquet` beside `second/f.parquet` is both a released use and a table's only file in the middle of a move.
+A move makes two of a file and never three, so that lone pair is the one case in doubt, and its table warns while both count.
+A refusal of it was built, and taken back. Nine of the project's tests, and by reading four regression scripts, make their table of such a pair, and DuckDB and 0.5.0 count both.
+To count one would be wrong for them all. Nor can the files' times tell, as a file can be moved as soon as it is written.
 Only the number of counted files with some bytes may not grow, so each of a set of twins can still be renamed.
 
 A small change is surveyed against an extract of its table, which lacks the original. Rather than give every survey the whole

@@ -13,7 +13,7 @@ from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
 
-from foresum.model.table import Chunk, Shape
+from foresum.model.table import Chunk, Shape, Table
 from foresum.tables.partitions import folders
 from foresum.tables.stores.storage import HASHED_WHOLE
 
@@ -64,13 +64,13 @@ def _is_series(alike: list[Chunk], total: int) -> bool:
     """Whether these, of a new table's `total` files, were written alike on purpose.
 
     A copy lies in another folder, or adds to its original's name, as in `a (1).csv` or `a.csv.gz`.
-    A pair may be one file that is being moved or renamed, but a move never makes three.
+    A pair among other files may be one that is being renamed.
     """
     places, names = zip(*(chunk.path.rpartition("/")[::2] for chunk in alike), strict=True)
     words = [Counter(re.findall(r"[^\W_]+", name)) for name in names]
     shortest = min(words, key=Counter.total)
     is_together = len({re.sub(r"\d+", "0", place) for place in places}) == 1
-    is_many = len(alike) > 2 and (len(alike) == total or is_together)
+    is_many = len(alike) == total or (len(alike) > 2 and is_together)
     return is_many and not any(shortest < each for each in words)
 
 
@@ -102,3 +102,18 @@ def refusal(duplicate: Chunk, original: Chunk) -> str:
         "so its rows would count twice. Delete one or, if the table's batches do repeat, add it "
         "with `accept_duplicates`"
     )
+
+
+def warnings(table: Table) -> list[str]:
+    """A move leaves two files alike, and never more. So of the series that count, only a table that
+    is one pair may be the work of a move."""
+    if len(table.chunks) != 2 or table.reader.accept_duplicates:
+        return []
+    first, second = table.chunks
+    if first.logged or not any(table.summaries["rows"].to_pylist()):
+        return []
+    return [
+        f"{copy.path} has the same bytes as {original.path}, and both count. If one is a spare "
+        "copy, delete it. If the batch does repeat, state `accept_duplicates`"
+        for copy, original in find([first], (), [second], table.layout.shapes)
+    ]

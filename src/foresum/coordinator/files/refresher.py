@@ -48,7 +48,7 @@ from foresum.model.errors import NotFound, TableError, Unavailable
 from foresum.model.messages.api import NO_WAIVER, Waiver
 from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import READER_EDITION, Table
-from foresum.tables import ON_WORKERS, amending, replicas
+from foresum.tables import ON_WORKERS, amending, duplicates, replicas
 from foresum.tables.erased import Screen
 from foresum.tables.parquet import proving
 from foresum.tables.replicas import Label
@@ -466,7 +466,7 @@ class Refresher:
             size=size,
             sampled=not table.chunks,
             problem=None,
-            warnings=tuple(notes),
+            warnings=(*duplicates.warnings(table), *notes),
         )
 
     async def _note(self, entry: Entry, problem: str) -> None:

@@ -14,6 +14,7 @@ from foresum.model.job import Allowance
 from foresum.model.machine import UNTHROTTLED, MachineClass
 from foresum.model.messages.tasks import (
     Assign,
+    Gather,
     Held,
     JobSpec,
     Lane,
@@ -168,8 +169,8 @@ class Rig:
             return Result(cpu, max(work.task.size for work in done), made, self.fault(step))
         if not step.chunks:
             cpu = self.slow.get(step.works[0].job.name) if step.works else None
-            is_reduce = step.works and isinstance(step.works[0].task, Reduce)
-            product = Partition(NOTHING, []) if is_reduce else NOTHING
+            kind = type(step.works[0].task) if step.works else None
+            product = {Reduce: Partition(NOTHING, []), Gather: {}}.get(kind, NOTHING)
             return Result(cpu or self.read_cpu, 0, [product], self.fault(step))
         products = [_run(work, step) for work in step.works]
         chunks = len(step.chunks)

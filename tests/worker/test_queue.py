@@ -6,11 +6,15 @@ import pytest
 from msgspec.structs import replace
 from pytest import approx
 
+from foresum.model.codec import ChunkSet
+from foresum.model.costs import STATE_ROW_CPU
 from foresum.model.machine import CLASSES
-from foresum.model.messages.tasks import Forget, Reduce, Scanned, Urgency
+from foresum.model.messages.tasks import Forget, Gather, Held, Reduce, Scanned, Urgency
+from foresum.model.pieces import Fetch
 from foresum.model.plan import Aggregate
 from foresum.model.tuning import WorkerTuning
 from foresum.worker.queueing.queue import Demand, Item, Queue
+from foresum.worker.queueing.yielding import kind_of_fetch
 from foresum.worker.work import Abort, Chore, Prepare
 from tests.worker.rig import PLAN, Rig, read, scan
 
@@ -292,6 +296,21 @@ def test_the_last_step_of_a_long_job_passes_the_scans_of_a_shorter_one():
     rig.assign("long", "sweep", Reduce(0, []), urgent=True)
     rig.run()
     assert rig.ended("long") < rig.ended("shorter") - 1
+
+
+@pytest.mark.parametrize(("need", "is_first"), [(0.02, True), (0.5, False)])
+@pytest.mark.parametrize("kind", [Gather, Reduce])
+def test_a_fold_ranks_by_its_jobs_need_though_few_workers_have_one(kind, need, is_first):
+    rig, held = Rig(), [Held("id", "w", ChunkSet(), int(0.5 / STATE_ROW_CPU))]
+    rig.slow["folding"] = 0.5
+    rig.assign("folding", "sweep", kind(held=held, partition=0, span=2), urgent=True, need=need)
+    for user in map(str, range(20)):
+        rig.slow[user] = 0.1
+        rig.assign(user, "sweep", unshared(1), user, urgent=True, need=0.1)
+    [prepare] = [each for each in rig.given if isinstance(each, Prepare)]
+    assert (kind_of_fetch(prepare.work) is Fetch) == is_first
+    rig.run()
+    assert (rig.ended("folding") < 1) == is_first
 
 
 def test_a_jobs_reduces_do_not_wait_for_another_jobs():

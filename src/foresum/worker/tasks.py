@@ -22,6 +22,7 @@ from foresum.model.messages.tasks import (
     ROW_BYTES,
     Assign,
     Failed,
+    Gather,
     Held,
     Order,
     Outcome,
@@ -207,7 +208,7 @@ class Tasks:
         demand = job.demand if kind.is_bulk or isinstance(task, ShardRead) else Demand(now)
         if kind.fetches_runs:
             demand = job.folding = job.folding or demand
-        if isinstance(task, Reduce | RunFragment):
+        if isinstance(task, Gather | Reduce | RunFragment):
             demand.need = order.need  # these come a few at a time, and must not pass for small
         elif isinstance(task, RollupRead):
             demand.need = CLOSING_LEAD * order.need  # a part of a large read has no lead
@@ -232,7 +233,7 @@ class Tasks:
                 work.most_chunks = 1
             demand.weight = 1.0
         is_few = 0 < len(work.queue) <= EDGE_CHUNKS and not is_early
-        if order.need and (is_few or isinstance(task, ShardRead | RollupRead | Reduce)):
+        if order.need and (is_few or isinstance(task, ShardRead | RollupRead | Gather | Reduce)):
             seconds = costs.expect(self._machine, work)
             demand.weigh(max(order.need, demand.need), seconds, work.is_closing)
         if kind.fetches_runs:

@@ -248,6 +248,8 @@ class Gathering(TaskSet):
             yield from self._pause(stocks)
             self._began, batches = now, (yield from self._merging(stocks, rows, size))
         if batches:
+            speed = self.dispatcher.pool.speed(now) or 1.0
+            self.dispatcher.need = 2 * STATE_ROW_CPU * rows / speed  # with the step that follows
             self._add_batches(batches)
 
     def _pause(self, stocks: dict[str, Stock]) -> Steps[None]:

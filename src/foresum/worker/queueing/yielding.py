@@ -26,7 +26,7 @@ def kind_of_fetch(work: Work) -> type[Fetch]:
     if not work.is_urgent:
         return FetchExact
     used = sum(demand.used for demand in {work.demand, work.job.demand})
-    size = used + max(work.demand.need, work.left)
+    size = used + max(work.demand.need, work.left * work.demand.weight)
     return FetchHeavy if size > HEAVY_SECONDS else Fetch
 
 

@@ -100,6 +100,38 @@ def test_a_comparison_narrows_the_allowance_by_its_columns_total(bench):
     pytest.fail("it narrowed nothing")
 
 
+@pytest.mark.parametrize(
+    "value",
+    [
+        "120 * price - net",
+        "value - net / -3",
+        "-(price - 0.5) * 2",
+        "abs(value - delay) + won::INT",
+        "CASE WHEN won THEN value - delay WHEN team > 5 THEN -price END",
+        "greatest(coalesce(value, 7) - 900, least(net, -delay))",
+    ],
+)
+def test_a_key_adds_to_a_difference_no_more_than_to_its_parts(bench, value):
+    dealt, engine = bench.dealt("shards"), Engine()
+    request = Request(f"SELECT kind, var_pop({value}) FROM events GROUP BY 1")
+    plan = compile_query(engine, request, "events", bench.table.layout, {}, 0.0)
+    question = Question(engine, plan, request, bench.table, dealt.synopsis, {})
+    live, shards = np.ones(len(bench.table.ids), bool), np.ones(dealt.catalog.sharding.count, bool)
+    sums = "sum(greatest(x, 0)) AS up, sum(greatest(-x, 0)) AS down, sum(x * x) AS squares"
+    rows = f"SELECT *, ({value})::DOUBLE AS x, row_number() OVER () AS r FROM t"
+    keys = f"SELECT kind AS k0, {sums} FROM ({rows}) GROUP BY k0, user_id, if(_spread, r, 0)"
+    sql = f"SELECT k0, max(up), max(down), max(squares) FROM ({keys}) GROUP BY k0"
+    truth = engine.query(sql, t=pa.concat_tables(dealt.shards))
+    new, old = (
+        KeyReach(question, dealt.catalog, dealt.catalog.chunks, live, [], is_tight)
+        .by_group(shards, truth)[-2:, :, :-1]
+        .reshape(4, -1)[:3]
+        for is_tight in (True, False)
+    )
+    assert (np.array(truth.columns[1:]) <= new).all() and (new <= old).all()
+    assert (new < old / 10).any()
+
+
 def test_what_a_digest_leaves_out_is_allowed_for(bench, monkeypatch):
     monkeypatch.setattr(digests, "MOST_GROUPS", 6)  # of 12 that nearly tie
     monkeypatch.setattr(digests, "MOST_BINS", 1200)

@@ -1,12 +1,13 @@
 """The most that one key of an unread shard can add to each term, from exact facts alone.
 
-A row adds to a term at most a multiple of some *measure*: 1, or a column's magnitude. The catalog
-bounds each measure's total for one key, in each shard. A span's peaks bound it again for the rows
-that share a value, or lie in some chunks, which is far less for a small group or a narrow filter.
+A row adds to a term at most a multiple of some *measure*, which is 1 or a column's magnitude, or a
+sum of such multiples. The catalog bounds each measure's total for one key, in each shard. A span's
+peaks bound it again for the rows that share a value, or lie in some chunks, which is far less for a
+small group or a narrow filter.
 """
 
-from collections.abc import Iterator
-from functools import cache, cached_property
+from collections.abc import Callable, Iterator
+from functools import cache, cached_property, reduce
 from math import prod
 from typing import NamedTuple
 
@@ -38,11 +39,15 @@ _BRIEF = "hour", "minute", "second"
 
 
 class Multiple(NamedTuple):
-    """A row's part in a term is within these multiples of a measure."""
+    """Of a measure, for each side of zero."""
 
     measure: str
     up: float
     down: float
+
+
+Envelope = list[Multiple]
+"""A row's part in a term is within the sum of these."""
 
 
 class KeyReach:
@@ -53,24 +58,25 @@ class KeyReach:
         chunks: ChunkSet,
         live: Flags,
         once: list[int],
-        heeds_tails: bool = True,
+        is_tight: bool = True,
     ) -> None:
         """The job reads `chunks` from shards, and `live` marks them. A key adds at most 1 to a
-        group's total of the terms in `once`."""
+        group's total of the terms in `once`. 0.5.0 was not `is_tight`: it had no use for a
+        comparison, or for the parts of a sum."""
         self._question, self._catalog, self._live, self._once = question, catalog, live, once
-        self._heeds_tails = heeds_tails
+        self._is_tight = is_tight
         self._types = {each.name: each.type for each in question.table.layout.columns}
         texts = [x for term in question.terms.totals for x in (term.filter, term.argument)]
         self._where, *trees = read_expressions(
             question.engine, [text or "true" for text in (question.plan.filter, *texts)]
         )
-        self._multiples = [
-            list(self._multiples_of(t, *trees[2 * t : 2 * t + 2])) for t in range(len(trees) // 2)
+        self._envelopes = [
+            list(self._envelopes_of(t, *trees[2 * t : 2 * t + 2])) for t in range(len(trees) // 2)
         ]
         keys = [] if question.plan.grouping_sets else [key.sql for key in question.plan.keys]
         self._keys = read_expressions(question.engine, keys) if keys else []
         self._spans = [span for span in catalog.spans if span.chunks.intersect(chunks)]
-        self._by_shard = np.array([self._shard_reach(each) for each in self._multiples])
+        self._by_shard = np.array([self._shard_reach(each) for each in self._envelopes])
         """Term × side × shard."""
 
     def overall(self, shards: Flags) -> Floats:
@@ -83,44 +89,49 @@ class KeyReach:
         vacant = cache(lambda: self._vacant(groups))
         peak = cache(lambda measure: self._peak(measure, groups, vacant()))
         has_peaks = all(span.peaks is not None for span in self._spans)
-        for t, multiples in enumerate(self._multiples):
+        for t, envelopes in enumerate(self._envelopes):
             if t in self._once:
                 reach[t] = np.minimum(reach[t], 1)
-            for measure, *sides in multiples if has_peaks and t not in self._once else ():
-                reach[t] = np.fmin(reach[t], np.outer(sides, peak(measure)))
+            for envelope in envelopes if has_peaks and t not in self._once else ():
+                reach[t] = np.fmin(reach[t], _extent(envelope, peak))
         return reach
 
-    def _shard_reach(self, multiples: list[Multiple]) -> Floats:
-        reach = np.full((2, self._catalog.sharding.count), np.inf)
-        for measure, *sides in multiples:
+    def _shard_reach(self, envelopes: list[Envelope]) -> Floats:
+        unknown = np.full(self._catalog.sharding.count, np.inf)
+
+        def peak(measure: str) -> Floats:
             fact = self._catalog.fact(*(("key_rows",) if measure == ROWS else ("peak", measure)))
-            if fact is not None:
-                reach = np.fmin(reach, np.outer(sides, fact))
-            reach[np.equal(sides, 0)] = 0
-        return reach
+            return unknown if fact is None else fact
 
-    def _multiples_of(self, t: int, condition: Expr, argument: Expr) -> Iterator[Multiple]:
+        return reduce(np.fmin, (_extent(each, peak) for each in envelopes), np.array([unknown] * 2))
+
+    def _envelopes_of(self, t: int, condition: Expr, argument: Expr) -> Iterator[Envelope]:
         question, limits = self._question, self._question.limits
         i, power = question.terms.owners[t], question.terms.totals[t].power
-        sides, carrier = np.array([1.0, 0.0]), None
+        sides, is_bounded = np.array([1.0, 0.0]), False
         if i is not None and power != COUNT:
             sides = np.array([limits.high[i], -limits.low[i]])[:, self._live].max(axis=1, initial=0)
             if np.isinf(np.minimum(limits.up[i], limits.down[i])[self._live]).any():
                 sides = sides + np.inf  # as for values that are too small to square
-            carrier = self._carrier(argument) if np.isfinite(sides).all() else None
+            is_bounded = bool(np.isfinite(sides).all())
         scale = 1.0 if power == SUM else sides.max()
         if power == SQUARES:
             sides = np.array([scale**2, 0.0])
         if i is not None and not (limits.possible[i] & self._live).any():
             sides = np.zeros(2)
-        if carrier is not None and carrier[0]:
+        if is_bounded and (carrier := self._carrier(argument)) and carrier[0]:
             most = carrier[1] * scale * question.plan.fanout * ROUNDING
-            yield Multiple(carrier[0], *np.where(sides > 0, most, 0))
+            yield [Multiple(carrier[0], *np.where(sides > 0, most, 0))]
+        elif is_bounded and self._is_tight and (parts := self._addends(argument)):
+            if power == SQUARES:
+                parts = [Multiple(name, max(own), 0) for name, *own in parts]
+            factors = np.where(sides > 0, scale * question.plan.fanout * ROUNDING, 0)
+            yield [Multiple(name, *factors * own) for name, *own in parts]
         tests = [*conjuncts(self._where), *conjuncts(condition)]
         for measure in (ROWS, *filter(None, map(self._flag, tests))):
-            yield Multiple(measure, *sides * question.plan.fanout)
-        for measure, least in filter(None, map(_tail, tests)) if self._heeds_tails else ():
-            yield Multiple(measure, *sides * question.plan.fanout * ROUNDING / least)
+            yield [Multiple(measure, *sides * question.plan.fanout)]
+        for measure, least in filter(None, map(_tail, tests)) if self._is_tight else ():
+            yield [Multiple(measure, *sides * question.plan.fanout * ROUNDING / least)]
 
     def _flag(self, x: Expr) -> str:
         """Names the boolean column that is true wherever the condition is, if there is one."""
@@ -165,6 +176,43 @@ class KeyReach:
         if not found or len(found) < len(branches) or len(columns) > 1:
             return None
         return "".join(columns), factor * max(multiple for _, multiple in found)
+
+    def _addends(self, x: Expr) -> Envelope | None:
+        """Takes sums and differences apart. One column of known sign reaches to one side only."""
+        if x.number is not None:
+            return [Multiple(ROWS, max(x.number, 0), max(-x.number, 0))]
+        if x.is_column():
+            low, high = (self._catalog.fact(end, x.text) for end in ("low", "high"))
+            up, down = high is None or not (high <= 0).all(), low is None or not (low >= 0).all()
+            return [Multiple(x.text, up, down)]
+        factors: list[tuple[Expr, float]]
+        match x.kind, x.text, x.args:
+            case "operator", "+" | "-" as symbol, (first, second):
+                factors = [(first, 1), (second, 1 if symbol == "+" else -1)]
+            case "operator", "-", (inner,):
+                factors = [(inner, -1)]
+            case "operator", "*" | "/" as symbol, (inner, by) if by.number:
+                factors = [(inner, by.number if symbol == "*" else 1 / by.number)]
+            case "operator", "*", (by, inner) if by.number:
+                factors = [(inner, by.number)]
+            case "cast", kind, (inner,) if kind in FLOATS or self._flag(inner):
+                factors = [(inner, 1)]
+            case "call", "abs", (inner,):
+                own = self._addends(inner)
+                return own and [Multiple(name, max(sides), 0) for name, *sides in own]
+            case "operator" | "call", "CASE" | "if", args:
+                factors = [(each, 1) for each in (*args[1::2], args[-1])]
+            case "call", "coalesce" | "greatest" | "least", args:
+                factors = [(each, 1) for each in args]
+            case _:
+                return [] if x == NULL else None
+        found = list[Multiple]()
+        for inner, factor in factors:
+            if (parts := self._addends(inner)) is None:
+                return None
+            way = 1 if factor > 0 else -1
+            found += [Multiple(name, *abs(factor) * np.array(own[::way])) for name, *own in parts]
+        return found
 
     def _peak(self, measure: str, groups: pa.Table, vacant: dict[int, Flags]) -> Floats:
         """Gives by group the least of the bounds that the filter, the keys and the chunks give."""
@@ -254,6 +302,16 @@ class KeyReach:
 
     def _by_bucket(self, dimension: str, measure: str) -> Floats:
         return by_bucket([span.peaks for span in self._spans], dimension, measure)
+
+
+@np.errstate(invalid="ignore")
+def _extent(envelope: Envelope, peak: Callable[[str], Floats]) -> Floats:
+    """Gives side × place. A multiple of zero needs no peak."""
+    parts = (
+        np.where(np.equal(sides, 0)[:, None], 0, np.outer(sides, peak(measure)))
+        for measure, *sides in envelope
+    )
+    return reduce(np.add, parts)
 
 
 def _tail(x: Expr) -> tuple[str, float] | None:

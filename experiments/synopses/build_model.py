@@ -32,6 +32,7 @@ from foresum.coordinator.pool.groups import Groups
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.synopses.build_tasks import speeds
 from foresum.coordinator.synopses.sampling import build_synopsis
+from foresum.coordinator.synopses.whereabouts import Whereabouts
 from foresum.engine import Engine
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Unavailable
@@ -58,7 +59,7 @@ NS_TOTALLED, NS_ADDED, DEALT, KEPT, TOTAL_BYTES = 360, 200, 0.3, 0.03, 12
 NS_A_PACKED_ROW, NS_A_MERGED_ROW, NS_A_DRAWN_ROW = 500, 700, 1500
 NS_A_MOVED_BYTE, MOST_SPEED = 14, 0.8
 """Moving bytes takes the one core of each end too, of which its host takes some."""
-SLICE_SECONDS, LAG_SECONDS = 0.5, 0.01
+SLICE_SECONDS, LAG_SECONDS, NAMING_SECONDS = 0.5, 0.01, 10.0
 NOTICED_SECONDS, GIVEN_UP_SECONDS = 12, 45
 """The coordinator, and a worker that fetches, find after so long that a worker is lost."""
 
@@ -226,7 +227,7 @@ class Machine:
         sharding = replace(built.shards.sharding, bits=ceil(log2(call.choice.rows / 6e6)))
         design = built.shards.design
         if stage.is_review:
-            design = replace(design, order={name: 0.5 for name in design.order})
+            design = replace(design, order=dict.fromkeys(design.order, 0.5))
         elif REVIEW == "column":
             design = replace(design, columns=design.columns[:-1])
         return [shard_calls.Chosen(sharding, design)]
@@ -235,7 +236,9 @@ class Machine:
         await self.chore("choose", 15e9)
         time, keys = call.lesson.time, built.shards.design.columns[1:4]
         rollup = Rollup(keys, (time,), time.name, 86_400, ())
-        return [ShardedRollup(str(n), rollup, columns_for(rollup, {}), DEALT, KEPT) for n in "12345"]
+        return [
+            ShardedRollup(str(n), rollup, columns_for(rollup, {}), DEALT, KEPT) for n in "12345"
+        ]
 
     async def on_merge(self, call):
         facts, rows = {}, call.span.rows // call.sharding.count
@@ -253,7 +256,9 @@ class Machine:
         facts, homes = {}, call.span.homes_of.values()
         async with self.writing:
             for shard in call.shards:
-                shares = (divmod(int(DEALT * ROWS), len(own)) + own for own in homes if shard in own)
+                shares = (
+                    divmod(int(DEALT * ROWS), len(own)) + own for own in homes if shard in own
+                )
                 rows = sum(each + rest * (first == shard) for each, rest, first, *_ in shares)
                 for _ in range(call.span.fan):
                     await self.chore("write", NS_ADDED * rows / call.span.fan)
@@ -298,7 +303,7 @@ class Machine:
         return list(call.segments)
 
 
-async def replicate(table, workers):
+async def replicate(table, workers, whereabouts):
     """Each worker sends one file at a time, and receives one."""
 
     async def copy(chunk, name):
@@ -313,15 +318,19 @@ async def replicate(table, workers):
     groups = Groups(table, sites, speeds(workers.live))
     holders, began = {chunk.id: chunk.holders for chunk in table.chunks}, time.monotonic()
     due = [copy(chunk, groups.of(chunk, 3)[n]) for n in (0, 1) for chunk in table.chunks]
-    await asyncio.gather(*due)
+    copying = asyncio.gather(*due)
+    while not copying.done():
+        await asyncio.wait([copying], timeout=NAMING_SECONDS)
+        chunks = [replace(chunk, holders=holders[chunk.id]) for chunk in table.chunks]
+        whereabouts.newest = replace(table, chunks=chunks)
     print(f"the replicas took {time.monotonic() - began:.0f} s")
-    return replace(table, chunks=[replace(c, holders=holders[c.id]) for c in table.chunks])
+    return whereabouts.newest
 
 
 async def main():
     async def commit(synopsis):
         if synopsis.recipe and placing.ORIGINALS == 1 and not (replicating or REVIEW):
-            replicating.append(asyncio.create_task(replicate(table, workers)))
+            replicating.append(asyncio.create_task(replicate(table, workers, whereabouts)))
         spans = len(synopsis.shards.spans) if synopsis.shards else 0
         size = len(await asyncio.to_thread(encode, synopsis))
         print(f"{time.monotonic() - began:.0f} s: {len(synopsis.packs)} packs, {spans} spans", size)
@@ -341,10 +350,11 @@ async def main():
     for seconds in sys.argv[3:]:
         dying.start(machines[str(chance.integers(WORKERS))].die(float(seconds)))
     wanted, previous, ends = Wanted(1), None, {"commit": commit, "conclude": commit}
+    ends["whereabouts"] = whereabouts = Whereabouts()
     if REVIEW:
         stage.is_timed = False
         if placing.ORIGINALS == 1:
-            table = await replicate(table, workers)
+            table = await replicate(table, workers, whereabouts)
         previous = await build_synopsis(workers, table, wanted, None, copies=copies)
         demands = [Demand("", (), (), 1.0, (("", 0, 0.0),))]
         tuning = RollupTuning(sharded_payback=0, total_budget=1.08)

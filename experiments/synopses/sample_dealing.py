@@ -10,7 +10,8 @@ from collections import Counter
 from functools import partial
 
 from foresum.coordinator.pool.workers import Worker
-from foresum.coordinator.synopses.build_tasks import RemoteTask, assign, speed
+from foresum.coordinator.synopses.build_tasks import RemoteTask, assign
+from foresum.coordinator.synopses.paces import speed
 from foresum.model.machine import STANDARD_POOL, Hello
 
 CHUNKS, WORKERS, SECONDS = 20_000, 1000, 0.25

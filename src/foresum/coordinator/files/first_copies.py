@@ -18,7 +18,7 @@ from foresum.coordinator.pool import drains
 from foresum.coordinator.pool.groups import Groups
 from foresum.coordinator.pool.placement import Copy, Need, plan
 from foresum.coordinator.pool.workers import Workers
-from foresum.coordinator.synopses.build_tasks import speed
+from foresum.coordinator.synopses.paces import speed
 from foresum.ledger import View
 from foresum.model.catalog.entry import Entry, SourceState
 from foresum.model.errors import ChunkError, Error, TableError

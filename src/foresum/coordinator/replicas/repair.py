@@ -37,7 +37,7 @@ from foresum.coordinator.replicas.members import Member
 from foresum.coordinator.replicas.strays import Sweeper
 from foresum.coordinator.replicas.surplus import Surplus
 from foresum.coordinator.restoring import CLOSED, RESTORED
-from foresum.coordinator.synopses.build_tasks import speed
+from foresum.coordinator.synopses.paces import speed
 from foresum.coordinator.synopses.pack_holders import ask_all
 from foresum.coordinator.tables.service import Catalog
 from foresum.ledger import Mirror

@@ -24,6 +24,7 @@ from typing import NamedTuple
 from pyroaring import AbstractBitMap, BitMap
 
 from foresum.coordinator.pool.workers import Worker
+from foresum.coordinator.synopses.paces import Paces, speed
 from foresum.model.errors import Error, Unavailable
 from foresum.model.messages.tasks import (
     Failed,
@@ -40,7 +41,7 @@ from foresum.scheduler.pool import Pool
 from foresum.scheduler.tasks import Attempt
 from foresum.system import wait_for
 
-TICK = 0.1
+TICK, LOCATING_SECONDS = 0.1, 2.0
 NO_WORKER_SECONDS = 10.0
 """For which a task waits, once all else is done, if no worker that can do it is connected."""
 STUCK_SECONDS = 2.0
@@ -48,6 +49,8 @@ STUCK_SECONDS = 2.0
 DELAY_SECONDS = 20.0
 """With no task done, after which the cause is given."""
 MOST_COPIES, MOST_REFUSALS, MOST_FAILURES, CANDIDATES = 3, 2, 8, 16
+FEW_CALLS = 8
+"""So many must have ended before another is held against them."""
 LANE_CALLS = 2
 """A worker has so many of a lane's calls at once, so that one computes while another fetches."""
 ASIDE = 1 << 32
@@ -80,6 +83,8 @@ class RemoteTask:
     """About how long it takes at full speed."""
     purpose: str = "its work"
     """In words that follow "has not finished"."""
+    readers: Callable[[], Collection[str]] | None = None
+    """If it only reads files: gives what `only` should now be. Its time shows a worker's pace."""
     error: Error | None = None
     """Why it was given up, if it was."""
     refusals: int = 0
@@ -108,6 +113,7 @@ async def assign(
     pool: Callable[[], Mapping[str, Worker]],
     on_delay: Callable[[str | None], object] = lambda _: None,
     lane: Lane | None = None,
+    paces: Paces | None = None,
 ) -> float:
     """Return once every task is done or given up. `pool` gives the workers that may be used.
 
@@ -116,13 +122,9 @@ async def assign(
     """
     if not tasks:
         return 0.0
-    batch = await asyncio.to_thread(_Batch, tasks, pool, on_delay, lane or Lane({}))
+    batch = await asyncio.to_thread(_Batch, tasks, pool, on_delay, lane or Lane({}), paces)
     await batch.run()
     return batch.busy
-
-
-def speed(worker: Worker) -> float:
-    return worker.hello.machine.cpu
 
 
 def speeds(workers: Mapping[str, Worker]) -> dict[str, float]:
@@ -151,7 +153,9 @@ class _Batch(TaskSet):
         pool: Callable[[], Mapping[str, Worker]],
         on_delay: Callable[[str | None], object],
         lane: Lane,
+        paces: Paces | None,
     ) -> None:
+        self._paces = paces or Paces()
         self._lane, self._patience = lane, LANE_PATIENCE if lane.rank else 1
         self._pool = Pool((tuning := Tuning()).planner)
         super().__init__(Dispatcher("", None, self._pool, self, tuning), Policy())
@@ -159,14 +163,14 @@ class _Batch(TaskSet):
         self._tasks, self._live, self._on_delay = tasks, pool, on_delay
         self._lines: dict[str, _Line] = {}
         self._ended, self._is_ending = asyncio.Event(), False
-        self._done_at = self._hope_at = monotonic()
+        self._done_at = self._hope_at = self._located_at = monotonic()
         self._only: dict[str, BitMap] = defaultdict(BitMap)
         self._best: dict[str, BitMap] = defaultdict(BitMap)
         """By worker, the tasks that name it so."""
         self._anyone, self._reserved = BitMap(), BitMap()
         """The second are left to their `best` workers."""
         self._timely: dict[str, float] = {}
-        """The speed of each worker that others may leave tasks to."""
+        """The proved speed of each worker that others may leave tasks to."""
         self._whole_speed = self._top_speed = self.busy = 0.0
         for split, task in enumerate(tasks):
             for own in [self._only[name] for name in task.only] or [self._anyone]:
@@ -218,6 +222,7 @@ class _Batch(TaskSet):
     def _offer(self, machine: Machine, now: float) -> None:
         """Give it the task that others would get to last, unless they would end that sooner."""
         name, usable = machine.name, self._pool.usable(now)
+        pace = self._paces.speed(self._lines[name].worker)
         for own in (
             self._best[name],
             self._only[name] - self._reserved,
@@ -229,7 +234,7 @@ class _Batch(TaskSet):
                 if split not in self._histories or name in self._takers(split, usable, now)
             )
             waits = {s: self._turns_elsewhere(s, name) for s in islice(able, CANDIDATES)}
-            if waits and waits[split := max(waits, key=waits.__getitem__)] * machine.speed >= 1:
+            if waits and waits[split := max(waits, key=waits.__getitem__)] * pace >= 1:
                 seconds = self.cost(split) / machine.speed
                 self._launch(Placement({name: [split]}, {name: seconds}), now)
                 return
@@ -305,6 +310,8 @@ class _Batch(TaskSet):
             task.error = error
         if error is None:
             line.failures, self._done_at = 0, now
+            if task.readers and len(self._slowness) >= FEW_CALLS:
+                self._paces.note(line.worker, now - line.began, self._usual(split))
             task.ending = task.ending or Ending(now, machine.name, now - line.began)
         elif isinstance(error, Unavailable):  # it rests, for longer each time, lest it fail all
             line.rest_until = now + TICK * 2 ** min(line.failures, 8)
@@ -335,6 +342,9 @@ class _Batch(TaskSet):
 
     def _tick(self, now: float) -> None:
         self._muster(now)
+        if now > self._located_at + LOCATING_SECONDS:
+            self._located_at = now
+            self._locate()
         self._timely = {}
         for name, line in self._lines.items():
             usual = 0.0 if line.running is None else self._usual(line.running) / speed(line.worker)
@@ -343,7 +353,7 @@ class _Batch(TaskSet):
             if line.worker.is_answering:
                 self._pool.hear(name, Report([], 0.0, 0.0), now)
                 if not is_stuck and line.rest_until <= now:
-                    self._timely[name] = speed(line.worker)
+                    self._timely[name] = self._paces.speed(line.worker)
         speeds = self._timely.values()
         self._whole_speed, self._top_speed = sum(speeds), max(speeds, default=0.0)
         for name in self._best.keys() - self._timely.keys():
@@ -353,6 +363,17 @@ class _Batch(TaskSet):
             self._steal(now)
         self.check(now)
         self._review(now)
+
+    def _locate(self) -> None:
+        """Follows the files of the tasks that are left, as they gain and lose holders."""
+        for split in self.wanted - self.done:
+            task = self._tasks[split]
+            if task.only and task.readers and (names := task.readers()) and names != task.only:
+                for name in task.only:
+                    self._only[name].discard(split)
+                for name in names:
+                    self._only[name].add(split)
+                task.only = names
 
     def _review(self, now: float) -> None:
         """Say what holds the batch up, and give up on tasks whose workers stay away."""

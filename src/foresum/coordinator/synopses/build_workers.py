@@ -18,14 +18,11 @@ from uuid import uuid4
 from msgspec.structs import replace
 
 from foresum.coordinator.pool.workers import Worker, Workers
-from foresum.coordinator.synopses.build_tasks import (
-    Lane,
-    RemoteTask,
-    assign,
-    speed,
-)
+from foresum.coordinator.synopses.build_tasks import Lane, RemoteTask, assign
+from foresum.coordinator.synopses.paces import Paces, speed
 from foresum.coordinator.synopses.pack_holders import ask_all
 from foresum.coordinator.synopses.piggyback import Piggyback
+from foresum.coordinator.synopses.whereabouts import Whereabouts
 from foresum.model.errors import DiskFull, Error, Unavailable
 from foresum.model.synopses.synopsis import Choice
 from foresum.model.table import Chunk
@@ -59,8 +56,15 @@ class Troubles:
 
 
 class Crew:
-    def __init__(self, workers: Workers, troubles: Troubles, lineage: str = "") -> None:
-        self.workers, self._troubles = workers, troubles
+    def __init__(
+        self,
+        workers: Workers,
+        troubles: Troubles,
+        lineage: str = "",
+        whereabouts: Whereabouts | None = None,
+    ) -> None:
+        self.workers, self._troubles, self.paces = workers, troubles, Paces()
+        self._whereabouts = whereabouts or Whereabouts()
         self.build, self._lineage = lineage + uuid4().hex, lineage
         self.best: dict[int, str] = {}
         """By chunk, a worker that need not read its file again."""
@@ -129,7 +133,8 @@ class Crew:
             for task in tasks:
                 task.only = sound.intersection(task.only or among or sound) or task.only
                 task.best = None if task.best in barred else task.best
-        busy = await assign(tasks, pool, partial(setattr, self._troubles, "delay"), lane)
+        on_delay = partial(setattr, self._troubles, "delay")
+        busy = await assign(tasks, pool, on_delay, lane, self.paces)
         self.workers.charge(self._lineage, busy)
         if tasks and (seconds := monotonic() - began) > LOGGED_SECONDS:
             log.info(
@@ -187,11 +192,12 @@ class Crew:
             return name
 
         async def run(chunks: list[Chunk], worker: Worker) -> None:
-            result = await self.call(worker, ask(chunks), reply)
+            result = await self.call(worker, ask(list(map(self._whereabouts.of, chunks))), reply)
             if chunks[0].id not in done:
                 done.update(chunk.id for chunk in chunks)
                 collect(chunks, worker, result)
 
+        chunks = [self._whereabouts.of(chunk) for chunk in chunks if chunk in bundler]
         chunks = [c for c in chunks if not c.holders or not live.keys().isdisjoint(c.holders)]
         bundles = bundler.cut(chunks, max(1, len(live)), lambda c: (reader(c), kind(c)))
         await self.assign([self._reading(partial(run, some), some) for some in bundles], (), lane)
@@ -224,7 +230,8 @@ class Crew:
 
         async def run(some: list[Chunk], worker: Worker) -> None:
             while some := [chunk for chunk in some if chunk.id not in done]:
-                result = await self.call(worker, ask(chunk := some[0], some[1:]), reply)
+                chunk = self._whereabouts.of(some[0])
+                result = await self.call(worker, ask(chunk, some[1:]), reply)
                 if chunk.id not in done:
                     done.add(chunk.id)
                     collect(chunk, worker, result)
@@ -243,9 +250,13 @@ class Crew:
         return failed
 
     def _reading(self, run: Callable[[Worker], Awaitable[None]], chunks: list[Chunk]) -> RemoteTask:
+        def readers() -> set[str]:
+            holders = self._whereabouts.holders(chunks)
+            return holders - self._bars.at(monotonic()) or holders
+
         first, seconds = chunks[0], CHUNK_SECONDS + sum(c.size for c in chunks) / BUILD_BYTES_S
-        holders = set(first.holders).intersection(*(chunk.holders for chunk in chunks))
-        return RemoteTask(run, holders, self.best.get(first.id), seconds, f"reading {first.path}")
+        best, purpose = self.best.get(first.id), f"reading {first.path}"
+        return RemoteTask(run, readers(), best, seconds, purpose, readers)
 
     async def choose(
         self,
@@ -260,6 +271,7 @@ class Crew:
         choice could seem better by chance, and its views would be built for nothing.
         """
         chosen: dict[int, T] = {}
+        chunks = list(map(self._whereabouts.of, chunks))
 
         async def run(number: int, worker: Worker) -> None:
             own = [c for c in chunks if worker.hello.name in c.holders or not c.holders]

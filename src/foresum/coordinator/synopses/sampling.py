@@ -28,6 +28,7 @@ from foresum.coordinator.synopses.build_workers import BUILD_BYTES_S, Crew, Trou
 from foresum.coordinator.synopses.pack_holders import Holdings, peers_of
 from foresum.coordinator.synopses.publishing import Commit, Publication
 from foresum.coordinator.synopses.sharding import PoolShards
+from foresum.coordinator.synopses.whereabouts import Whereabouts
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Unavailable
 from foresum.model.pieces import StagedRows
@@ -77,16 +78,18 @@ async def build_synopsis(
     troubles: Troubles | None = None,
     lineage: str = "",
     copies: int = COPIES,
+    whereabouts: Whereabouts | None = None,
 ) -> Synopsis:
     """Chunks that cannot be read now are left without samples. Raises `Unavailable`.
 
     `commit` is given each part of the work as it becomes usable, and `conclude` the result. No
-    sweep takes their packs meanwhile. Each shard gets so many `copies`.
+    sweep takes their packs meanwhile. Each shard gets so many `copies`. The caller may keep the
+    `whereabouts` current.
     """
     if not workers.live:
         raise Unavailable("no worker is connected")
     await _await_holders(workers, published := Holdings.of([previous] if previous else []))
-    crew = Crew(workers, troubles or Troubles(), lineage)
+    crew = Crew(workers, troubles or Troubles(), lineage, whereabouts)
     publication = Publication(crew, published.packs)
     executor = _Pool(crew, publication, table, commit, wanted.tuning, copies)
     try:

@@ -25,8 +25,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from foresum.coordinator.pool.workers import Worker
-from foresum.coordinator.synopses.build_tasks import Lane, RemoteTask, speed
+from foresum.coordinator.synopses.build_tasks import Lane, RemoteTask
 from foresum.coordinator.synopses.build_workers import CHUNK_SECONDS, LOGGED_SECONDS, Crew
+from foresum.coordinator.synopses.paces import speed
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import DiskFull, Error
 from foresum.model.pieces import Lease, Parts, Release
@@ -240,7 +241,7 @@ class Exchange:
             names = dict.fromkeys(worker.hello.name for worker in members)
             if not (own := [each for each in dealt if each.worker.hello.name in names]):
                 continue
-            shares = np.cumsum([0, *(LEAST_SPARE + max(1 - speed(each), 0) for each in members)])
+            shares = np.cumsum([0, *map(self._spare, members)])
             cuts = np.rint(shares / shares[-1] * len(self._batches)).astype(int).tolist()
             relays = [
                 _Relay(Parts(self._starts[first], self._starts[end]), name)
@@ -248,6 +249,9 @@ class Exchange:
                 if first < end
             ]
             yield _Team(ChunkSet(id for each in own for id in each.chunks), own, relays)
+
+    def _spare(self, worker: Worker) -> float:
+        return (LEAST_SPARE + max(1 - speed(worker), 0)) / self._crew.paces.slowness(worker)
 
     async def _relay(self) -> None:
         """Makes the relays that are lacking, as far as their dealers last.

@@ -16,8 +16,9 @@ from typing import Any, NamedTuple, Protocol, TypeVar
 from msgspec.structs import replace
 
 from foresum.coordinator.pool.workers import Worker
-from foresum.coordinator.synopses.build_tasks import RemoteTask, speed
+from foresum.coordinator.synopses.build_tasks import RemoteTask
 from foresum.coordinator.synopses.build_workers import CHUNK_SECONDS, Crew
+from foresum.coordinator.synopses.paces import speed
 from foresum.coordinator.synopses.pack_holders import Holdings, addresses, ask_all, peers_of
 from foresum.coordinator.synopses.shard_exchange import Exchange, Incomplete, lane_for, phase
 from foresum.model.codec import ChunkSet
@@ -189,7 +190,8 @@ class _Making:
 
         def finish(name: str) -> float:
             given = homes.given[name] + rows
-            return max(given / speed(live[name]), cost * given + HOLDER_COST * homes.held[name])
+            end = max(given / speed(live[name]), cost * given + HOLDER_COST * homes.held[name])
+            return end * self._crew.paces.slowness(live[name])
 
         for name in (name for shard in wanted for name in self.holders[shard]):
             homes.held[name] += rows

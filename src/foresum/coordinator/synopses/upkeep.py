@@ -30,7 +30,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.pool.workers import Workers
-from foresum.coordinator.synopses.build_tasks import NO_WORKER_SECONDS, speeds
+from foresum.coordinator.synopses.build_tasks import LOCATING_SECONDS, NO_WORKER_SECONDS, speeds
 from foresum.coordinator.synopses.build_workers import BUILD_BYTES_S, Troubles
 from foresum.coordinator.synopses.join_keys import Shared, SharedIds, is_news
 from foresum.coordinator.synopses.pack_holders import (
@@ -42,6 +42,7 @@ from foresum.coordinator.synopses.pack_holders import (
 from foresum.coordinator.synopses.sampling import build_synopsis
 from foresum.coordinator.synopses.store import SynopsisStore
 from foresum.coordinator.synopses.traffic import Traffic, settled_until
+from foresum.coordinator.synopses.whereabouts import Whereabouts
 from foresum.model.catalog.entry import Entry
 from foresum.model.catalog.purge import PURGE_CLEARED
 from foresum.model.errors import ChunkError, Error, Fenced, NotFound, TableError, Unavailable
@@ -55,6 +56,7 @@ from foresum.synopses.rollups.forgetting import quoting
 from foresum.synopses.rollups.layout import demand_key
 from foresum.synopses.shards.building.thin import large_keys
 from foresum.system import Background
+from foresum.tables import ON_WORKERS
 from foresum.tables.amending import needs_no_build
 
 CLAIMS, BEATS = "catalog/claims/", "catalog/beats/"
@@ -407,17 +409,30 @@ class Upkeep:
             base, watch.failing_since = Holdings.of([synopsis]), None
 
         conclude = partial(commit, is_final=True)
-        await build_synopsis(
-            self._workers,
-            table,
-            wanted,
-            previous,
-            commit=commit,
-            conclude=conclude,
-            troubles=troubles,
-            lineage=entry.lineage,
-            copies=shard_copies(entry.copies),
-        )
+        following = asyncio.create_task(self._follow(entry, whereabouts := Whereabouts()))
+        try:
+            await build_synopsis(
+                self._workers,
+                table,
+                wanted,
+                previous,
+                commit=commit,
+                conclude=conclude,
+                troubles=troubles,
+                lineage=entry.lineage,
+                copies=shard_copies(entry.copies),
+                whereabouts=whereabouts,
+            )
+        finally:
+            following.cancel()
+
+    async def _follow(self, built: Entry, whereabouts: Whereabouts) -> None:
+        while built.source.startswith(ON_WORKERS):
+            await asyncio.sleep(LOCATING_SECONDS)
+            with suppress(Error):
+                entry, _ = await self._entries.read(built.name)
+                if entry and entry.lineage == built.lineage and entry.table != built.table:
+                    whereabouts.newest, built = await self._entries.load(entry.table, Table), entry
 
     async def _build_and_commit(
         self, due: Entry, fence: dict[str, int], watch: _Watch, troubles: Troubles

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.synopses import build_tasks, pack_holders
 from foresum.coordinator.synopses import sampling as coordinator
+from foresum.coordinator.synopses.whereabouts import Whereabouts
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Unavailable
@@ -363,6 +364,25 @@ async def test_chunks_are_read_by_their_holders_and_an_absent_ones_are_sampled_l
     whole = await pool.build(partial, table)
     assert_whole(whole, list(range(8)))
     assert whole.recipe == partial.recipe
+
+
+async def test_replicas_that_are_made_during_a_build_relieve_a_stuck_holder(pool, monkeypatch):
+    def held_by(*names):
+        return replace(table, chunks=[replace(chunk, holders=names) for chunk in table.chunks])
+
+    async def stick():
+        whereabouts.newest = held_by("a", "b")
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(build_tasks, "LOCATING_SECONDS", 0)
+    table, whereabouts = pool.lab.survey(), Whereabouts()
+    pool.hosts["a"].before[calls.ReadChunk] = stick
+    work = coordinator.build_synopsis(
+        pool.workers, held_by("a"), Wanted(1, rollups=False), None, SMALL, whereabouts=whereabouts
+    )
+    assert_whole(await asyncio.wait_for(work, 60), list(range(8)))
+    asked = [call.chunk for call in pool.hosts["b"].served if type(call) is calls.ReadChunk]
+    assert {chunk.holders for chunk in asked} == {("a", "b")}
 
 
 async def test_a_corrupt_chunk_is_left_without_samples(pool):

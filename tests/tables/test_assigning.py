@@ -9,6 +9,7 @@ import pytest
 from foresum.coordinator.pool.workers import Worker
 from foresum.coordinator.synopses import build_tasks
 from foresum.coordinator.synopses.build_tasks import Lane, RemoteTask, assign
+from foresum.coordinator.synopses.paces import Paces
 from foresum.model.errors import ChunkError, Unavailable
 from foresum.model.machine import UNTHROTTLED, Hello
 
@@ -44,6 +45,20 @@ async def test_one_bad_worker_costs_no_task(pool, fault, options):
 async def test_a_slow_worker_does_less(pool):
     _, done = await play(pool, 200, {"a": 0.2})
     assert done.total() == 200 and done["a"] < 20
+
+
+async def test_a_worker_that_has_proved_slow_leaves_the_last_task_to_others(pool):
+    async def run(worker):
+        doers.append(worker.hello.name)
+
+    paces, doers = Paces(), []
+    for _ in range(5):
+        paces.note(pool["a"], seconds=5.0, usual=1.0)
+        paces.note(pool["b"], seconds=0.05, usual=0.01)  # too short to tell
+    assert paces.speed(pool["a"]) < 0.3 and paces.speed(pool["b"]) == 1
+    for only in ["ab"] * 20 + ["a"]:
+        await assign([RemoteTask(run, only)], lambda: pool, paces=paces)
+    assert doers == ["b"] * 20 + ["a"]
 
 
 async def test_tasks_stay_with_the_worker_that_is_best_for_them(pool, monkeypatch):

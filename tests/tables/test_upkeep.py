@@ -37,8 +37,9 @@ class Scene:
         self.views, self.wanted = {}, []
         self.builds: list[asyncio.Future[str]] = []
 
-    async def build(self, workers, table, wanted, previous, conclude, **_):
+    async def build(self, workers, table, wanted, previous, conclude, whereabouts, **_):
         self.wanted.append(wanted)
+        self.whereabouts = whereabouts
         self.builds.append(asyncio.get_running_loop().create_future())
         marks = [await asyncio.shield(self.builds[-1])] * len(table.chunks)
         summaries = table.summaries.append_column("id", [table.ids]).append_column("by", [marks])
@@ -84,6 +85,13 @@ async def test_a_build_under_way_is_left_alone(scene, monkeypatch):
     scene.builds[0].set_result("first")
     await scene.look(scene.second, until=lambda entry: entry.sampled)
     assert (len(scene.builds), await scene.marks()) == (1, ["first"])
+
+
+async def test_a_build_learns_of_its_files_new_holders(scene):
+    (chunk,) = scene.table.chunks
+    await scene.publish(replace(scene.table, chunks=[replace(chunk, holders=("v", "w"))]))
+    await scene.look(scene.first, until=lambda _: scene.whereabouts.holders([chunk]) == {"v", "w"})
+    assert len(scene.builds) == 1
 
 
 async def test_a_repair_leaves_a_newly_joined_id_to_the_next_review(scene):

@@ -215,9 +215,16 @@ class _Batch(TaskSet):
 
     def schedule(self, now: float) -> None:
         """The fastest choose first. Equals take turns, or one would get every lone task."""
-        free = self.machines(now).values() if self.waiting else ()
+        usable = self._pool.usable(now)
+        free = [usable[n] for n in usable.keys() & self._awaited() if self._is_free(n, now)]
         for machine in sorted(free, key=lambda machine: (-machine.speed, random.random())):
             self._offer(machine, now)
+
+    def _awaited(self) -> Collection[str]:
+        """Gives workers among which are all that could take a waiting task. At the end, few can."""
+        if len(self.waiting) > len(self._lines) or not all(map(self.holders, self.waiting)):
+            return self._lines
+        return {name for split in self.waiting for name in self.holders(split)}
 
     def _offer(self, machine: Machine, now: float) -> None:
         """Give it the task that others would get to last, unless they would end that sooner."""
@@ -266,7 +273,9 @@ class _Batch(TaskSet):
 
     def _steal(self, now: float) -> None:
         """Machines of one class may differ twofold, so no plan keeps them all busy to the end."""
-        idle = [name for name in self._timely if not self._calls_of(name)]
+        lines = (pair for batch in self._lane.batches for pair in batch._lines.items())
+        busy = {name for name, line in lines if line.running is not None}
+        idle = [name for name in self._timely if name not in busy]
         self._is_ending = len(idle) > IDLE_SHARE * len(self._lines)
         if self._is_ending:  # so that those which are running may be duplicated
             running = (attempt.left.min() for attempt in self.attempts.values())

@@ -11,6 +11,7 @@ from collections.abc import Awaitable, Callable, Collection, Hashable, Mapping, 
 from dataclasses import dataclass, field
 from functools import partial
 from hashlib import blake2b
+from itertools import count
 from time import monotonic
 from typing import TypeVar
 from uuid import uuid4
@@ -68,7 +69,7 @@ class Crew:
         self.build, self._lineage = lineage + uuid4().hex, lineage
         self.best: dict[int, str] = {}
         """By chunk, a worker that need not read its file again."""
-        self.piggyback, self.shard_lane = Piggyback(), Lane({})
+        self.piggyback, self.shard_lane, self.turns = Piggyback(), Lane({}), count(1)
         self._joined: set[str] = set()
         """The workers that may have something of the build's."""
         self._has_ended = False

@@ -56,7 +56,6 @@ from foresum.synopses.rollups.forgetting import quoting
 from foresum.synopses.rollups.layout import demand_key
 from foresum.synopses.shards.building.thin import large_keys
 from foresum.system import Background
-from foresum.tables import ON_WORKERS
 from foresum.tables.amending import needs_no_build
 
 CLAIMS, BEATS = "catalog/claims/", "catalog/beats/"
@@ -427,7 +426,7 @@ class Upkeep:
             following.cancel()
 
     async def _follow(self, built: Entry, whereabouts: Whereabouts) -> None:
-        while built.source.startswith(ON_WORKERS):
+        while True:
             await asyncio.sleep(LOCATING_SECONDS)
             with suppress(Error):
                 entry, _ = await self._entries.read(built.name)

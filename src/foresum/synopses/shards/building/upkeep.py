@@ -251,17 +251,18 @@ class Keeper:
         """Gives the new spans to make together. Each takes so many copies' room meanwhile.
 
         What the last turn has replaced is still on the disks. One is made even if it does not fit,
-        so a turn leaves room for the next one's first.
+        so a turn leaves room for the next one's first, once its own parcels have gone.
         """
         before = self._stored()
         while due:
             now, shards = self._stored(), self._shards
             row_bytes = copies * (spans.row_bytes(shards) or shards.design.row_bytes)
             some = map(chunks_of, due[: self._executor.spans_at_once + 1])
-            needs = accumulate(row_bytes * sum(self.rows.get(id, 0) for id in own) for own in some)
+            needs = [row_bytes * sum(self.rows.get(id, 0) for id in own) for own in some]
             free = self._peak - sum((before | now).values())
-            count, before = sum(need <= free for need in needs), now
-            count = min(max(count - (count < len(due)), 1), self._executor.spans_at_once)
+            pairs = zip(accumulate(needs), [*needs[1:], 0], strict=True)
+            fit = [max(taken, taken * COPIES / copies + later) <= free for taken, later in pairs]
+            count, before = min([*fit, False].index(False) or 1, self._executor.spans_at_once), now
             if count < min(len(due), self._executor.spans_at_once):
                 log.info("%d spans wait for room, as %d bytes are free", len(due) - count, free)
             yield due[:count]

@@ -229,7 +229,6 @@ class _Batch(TaskSet):
     def _offer(self, machine: Machine, now: float) -> None:
         """Give it the task that others would get to last, unless they would end that sooner."""
         name, usable = machine.name, self._pool.usable(now)
-        pace = self._paces.speed(self._lines[name].worker)
         for own in (
             self._best[name],
             self._only[name] - self._reserved,
@@ -241,20 +240,25 @@ class _Batch(TaskSet):
                 if split not in self._histories or name in self._takers(split, usable, now)
             )
             waits = {s: self._turns_elsewhere(s, name) for s in islice(able, CANDIDATES)}
-            if waits and waits[split := max(waits, key=waits.__getitem__)] * pace >= 1:
+            if waits and waits[split := max(waits, key=waits.__getitem__)] >= 1:
                 seconds = self.cost(split) / machine.speed
                 self._launch(Placement({name: [split]}, {name: seconds}), now)
                 return
 
     def _turns_elsewhere(self, split: int, name: str) -> float:
-        """When another worker might end a task that it leaves for last, in tasks' lengths."""
+        """When another worker might end a task that it leaves for last, in this one's turns.
+
+        Any worker's task goes by the classes' speeds, or the best worker would get all the last.
+        """
         if split in self._histories or not self._timely:
             return inf
+        worker = self._lines[name].worker
         if not (holders := self.holders(split)):
-            return len(self.waiting) / self._whole_speed + 1 / self._top_speed
+            return speed(worker) * (len(self.waiting) / self._whole_speed + 1 / self._top_speed)
         others = (other for other in holders if other != name and other in self._timely)
         left = self.waiting.intersection_cardinality
-        return min(((1 + left(self._only[n])) / self._timely[n] for n in others), default=inf)
+        ends = ((1 + left(self._only[other])) / self._timely[other] for other in others)
+        return self._paces.speed(worker) * min(ends, default=inf)
 
     def _usual(self, split: int) -> float:
         """The seconds that it should take at full speed, going by the tasks that are done."""
@@ -363,7 +367,7 @@ class _Batch(TaskSet):
                 self._pool.hear(name, Report([], 0.0, 0.0), now)
                 if not is_stuck and line.rest_until <= now:
                     self._timely[name] = self._paces.speed(line.worker)
-        speeds = self._timely.values()
+        speeds = [speed(self._lines[name].worker) for name in self._timely]
         self._whole_speed, self._top_speed = sum(speeds), max(speeds, default=0.0)
         for name in self._best.keys() - self._timely.keys():
             self._reserved -= self._best[name]

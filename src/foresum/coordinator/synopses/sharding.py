@@ -54,7 +54,7 @@ class Wait(Protocol):
 class PoolShards:
     """The workers as a `ShardExecutor`."""
 
-    spans_at_once = 4
+    spans_at_once, totals_at_once = 4, 10
 
     def __init__(self, crew: Crew, table: Table, wait: Wait, most_direct: int, copies: int) -> None:
         self._crew, self._table, self._wait, self._most_direct = crew, table, wait, most_direct
@@ -112,6 +112,7 @@ class PoolShards:
         except Incomplete:
             return Stored(ChunkSet(), exchange.refused, {}, ())
         finally:
+            making.end()
             await exchange.release()
         if (rows := sum(each.rows + each.merged for each in facts.values())) != exchange.rows:
             raise Unavailable(f"{exchange.rows} rows were dealt to shards, but {rows} were stored")
@@ -141,6 +142,8 @@ class PoolShards:
                 return await making.run(write, go_on)
         except Incomplete:
             return None
+        finally:
+            making.end()
 
     def tally(self, shards: Shards) -> dict[int, Facts]:
         asks = {
@@ -164,7 +167,7 @@ class _Homes:
         self.holders = list(shards.holders or [()] * shards.sharding.count)
         self.placing, self.has_spans = asyncio.Lock(), bool(shards.spans)
         self.given, self.held = defaultdict[str, float](float), defaultdict[str, float](float)
-        """Each worker is to write so many rows, and to hold so many."""
+        """Each worker is to write so many rows of the spans under way, and to hold so many."""
 
 
 class _Making:
@@ -179,6 +182,8 @@ class _Making:
         self._rows = span.rows / len(self._all) + 1
         self._homes, self.holders, self._lane = homes, homes.holders, lane_for(crew, span)
         self._batches: list[_Batch] = []
+        self._keepers: list[str] = []
+        """A holder for each copy that is planned."""
         self._copies = defaultdict[int, list[Worker]](list)
         self._facts: dict[int, Facts] = {}
 
@@ -193,7 +198,8 @@ class _Making:
             end = max(given / speed(live[name]), cost * given + HOLDER_COST * homes.held[name])
             return end * self._crew.paces.slowness(live[name])
 
-        for name in (name for shard in wanted for name in self.holders[shard]):
+        self._keepers = [name for shard in wanted for name in self.holders[shard]]
+        for name in self._keepers:
             homes.held[name] += rows
         for shard in wanted * 3:  # the later passes even out the first
             homes.given[writers.get(shard, "")] -= rows
@@ -209,6 +215,13 @@ class _Making:
             for start in range(0, len(shards), step)
         ]
         return self._batches
+
+    def end(self) -> None:
+        """Its work no longer counts against any worker."""
+        for name in self._keepers:
+            self._homes.held[name] -= self._rows
+        for name, shards in self._batches:
+            self._homes.given[name] -= self._rows * len(shards)
 
     async def _place(self, wanted: list[int]) -> None:
         async with self._homes.placing:

@@ -25,7 +25,7 @@ from foresum.synopses.shards.rollups.choosing import choose_rollups
 class LocalShards:
     """A `ShardExecutor` that keeps a span's parcels in memory."""
 
-    spans_at_once = 1
+    spans_at_once = totals_at_once = 1
 
     def __init__(
         self, engine: Engine, source: ChunkSource, table: Table, store: PackStore, scratch: Path

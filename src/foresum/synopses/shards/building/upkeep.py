@@ -74,6 +74,8 @@ class ShardExecutor(Protocol):
 
     spans_at_once: int
     """So many threads may call `deal` or `merge` together."""
+    totals_at_once: int
+    """So many may deal a rollup's spans, as most of each one's time is that of a few writers."""
 
     def choose(self, chunks: list[Chunk], choice: Choice, lesson: Lesson) -> Chosen | None:
         """Makes the choice on a few of these chunks."""

@@ -7,6 +7,7 @@ would fit. Those that it replaces serve until it is whole.
 """
 
 import logging
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from math import ceil
@@ -122,7 +123,7 @@ class _Keeper:
         names = [each.name for each in wanted]
         for each in wanted:
             self._put(each)
-        with ThreadPoolExecutor(self._executor.spans_at_once) as threads:
+        with ThreadPoolExecutor(self._executor.totals_at_once) as threads:
             try:
                 names = self._deal(names, threads)
             finally:
@@ -221,19 +222,22 @@ class _Keeper:
     def _deal(self, names: list[str], threads: ThreadPoolExecutor) -> list[str]:
         """Each goes on once it and all before it have shown their sizes. Gives those that fit."""
 
-        def begin(name: str, spans: Iterable[Span | None]) -> None:
-            for span in filter(None, spans):
-                begun[threads.submit(self._executor.deal, self.shards, span)] = name, span
+        def has_room(span: Span) -> bool:
+            """For as many bytes of parcels as all the table's rows would make."""
+            rows = span.rows + sum(each.rows for _, each in begun.values())
+            return len(begun) < self._executor.spans_at_once or rows <= NARROWNESS * self._rows
 
         begun, waiting, fitting = dict[Future[Stored], tuple[str, Span]](), [*names], list[str]()
-        for source in (each for each in map(self._get, names) if not each.spans):
-            begin(source.name, [self._trial(source)])
-        while begun or waiting:
-            if waiting and all(name != waiting[0] for name, _ in begun.values()):
+        new = (each for each in map(self._get, names) if not each.spans)
+        due = deque((each.name, span) for each in new if (span := self._trial(each)))
+        while begun or due or waiting:
+            if due and has_room(first := due[0][1]):
+                begun[threads.submit(self._executor.deal, self.shards, first)] = due.popleft()
+            elif waiting and all(name != waiting[0] for name, _ in (*begun.values(), *due)):
                 source = self._get(waiting.pop(0))
                 if source.name in self._fitting([*fitting, source.name]):
                     fitting.append(source.name)
-                    begin(source.name, self._due(source))
+                    due.extend((source.name, span) for span in self._due(source))
                 else:
                     log.info("%s proves too large", source.title)
             else:

@@ -48,6 +48,10 @@ copies just what is lacking.
 The catalog lists heavy keys by 32 bits of their hashes, so it holds no user's id. There were up to 1,000. Each adds a row
 to every group of a distinct count, so there are now 256 at most.
 
+**A table of over six billion rows got no key at first.** A guessed key needed 500 values for each shard, which is two million at 4,096 shards. But the estimate from some 30,000 sampled rows is a lower bound, and gives 0.8 million for the ad log's
+ten million users. So [on 496 machines](../../measurements/the-full-run.md) distinct counts could not be early until traffic had asked for the key, and every row had been dealt again. That is inferred, as the first catalog was not kept. On 130 machines, with 1,024 shards,
+the guess passed, and none of the same load's distinct counts took over 9 s. A quarter of a million values now do for any table. A deeper sample would not have cured it: 500,000 rows show 3.2 million, and the need grew with the table.
+
 ## Columns and order
 
 All columns of the ad log but `auction_id` take 20.25 bytes a row, and two copies have room for 20.85. A trial segment of

@@ -46,9 +46,10 @@ USUAL_NEED, TIME_NEED, RARE_NEED = 0.1, 0.7, 0.02
 """These shares of jobs are guessed to need a column, the main time, and a unique id."""
 LEAST_KEYS, LEAST_REPEATS = 16, 1.15
 """A key has so many values for each shard. One that is guessed has so many rows for each value."""
-GUESSED_KEYS = 500
+GUESSED_KEYS, AMPLE_KEYS = 500, 250_000
 """A guessed key has so many values for each shard, unless each has fewer rows than that. Shards of
-a few large keys would be poor samples."""
+a few large keys would be poor samples. The second number in all will do for any table, as the
+sample shows only a tenth of the values of a skewed id that has millions."""
 TEXT_APPEAL, NUMBER_APPEAL = 0.1, 0.03
 """If a column is not named like an id, each of its values counts for this much in a guess."""
 HEAVY_SHARE, HEAVY_RATIO, HEAVY_SIGHTINGS = 1 / 256, 8, 4
@@ -277,7 +278,8 @@ def _sharding(choice: Choice, ids: dict[Column, _Id], present: Sharding | None) 
         id, is_text = ids[column], column.type == "VARCHAR"
         is_id = names_a_thing(column.name)
         score = id.values * (1 if is_id else TEXT_APPEAL if is_text else NUMBER_APPEAL)
-        least = max(LEAST_KEYS << bits, min(GUESSED_KEYS << bits, choice.rows / GUESSED_KEYS))
+        least = min(GUESSED_KEYS << bits, choice.rows / GUESSED_KEYS, AMPLE_KEYS)
+        least = max(least, LEAST_KEYS << bits)
         is_able = id.repeats >= LEAST_REPEATS and column.name not in (choice.ranged or ())
         return score if is_able and (id.values if is_text else score) >= least else 0.0
 

@@ -1,5 +1,6 @@
 """Grants, purges and backups reach the tables that statements write."""
 
+import shutil
 from pathlib import Path
 
 import psycopg
@@ -135,7 +136,7 @@ def test_a_restored_copy_reads_its_tables_and_leaves_the_originals_files(lasting
 
 
 @pytest.mark.filterwarnings("ignore:job .* may differ from its files")
-def test_a_restored_table_that_lacks_some_files_gives_no_answer(tmp_path):
+def test_a_restored_table_that_lacks_some_files_gives_no_answer_and_a_later_one_is_named(tmp_path):
     lost = {"rows": "*.parquet", "manifest": "[0-9]*.avro", "metadata": "*.json", "all": "*"}
     options = {"workers": 1, "planners": 1, "outputs": [tmp_path / "out"]}
     with foresum.LocalCluster(**options) as cluster, foresum.connect(cluster.url) as db:
@@ -144,6 +145,8 @@ def test_a_restored_table_that_lacks_some_files_gives_no_answer(tmp_path):
             run(db, f"INSERT INTO no_{name} VALUES (3)")
             lost[name] = list(Path(db.table(f"no_{name}").info.source).parent.glob(files))
         operate.backup(cluster.config, tmp_path / "backup.tar")
+        run(db, "CREATE TABLE later USING iceberg AS FROM no_all")
+        forgotten = Path(db.table("later").info.source).parents[1]
     for files in lost.values():
         for file in files:
             file.unlink()
@@ -153,3 +156,7 @@ def test_a_restored_table_that_lacks_some_files_gives_no_answer(tmp_path):
             for sql in "SELECT count(*) FROM {}", "INSERT INTO {} VALUES (4)", "FROM {}":
                 with pytest.raises(foresum.Error, match=r"is missing|No such file"):
                     run(db, sql.format(f"no_{name}"))
+        db.upload("other", {"x": [1]})
+        assert purge(db, "other").stray_folders == (str(forgotten),)
+        shutil.rmtree(forgotten)
+        assert db.last_purge("other").is_clean

@@ -1,5 +1,6 @@
 """A sweep deletes only what nothing needs, whatever is committed while it lists the folder."""
 
+import time
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
@@ -67,6 +68,11 @@ class Rig:
         return sorted(StaticTable.from_metadata(self.source).scan().to_arrow()["x"].to_pylist())
 
 
+def pass_time(monkeypatch, seconds):
+    clock = SimpleNamespace(monotonic=lambda: time.monotonic() + seconds)
+    monkeypatch.setattr("foresum.coordinator.writes.litter.time", clock)
+
+
 @pytest.fixture
 def rig(tmp_path):
     rig = Rig(Engine(), tmp_path)
@@ -90,9 +96,24 @@ async def test_litter_is_kept_for_a_while_and_may_be_needed_again_after_a_restor
     await rig.litter._sweep("", rig.folder, 3600)
     assert rig.on_disk() == [1, 2, 3, 4]
     rig.view[key_of("t")], rig.source = then
-    monkeypatch.setattr("foresum.unload.table_folders.time", SimpleNamespace(time=lambda: 1e12))
+    pass_time(monkeypatch, 3600)
     await rig.litter._sweep("", rig.folder, 3600)
     assert (rig.on_disk(), rig.in_table()) == ([2, 3, 4], [2, 3])
+
+
+async def test_only_time_that_a_sweeper_has_seen_pass_ages_litter_and_only_once(rig, monkeypatch):
+    first, second = rig.litter, Litter(rig.litter._store, rig.litter._workers, 1)
+    await first._sweep("", rig.folder, 3600)
+    monkeypatch.setattr(time, "time", lambda: 4e9)
+    await first._sweep("", rig.folder, 3600)
+    await second._sweep("", rig.folder, 3600)
+    pass_time(monkeypatch, 2000)
+    await second._sweep("", rig.folder, 3600)
+    await first._sweep("", rig.folder, 3600)
+    assert rig.on_disk() == [1, 2, 3]
+    pass_time(monkeypatch, 3600)
+    await first._sweep("", rig.folder, 3600)
+    assert rig.on_disk() == [2, 3]
 
 
 async def test_a_restored_folder_keeps_the_files_of_later_writes_until_a_purge(rig, monkeypatch):

@@ -56,7 +56,9 @@ Such forms are now refused, with all of `USING`.
 ## Deleting files
 
 A list of garbage in each commit would miss the drops and replacements that other calls make. So a folder is swept by what its tables' metadata
-can reach. It is listed before the ledger is read, which makes that safe with no clock. The clock only delays a deletion, for running jobs and for restores.
+can reach. It is listed before the ledger is read, which makes that safe with no clock. Time only delays a deletion, for running jobs and for restores.
+That was first told by workers' wall clocks, and the outside check had one that was a day slow sweep a fresh backup's files. To ask two clocks would
+fail on one machine. So each file's age is kept, and a coordinator adds the time that it has itself seen pass since its own sweep, if that was the last.
 A restored cluster may share the folder with the one that is still running, and each would take the other's new files for garbage. So it writes
 elsewhere and deletes nothing. At first one that had an old worker swept as usual, which after a day took the only copy of every write
 since the backup. Now only a purge sweeps there. The cost is that such a folder keeps its size until then.

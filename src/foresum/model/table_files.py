@@ -70,7 +70,7 @@ class Folder(Struct, frozen=True):
     swept: tuple[str, ...] | None = None
     """The metadata files that it was last swept by. None if it has been written since."""
     due: float | None = None
-    """The Unix time at which some of its litter may go."""
+    """The seconds that some of its litter had yet to wait at that sweep."""
 
 
 def folder_key(path: str) -> str:
@@ -100,3 +100,7 @@ class SweepFolder(Struct, frozen=True):
     files: list[str]
     metadata: list[str]
     seconds: float
+    id: str = ""
+    after: str = ""
+    elapsed: float = 0.0
+    """At least so long has passed since the sweep with that id. No wall clock ages a file."""

@@ -1,4 +1,4 @@
-"""Finds what COPYs have left: outputs, and stagings of which a restored cluster has no record."""
+"""Finds what writes have left: outputs, and folders of which a restored cluster has no record."""
 
 import os
 import re
@@ -9,16 +9,20 @@ from itertools import compress
 from msgspec import DecodeError, json
 
 from foresum.model.catalog.purge import FindOutputs, FindStagings, ReadTokens
+from foresum.model.table_files import ROOT
 from foresum.model.unload import Destination, Receipt
 from foresum.tables.stores import s3
 from foresum.unload.stores import CLAIM, REQUESTS, SUCCESS, store_of
 
 STAGING = re.compile(r".*?/\.foresum-[0-9a-f]{24}(-closed)?(?=/|$)")
+TABLE_FOLDER = re.compile(rf".*?/{ROOT}/[0-9a-f]{{16}}(?=/[0-9a-f]{{24}}/.)")
+"""It matches a file, so an empty folder is passed over."""
 
 
 def find_stagings(order: FindStagings) -> list[str]:
     paths = (path for place in order.places for path in _under(place))
-    return sorted({found[0] for path in paths if (found := STAGING.match(path))})
+    matches = (STAGING.match(path) or TABLE_FOLDER.match(path) for path in paths)
+    return sorted({found[0] for found in matches if found})
 
 
 def find_outputs(order: FindOutputs) -> list[str]:
@@ -51,4 +55,7 @@ def _may_hold_rows(path: str) -> bool:
 
 
 def _under(place: str) -> Iterator[str]:
-    return (path for path, *_ in (s3.walk(place) if s3.is_url(place) else os.walk(place)))
+    """Each object, or each folder with the name of one of its files."""
+    if s3.is_url(place):
+        return (url for url, _, _ in s3.walk(place))
+    return (f"{folder}/{min(names, default='')}" for folder, _, names in os.walk(place))

@@ -4,7 +4,6 @@ Only these calls load pyiceberg, which is an extra.
 """
 
 import os
-import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -21,7 +20,8 @@ from foresum.unload.committing import using
 from foresum.unload.volumes import check_volumes
 
 LITTER = "litter.json"
-"""When each file was first found to be needless. To lose it only puts off their deletion."""
+"""The last sweep's id, and for how long each file has been needless. To lose it only puts off their
+deletion."""
 
 
 def add_snapshot(order: AddSnapshot) -> Snapshot:
@@ -39,7 +39,10 @@ def list_folder(order: ListFolder) -> list[str]:
             raise error
 
     if check_volumes(CheckVolumes({order.path: {order.volume}}, [])):
-        raise Unavailable(f"the volume of {order.path} is not mounted")
+        raise Unavailable(
+            f"the volume of {order.path} is not mounted. If it was replaced, leave an empty "
+            "folder at that path, once no table has its files there"
+        )
     with using(Destination(order.path, is_table=True)):
         if s3.is_url(order.path):
             return [url for url, _, _ in s3.walk(order.path)]
@@ -50,21 +53,23 @@ def list_folder(order: ListFolder) -> list[str]:
 def sweep_folder(order: SweepFolder) -> float | None:
     from foresum.unload import iceberg
 
-    note, now, known = f"{order.path}/{LITTER}", time.time(), dict[str, float]()
+    note, last, ages = f"{order.path}/{LITTER}", "", dict[str, float]()
     with using(Destination(order.path, is_table=True)):
         needed = {path for each in order.metadata for path in iceberg.files_of(each)}
         with suppress(FileNotFoundError, DecodeError):
-            known = json.decode(contents(note), type=dict[str, float])
-        found = {path: known.get(path, now) for path in {*order.files} - needed - {note}}
-        left = {path: since for path, since in found.items() if now - since < order.seconds}
+            last, ages = json.decode(contents(note), type=tuple[str, dict[str, float]])
+        if last == order.after:
+            ages = {path: age + order.elapsed for path, age in ages.items()}
+        found = {path: ages.get(path, 0.0) for path in {*order.files} - needed - {note}}
+        left = {path: age for path, age in found.items() if age < order.seconds}
         for path in (*found.keys() - left.keys(), *[note] * (not left)):
             _delete(path, order.path)
         if left and s3.is_url(note):
-            s3.put(note, json.encode(left))
+            s3.put(note, json.encode((order.id, left)))
         elif left:
             with drafted(Path(note)) as draft:
-                draft.write_bytes(json.encode(left))
-    return min(left.values()) + order.seconds - now if left else None
+                draft.write_bytes(json.encode((order.id, left)))
+    return order.seconds - max(left.values()) if left else None
 
 
 def _delete(path: str, folder: str) -> None:

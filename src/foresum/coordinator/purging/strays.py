@@ -1,4 +1,4 @@
-"""The hidden folders of COPYs that a restored cluster does not know to be its own.
+"""The folders of COPYs and of written tables that a restored cluster does not know to be its own.
 
 Another cluster may write to the same places, so a purge names these and deletes none.
 """
@@ -12,6 +12,7 @@ from foresum.ledger import View
 from foresum.model.catalog.purge import FindStagings
 from foresum.model.codec import decode
 from foresum.model.errors import Error
+from foresum.model.table_files import ROOT, folder_key
 
 
 async def stray_folders(workers: Workers, view: View, places: Sequence[str]) -> tuple[str, ...]:
@@ -26,5 +27,12 @@ async def stray_folders(workers: Workers, view: View, places: Sequence[str]) -> 
         found = await worker.link.call(FindStagings(list(places)), list[str], CALL_SECONDS)
     except Error:
         return tuple(places)
-    tokens = {path: path.removesuffix("-closed").rpartition("-")[2] for path in found}
-    return tuple(path for path, t in tokens.items() if t in foreign or STAGINGS + t not in view)
+    written = {s.destination.path.rpartition("/")[0] for s in stagings if not s.is_restored}
+
+    def is_stray(path: str) -> bool:
+        if path.rpartition("/")[0].endswith(f"/{ROOT}"):
+            return folder_key(path) not in view and path not in written
+        token = path.removesuffix("-closed").rpartition("-")[2]
+        return token in foreign or STAGINGS + token not in view
+
+    return tuple(filter(is_stray, found))

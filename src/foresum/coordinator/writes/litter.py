@@ -16,6 +16,7 @@ import time
 from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
+from math import inf
 
 from msgspec.structs import replace
 
@@ -33,6 +34,8 @@ from foresum.model.table_files import FOLDERS, ROOT, Folder, ListFolder, SweepFo
 from foresum.model.unload import STAGINGS, Staging
 
 LOOK_SECONDS, CALL_SECONDS = 30.0, 600.0
+AGEING_SECONDS = 3600.0
+"""Litter is aged so often, as a change of sweeper loses the time since the last sweep."""
 log = logging.getLogger(__name__)
 
 
@@ -76,6 +79,8 @@ class Litter:
     def __init__(self, store: JobStore, workers: Workers, kept_hours: float) -> None:
         self._store, self._workers, self._seconds = store, workers, 3600 * kept_hours
         self._view = store.mirror.records
+        self._last: dict[str, tuple[str, float]] = {}
+        """For each folder with litter, the id of its last sweep from here, and when that ended."""
 
     async def run(self, is_my_turn: Callable[[], bool]) -> None:
         while True:
@@ -84,7 +89,8 @@ class Litter:
                 continue
             entries = self._entries()
             for key, folder in folders.items():
-                is_due = folder.due is not None and folder.due <= time.time()
+                waited = time.monotonic() - self._last[key][1] if key in self._last else inf
+                is_due = folder.due is not None and min(folder.due, AGEING_SECONDS) <= waited
                 if is_due or folder.swept != _metadata(folder, entries):
                     try:
                         await self._sweep(key, folder, self._seconds)
@@ -124,9 +130,13 @@ class Litter:
         if files := [path for path in files if not path.startswith(busy)]:
             if folder.is_restored:
                 return
-            order = SweepFolder(folder.path, files, list(metadata), seconds)
+            id, (after, ended) = secrets.token_hex(8), self._last.pop(key, ("", inf))
+            elapsed = max(0.0, time.monotonic() - ended)
+            order = SweepFolder(folder.path, files, list(metadata), seconds, id, after, elapsed)
             left = await call(order, float | None, CALL_SECONDS)  # type: ignore[arg-type]
-        new = replace(folder, swept=metadata, due=left and time.time() + left)
+            if left:
+                self._last[key] = id, time.monotonic()
+        new = replace(folder, swept=metadata, due=left)
         with suppress(Unavailable):
             await self._store.settle(partial(_noted, key, revision, new))
 

@@ -206,7 +206,7 @@ class CheckDisk(Struct, frozen=True):
 
 
 class FindStagings(Struct, frozen=True):
-    """Asks a worker for the paths of all staging folders in or at these places."""
+    """Asks a worker for the paths of all stagings and tables' folders in or at these places."""
 
     places: list[str]
 

@@ -84,3 +84,8 @@ What is left is one machine, with a volume that it neither lists nor has shown. 
 ## Not built
 
 `UPDATE`, `MERGE`, macros, partitions, merging small files, and keeping synopses across a rename.
+
+Racing `DELETE`s conflict by the files that they read, and not by those that lose a row, since a job's answer does not say which file each row came from.
+
+Ibis 12 beside sqlglot 30.44 ends `sql()` with a `DROP VIEW IF EXISTS` that has no name, as it passes the name in a field that sqlglot no longer prints.
+That is not SQL, and to accept it would report a drop that did not happen. Beside sqlglot 28.10 the name is there, and `sql()` works.

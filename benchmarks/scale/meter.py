@@ -4,7 +4,7 @@ The throttle cannot be seen from outside, as a throttled worker looks idle. So w
 two subclasses in place of the worker's own. They only count.
 
 The file is gzipped CSV. Each line has the `COLUMNS` for one tick, in thousandths of a second or of
-a megabyte.
+a megabyte. A second file has the `TURNS` of each task in each slice, in the same units.
 """
 
 import gzip
@@ -38,7 +38,10 @@ SUMS = (
 PEAKS = "members", "tasks", "lag", "memory"
 """The workers enrolled with it as a relay, its queue, its loop's lateness, and the percent used."""
 COLUMNS = "clock", "seconds", *SUMS, *PEAKS
-totals = Counter()
+TURNS = "clock", "job", "kind", "urgent", "slice", "need", "rank", "waited", "predicted", "took"
+TURNS += "cpu", "mb", "shards"
+"""`slice` is how many tasks it finished, or 0 if it was aborted. They share all that it took."""
+totals, turns = Counter(), []
 
 
 def lane_of(each):
@@ -79,6 +82,17 @@ class MeteredTimeshare(Timeshare):
 
     def end(self, ended):
         totals["dropped"] += 0.0 if self.is_paid(ended) else ended.paid
+        result, clock = ended.result, time.time()
+        cpu, size, done = (result.cpu, result.size, len(result.products)) if result else (0, 0, 0)
+        works = [work for work in ended.works[: done or None] if work.slice is ended]
+        for work in works:
+            share = ended.share_of(work) / sum(map(ended.share_of, works))
+            waited = self._queue.now - work.since
+            own = work.demand.need, self._queue.usage(work), waited, work.left
+            own += share * ended.paid, share * cpu, share * size / 1e6
+            what = work.job.name, type(work.task).__name__, int(work.is_urgent), done
+            shards = len(getattr(work.task, "shards", ()))
+            turns.append((round(1000 * clock), *what, *(f"{1000 * x:.1f}" for x in own), shards))
         return super().end(ended)
 
 
@@ -88,6 +102,7 @@ class MeteredWorker(node.Worker):
     def __init__(self, *args):
         super().__init__(*args)
         self._file, self._last = gzip.open(self.path, "wt"), None  # noqa: SIM115
+        self._turns = gzip.open(self.path.with_name(f"turns-{self.path.name}"), "wt")  # noqa: SIM115
         self._record(time.time())
 
     def _record(self, due):
@@ -102,6 +117,10 @@ class MeteredWorker(node.Worker):
             peaks = *counts, max(0.0, clock - due), round(psutil.virtual_memory().percent)
             cells = now["seconds"], *steps, *(round(1000 * peak) for peak in peaks)
             print(*cells, sep=",", file=self._file, flush=True)
+        if turns:
+            print(*(",".join(map(str, turn)) for turn in turns), sep="\n", file=self._turns)
+            self._turns.flush()
+            turns.clear()
         self._last, pause = now, usage.TICK - (clock + 0.01) % usage.TICK + 0.01
         self._loop.call_later(pause, self._record, clock + pause)
 

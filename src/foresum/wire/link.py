@@ -31,7 +31,7 @@ from foresum.wire.accepting import accept
 from foresum.wire.allowance import Hold, rank_of
 from foresum.wire.flow import ROOM, Flow
 from foresum.wire.lanes import Parcel
-from foresum.wire.stream import LARGE_REPLIES, REQUESTS, SMALL, Ping, Stream
+from foresum.wire.stream import LARGE_REPLIES, QUIET, REQUESTS, SMALL, Ping, Stream
 
 T = TypeVar("T")
 Handler = Callable[["Link", Any], Any]
@@ -74,9 +74,14 @@ class CountBytes(Struct, frozen=True):
 
 class Link(Stream):
     def __init__(
-        self, handlers: Handlers, *, is_dialled: bool = False, flow: Flow | None = None
+        self,
+        handlers: Handlers,
+        *,
+        is_dialled: bool = False,
+        flow: Flow | None = None,
+        quiet: int = QUIET,
     ) -> None:
-        super().__init__(is_dialled=is_dialled, flow=flow)
+        super().__init__(is_dialled=is_dialled, flow=flow, quiet=quiet)
         handlers = {Ping: lambda link, ping: None, Inquiry: Link._running_for, **handlers}
         handlers[CountBytes] = lambda link, _: link.flow.carried
         self._handlers = {k.__name__.encode(): (k, handle) for k, handle in handlers.items()}
@@ -329,8 +334,11 @@ def _split(address: str) -> tuple[str, int]:
     return host, int(port)
 
 
-async def listen(address: str, handlers: Handlers, tls: ssl.SSLContext | None) -> asyncio.Server:
-    return await accept(lambda: Link(handlers), *_split(address), tls)
+async def listen(
+    address: str, handlers: Handlers, tls: ssl.SSLContext | None, quiet: int = QUIET
+) -> asyncio.Server:
+    """`quiet` is as in `probe_after`."""
+    return await accept(lambda: Link(handlers, quiet=quiet), *_split(address), tls)
 
 
 async def dial(

@@ -43,6 +43,7 @@ REQUESTS, SMALL, LARGE_REPLIES = LANES = range(3)
 """The second is for small replies, and for small messages that may pass the requests."""
 MIN_RTT = struct.Struct("=148xI")
 """From Linux's `tcp_info`, in microseconds."""
+QUIET = DEAD_AFTER // 2
 FAR_BYTES_S = 60e6
 """A window is widened by what this rate puts on a long wire, where it is in no queue."""
 log = logging.getLogger(__name__)
@@ -56,8 +57,10 @@ class Ping(Struct, frozen=True):
 
 
 class Stream(asyncio.Protocol):
-    def __init__(self, *, is_dialled: bool = False, flow: Flow | None = None) -> None:
-        self._is_dialled, self.flow = is_dialled, flow or this_flow()
+    def __init__(
+        self, *, is_dialled: bool = False, flow: Flow | None = None, quiet: int = QUIET
+    ) -> None:
+        self._is_dialled, self.flow, self._quiet = is_dialled, flow or this_flow(), quiet
         self.allowances = self.flow.network
         self.credit = self.share = self._their_credit = FIRST_SHARE
         self._low_credit, self._is_trunk = 0, False
@@ -103,6 +106,22 @@ class Stream(asyncio.Protocol):
         process has. Only a number of links that the configuration bounds may be trunks."""
         self._is_trunk = True
         self._top_up()
+
+    def probe_after(self, quiet: int = QUIET) -> None:
+        """The kernel looks for the other machine whenever that has been quiet for so many seconds,
+        which takes two packets. Bytes that are not acknowledged close the link in any case."""
+        if quiet != self._quiet and not self._transport.is_closing():
+            self._quiet = quiet
+            self._keep_alive()
+
+    def _keep_alive(self) -> None:
+        """Else a link that was cut, and not closed, lasts 15 minutes."""
+        if sys.platform == "linux" and (sock := self._transport.get_extra_info("socket")):
+            gap = 1 if self._quiet < DEAD_AFTER else DEAD_AFTER  # so late a probe is the only one
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, self._quiet)
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, gap)
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAD_AFTER * 1000)
 
     def flush(self) -> None:
         frames, self._gathered, self._owes_flush = self._gathered, [], False
@@ -150,12 +169,7 @@ class Stream(asyncio.Protocol):
         here, there = (transport.get_extra_info(end) for end in ("sockname", "peername"))
         if here and there and here[0] == there[0]:
             self.allowances = self.flow.local
-        if sys.platform == "linux" and (sock := transport.get_extra_info("socket")):
-            # Else a link that was cut, and not closed, lasts 15 minutes.
-            sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, DEAD_AFTER // 2)
-            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
-            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAD_AFTER * 1000)
+        self._keep_alive()
         try:
             is_known = transport.get_extra_info("sslcontext") or is_ours(
                 transport, is_dialled=self._is_dialled

@@ -58,7 +58,7 @@ from foresum.worker.core import Core
 from foresum.worker.folder import claim
 from foresum.worker.kinds import Context
 from foresum.worker.memory import Memory
-from foresum.worker.network.links import Links
+from foresum.worker.network.links import CALLERS_QUIET, Links
 from foresum.worker.network.relay import Relay
 from foresum.worker.network.reporting import BUSY_BEAT, Reporter
 from foresum.worker.queueing.queue import Demand
@@ -199,7 +199,7 @@ class Worker:
             Recount: lambda _, order: recount(self, order),
         }
         tls = node_context(self._config.certificates, server=True)
-        server = await listen(address, {**calls, **self._relay.handlers}, tls)
+        server = await listen(address, {**calls, **self._relay.handlers}, tls, CALLERS_QUIET)
         bound, port = server.sockets[0].getsockname()[:2]
         host = socket.getfqdn() if ipaddress.ip_address(bound).is_unspecified else host
         hello = Hello(self.name, f"{host}:{port}", self._machine, tenancy, machine, zone)

@@ -6,7 +6,7 @@ The first two kinds are dialled again for ever. `uplinks` has those to the plann
 import asyncio
 import random
 from contextlib import closing
-from functools import partial
+from operator import itemgetter
 from typing import TypeVar
 from weakref import WeakSet
 
@@ -32,6 +32,9 @@ PEER_DIAL = 15.0
 PEER_IDLE, KEPT_IDLE, KEPT_PEERS = 3.0, 3600.0, 128
 """A handshake costs more than most fetches, so this many idle links are kept for longer. Links
 between all pairs of a large pool would be too many."""
+IDLE_QUIET, CALLERS_QUIET = 25, 120
+"""The seconds between probes of an idle link to a peer, and of one from a peer. A worker has
+hundreds, whose probes would be most of its packets. The first is short enough for any NAT."""
 
 
 class Links:
@@ -45,8 +48,9 @@ class Links:
         """The links to coordinators that are open, and how often the last has closed."""
         self._unfit: TTLCache[Link, Unavailable] = TTLCache(len(config.coordinators), UNFIT_SECONDS)
         self._peers: dict[str, asyncio.Task[Link]] = {}
-        self._wanted: set[str] = set()
-        """The peers asked for since their links were last looked at."""
+        self._wanted: dict[str, float] = {}
+        """When each peer's link was last in use."""
+        self._sweeping: asyncio.TimerHandle | None = None
 
     async def run(
         self, hello: Hello, for_coordinators: Handlers, orders: Handlers, follower: Follower
@@ -124,32 +128,38 @@ class Links:
     async def peer(self, address: str) -> Link:
         if address not in self._peers:
             self._peers[address] = asyncio.create_task(self._dial_peer(address))
-        self._wanted.add(address)
-        return await asyncio.shield(self._peers[address])
+        self._wanted[address] = asyncio.get_running_loop().time()
+        (link := await asyncio.shield(self._peers[address])).probe_after()
+        return link
 
     async def _dial_peer(self, address: str) -> Link:
         try:
             link = await dial(address, {}, self._tls, PEER_DIAL)
-        except Unavailable:
-            del self._peers[address]
+        except BaseException:
+            del self._peers[address], self._wanted[address]
             raise
         link.closed.add_done_callback(lambda _: self._forget(address, link))
-        self._close_when_idle(address, link)
+        self._wanted[address] = (loop := asyncio.get_running_loop()).time()
+        self._sweeping = self._sweeping or loop.call_later(PEER_IDLE, self._sweep)
         return link
 
-    def _close_when_idle(self, address: str, link: Link, idle: float = 0.0) -> None:
-        if link.closed.done():
-            return
-        idle = 0.0 if address in self._wanted or link.awaits_reply else idle + PEER_IDLE
-        if not idle or (idle < KEPT_IDLE and len(self._peers) <= KEPT_PEERS):
-            self._wanted.discard(address)
-            look_again = partial(self._close_when_idle, address, link, idle)
-            asyncio.get_running_loop().call_later(PEER_IDLE, look_again)
-        else:
-            self._forget(address, link)  # at once, or a caller could be handed it as it closes
-            link.close()
+    def _sweep(self) -> None:
+        """Rests the links that are idle, and closes those that are too many or too old."""
+        loop = asyncio.get_running_loop()
+        now = loop.time()
+        for address, used in sorted(self._wanted.items(), key=itemgetter(1)):
+            if not self._peers[address].done():
+                continue
+            if (link := self._peers[address].result()).awaits_reply:
+                self._wanted[address] = now
+            elif now - used >= (PEER_IDLE if len(self._peers) > KEPT_PEERS else KEPT_IDLE):
+                self._forget(address, link)  # at once, or a caller could be handed it as it closes
+                link.close()
+            elif now - used >= PEER_IDLE:
+                link.probe_after(IDLE_QUIET)
+        self._sweeping = loop.call_later(PEER_IDLE, self._sweep) if self._peers else None
 
     def _forget(self, address: str, link: Link) -> None:
         dialled = self._peers.get(address)
         if dialled and dialled.done() and dialled.result() is link:
-            del self._peers[address]
+            del self._peers[address], self._wanted[address]

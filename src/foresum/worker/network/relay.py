@@ -98,6 +98,7 @@ class Relay:
             self._members[name], self._names[link] = link, name
             link.closed.add_done_callback(lambda _: self._part(link))
             self._scheduler.pool.join(enrolment.hello, time.monotonic())
+            link.probe_after()
             link.send(self._reach())
         for address in sorted({*enrolment.planners} - self._dialled):
             handlers: Handlers = {

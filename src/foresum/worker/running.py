@@ -37,9 +37,10 @@ from foresum.worker.work import (
 
 SPARE_EXECUTORS = 2
 """One for a scan, and one for the read that passes it."""
-LOSERS_GRACE = 0.5
-"""One task at a time that another worker has won may go on for so long. To kill its executor would
-lose that one's caches, which would make later reads late, and so have more of them raced."""
+LOSERS_GRACE, MOST_LOSERS = 2.0, 2
+"""So many tasks that other workers have won may go on for so long, as a worker that loses races has
+little of its core to give. To kill an executor would lose its caches, which would make later reads
+late, and so have more of them raced."""
 NICENESS = 3
 """Executors yield the core to the worker's own process, whose silence would have work redone.
 At 10, they had a tenth of the core or less whenever it was sending packs or runs."""
@@ -88,7 +89,7 @@ class Runner:
             return
         if not isinstance(order, Abort):
             (call.pause if isinstance(order, Pause) else call.resume)()
-        elif _lost_a_race(order.slice) and not any(map(_lingers, self._calls.values())):
+        elif _lost_a_race(order.slice) and sum(map(_lingers, self._calls.values())) < MOST_LOSERS:
             call.cancel(LOSERS_GRACE)
         else:
             call.cancel()

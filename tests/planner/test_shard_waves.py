@@ -289,11 +289,31 @@ def test_shards_are_held_back_while_pointers_go_on_reading(monkeypatch):
     rig.compute = lambda: None
     stage = rig.start().stage
     for _ in range(30):
-        stage._rounds.pointed = stage._shared.clock()
+        stage._rounds.asked = stage._shared.clock()
         rig.wait(0.4)
     assert not rig.asked("fast")
     rig.wait(15)
     assert rig.asked("fast")
+
+
+def test_a_wave_that_was_forgone_for_the_samples_follows_if_they_fail(monkeypatch):
+    rig = WaveRig(monkeypatch, needs=20)
+    plain = rig._estimate
+
+    def hopeful(*args):
+        estimate, forecast, run = plain(*args)
+        return estimate, forecast._replace(samples=(0.0, 0.0)), run
+
+    monkeypatch.setattr(shard_waves, "estimate_wave", hopeful)
+    rig.start()
+    for name in "cheap", "fast":
+        rig.answer(name)
+    texts = [event.text for event in rig.planner.story("j").events]
+    assert any(text.startswith("reading samples") for text in texts)
+    rig.wait(0.5)
+    for name in "cheap", "fast":
+        rig.answer(name)
+    assert rig.estimates == [8, 20] and rig.last.answer.ready
 
 
 @pytest.mark.parametrize("found", [(b"winners", 3), None])

@@ -22,7 +22,6 @@ from foresum.model.synopses.synopsis import Pack
 from foresum.model.table import BYTE_SECONDS, OPENING_BYTES
 from foresum.synopses.bids import Inquiry
 from foresum.synopses.shards import access as shards
-from foresum.synopses.shards.effort import decoding_cpu
 from foresum.synopses.shards.segments import translate
 from foresum.synopses.shards.texts import long_texts
 
@@ -64,9 +63,9 @@ class Prices:
             assert self._synopsis.shards
             at, self.laid = places(self._table, path.chunks), path.chunks
             program = translate(inquiry.engine, self._plan, self._table.layout)
-            cpu = path.cpu + decoding_cpu(program, path.read.rows)
-            each_shard = max(cpu, path.read.size * costs.STORED_BYTE_CPU)
-            is_timed = cpu > path.cpu or long_texts(self._plan, self._table, self._synopsis)
+            whole = shards.with_program(inquiry, path, program)
+            each_shard = max(whole.cpu, whole.read.size * costs.STORED_BYTE_CPU)
+            is_timed = whole.cpu > path.cpu or long_texts(self._plan, self._table, self._synopsis)
             met = path.read.rows * self._synopsis.shards.sharding.count / len(at)
             self._fixed[at], self._evaluated[at] = 0, met if is_timed else 0
             self._reading[at] = each_shard * self._synopsis.shards.sharding.count / len(at)

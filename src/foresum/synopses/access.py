@@ -30,7 +30,6 @@ from foresum.synopses.rollups.covers import Cover
 from foresum.synopses.rollups.layout import demand_key
 from foresum.synopses.shards import access as shards
 from foresum.synopses.shards.access import ShardPath, Way
-from foresum.synopses.shards.effort import decoding_cpu
 from foresum.synopses.shards.segments import translate
 from foresum.synopses.shards.segments.sparing import with_points, with_zeros
 
@@ -121,8 +120,7 @@ def _with_program(inquiry: Inquiry, path: ShardPath) -> ShardPath:
     summaries = Summaries(table.layout, synopsis.summaries)
     program = with_zeros(program, plan, summaries)
     program = with_points(program, plan, summaries, places_of(table.ids, inquiry.wanted))
-    read = replace(path.read, program=program)
-    return path._replace(read=read, cpu=path.cpu + decoding_cpu(program, read.rows))
+    return shards.with_program(inquiry, path, program)
 
 
 def excerpts_for(inquiry: Inquiry) -> list[Excerpt]:

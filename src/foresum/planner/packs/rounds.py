@@ -28,7 +28,6 @@ from foresum.model.messages.tasks import (
     PointerRead,
     Probe,
     Read,
-    is_for_pointers,
     weight,
 )
 from foresum.model.snapshot import Run
@@ -88,8 +87,8 @@ class EstimationRounds:
         self.is_pruning = _has_cover(first.tasks)
         """Whether a cover is being read, which may spare many scans."""
         self.next = 0.0
-        self.pointed = -inf
-        """When it last asked for a read for pointers."""
+        self.asked = -inf
+        """When it last asked for a read."""
         self.put_off = -inf
         """Nothing is read or estimated before this, as the exact answer may come as soon."""
         self.resting = -inf
@@ -176,7 +175,7 @@ class EstimationRounds:
         self._rows_read = 0
         self._unsettled += sum(map(_items, tasks))
         self.is_cold = not any(isinstance(task, Read | KeyProbe | BlockProbe) for task in tasks)
-        self.pointed = now if any(map(is_for_pointers, tasks)) else self.pointed
+        self.asked = now
         for task in tasks:
             if isinstance(task, Probe) and not self._allotment.can_probe(task, now):
                 self._settle(task, None)

@@ -94,6 +94,8 @@ class ShardWaves:
         """Whether it has asked for every shard that still has a holder."""
         self._progress = 0
         """So many shards had been counted when the samples were last put off."""
+        self._put_aside = 0
+        """A wave of so many shards was forgone for the samples, which are tried only once."""
         shards.listeners.append(self._hear)
 
     @property
@@ -132,11 +134,14 @@ class ShardWaves:
                 self._end(now, "")
         elif self._phase == "samples":
             rounds = self._rounds
-            until = max(self._until, rounds.pointed + self._patience)  # pointers take more reads
+            until = max(self._until, rounds.asked + self._patience)  # each read has so long
             is_late = now > until and not self._is_waiting_its_turn(now)
             has_failed = is_late or rounds.is_hopeless or rounds.has_ended
             if has_failed and self.has_hope:
                 self._begin_waves(now)
+            elif has_failed and self._put_aside:
+                self._phase, rounds.resting, self._until = "waves", inf, inf
+                self._ask(self._put_aside, now)
             elif has_failed:
                 self._end(now, "the samples have not made it ready")
         elif not (self._missing - self._shards.done or self._is_computing):  # a found run is done
@@ -234,7 +239,8 @@ class ShardWaves:
         by_shards = (more if has_wave else len(shards.waiting)) * shards.seconds(best)
         by_samples = costs.machine_seconds(best.hello.machine, *forecast.samples) + SAMPLES_SECONDS
         may_sample = not (self._rounds.has_ended or self._routes.is_quick(now, SAMPLES_DELAY))
-        if may_sample and 2 * by_samples < by_shards:
+        if may_sample and not self._put_aside and 2 * by_samples < by_shards:
+            self._put_aside = more if has_wave else 0
             self._sample(now, "the row samples should make it ready for less than shards")
         elif has_wave:
             self._ask(more, now)

@@ -29,7 +29,7 @@ from foresum.sql.expressions.fallible import partition
 from foresum.sql.pruning.summary import Summaries
 from foresum.synopses.bids import Inquiry
 from foresum.synopses.rollups.needs import Fit
-from foresum.synopses.shards.effort import decoding_cpu, effort_of, share_met
+from foresum.synopses.shards.effort import decoding_cpu, effort_of, share_met, testing_size
 from foresum.synopses.shards.rollups import access as sharded
 from foresum.synopses.shards.segments import serves, translate
 from foresum.synopses.shards.texts import long_texts
@@ -115,6 +115,16 @@ def choose(
     if _are_files_cheaper(inquiry, shards, chunks):
         return None, f"{len(chunks):,} files cost less than a call to every holder of shards"
     return _path(inquiry, shards, spans, chunks, named), limit
+
+
+def with_program(inquiry: Inquiry, path: ShardPath, program: bytes) -> ShardPath:
+    """Gives the path with the costs that only its program shows."""
+    known, read = Summaries(inquiry.table.layout, inquiry.synopsis.summaries), path.read
+    assert inquiry.synopsis.shards
+    tested = testing_size(inquiry.plan, program, inquiry.synopsis.shards, known)
+    size = read.size + int(read.rows * tested)
+    cpu = path.cpu + decoding_cpu(program, read.rows, known)
+    return path._replace(read=replace(read, program=program, size=size), cpu=cpu)
 
 
 def offer_of_totals(
@@ -210,9 +220,9 @@ def undercut(
     program = translate(inquiry.engine, inquiry.plan, inquiry.table.layout)
 
     def seconds(path: ShardPath) -> float:
-        cpu, count = path.cpu + decoding_cpu(program, path.read.rows), shards.sharding.count
+        path, count = with_program(inquiry, path, program), shards.sharding.count
         calls = min(len(shards.held), count) * WHOLE_CALL_CPU
-        return calls + count * max(cpu, path.read.size * BYTE_CPU)
+        return calls + count * max(path.cpu, path.read.size * BYTE_CPU)
 
     narrower = choose(inquiry, left, conditions)[0] if left else None
     added = seconds(wider) - (seconds(narrower) if narrower else 0.0)

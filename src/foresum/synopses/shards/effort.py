@@ -6,7 +6,7 @@ journal/design/jobs/predicting-cost.md says how the constants were fitted.
 
 import re
 from collections.abc import Collection, Sequence
-from math import prod, sqrt
+from math import inf, prod, sqrt
 from typing import NamedTuple
 
 import pyarrow.compute as pc
@@ -15,13 +15,16 @@ from foresum.fold import race_of
 from foresum.model import costs
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
-from foresum.model.sql.types import INTEGERS, is_moment
+from foresum.model.sql.types import FLOATS, INTEGERS, is_moment
 from foresum.model.synopses.shards import Design, Shards, Span
 from foresum.model.table import Column
+from foresum.scan.kernel.formulas import Formula
 from foresum.sql.expressions.expression import column
 from foresum.sql.pruning.summary import Summaries
+from foresum.synopses.shards.segments.forms import minute_of
 from foresum.synopses.shards.segments.machine import LEAF_ROWS
 from foresum.synopses.shards.segments.programs import program_of
+from foresum.synopses.shards.segments.tabulating import MOST_VALUES, is_by_minute
 
 LEAF_SKEW, ROW_SKEW = 0.55, 0.25
 """Filters favour common values. One that should meet 1/n of the leaves, or of the rows in a leaf,
@@ -94,9 +97,42 @@ def effort_of(
     return Effort(rows, size, cpu)
 
 
-def decoding_cpu(program: bytes, rows: float) -> float:
+def decoding_cpu(program: bytes, rows: float, summaries: Summaries) -> float:
     """Gives what so many rows cost besides, if the loop cannot run the whole of their plan."""
-    return 0.0 if not program or program_of(program).is_whole else rows * DECODED_CPU
+    if not program:
+        return 0.0
+    own = program_of(program)
+    formulas = *own.conditions, *own.keys, *own.values, *(each.argument for each in own.measures)
+    is_whole = own.is_whole and all(_has_tables(each, summaries) for each in formulas)
+    return 0.0 if is_whole else rows * DECODED_CPU
+
+
+def testing_size(plan: Plan, program: bytes, shards: Shards, summaries: Summaries) -> float:
+    """Gives the further bytes of each row for conditions that no leaf's bounds can settle."""
+    names = set[str]()
+    for each in program_of(program).conditions:
+        is_spread = len(each.columns) > 1 and each.kind != "Junction"
+        if is_spread or _has_remainder(each) or not _has_tables(each, summaries):
+            names.update(each.columns)
+    usual, whole = (_widths(shards.design, shards.sharding.key, x) for x in (TIME_SHARE, 1.0))
+    used = (usual.get(name, 1.0) * _share_used(plan, column("t", name).sql) for name in names)
+    return sum(whole.get(name, 1.0) for name in names) - sum(used)
+
+
+def _has_remainder(x: Formula) -> bool:
+    return (x.kind == "Divide" and x.details[1]) or any(map(_has_remainder, x.args))
+
+
+def _has_tables(x: Formula, summaries: Summaries) -> bool:
+    """The loop runs DuckDB's functions only from tables of all their results."""
+    if x.kind != "Lookup":
+        return all(_has_tables(each, summaries) for each in x.args)
+    if len(x.columns) > 1 or (kind := summaries.types.get("".join(x.columns), "")) in FLOATS:
+        return False
+    if kind in INTEGERS and len(summaries.table):
+        span = summaries.span(x.columns[0])
+        return not MOST_VALUES <= span.high.max() - span.low.min() < inf
+    return not minute_of(kind) or is_by_minute(x)
 
 
 def keeps_values(plan: Plan) -> bool:
@@ -124,7 +160,7 @@ def _share_used(plan: Plan, sql: str) -> float:
     return max((FILTERED_SHARE if each.filter else 1.0 for each in users), default=0.0)
 
 
-def _widths(design: Design, key: Column | None) -> dict[str, float]:
+def _widths(design: Design, key: Column | None, time_share: float = TIME_SHARE) -> dict[str, float]:
     """A design does not list the key or its most useful column. The key has most of their bytes."""
     known = dict(design.spare)
     rest = max(0.0, design.row_bytes - sum(known.values()))
@@ -132,7 +168,7 @@ def _widths(design: Design, key: Column | None) -> dict[str, float]:
         known[key.name], rest = KEY_SHARE * rest, (1 - KEY_SHARE) * rest
     usual = rest / max(1, len(design.columns) - len(known))
     return {
-        each.name: known.get(each.name, usual) * (TIME_SHARE if is_moment(each.type) else 1.0)
+        each.name: known.get(each.name, usual) * (time_share if is_moment(each.type) else 1.0)
         for each in design.columns
     }
 

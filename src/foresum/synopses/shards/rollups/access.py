@@ -99,7 +99,7 @@ def take(
     known = Summaries(inquiry.table.layout, inquiry.synopsis.summaries)
     rows, size, cpu = effort_of(plan, known, shards, spans, chunks & inquiry.wanted, named)
     cpu -= len(spans) * SEGMENT_CPU * (1 - len(totals.shards) / shards.sharding.count)
-    effort = Effort(rows, ROW_WORK * size, ROW_WORK * cpu + decoding_cpu(program, rows))
+    effort = Effort(rows, ROW_WORK * size, ROW_WORK * cpu + decoding_cpu(program, rows, known))
     return replace(totals, program=program), effort
 
 

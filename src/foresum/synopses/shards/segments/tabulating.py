@@ -101,7 +101,7 @@ def text_ranks(shelf: Shelf, column: Column) -> Int64s:
 
 def _tabulate(shelf: Shelf, column: Column, formula: Formula) -> Table:
     domain, step, most = shelf.domain(column), 1, MOST_VALUES
-    if minute_of(column.type) and domain.has_minutes and _is_by_minute(formula):
+    if minute_of(column.type) and domain.has_minutes and is_by_minute(formula):
         step, most = minute_of(column.type), MOST_MINUTES
     elif column.type in FLOATS or not domain.has_one_plane:
         raise Unsupported("a column whose values cannot be listed")
@@ -123,7 +123,7 @@ def _tabulate(shelf: Shelf, column: Column, formula: Formula) -> Table:
     return Table(base, step, result.by_row()[1:], result.codes != 0)
 
 
-def _is_by_minute(formula: Formula) -> bool:
+def is_by_minute(formula: Formula) -> bool:
     if formula.kind == "Lookup" and formula.details[-1] > 1:
         return True
-    return formula.kind != "Column" and all(map(_is_by_minute, formula.args))
+    return formula.kind != "Column" and all(map(is_by_minute, formula.args))

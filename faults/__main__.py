@@ -7,11 +7,13 @@ import statistics
 import sys
 import time
 import warnings
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import TypeVar
 
 import click
 
+import foresum
 from faults import (
     answers,
     bills,
@@ -46,6 +48,7 @@ from faults.settings import CELLS, EXCHANGE, HELD, SHARDS, WAVES, no_lookup, tun
 from faults.statements import Definer
 from faults.verdicts import judge
 
+R = TypeVar("R", bound=commits.Rounds)
 PLANTS = ["double_count", "stale_read", "early_ack", "late_write", "departed_rows", "blind"]
 PLANTS += ["early_deletion", "dropped_rows", "split_keys", "undead_rows"]
 CLASSES = ["slow", "slow", "cheap", "cheap", "cheap"]
@@ -283,23 +286,11 @@ def at_each_step(
     data: Path, out: Path, only: tuple[str, ...], rounds: int, plant: str | None, seed: int
 ) -> None:
     """Strike transactions and COPY at each step of a commit, and check what clients were told."""
-    sandboxed = sandbox.enter()
-    kinds = _possible_blows(sandboxed, only or list(commits.BLOWS))
-    settings = f"{commits.SETTINGS}outputs = ['{out}/copies', 's3://{commits.BUCKET}']"
-    with commits.relayed_s3(out, sandboxed) as (store, relay):
-        environment = relay.environment | _planting(plant)
-        environment["FORESUM_WAYPOINTS"] = str(out / "waypoints")
-        cluster = Cluster(
-            out, 3, 2 * ["fast"], sandboxed=sandboxed, settings=settings, environment=environment
-        )
-        record = Record(out)
-        record.begin()
-        played = commits.Rounds(cluster, record, store, relay, seed)
+    outputs = f"outputs = ['{out}/copies', 's3://{commits.BUCKET}']"
+    with _rounds(commits.Rounds, out, only, outputs, plant, seed) as (played, db, kinds):
         played.is_planted = bool(plant)
-        with cluster.running(record), cluster.access.connect() as db:
-            for kind in kinds * rounds:
-                played.play(db, kind)
-            played.judge(db)
+        for kind in kinds * rounds:
+            played.play(db, kind)
     judge(out, data)
 
 
@@ -314,24 +305,12 @@ def racing_edits(
     data: Path, out: Path, only: tuple[str, ...], s3: bool, plant: str | None, seed: int
 ) -> None:
     """Race INSERTs and DELETEs, strike each step of their commits, and count their rows."""
-    sandboxed = sandbox.enter()
-    kinds = _possible_blows(sandboxed, only or list(commits.BLOWS))
     place = f"s3://{commits.BUCKET}" if s3 else f"{out}/copies"
-    settings = f"{commits.SETTINGS}{edits.SETTINGS}outputs = ['{place}']"
-    with commits.relayed_s3(out, sandboxed) as (store, relay):
-        environment = relay.environment | _planting(plant)
-        environment["FORESUM_WAYPOINTS"] = str(out / "waypoints")
-        cluster = Cluster(
-            out, 3, 2 * ["fast"], sandboxed=sandboxed, settings=settings, environment=environment
-        )
-        record = Record(out)
-        record.begin()
-        played = edits.Rounds(cluster, record, store, relay, seed)
-        with cluster.running(record), cluster.access.connect() as db:
-            played.begin(db)
-            for kind in kinds:
-                played.play(db, kind)
-            played.judge(db)
+    settings = f"{edits.SETTINGS}outputs = ['{place}']"
+    with _rounds(edits.Rounds, out, only, settings, plant, seed) as (played, db, kinds):
+        played.begin(db)
+        for kind in kinds:
+            played.play(db, kind)
     judge(out, data)
 
 
@@ -455,6 +434,28 @@ def slow_coordinator(
 def check_again(out: Path, data: Path) -> None:
     """Check the record that an earlier command left in OUT."""
     judge(out, data)
+
+
+@contextlib.contextmanager
+def _rounds(
+    of: type[R], out: Path, only: Sequence[str], settings: str, plant: str | None, seed: int
+) -> Iterator[tuple[R, foresum.Connection, list[str]]]:
+    """On a cluster with S3 and waypoints, with the faults to play. They are judged on leaving."""
+    sandboxed = sandbox.enter()
+    kinds = _possible_blows(sandboxed, only or list(commits.BLOWS))
+    settings = commits.SETTINGS + settings
+    with commits.relayed_s3(out, sandboxed) as (store, relay):
+        environment = relay.environment | _planting(plant)
+        environment["FORESUM_WAYPOINTS"] = str(out / "waypoints")
+        cluster = Cluster(
+            out, 3, 2 * ["fast"], sandboxed=sandboxed, settings=settings, environment=environment
+        )
+        record = Record(out)
+        record.begin()
+        played = of(cluster, record, store, relay, seed)
+        with cluster.running(record), cluster.access.connect() as db:
+            yield played, db, kinds
+            played.judge(db)
 
 
 def _possible_blows(sandboxed: bool, wanted: Sequence[str]) -> list[str]:

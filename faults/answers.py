@@ -44,10 +44,7 @@ def _by_python(access: Access, name: str, sql: str) -> int:
 
 
 def _by_postgres(access: Access, name: str, sql: str) -> int:
-    tls = {"sslmode": "verify-full", "sslrootcert": access.ca} if access.ca else {}
-    options: dict[str, Any] = {"user": "local", "password": access.token, **tls}
-    url = f"postgresql://{access.url.partition('://')[2].partition(',')[0]}/foresum"
-    with closing(psycopg.connect(url, autocommit=True, **options)) as pg:
+    with closing(access.postgres()) as pg:
         return int(pg.execute(sql.encode()).fetchall()[0][0])
 
 

@@ -10,6 +10,7 @@ import threading
 from dataclasses import dataclass
 from functools import partial
 from itertools import count
+from random import Random
 from typing import Any, Literal
 
 from pyarrow import fs
@@ -53,6 +54,11 @@ class Edit(Write):
         return _read(db, f"SELECT n, k FROM {self.table} WHERE tag = '{self.name}'")
 
 
+def drawn(name: str, table: str, kind: str, step: str, dice: Random) -> Edit:
+    is_python = kind != SWAP and dice.random() < 0.5
+    return Edit(name, kind, step, "Python" if is_python else "Postgres", None, table=table)
+
+
 class Rounds(commits.Rounds):
     def begin(self, db: foresum.Connection) -> None:
         for table, using in (LOOKUP, ""), (FILES, "USING iceberg"):
@@ -68,13 +74,9 @@ class Rounds(commits.Rounds):
 
     def _aimed(self, db: foresum.Connection) -> list[Write]:
         places = [(table, kind, step) for table in STEPS for kind in KINDS for step in STEPS[table]]
-        edits = [self._edit(f"aimed_{next(self._numbers)}", *place) for place in places]
+        edits = [drawn(f"aimed_{next(self._numbers)}", *place, self._dice) for place in places]
         self._fill(edits)
         return [*edits]
-
-    def _edit(self, name: str, table: str, kind: str, step: str) -> Edit:
-        is_python = kind != SWAP and self._dice.random() < 0.5
-        return Edit(name, kind, step, "Python" if is_python else "Postgres", None, table=table)
 
     def _fill(self, edits: list[Edit]) -> None:
         """With the rows that are to be deleted. Some share a file, and some have their own."""
@@ -91,11 +93,12 @@ class Rounds(commits.Rounds):
                     self._writes[edit] = kind
                     edit.start(self.cluster.access, False).join(2 * PATIENCE)
 
-        def drawn(table: str) -> Edit:
-            return self._edit(f"racer_{next(self._racers)}", table, self._dice.choice(KINDS), "")
+        def racer(table: str) -> Edit:
+            name = f"racer_{next(self._racers)}"
+            return drawn(name, table, self._dice.choice(KINDS), "", self._dice)
 
         over = threading.Event()
-        lines = [[drawn(table) for _ in range(12)] for table in STEPS for _ in range(RACERS)]
+        lines = [[racer(table) for _ in range(12)] for table in STEPS for _ in range(RACERS)]
         self._fill([edit for line in lines for edit in line])
         threads = [threading.Thread(target=race, args=[line], daemon=True) for line in lines]
         for thread in threads:

@@ -5,7 +5,9 @@
     python -m faults.hosts load KIT OUT            # on a client that is left alone
     python -m faults check OUT --data OUT/logs
 
-Each worker writes its own copies of the tables' files, so the hosts need share no folder.
+Each worker writes its own copies of the tables' files, so the hosts need share no folder. Iceberg
+tables need one that all workers see. To cut that folder's power, name one host for all the workers,
+and give each of its nodes `--nth`.
 """
 
 import os
@@ -21,7 +23,7 @@ import click
 import msgspec
 
 import foresum
-from faults import bills, builds, settings
+from faults import acknowledged, bills, builds, settings
 from faults.beside import PATIENCE, beside
 from faults.cluster import FORESUM, TABLES, wait_until
 from faults.copies import Copier
@@ -43,6 +45,7 @@ FOLDER = click.Path(file_okay=False, resolve_path=True, path_type=Path)
 class Kit(msgspec.Struct):
     hosts: list[str]
     outputs: str | None
+    tables: str | None
 
     @property
     def workers(self) -> list[str]:
@@ -63,30 +66,38 @@ def main() -> None:
 @click.argument("kit", type=FOLDER)
 @click.argument("hosts", nargs=-1, required=True)
 @click.option("--outputs", help="A folder that all hosts share. With one, the load has COPY TO.")
-def make_kit(kit: Path, hosts: tuple[str, ...], outputs: str | None) -> None:
+@click.option("--tables", help="A folder that just the workers share, for Iceberg tables.")
+def make_kit(kit: Path, hosts: tuple[str, ...], outputs: str | None, tables: str | None) -> None:
     """The first three HOSTS are coordinators. Cells need six workers."""
-    command(*FORESUM, "certificates", kit / "secrets", *hosts)
+    command(*FORESUM, "certificates", kit / "secrets", *dict.fromkeys(hosts))
     members = (f'{{ name = "c{n}", host = "{hosts[n]}" }}' for n in range(COORDINATORS))
     lines = [f"coordinators = [{', '.join(members)}]", "planners = 1", "limits.lookup_mb = 12"]
-    lines += [f"outputs = ['{outputs}']"] if outputs else []
+    lines += [f"outputs = {[each for each in (tables, outputs) if each]}"]
+    lines += ["limits.kept_files_hours = 0.003", "limits.kept_jobs = 100000"]
     tuning = settings.SHARDS + settings.WAVES + settings.CELLS + settings.EXCHANGE + settings.HELD
     (kit / "foresum.toml").write_text("\n".join([*lines, settings.tuned(tuning)]))
-    (kit / "kit.json").write_bytes(msgspec.json.encode(Kit(list(hosts), outputs)))
+    (kit / "kit.json").write_bytes(msgspec.json.encode(Kit(list(hosts), outputs, tables)))
 
 
 @main.command()
 @click.argument("kit", type=FOLDER)
 @click.argument("folder", type=FOLDER)
 @click.argument("host")
-def node(kit: Path, folder: Path, host: str) -> None:
+@click.option("--nth", default=0, help="Which of its workers, if the kit names HOST several times.")
+def node(kit: Path, folder: Path, host: str, nth: int) -> None:
     """Be HOST's coordinator or worker, with all its state in FOLDER."""
     pool = Kit.read(kit)
     subprocess.run([sys.executable, "-c", COMPILE], check=True)
     if host in pool.workers:
-        number, data = pool.workers.index(host), folder / "data"
+        number = [n for n, each in enumerate(pool.workers) if each == host][nth]
+        data = folder / "data"
         if not data.exists():
             _write_share(data, number, len(pool.workers))
         words = ["worker", "--name", f"w{number}", "--listen", f"{host}:0", "--data", str(data)]
+        words += ["--host", f"w{number}"]
+        if not os.fork():
+            acknowledged.drop_files(data, number)
+            os._exit(0)
     else:
         words = ["coordinator", "--name", f"c{pool.hosts.index(host)}"]
     words += ["--config", str(kit / "foresum.toml"), "--folder", str(folder / "state")]
@@ -122,6 +133,7 @@ def load(kit: Path, out: Path, seconds: float, jobs: int, seed: int) -> None:
     if pool.outputs:
         copier = Copier(access, record, data, tables, Path(pool.outputs), seed)
         clients["the copier"] = copier.keep_copying
+    clients |= acknowledged.clients(access, record, len(pool.workers), bool(pool.tables), seed)
     queries = chosen_queries(others=True, joins=True)
     with other_clients(access, record, data, tables, seed, queries), traffic.running(jobs):
         with beside(record, clients):
@@ -153,6 +165,9 @@ def _write_share(data: Path, worker: int, workers: int) -> None:
         _write_log(draft / builds.COPIED, first)
         _write_log(draft / "logs", first + list(range((worker + 1) % workers, LOG.chunks, workers)))
         bills.write(draft / "logs", draft / bills.TABLE)
+        acknowledged.write_file(
+            draft / acknowledged.ANNOUNCED / f"first{worker}.parquet", worker, 0
+        )
         for path in (*draft.rglob("*"), draft):
             _sync(path)
         draft.rename(data)

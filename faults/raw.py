@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
 
+import psycopg
 import urllib3
 
 import foresum
@@ -31,6 +32,13 @@ class Access:
 
     def connect(self, user: str | None = None) -> foresum.Connection:
         return foresum.connect(self.url, user, token=self.token, ca=self.ca)
+
+    def postgres(self) -> psycopg.Connection[Any]:
+        """To the first coordinator. Keepalives notice a host that has lost its power."""
+        tls = {"sslmode": "verify-full", "sslrootcert": self.ca} if self.ca else {}
+        options: dict[str, Any] = {"user": "local", "password": self.token, **tls}
+        url = f"postgresql://{self.url.partition('://')[2].partition(',')[0]}/foresum"
+        return psycopg.connect(url, autocommit=True, keepalives_idle=5, **options)
 
     def coordinators(self) -> list["Coordinator"]:
         scheme, hosts = self.url.split("://")

@@ -120,11 +120,9 @@ class Write:
         return f"CREATE OR REPLACE {what} {self.name} AS {QUERY}"
 
     def _by_postgres(self, access: Access) -> None:
-        tls = {"sslmode": "verify-full", "sslrootcert": access.ca} if access.ca else {}
-        options: dict[str, Any] = {"user": "local", "password": access.token, **tls}
-        url, may_commit = f"postgresql://{access.url.partition('://')[2]}/foresum", False
+        may_commit = False
         try:
-            with closing(psycopg.connect(url, autocommit=True, **options)) as pg:
+            with closing(access.postgres()) as pg:
                 self.cancel = partial(pg.cancel_safe, timeout=5)
                 self.hang_up = partial(_shut, pg)
                 if self.kind == "a transaction":

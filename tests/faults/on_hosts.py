@@ -19,8 +19,9 @@ HOSTS = [sys.executable, "-m", "faults.hosts"]
 def main(folder):
     assert sandbox.enter(), "this needs root, iproute2 and nftables"
     kit, out, outputs = folder / "kit", folder / "out", folder / "outputs"
+    tables = folder / "tables"
     addresses = [sandbox.address(number) for number in range(hosts.COORDINATORS + 3)]
-    sandbox.command(*HOSTS, "kit", kit, *addresses, "--outputs", outputs)
+    sandbox.command(*HOSTS, "kit", kit, *addresses, "--outputs", outputs, "--tables", tables)
     nodes = []
     for number, address in enumerate(addresses):
         (disk := folder / (name := f"h{number}")).mkdir()

@@ -19,3 +19,7 @@ def test_no_promise_breaks_as_every_host_is_killed(tmp_path):
     assert (verdict["broken"], code) == ({}, 0)
     assert verdict["met"]["the repair of every table by Python"]
     assert verdict["met"]["a recount of an estimate by Python"]
+    assert verdict["met"]["a brief answer by HTTP"]
+    assert verdict["met"]["a file of 100 rows by an announcer"]
+    for table in "small", "large":
+        assert any(f" of {table}: done" in what for what in verdict["met"])

@@ -23,6 +23,8 @@ class AnnouncedFollower(Follower):
     def _begin(self) -> None:
         self.checked, self._gap = inf, INVENTORY_SECONDS
         self._readers, self._reading = Background(), set[str]()
+        self._agreed: object = None
+        """The last version and listings that were found to have just the same originals."""
 
     def stop(self) -> None:
         super().stop()
@@ -68,9 +70,14 @@ class AnnouncedFollower(Follower):
                 await refresher.places(entry),
             )
             found = await inventory.take(self._looker.workers, entry.source, table, due)
-            self._read(table, await asyncio.to_thread(inventory.unnamed, table, found.files))
+            if (facts := (entry.table, entry.places, found.files)) == self._agreed:
+                return found
+            self._read(
+                table, others := await asyncio.to_thread(inventory.unnamed, table, found.files)
+            )
             after, now = await asyncio.to_thread(inventory.corrected, table, places, found.files)
             if after is table and now == places:
+                self._agreed = None if others else facts
                 return found
             if entry.is_announced and (new := await refresher.amend(entry, after, now)):
                 self.learn(new)

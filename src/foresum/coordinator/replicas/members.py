@@ -20,6 +20,9 @@ class Member:
     worker: Worker
     joined: float = field(default_factory=time.monotonic)
     stock: list[Replica] | None = None
+    ids: frozenset[str] = frozenset()
+    rotten: tuple[str, ...] = ()
+    """Of its stock: the replicas that are not removed, and those that are damaged."""
     stocked: float = -inf
     rests_until: float = -inf
     """Its disk is taken to be full until then."""
@@ -37,6 +40,13 @@ class Member:
     """By lineage, the id of the first chunk to come after its drain began."""
     only_new_since: float = inf
     """Since when its drain has waited for nothing but such files, and those that no table takes."""
+
+    def take_stock(self, stock: list[Replica] | None) -> None:
+        """One that is as before stays the same object, which each round compares for nothing."""
+        if stock != self.stock:
+            self.stock, own = stock, stock or ()
+            self.ids = frozenset(replica.id for replica in own if not replica.is_removed)
+            self.rotten = tuple(replica.id for replica in own if replica.is_rotten)
 
     def queued_from(self, sources: tuple[str, ...]) -> list[int]:
         """The sizes of those. Sources that are stuck take no room from others."""

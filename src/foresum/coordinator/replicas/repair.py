@@ -12,8 +12,8 @@ import asyncio
 import logging
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Iterable
-from contextlib import asynccontextmanager, suppress
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable
+from contextlib import aclosing, asynccontextmanager, suppress
 from functools import partial
 from itertools import islice
 from math import inf
@@ -79,6 +79,8 @@ NEW_FILES_SECONDS = 60.0
 STOCK_SECONDS, REST_SECONDS = 60.0, 10.0
 """Every worker is asked for its replicas so often. A full disk, or a pair of workers that has
 failed a copy, is not tried again for so long."""
+ROUTINE_STOCKS = 64
+"""A round asks so many of the workers whose turn it merely is. All at once would stall the loop."""
 PUT_OFF_SECONDS = 20.0
 """A commit would spoil a survey that is under way, and waits so long for it."""
 GATHER_SECONDS_EACH = 3e-3
@@ -88,7 +90,7 @@ WRITERS_SECONDS = 2.0
 """But no longer, if a writer may be waiting."""
 QUEUED_BYTES, QUEUED_FILES = 256 << 20, 64
 """A worker is given no more to copy while it has so much still to receive."""
-MOST_NAMED = 20
+MOST_NAMED, NEEDS_A_TURN = 20, 256
 OPERATOR = Caller("", manages_cluster=True, manages_all_jobs=True)
 log = logging.getLogger(__name__)
 
@@ -250,8 +252,7 @@ class FileRepair:
                 short, extra = short + found.short, extra or [(*e, places) for e in found.extra]
                 if found.short and await self._awaits_samples(entry):
                     later.update(file.chunk.piece for file in found.short if file.may_wait(pool))
-                needs = (self._need(file) for file in found.short)
-                is_copying = not is_idle or any(plan(needs, pool.sites))
+                is_copying = not is_idle or await self._can_copy(found.short, pool)
                 is_recorded &= await self._record(entry, found, pool, is_copying)
             except NotFound:
                 pass  # it has just been dropped, or is damaged
@@ -312,6 +313,9 @@ class FileRepair:
             for name, member in self._members.items()
             if member.stocked < now - STOCK_SECONDS and member.worker.is_answering
         }
+        routine = [name for name in due if due[name].stocked > -inf]
+        for name in sorted(routine, key=lambda name: due[name].stocked)[ROUTINE_STOCKS:]:
+            del due[name]
         for member in due.values():
             member.stocked = now
         asks = {
@@ -322,7 +326,7 @@ class FileRepair:
         for name, member in due.items():
             if (stock := lists.get(name)) is None:
                 member.stocked -= STOCK_SECONDS - REST_SECONDS
-            member.stock = stock
+            member.take_stock(stock)
         members, rotted = self._members.items(), defaultdict[str, set[str]](set)
         is_draining = any(member.is_leaving for _, member in members)
         sites = {
@@ -331,16 +335,12 @@ class FileRepair:
             for is_able in [m.stock is not None and m.rests_until < now]
             if m.is_leaving or not is_draining or (m.stock is not None and m.worker.is_answering)
         }
-        for id, name in ((r.id, n) for n, m in members for r in m.stock or () if r.is_rotten):
+        for id, name in ((id, name) for name, member in members for id in member.rotten):
             rotted[id].add(name)
         spoilt = defaultdict[str, set[str]](set)
         for id, name in self._surplus.spoilt:
             spoilt[id].add(name)
-        stocks = {
-            name: {replica.id for replica in member.stock if not replica.is_removed}
-            for name, member in members
-            if member.stock is not None
-        }
+        stocks = {name: member.ids for name, member in members if member.stock is not None}
         speeds = {name: speed(m.worker) for name, m in members if not m.is_leaving}
         return Pool(sites, stocks, rotted, speeds, spoilt)
 
@@ -417,6 +417,21 @@ class FileRepair:
         admits = partial(self._admits, file)
         return Need(chunk.piece, chunk.size, sound, most, shunned, admits, file.group)
 
+    async def _needs(
+        self, files: list[Short], suspects: Iterable[str] = ()
+    ) -> AsyncGenerator[list[Need], None]:
+        """A few at a time, as a large table's thousands would hold up the loop."""
+        for start in range(0, len(files), NEEDS_A_TURN):
+            await asyncio.sleep(0)
+            yield [self._need(file, suspects) for file in files[start : start + NEEDS_A_TURN]]
+
+    async def _can_copy(self, files: list[Short], pool: Pool) -> bool:
+        async with aclosing(self._needs(files)) as turns:
+            async for needs in turns:
+                if any(plan(needs, pool.sites)):
+                    return True
+        return False
+
     async def _begin_copies(self, short: list[Short], pool: Pool) -> None:
         """Whichever end fails a copy, the worker at fault is the one that fails the most."""
         now, members, files = time.monotonic(), self._members, {f.chunk.piece: f for f in short}
@@ -425,14 +440,15 @@ class FileRepair:
         queued = {id for member in members.values() for id in member.queued}
         worst = max((member.strikes for member in members.values()), default=0)
         suspects = [name for name, member in members.items() if member.strikes == worst > 0]
-        needs = [
-            self._need(file, suspects)
+        due = [
+            file
             for id, file in files.items()
             if self._short_since[id] < now - GRACE_SECONDS
             or file.is_awaited
             or not leaving.isdisjoint(file.sound)
             if id not in queued
         ]
+        needs = [need async for some in self._needs(due, suspects) for need in some]
         needs.sort(
             key=lambda need: (set(need.holders) <= {*suspects}, not leaving & {*need.holders})
         )

@@ -9,7 +9,11 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
-from typing import NamedTuple, TypeVar
+from dataclasses import dataclass
+from functools import cached_property
+from typing import TypeVar
+
+from msgspec.structs import replace
 
 from foresum.coordinator.pool.workers import Worker, Workers
 from foresum.model.errors import Error
@@ -28,8 +32,9 @@ STOCKS_A_SECOND = 200
 _asking = Background()
 
 
-class Holdings(NamedTuple):
-    """What the workers should hold for some synopses."""
+@dataclass(frozen=True)
+class Holdings:
+    """What the workers should hold for some synopses. Its sets are shared: never change them."""
 
     packs: list[Pack]
     generations: Sequence[Shards] = ()
@@ -39,11 +44,40 @@ class Holdings(NamedTuple):
         generations = [shards for part in parts for shards in part.generations]
         return Holdings([pack for part in parts for pack in part.packs], generations)
 
+    @cached_property
     def segments(self) -> set[str]:
         return set[str]().union(*(shards.segments for shards in self.generations))
 
+    @cached_property
+    def pack_ids(self) -> set[str]:
+        return {pack.id for pack in self.packs}
+
+    @cached_property
+    def saved(self) -> dict[str, set[str]]:
+        """By worker, the packs that it is to have on disk."""
+        saved = defaultdict[str, set[str]](set)
+        for pack in self.packs:
+            saved[pack.holders[0]].add(pack.id)
+        return dict(saved)
+
+    @cached_property
+    def held(self) -> dict[str, dict[str, Pack]]:
+        """By worker and id, all the packs that it is to have."""
+        held = defaultdict[str, dict[str, Pack]](dict)
+        for pack in self.packs:
+            for name in pack.holders:
+                held[name][pack.id] = pack
+        return dict(held)
+
     def ids(self) -> set[str]:
-        return self.segments().union(pack.id for pack in self.packs)
+        return self.segments | self.pack_ids
+
+    def unstored(self, stocks: Mapping[str, calls.Stock]) -> set[str]:
+        """Gives the packs that are not on their first holder's disk."""
+        saved = self.saved.items()
+        return set[str]().union(
+            *(ids - stocks[n].on_disk if n in stocks else ids for n, ids in saved)
+        )
 
     def nowhere(self, stocks: Mapping[str, calls.Stock]) -> set[str]:
         """Gives the pieces of which no worker has any copy."""
@@ -51,8 +85,8 @@ class Holdings(NamedTuple):
 
     def lost(self, stocks: Mapping[str, calls.Stock]) -> set[str]:
         """Gives the packs that are not on their first holder's disk, and segments on no disk."""
-        segments = self.segments().difference(*(stock.on_disk for stock in stocks.values()))
-        return unstored(stocks, self.packs) | segments
+        segments = self.segments.difference(*(stock.on_disk for stock in stocks.values()))
+        return self.unstored(stocks) | segments
 
     async def find_lost(self, workers: Workers) -> set[str]:
         """As `lost`, but it first asks the holders of whatever seems to be."""
@@ -72,7 +106,10 @@ async def follow_stock(workers: Workers, worker: Worker) -> None:
     with suppress(Error):
         while True:
             known = worker.stock.version if worker.stock else None
-            worker.stock = await worker.link.call(calls.TakeStock(known), calls.Stock, WHILE_ALIVE)
+            stock = await worker.link.call(calls.TakeStock(known), calls.Stock, WHILE_ALIVE)
+            if worker.stock and stock.on_disk == worker.stock.on_disk:  # see `Rounds._news`
+                stock = replace(stock, on_disk=worker.stock.on_disk)
+            worker.stock = stock
             await asyncio.sleep(len(workers.live) / STOCKS_A_SECOND)
 
 
@@ -96,22 +133,14 @@ def mismatches(
 
     A wanted segment is spared on every disk, as repair drops its surplus copies.
     """
-    packs, segments = wanted.packs, wanted.segments()
-    scarce = unstored(stocks, packs)
-    ids, saved = {pack.id for pack in packs}, defaultdict(set)
-    for pack in packs:
-        saved[pack.holders[0]].add(pack.id)
-    removals = {}
+    scarce, removals, cold = wanted.unstored(stocks), {}, list[tuple[str, Pack]]()
     for name, stock in stocks.items():
-        strays = stock.on_disk - saved[name] - scarce - segments
-        if unwanted := ((stock.met - ids) | strays) - stock.fresh:
+        strays = stock.on_disk - wanted.segments - wanted.saved.get(name, set()) - scarce
+        if unwanted := ((stock.met - wanted.pack_ids) | strays) - stock.fresh:
             removals[name] = calls.Remove(unwanted, stock.version)
-    cold = [
-        (name, pack)
-        for pack in packs
-        for name in pack.holders
-        if (held := stocks.get(name)) and pack.id not in held.met and pack.id not in held.tried
-    ]
+        held = wanted.held.get(name, {})
+        if lacking := set(held) - stock.met - stock.tried:
+            cold += [(name, pack) for id, pack in held.items() if id in lacking]
     return removals, cold
 
 
@@ -128,11 +157,7 @@ async def stocks_for(workers: Workers, packs: list[Pack]) -> dict[str, calls.Sto
 
 
 def unstored(stocks: Mapping[str, calls.Stock], packs: list[Pack]) -> set[str]:
-    return {
-        pack.id
-        for pack in packs
-        if pack.holders[0] not in stocks or pack.id not in stocks[pack.holders[0]].on_disk
-    }
+    return Holdings(packs).unstored(stocks)
 
 
 async def warm(workers: Workers, holdings: Iterable[tuple[str, Pack]]) -> None:

@@ -88,6 +88,8 @@ class PackRepair(Rounds):
             self._levelled[entry.lineage] = members if made == len(due) else None
         if not due and all(self._is_gone(name, upkeep.GRACE_SECONDS) for name in absent):
             self._settled[entry.lineage] = facts
+            if not missing:
+                self._proved[entry.lineage] = facts
         return {name for move in moves for name in move.old.holders}
 
     def _newly_lost(self, packs: list[Pack], stocked: Collection[str]) -> set[tuple[str, str]]:

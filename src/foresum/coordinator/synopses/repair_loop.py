@@ -35,6 +35,8 @@ from foresum.system import wait_for
 
 ROUND_SECONDS, LOOK_SECONDS = 0.5, 30.0
 """A table is looked at whenever it or the pool has changed, and otherwise once in so long."""
+PROOF_SECONDS = 600.0
+"""But all its moves are not worked out again from the very same facts for so long."""
 GONE_SECONDS, START_SECONDS = 3.0, 15.0
 """A worker may be restarting for so long, and a coordinator waits so long for all to find it."""
 TRIES = 8
@@ -44,8 +46,8 @@ log = logging.getLogger(__name__)
 class Facts(NamedTuple):
     synopsis: str | None
     sites: dict[str, Site]
-    disks: dict[str, int]
-    """The number of packs and segments on each worker's disk."""
+    disks: dict[str, set[str]]
+    """The packs and segments on each worker's disk."""
     copies: int | None
 
 
@@ -59,6 +61,8 @@ class Rounds(ABC):
         """Each event is set once its worker may go."""
         self._settled: TTLCache[str, Facts] = TTLCache(1 << 16, LOOK_SECONDS, time.monotonic)
         """By lineage, the facts from which it followed that there was nothing to do."""
+        self._proved: TTLCache[str, Facts] = TTLCache(1 << 16, PROOF_SECONDS, time.monotonic)
+        """The same, if that took no shortcut and rests on nothing else."""
         self._full: TTLCache[str, None] = TTLCache(1 << 16, LOOK_SECONDS, time.monotonic)
         self._began, self._wake = time.monotonic(), asyncio.Event()
 
@@ -123,12 +127,13 @@ class Rounds(ABC):
         return self._awaited(absent, is_outage * upkeep.GRACE_SECONDS)
 
     def _news(self, entry: Entry) -> Facts | None:
-        """Gives None if the table need not be looked at."""
+        """Gives None if the table need not be looked at. Unchanged disks are the same objects."""
         if not entry.wants_synopses:
             return None
-        disks = {name: len(stock.on_disk) for name, stock in known_stocks(self._workers).items()}
+        disks = {name: stock.on_disk for name, stock in known_stocks(self._workers).items()}
         facts = Facts(entry.synopsis, self._sites(), disks, entry.copies)
-        return facts if disks and facts != self._settled.get(entry.lineage) else None
+        known = self._settled.get(entry.lineage), self._proved.get(entry.lineage)
+        return facts if disks and facts not in known else None
 
     async def _amend(
         self, due: Entry, change: Callable[[Synopsis], Synopsis], is_lacking: bool = False

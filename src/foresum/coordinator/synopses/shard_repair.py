@@ -67,7 +67,7 @@ class ShardRepair(Rounds):
             is_settled &= is_tidy and not (due or awaited)
             busy.update(*(move.givers for move in moves))
         if is_settled:
-            self._settled[entry.lineage] = facts
+            self._settled[entry.lineage] = self._proved[entry.lineage] = facts
         return busy
 
     async def _move(self, entry: Entry, shards: Shards, moves: list[Move]) -> None:

@@ -300,16 +300,19 @@ class Upkeep:
     async def sweep(self, pinned: Callable[[], Awaitable[set[str]]]) -> None:
         entries: list[Entry] = []
         contents: dict[str, _Contents] = {}
+        together = Holdings([])
 
         async def wanted() -> Holdings:
-            nonlocal entries, contents
+            nonlocal entries, contents, together
             entries = await self._entries.all()  # first: a job pins only what a table has named
             for entry in entries:
                 if entry.synopsis not in contents:  # if it is lost, the next sweep does without it
                     await self._entries.synopsis_of(entry)
             blobs = {entry.synopsis for entry in entries if entry.synopsis} | await pinned()
-            contents = {blob: contents.get(blob) or await self._contents(blob) for blob in blobs}
-            return Holdings.of([each.holdings for each in contents.values()])
+            if blobs != contents.keys():
+                contents = {b: contents.get(b) or await self._contents(b) for b in blobs}
+                together = Holdings.of([each.holdings for each in contents.values()])
+            return together
 
         following, follow = Background(), partial(follow_stock, self._workers)
         self._workers.on_join.append(lambda worker: following.start(follow(worker)))

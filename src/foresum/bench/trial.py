@@ -58,7 +58,7 @@ def run_trial(db: Any, sql: str, due: float, patience: Any = None, **options: ob
             with suppress(foresum.Error):
                 job.cancel()
     if ready is not None:
-        trial.scanned_at_ready = len(ready.chunks.scanned)
+        trial.scanned_at_ready = ready.manifest.counts()["scanned"]  # paths take another call
         if not ready.exact:
             values, low, high = (
                 t.filter(ready.headline) for t in (ready.values, ready.low, ready.high)

@@ -126,4 +126,4 @@ class Accumulator:
 
 
 def _bytes_in(runs: list[Run]) -> int:
-    return sum(int(run.state.nbytes) for run in runs)
+    return sum(run.state.get_total_buffer_size() for run in runs)

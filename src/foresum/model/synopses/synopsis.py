@@ -7,7 +7,7 @@ layer d holds just the rows that depth d adds, so a read at depth d covers layer
 
 from collections.abc import Callable, Sequence
 from functools import cached_property, reduce
-from typing import Literal, TypeAlias
+from typing import Literal, NamedTuple, TypeAlias
 
 import pyarrow as pa
 from cachetools import LRUCache
@@ -71,6 +71,13 @@ class Pack(Struct, frozen=True, array_like=True):
 def _spans_in(packs: list[Pack]) -> int:
     """A pack takes as much memory as about so many."""
     return sum(20 + len(pack.spans) for pack in packs) + 20
+
+
+class Total(NamedTuple):
+    """Of the packs of one part."""
+
+    rows: int
+    chunks: ChunkSet
 
 
 class Synopsis(Struct, frozen=True, dict=True, weakref=True):
@@ -138,6 +145,14 @@ class Synopsis(Struct, frozen=True, dict=True, weakref=True):
         for pack in self.packs:
             parts.setdefault(pack.part, []).append(pack)
         return parts
+
+    @cached_property
+    def totals(self) -> dict[str, Total]:
+        """By view. A large table has thousands of packs, and each job weighs all its rollups."""
+        return {
+            name: Total(sum(p.rows for p in packs), ChunkSet().union(*(p.chunks for p in packs)))
+            for name, packs in zip(self.views, map(self.packs_of, self.views), strict=True)
+        }
 
     @property
     def has_rollups(self) -> bool:

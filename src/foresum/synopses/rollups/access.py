@@ -13,7 +13,7 @@ from foresum.model.codec import ChunkSet, encode
 from foresum.model.costs import ROLLUP_ROW_CPU
 from foresum.model.messages.tasks import RollupRead
 from foresum.model.synopses.rollup import BLOCK_WIDTHS, UNITS, WHOLE, Demand, Derivation, Rollup
-from foresum.model.synopses.synopsis import Pack, Synopsis
+from foresum.model.synopses.synopsis import Pack, Synopsis, Total
 from foresum.model.table import Table
 from foresum.model.units import chunk_set, places_of
 from foresum.sql.pruning.summary import Summaries
@@ -37,12 +37,12 @@ def bid(inquiry: Inquiry) -> Bid:
     }
     offers, left, fit = [], wanted, Fit(needs, found, len(table.ids))
     limit = f"no rollup has its measures by {', '.join(sorted(needs.keys)) or 'chunk'}"
-    for rollup, packs in smallest_first(synopsis):
+    for rollup, packs, total in smallest_first(synopsis):
         if left and (derivations := needs.derivations(plan, rollup)) is not None:
             numbers = fit.numbers(rollup.bucketed, rollup.width)
             chunks = left - chunk_set(table.ids[numbers < 0])
-            chunks &= ChunkSet().union(*(pack.chunks for pack in packs))
-            cost = ROLLUP_ROW_CPU * sum(pack.rows for pack in packs) / len(table.chunks)
+            chunks &= total.chunks
+            cost = ROLLUP_ROW_CPU * total.rows / len(table.chunks)
             take = partial(_read, inquiry, rollup, packs, derivations, numbers)
             offers.append(Offer(rollup.title, chunks, cost, take))
             left -= chunks
@@ -90,10 +90,10 @@ def _cover(inquiry: Inquiry, packs: list[Pack], numbers: Numbers, chunks: ChunkS
     return taken + cover(packs, chunks - ChunkSet().union(*(pack.chunks for pack in taken)))
 
 
-def smallest_first(synopsis: Synopsis) -> list[tuple[Rollup, list[Pack]]]:
-    views = synopsis.views.items()
-    found = [(view, synopsis.packs_of(name)) for name, view in views if isinstance(view, Rollup)]
-    return sorted(found, key=lambda pair: sum(pack.rows for pack in pair[1]))
+def smallest_first(synopsis: Synopsis) -> list[tuple[Rollup, list[Pack], Total]]:
+    views = ((name, view) for name, view in synopsis.views.items() if isinstance(view, Rollup))
+    found = [(view, synopsis.packs_of(name), synopsis.totals[name]) for name, view in views]
+    return sorted(found, key=lambda each: each[2].rows)
 
 
 def _demand(table: Table, fit: Fit, wanted: ChunkSet) -> Demand:

@@ -85,7 +85,7 @@ def covers_for(inquiry: Inquiry, controls: tuple[str, ...]) -> list[Cover]:
 
 
 def _reads(synopsis: Synopsis, wanted: ChunkSet, most_rows: float) -> Iterator[CoverRead]:
-    for rollup, stored in smallest_first(synopsis):
+    for rollup, stored, _ in smallest_first(synopsis):
         packs = [pack for pack in stored if pack.chunks.intersect(wanted)]
         rows = sum(pack.rows * len(pack.chunks & wanted) / len(pack.chunks) for pack in packs)
         if packs and rows <= most_rows:

@@ -26,6 +26,8 @@ def unproved(table: Table, synopsis: Synopsis | None) -> npt.NDArray[np.intp]:
     is_proved = counted["id"].is_valid()
     if "is_disproved" in counted.schema.names:
         is_proved = pc.and_not(is_proved, counted["is_disproved"].fill_null(False))
+    if pc.all(is_proved).as_py():  # each job asks this
+        return places[:0]
     return np.intersect1d(places, np.flatnonzero(~is_proved.to_numpy()))
 
 

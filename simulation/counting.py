@@ -117,6 +117,9 @@ class State:
     def nbytes(self) -> int:
         return 16 * self.rows
 
+    def get_total_buffer_size(self) -> int:
+        return self.nbytes
+
 
 @dataclass(frozen=True, slots=True)
 class Moments:

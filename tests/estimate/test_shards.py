@@ -132,6 +132,18 @@ def test_a_key_adds_to_a_difference_no_more_than_to_its_parts(bench, value):
     assert (new < old / 10).any()
 
 
+@pytest.mark.parametrize("needed", [60, 300, 1500])
+def test_a_wave_after_a_doubtful_cut_is_little_larger_than_is_needed(needed):
+    def shortfall(tally, sample, shards, like):
+        return ((4096 / shards - 1) / (4096 / needed - 1)) ** 0.7 if shards > 40 else np.inf
+
+    sample = Mock(frame=np.ones(4096, bool), sizes=np.ones(8))
+    more = ShardEstimator._more_shards(
+        Mock(_shortfall_at=shortfall), None, sample, np.inf, None, 0.5
+    )
+    assert needed <= 8 + more < 1.4 * needed
+
+
 def test_what_a_digest_leaves_out_is_allowed_for(bench, monkeypatch):
     monkeypatch.setattr(digests, "MOST_GROUPS", 6)  # of 12 that nearly tie
     monkeypatch.setattr(digests, "MOST_BINS", 1200)

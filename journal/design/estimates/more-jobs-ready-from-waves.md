@@ -38,6 +38,29 @@ the shards, as the real run did. The *cheapest* are all but a crowd's 30 dearest
 
 Each job still draws its own shards. Snapshots of 0.5.0 are verified with its allowance.
 
+## Waves that overshoot
+
+On [496 machines](../../measurements/the-full-run.md) the jobs that were ready early spent 2.8 of a crowd's 11.4 pool seconds on shards, and 1.0 of that outside its 30 dearest. So better waves cannot gain much. How much do they overshoot?
+
+The ad log was folded 22 times, as in `benchmarks/load/dense.py`, and dealt into 2,048 shards. The product's estimator then played, at ±9.4%, the 144 dearer jobs that had waves in three crowds on 130 machines, with three seeds each.
+Nested waves showed the least that each needed, and 68 could be early. These are **shares of shards, not timings**, weighted by what each job had cost there.
+
+| The 68 jobs | Share of their shards | Waves for each |
+| --- | --- | --- |
+| The least that would do | 23% | |
+| As it was | 37.0% | 2.01 |
+| A full search for each wave's size | 35.1% | 1.97 |
+| **A search only after an infinite shortfall** | **33.9%** | 2.02 |
+
+A top N's first wave leaves its cut in doubt, which is an infinite shortfall. The one trial was then at half of the shards, and the size was extrapolated back with too steep a power. One job asked for 706 where 94 would do.
+Such a trial is now made smaller while it would still do. The nine jobs that this changed ask for a third less.
+
+The full search lost to that. A forecast keeps the first wave's slack for heavy ids and cut digests, so it levels off, and the search then asked for all that it might. The folded table has so few users that it overstates that slack.
+
+**The bounds were left as they are.** That 96.5% held is about what a count of keys needs [to hold at its worst size](shard-bounds.md#a-first-wave-of-8-shards-in-thousands). Sums hold more often, for the unseen key, and no stored fact lowers that.
+
+A wave that was forgone for the row samples now follows if they fail. A 95th percentile by publisher had been 2.2 times too wide with an eighth of the shards, tried the samples, and then counted all the shards. This was not timed.
+
 ## What was not built
 
 | Option | Forecast for the cheapest | Why not |

@@ -26,6 +26,38 @@ at 15 billion rows, tens of gigabytes for each job. `cost_of_pointers` now price
 The margin is wider for the guess, as drill-downs must not pay for reads in vain. No table that fits one machine has shards so dear. With the prices scaled by hand, three jobs went from a wave of shards
 to the samples and on to row groups, with the other shards held back, and their bounds held. **The prices themselves have not been checked at full size.**
 
+## On real machines
+
+On 130 machines the three slowest of 40 narrow questions took 30, 15 and 12 s. Pointers could have served each, and did serve two in the end. Their filters were `(bid_cpm * 1000000)::BIGINT % n = k` and `epoch_ms(ts) % 60000`.
+The loop runs DuckDB's functions only from tables of their results, which a float or a precise time cannot have. The workers knew that, but the prediction did not. So deeper samples seemed dear beside the shards, or were given up as late.
+
+| 97 million rows of shards | Predicted before | Now | Measured |
+| --- | --- | --- | --- |
+| A cast of a float: seconds of CPU, MB | 0.3, 139 | 6.2, 835 | 6.5 to 7.0, 685 |
+| `epoch_ms` | 0.3, 67 | 6.6, 552 | 8.3 to 9.1, 464 |
+| `price_micros > bid_cpm * 990` | 0.3, 198 | 0.3, 952 | 0.3, 728 |
+
+The samples' patience now also starts afresh with each read, and not only with those for pointers.
+
+## Sums of a difference
+
+On [496 machines](../../measurements/the-full-run.md) four narrow sums of `bid_cpm * 1000 - price_micros` were not ready in 40 s. Their logs were not kept.
+
+- **Nothing cancels.** Every row's value is positive. Samples, ranking and pointers all serve signed terms, and on 130 machines two such questions were ready in 0.9 and 2.7 s.
+- **The range is wide, but not needlessly.** The summaries cannot tell that a price is never far below its bid, so τ allows for a price of zero. That is 4.4 times the τ of `sum(price_micros)`, for a third of the total.
+  So a cell must be 13 times as large. With 2 GB of samples, pointers need about 0.04% of the rows, by calculation, and the questions go down to 0.02%. A filter on the price itself makes it worse.
+- **Such a job already takes the exact route within a second or two.** On 130 machines two of them left their first wave in 0.4 s, and were exact in 2.5 and 4.7 s. It stays urgent, behind any job that needs less: its exact answer is its first ready one.
+- **In shards the range was needlessly wide.** A difference had no column to carry it, so a key was taken to have the greatest value in all its rows. It is now bounded by the sum of its parts' peaks, each on its own side of zero.
+  That does not help a narrow cell, as the largest key still outweighs it.
+
+| Share of the shards at ready, at ±10% | Before | Now |
+| --- | --- | --- |
+| A daily margin, in `regulars` | 37% | 10% |
+| A difference, in `users` | 76% | 21% |
+| A mean over a floor, with a deviation | Only when exact | 77% |
+
+Samples of 4 GB would halve the least cell, but would lengthen the first build and every deepest read. The range of a ratio of two columns in the summaries would gain up to 4.4 times, for each pair of columns. Neither was built.
+
 ## Guides
 
 The ad log's files differ sevenfold in price by region, and more at live events. A guess that is even over rows left all that to the variance. The summaries know each file's total

@@ -35,6 +35,7 @@ def _day(number: int) -> pa.Table:
             "price": price,
             "cost": price * chance.beta(6, 2, rows) + 0.2 * (user % 10 == 0),
             "value": (100 * price * richness[user]).astype(np.int64),
+            "site": chance.zipf(1.3, rows) % 5_000,
         }
     )
 
@@ -65,6 +66,15 @@ _CASES = [
         f"daily {name}", f"SELECT ts::DATE, {x} FROM events WHERE {test} GROUP BY 1", modes=(MANY,)
     )
     for name, (x, test) in _SERIES.items()
+]
+_CASES += [
+    Case(
+        f"top sites by {name}",
+        f"SELECT site, {_SERIES[name][0]} AS n FROM events GROUP BY 1",
+        "ORDER BY n DESC LIMIT 8",
+        modes=(MANY,),
+    )
+    for name in ("users", "rows", "spend")
 ]
 
 REGULARS = USERS_SUITE._replace(write=_write, cases=_CASES)

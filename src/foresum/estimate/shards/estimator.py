@@ -52,6 +52,7 @@ HOPE = 1.5
 """The rate that the row samples need is overstated, by up to about so many times."""
 MARGIN = 1.12
 """A wave is sized for bounds that are so many times narrower than is needed."""
+MOST_TRIALS = 3
 
 
 class ShardBasis(Struct, frozen=True, tag="shards"):
@@ -191,7 +192,10 @@ class ShardEstimator(Question):
         self, tally: ShardTally, sample: Sample, shortfall: float, like: Choice, most_share: float
     ) -> int:
         """Widths fall as a power of the odds against a shard's being read: a half where variance
-        rules them, and more where the unseen key does. One trial further on measures the power."""
+        rules them, and more where the unseen key does. One trial further on measures the power.
+
+        Doubt about a cut can make the shortfall infinite, and that trial far too large. It is then
+        made smaller, for as long as it would do."""
         frame, now = int(sample.frame.sum()), int(sample.sizes.sum())
         is_first = may_be_first(now, len(sample.frame))
         most = int(frame * (most_share if is_first else MOST_LATER))
@@ -206,7 +210,16 @@ class ShardEstimator(Question):
         then = self._shortfall_at(tally, sample, trial, like)
         if then == math.inf or (trial == most and then > 1):
             return 0
-        power = np.log(shortfall / max(then, 1e-9)) / np.log(odds(now) / odds(trial))
+        before = now
+        for _ in range(MOST_TRIALS if shortfall == math.inf else 0):
+            smaller = math.ceil(frame / (1 + odds(trial) / max(then * MARGIN, 0.1) ** 1.3))
+            if then * MARGIN**2 > 1 or smaller <= now:
+                break
+            if (found := self._shortfall_at(tally, sample, smaller, like)) > 1:
+                before, shortfall = smaller, found
+                break
+            before, shortfall, trial, then = trial, then, smaller, found
+        power = np.log(shortfall / max(then, 1e-9)) / np.log(odds(before) / odds(trial))
         power = np.clip(power, 0.5, 0.7) if then > 1 else np.clip(power, 0.5, 2)
         needed, wanted = (
             frame / (1 + odds(trial) / max(then * x, 0.1) ** (1 / power)) for x in (1, MARGIN)

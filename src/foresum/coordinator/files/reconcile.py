@@ -64,7 +64,9 @@ from foresum.tables.sources.watching import Seen
 from foresum.tables.stores import s3, storage
 
 BATCH_FILES, READS_AT_ONCE = 32, 4
-BATCH_TEXT_BYTES = 32 * 2**20
+BATCH_BYTES, OWN_PARQUET_BYTES = 32 << 20, 256 << 20
+"""A batch ends at the first, so that workers can share the files evenly. Only its holder can read a
+worker's own, and each reply costs the coordinator about the same, however many files it is of."""
 SLOWEST_BYTES_S = 1e5
 SLOWEST_TEXT_SECONDS = 10.0
 """For a text file, however small, that only one worker can read. It takes many queries."""
@@ -286,7 +288,8 @@ async def _inspect(
     orders, is_few = [], is_light([*chain(*found.wanted.values())])
     for holder, files in found.wanted.items():
         sharers = max(1, len(_only(holder) or workers.live))
-        for batch in batches(files, math.ceil(len(files) / sharers)):
+        most = OWN_PARQUET_BYTES if holder != SHARED and found.format == "parquet" else BATCH_BYTES
+        for batch in batches(files, math.ceil(len(files) / sharers), most):
             reading = sum(file.size for file in batch) / SLOWEST_BYTES_S
             if holder != SHARED and found.format != "parquet":
                 reading += SLOWEST_TEXT_SECONDS * len(batch)
@@ -400,11 +403,13 @@ async def await_workers(
     return absent
 
 
-def batches(files: list[Listed], fair_share: int) -> Iterator[list[Listed]]:
+def batches(
+    files: list[Listed], fair_share: int, most_bytes: int = BATCH_BYTES
+) -> Iterator[list[Listed]]:
     batch: list[Listed] = []
     for file in files:
         batch.append(file)
-        is_heavy = sum(member.size for member in batch) >= BATCH_TEXT_BYTES
+        is_heavy = sum(member.size for member in batch) >= most_bytes
         if is_heavy or len(batch) >= min(fair_share, BATCH_FILES):
             yield batch
             batch = []

@@ -3,6 +3,7 @@
 Each query has one right answer. Its order is total, and no window leaves a tie to the engine.
 """
 
+from collections.abc import Iterable
 from pathlib import Path
 from random import Random
 
@@ -39,14 +40,14 @@ _MEASURES = ["count(*)", "sum(price)", "avg(bid)", "sum(bid)", "sum(cash)", "cou
 _MEASURES += ["min(ts)", "max(price)", "count(price)", "avg(delay) FILTER (won)"]
 
 
-def write_file(folder: Path, number: int, seed: int) -> None:
+def write_file(folder: Path, number: int, seed: int, tables: Iterable[str] = TABLES) -> None:
     """Writes one file of each table."""
     duck = duckdb.connect(config={"threads": 1})
     duck.execute(f"CREATE MACRO u(i, k) AS (1 + hash(hash(i, {seed}) // 2 + k) % 1e9::INT) / 1e9")
     duck.execute("CREATE MACRO zipf(i, k, n) AS floor(n ^ u(i, k))::BIGINT")
-    for name, sql in TABLES.items():
+    for name in tables:
         (folder / name).mkdir(exist_ok=True)
-        rows = sql.format(first=number * ROWS, rows=ROWS)
+        rows = TABLES[name].format(first=number * ROWS, rows=ROWS)
         duck.execute(f"COPY ({rows}) TO '{folder}/draft.parquet'")
         (folder / "draft.parquet").rename(folder / name / f"{number}.parquet")
 

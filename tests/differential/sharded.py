@@ -46,6 +46,7 @@ ROUTES = {
     "whole periods": "periods in full",
     "cells": "cells",
     "resumed": "resumed from",
+    "sharded rollups": "from the sharded rollup",
 }
 """The words by which a job's log shows each."""
 
@@ -75,7 +76,7 @@ def _misses(estimates: list[foresum.Snapshot], truth: pa.Table) -> Iterator[str]
             yield f"a bound of version {each.version} misses: {each.to_arrow().to_pylist()[first]}"
 
 
-def _judge(db, duck, query: Query, error: float, chance: float) -> tuple[list[str], str]:
+def judge(db, duck, query: Query, error: float, chance: float) -> tuple[list[str], str]:
     """Gives the routes that it took, and any complaint."""
     with duck.cursor() as cursor:
         cursor.execute(f"SET TimeZone = {literal(query.time_zone)}")
@@ -98,6 +99,7 @@ def _judge(db, duck, query: Query, error: float, chance: float) -> tuple[list[st
         return [], repr(failure)
     routes = [name for name, words in ROUTES.items() if words in log]
     routes += ["estimated"] * bool(estimates) + ["early"] * (not ready.exact)
+    routes += ["pointers"] * any(each.row_groups for each in estimates)
     return routes + ["verified"] * verifies, complaint
 
 
@@ -110,7 +112,7 @@ def run_round(seed: int, queries: int, kinds: tuple[str, ...] = KINDS) -> tuple[
         for name in TABLES:
             duck.execute(f"CREATE OR REPLACE TABLE {name} AS FROM '{folder}/{name}/*.parquet'")
         cases = [(asker.query(), dice.choice(ERRORS), dice.random()) for _ in range(count)]
-        verdicts = threads.map(lambda case: _judge(db, duck, *case), cases)
+        verdicts = threads.map(lambda case: judge(db, duck, *case), cases)
         for (query, error, _), (routes, complaint) in zip(cases, verdicts, strict=True):
             counts.update(["asked", *routes, *["wrong"] * bool(complaint)])
             if complaint:

@@ -1,0 +1,9 @@
+"""A short round of the differential test of forced shortcuts. See `forced.py` for long runs."""
+
+from tests.differential.forced import run_round
+
+
+def test_shards_that_sift_their_groups_give_duckdbs_answer():
+    counts, faults = run_round("sifting", seed=2, queries=12)
+    assert faults == []
+    assert counts["reads sifted"]

@@ -62,6 +62,8 @@ class Call(Generic[T]):
         """The seconds of CPU that it took, once it has a result."""
         self.sent = 0
         """The bytes that its executor had to be sent."""
+        self.is_wanted = True
+        """If not, its files may be deleted under it."""
         self.result.add_done_callback(self._let_go)
 
     def cpu_so_far(self) -> float:
@@ -382,7 +384,9 @@ class _Executor:
         is_odd = isinstance(error, Crashed) or not isinstance(error, Error | None)
         # A job's files are deleted as it ends, while its cancelled calls still have their grace.
         if is_odd and not (
-            isinstance(error, FileNotFoundError) and call and call.result.cancelled()
+            isinstance(error, FileNotFoundError)
+            and call
+            and (call.result.cancelled() or not call.is_wanted)
         ):
             log.warning("a call failed in its executor", exc_info=error)
         if isinstance(error, Crashed) and error.signum == signal.SIGKILL:

@@ -75,6 +75,7 @@ class Runner:
         self._memory, self._is_behind = memory, is_behind
         self._calls: dict[Slice, Call[Any]] = {}
         """Of the slices that have not finished."""
+        self._losers: dict[Call[Any], asyncio.TimerHandle] = {}
 
     def start(self, begun: Slice) -> None:
         try:
@@ -89,8 +90,10 @@ class Runner:
             return
         if not isinstance(order, Abort):
             (call.pause if isinstance(order, Pause) else call.resume)()
-        elif _lost_a_race(order.slice) and sum(map(_lingers, self._calls.values())) < MOST_LOSERS:
-            call.cancel(LOSERS_GRACE)
+        elif call.executor and _lost_a_race(order.slice) and len(self._losers) < MOST_LOSERS:
+            call.is_wanted = False
+            call.resume()  # its reply is taken as usual, with the packs that it has decoded
+            self._losers[call] = asyncio.get_running_loop().call_later(LOSERS_GRACE, call.cancel)
         else:
             call.cancel()
 
@@ -114,6 +117,8 @@ class Runner:
         return start(perform, context, orders, reused=reused, settles=kind.settles)
 
     def _hear(self, begun: Slice, call: Call[Any]) -> None:
+        if timer := self._losers.pop(call, None):
+            timer.cancel()
         if call.result.cancelled():  # for a while, the executor could still write files
             asyncio.get_running_loop().call_later(call.grace + 3 * GRACE, self._finish, begun, call)
         else:
@@ -150,10 +155,6 @@ def _lost_a_race(aborted: Slice) -> bool:
     """Whether its reads or its merge were all recalled, though their jobs go on."""
     short = (w for w in aborted.works if isinstance(w.task, Read | RollupRead | ShardRead | Merge))
     return sum(w.state == "over" and not w.job.is_forgotten for w in short) == len(aborted.turns)
-
-
-def _lingers(call: Call[Any]) -> bool:
-    return call.grace > GRACE and call.executor is not None and call.executor.call is call
 
 
 def _order(work: Work, begun: Slice, is_behind: bool) -> Order[Any]:

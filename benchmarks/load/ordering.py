@@ -110,6 +110,8 @@ class Crowd(Priced):
         self.packs = spread(packs, speeds)
         self.taken, self.sent = Counter(), Counter()
         """By node, the CPU that its messages have taken; and by kind, how many were sent."""
+        self.first = 0
+        """The jobs before this one only taught the pool."""
         self.given = []
         """The time, worker, job and seconds of each stint of a slice."""
 
@@ -187,7 +189,9 @@ def contending(load: Crowd):
         owed = (taken := load.taken[runner._node.name]) - ended.taken
         if owed > 1e-6 and runner._computing.get(ended) is stint:
             ended.taken = taken
-            runner._compute(ended, min(owed / HOST_SHARE, 10.0), stint[1])
+            runner._compute(
+                ended, min(owed / HOST_SHARE / load.hosts[runner._node.name], 10.0), stint[1]
+            )
         else:
             finish(runner, ended, stint)
 
@@ -244,7 +248,7 @@ def play(cluster, load: Crowd, jobs: list[Job], to_exact: bool):
 def print_waits(cluster, jobs: list[Job], delays) -> None:
     """Mean seconds on the critical paths, and the classes that held those up longest."""
     planners = [cluster.world.nodes[name].planner for name in cluster.planners]
-    ids = list(cluster.checker.jobs)[CALM_JOBS + CALM_ROLLUPS :]
+    ids = list(cluster.checker.jobs)[cluster.load.first :]
     low, high = np.percentile(delays, [88, 97])
     groups = {
         "rollups": [n for n, job in enumerate(jobs) if job.path == "rollups"],
@@ -264,7 +268,7 @@ def print_waits(cluster, jobs: list[Job], delays) -> None:
 
 def print_shares(cluster, load: Crowd, began: float, delays) -> None:
     """What each class of worker did until p95: the least, mean and most seconds."""
-    p95, first = np.percentile(delays, 95), CALM_JOBS + CALM_ROLLUPS
+    p95, first = np.percentile(delays, 95), load.first
     seconds = defaultdict(Counter)
     for when, worker, job, given in load.given:
         if began < when <= began + p95:
@@ -283,6 +287,7 @@ def print_shares(cluster, load: Crowd, began: float, delays) -> None:
 
 @click.command()
 @click.option("--crowd", default="crowd1", type=click.Choice(["crowd1", "crowd2", "crowd3"]))
+@click.option("--after", type=click.Choice(["crowd1", "crowd2", "crowd3"]), help="Play this first.")
 @click.option("--share", default=1.0, help="Of the crowd's jobs, that are played.")
 @click.option("--only", type=click.Choice(["shards", "rollups"]), help="Play just these jobs.")
 @click.option("--error", default=2.0, help="The usual factor by which predictions are wrong.")
@@ -295,7 +300,19 @@ def print_shares(cluster, load: Crowd, began: float, delays) -> None:
 @click.option("--tuning", default="", help="Settings in TOML, such as planner.move_patience=9.")
 @click.option("--seed", default=1)
 def main(
-    crowd, share, only, error, unevenness, sick, workers, copies, planners, to_exact, tuning, seed
+    crowd,
+    after,
+    share,
+    only,
+    error,
+    unevenness,
+    sick,
+    workers,
+    copies,
+    planners,
+    to_exact,
+    tuning,
+    seed,
 ) -> None:
     chance, machines = random.Random(seed), Setting(workers).machines()
     load, jobs = Crowd(machines, unevenness, copies, chance), read_jobs(crowd, share, error, chance)
@@ -311,9 +328,13 @@ def main(
         calm = [Job("shards", 0.25 * n, 0.07) for n in range(CALM_JOBS)]
         play(cluster, load, [Job("rollups", 0.02 * n, 0.003) for n in range(CALM_ROLLUPS)], True)
         lone, _ = play(cluster, load, calm, True)
-        load.sent.clear()
         for name in chance.sample(sorted(load.hosts), sick):
             load.hosts[name] /= 3
+        if after:
+            play(cluster, load, read_jobs(after, share, error, chance), True)
+            cluster.world.run(cluster.world.now + START)
+        load.sent.clear()
+        load.first = len(load.jobs)
         before, began = load.taken.copy(), cluster.world.now
         delays, seconds = play(cluster, load, jobs, to_exact)
     is_rolled = np.array([job.path == "rollups" for job in jobs])

@@ -271,7 +271,24 @@ def test_a_crowd_moves_the_shards_of_a_member_that_falls_behind(pool, monkeypatc
     known.duplicates.spend(10**9)
     cluster.machines[name].slow_until = inf
     assert crowd_on_shards(cluster)[7] < 4.5
-    assert known.machines[name].stamina < 1
+    assert known.machines[name].behind_until
+
+
+def test_a_member_that_was_slow_in_one_crowd_is_given_less_of_the_next(pool, monkeypatch):
+    monkeypatch.setattr(shard_cells, "LEAST_STANDING", 0)
+    cluster = pool(shards=128)
+    known = cluster.node.planner.pool
+    slow, *others = map(known.machines.get, sorted(cluster.machines.keys() - known.cells.keys()))
+    known.duplicates.spend(10**9)
+    cluster.machines[slow.name].slow_until = inf
+    crowd_on_shards(cluster)
+    cluster.world.run(cluster.world.now + 60)
+    assert slow.cpu == 0.6
+    for number in range(12):
+        cluster.submit(Request("scan"), f"user {number}")
+    while not known.is_crowded:
+        cluster.world.run(cluster.world.now + 0.001)
+    assert slow.speed < min(machine.speed for machine in others) / 2
 
 
 @pytest.mark.parametrize(
@@ -300,7 +317,7 @@ def test_each_shard_counts_once_though_nodes_fail_while_shards_are_moved(
         reads = [job.output.shards for job in cluster.node.planner.jobs.values()]
         doubled = (a for read in reads for a in read.attempts.values() if not a.is_trusted)
         is_racing = any(isinstance(attempt.machine, Cell) for attempt in doubled)
-        is_moved = any(machine.stamina < 1 for machine in known.machines.values())
+        is_moved = any(machine.behind_until for machine in known.machines.values())
         return {"always": is_moved and is_racing, "alone": is_racing}.get(duplicates, is_moved)
 
     while not is_due():

@@ -126,7 +126,7 @@ def test_many_planners_know_a_crowd_by_its_first_few_jobs(planners, least):
     workers = Pool(Tuning().planner)
     workers.planners, workers.cells["relay"] = planners, SimpleNamespace()
     for jobs in least - 1, least:
-        workers.heed_crowd(jobs)
+        workers.heed_crowd(jobs, 0.0)
         assert workers.is_crowded == (jobs == least)
 
 

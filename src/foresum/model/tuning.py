@@ -81,6 +81,8 @@ class PlannerTuning(Section, frozen=True):
     busy_relay_cpu: float = 0.2
     """With so many jobs on a planner, or fewer on each of many planners, a relay's own tasks are
     taken to get so much of its core."""
+    pace_trust: float = 1.0
+    """The power of a worker's pace in crowds that counts. At 0 it is ignored."""
     lead: float = 2.5
     """A job's read of all its shards is sent once about so much work is left ahead of it."""
     levelling: float = 2.5

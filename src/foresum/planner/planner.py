@@ -150,7 +150,7 @@ class Planner:
         clock = self._shared.clock
         began = clock()
         self.pool.usable(began)  # before any job judges a machine to be silent
-        self.pool.heed_crowd(len(self.jobs))
+        self.pool.heed_crowd(len(self.jobs), began)
         self.pool.do_chore()
         due = [job for job in self.jobs.values() if job.wake <= began]
         for job in sorted(due, key=lambda job: self._priority(job, began)):

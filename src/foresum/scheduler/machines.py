@@ -16,9 +16,6 @@ Queue = Literal["early", "urgent", "sweep"]
 """What a task waits behind: small urgent work, all urgent work, or everything."""
 SPEED_TRUST, MOST_CHANGE = 0.3, 2.0
 """A read moves its worker's speed this far towards its own, which counts up to this factor."""
-SETBACK, RECOVERY, LEAST_STAMINA = 0.93, 0.03, 0.3
-"""A worker keeps this share of its stamina when it falls behind. Each standing plan of a crowd then
-gives back this share of what it lacks."""
 
 
 @dataclass(slots=True, eq=False)
@@ -48,8 +45,8 @@ class Machine:
     """By user, until when it counts as late with their work."""
     behind_until: float = 0.0
     """Until when it counts as behind the others, for having given back a read of shards."""
-    stamina: float = 1.0
-    """The share of its speed that it has been found to keep in a crowd."""
+    pace: float = 0.0
+    """As in a `Report`."""
     heard: float = 0.0
     is_relayed: bool = False
     cell: "Cell | None" = None
@@ -57,7 +54,7 @@ class Machine:
     name: str = field(init=False)
     """It is copied from `hello`, as a pass over a large pool mostly waits for memory."""
     cpu: float = field(init=False)
-    """The share of a core that its tasks can have: its class's, unless it is a busy relay."""
+    """The share of a core that its tasks can have: its class's, unless there is a crowd."""
 
     def __post_init__(self) -> None:
         self.name, self.cpu = self.hello.name, self.hello.machine.cpu
@@ -103,15 +100,7 @@ class Machine:
         self.sweep_free = now + load.sweep_backlog
         self.urgent_free = now + load.urgent_backlog
         self.reads_free = max(min(self.reads_free, self.early_free), now + load.read_backlog)
-        self.users = load.users
-
-    def fall_behind(self, until: float) -> None:
-        self.behind_until, self.stamina = until, max(SETBACK * self.stamina, LEAST_STAMINA)
-
-    def recover(self) -> float:
-        """Gives its stamina, which is then taken to be a little greater."""
-        was, self.stamina = self.stamina, self.stamina + RECOVERY * (1 - self.stamina)
-        return was
+        self.users, self.pace = load.users, load.pace
 
     def observe(self, speed_ratio: float, trust: float = 0.1) -> None:
         """Learn slowly, since chunks differ too, and lean back towards the class's speed."""

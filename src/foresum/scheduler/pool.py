@@ -26,6 +26,8 @@ FEW_JOBS, POOL_CROWD = 3, 36
 """Among many planners, the first number of jobs is a crowd if they would have the second in all."""
 POLLED, POLL_GAP = 32, 0.05
 """The usual wait is that of about so many machines, and is looked up again after so long."""
+PACE_GAP, LEAST_PACE, MOST_PACE = 0.25, 0.1, 2.0
+"""Paces are compared so often, and count as between these multiples of the usual one."""
 SURVEY_GAP_EACH = 3e-5
 """The seconds between searches for idle machines, for each machine in the pool."""
 
@@ -80,7 +82,7 @@ class Pool:
         self._classes = Counter[MachineClass]()
         self._idle: dict[Queue, tuple[float, list[Machine]]] = {}
         """When to search again, and the machines that were last found idle."""
-        self._usable_until = -inf
+        self._usable_until = self._paced_until = -inf
         self._usual_wait = -inf, 0.0
 
     @property
@@ -110,15 +112,28 @@ class Pool:
             self._classes -= Counter([self.machines[name].hello.machine])
         return self.machines.pop(name, None)
 
-    def heed_crowd(self, jobs: int) -> None:
+    def heed_crowd(self, jobs: int, now: float) -> None:
         """A relay's reports cannot show that a crowd which has just come will take its core."""
         least = min(self._tuning.relay_crowd, max(FEW_JOBS, POOL_CROWD / self.planners))
-        was, self.is_crowded = self.is_crowded, bool(self.cells) and jobs >= least
-        if self.is_crowded != was:
-            for name, machine in self.machines.items():
-                is_busy = self.is_crowded and name in self.cells
-                most = self._tuning.busy_relay_cpu if is_busy else inf
-                machine.cpu = min(machine.hello.machine.cpu, most)
+        self.is_crowded = bool(self.cells) and jobs >= least
+        self.heed_paces(self.is_crowded, now)
+
+    def heed_paces(self, is_crowded: bool, now: float) -> None:
+        """In a crowd, each worker is taken to be as quick as it has been in crowds."""
+        if is_crowded == (self._paced_until > -inf) and not -inf < self._paced_until < now:
+            return
+        self._paced_until, self._speed = now + PACE_GAP if is_crowded else -inf, (None, 0.0)
+        machines = self.machines.values()
+        paces = [machine.pace for machine in machines if machine.pace]
+        usual = median_low(paces) if is_crowded and 2 * len(paces) > len(machines) else 0.0
+        for machine in machines:
+            machine.cpu = machine.hello.machine.cpu
+            if usual and machine.pace and self._tuning.pace_trust:
+                share = min(max(machine.pace / usual, LEAST_PACE), MOST_PACE)
+                share **= self._tuning.pace_trust
+                machine.cpu *= share / machine.speed_ratio
+            if is_crowded and machine.name in self.cells:
+                machine.cpu = min(machine.cpu, self._tuning.busy_relay_cpu)
 
     def do_chore(self) -> float:
         """Take one step of the `chores`. Returns when the next is due."""

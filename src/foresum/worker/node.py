@@ -346,7 +346,7 @@ class Worker:
             if isinstance(line, Tunnel) and not (outcomes or spent or is_draining):
                 return None
             load = *core.backlogs(), is_draining, core.urgent_backlog(), core.users()
-            return Report(outcomes, *load, spent, core.read_backlog())
+            return Report(outcomes, *load, spent, core.read_backlog(), core.pace())
 
         origin, stretch = id(line), self._config.tuning.cells.stretch if is_retiring else 1.0
         self._reporters[origin] = Reporter(line, report, is_busy, BUSY_BEAT * stretch)

@@ -75,6 +75,7 @@ class MemberLoad(Struct, frozen=True, array_like=True):
     users: int
     speed_ratio: float
     read_backlog: float = 0.0
+    pace: float = 0.0
 
 
 class CellLoad(Struct, frozen=True, array_like=True):

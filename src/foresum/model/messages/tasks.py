@@ -601,6 +601,8 @@ class Report(Struct, frozen=True):
     """By job, the price of the machine time that this link's tasks took since the last report."""
     read_backlog: float = 0.0
     """The part of the `early_backlog` that even a read of a rollup would wait for."""
+    pace: float = 0.0
+    """In crowds, the predicted seconds that it gets done in a second. It is 0 if unknown."""
 
 
 class SinceProgress(Struct, frozen=True):

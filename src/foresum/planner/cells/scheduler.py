@@ -201,7 +201,9 @@ class Scheduler:
             if max(errors) > LEAST_SURPRISE or drift > SPEED_SURPRISE:
                 client.told[name], client.told_speeds[name] = frees, machine.speed_ratio
                 rest = machine.users, machine.speed_ratio, max(0.0, machine.reads_free - now)
-                surprises.append(MemberLoad(name, waits[0], waits[1], waits[2], *rest))
+                surprises.append(
+                    MemberLoad(name, waits[0], waits[1], waits[2], *rest, machine.pace)
+                )
         speed = speed or 1.0
         whole = MemberLoad("", early / speed, sweep / speed, urgent / speed, 0, speed)
         silent = [name for name, machine in self.pool.machines.items() if machine.is_silent(now)]
@@ -217,6 +219,7 @@ class Scheduler:
         began, tuning = self.clock(), self.tuning
         seconds = max(tuning.planner.step, min(began - self._cut_short, tuning.cells.longest_step))
         self._cut_short = inf
+        self.pool.heed_paces(self.crowd() >= tuning.planner.relay_crowd, began)
         self.pool.usable(began)  # before any job judges a member to be silent
         due = [name for name, job in self.jobs.items() if job.wake <= began]
         for name in sorted(due, key=lambda name: self.jobs[name].wake > 0):

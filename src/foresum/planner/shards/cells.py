@@ -70,7 +70,7 @@ class CellShardReads(ShardReads):
             return
         if isinstance(outcome, Released):
             if member := self.dispatcher.machines.get(self._members[outcome.chunks.min()]):
-                member.fall_behind(now + self._tuning.behind_seconds)
+                member.behind_until = now + self._tuning.behind_seconds
             self._moved |= outcome.chunks
             self._strike(attempt, outcome.chunks)
         elif isinstance(outcome, Failed):

@@ -77,7 +77,7 @@ class _Plan:
         work, calls = (aim.levelling or 1.0) * pool.speed(now), CALLS_SHARE * aim.is_light
         call, shard = calls * work / max(1, len(usable)), (1 - calls) * work / len(self.holders)
         for name, machine in usable.items():
-            speed = machine.speed * (machine.recover() if pool.is_crowded else 1.0)
+            speed = machine.speed
             start = self._lags.get(name, 0.0) + aim.levelling + call / speed
             takers[name] = Taker(start, shard / speed, 0.0, weight_of(machine, aim.is_thrifty))
         for number, names in enumerate(self.holders):

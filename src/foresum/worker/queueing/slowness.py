@@ -11,6 +11,13 @@ MOST, LONGEST = 8.0, 0.25
 """One slice counts as at most so many times slower or quicker, and as one of so many seconds."""
 
 
+def weighed(predicted: float, taken: float) -> tuple[float, float]:
+    """What a slice's two times count for."""
+    ratio = min(max(taken / predicted, 1 / MOST), MOST)
+    weight = min(predicted, LONGEST / max(1.0, ratio))
+    return weight, weight * ratio
+
+
 class Slowness:
     def __init__(self) -> None:
         self._taken = self._predicted = self._at = 0.0
@@ -18,9 +25,8 @@ class Slowness:
     def note(self, predicted: float, taken: float, now: float) -> None:
         if predicted > 0 and taken > 0:
             self._fade(now)
-            ratio = min(max(taken / predicted, 1 / MOST), MOST)
-            weight = min(predicted, LONGEST / max(1.0, ratio))
-            self._taken, self._predicted = self._taken + weight * ratio, self._predicted + weight
+            predicted, taken = weighed(predicted, taken)
+            self._taken, self._predicted = self._taken + taken, self._predicted + predicted
 
     def at(self, now: float) -> float:
         self._fade(now)

@@ -28,6 +28,7 @@ async def test_a_few_lost_reads_keep_their_executors_and_what_they_decode(monkey
     assert aborted().cancelled()
     first.set_result(([], 0, "columns"))
     await asyncio.sleep(0)
-    assert decoded == ["columns"] and not (later := aborted()).cancelled()
+    later = aborted()
+    assert decoded == ["columns"] and not later.cancelled()
     await asyncio.wait([later, *others], timeout=60)
     assert all(each.cancelled() for each in (later, *others))

@@ -54,7 +54,7 @@ class Call(Generic[T]):
 
     def __init__(self, begin: Callable[["Call[T]"], None]) -> None:
         self._begin: Callable[[Call[T]], None] | None = begin
-        self._restarts, self.grace = 0, GRACE
+        self._restarts = 0
         self.executor: _Executor | None = None
         """None once it has been put off, until it is resumed."""
         self.result: asyncio.Future[T] = asyncio.get_running_loop().create_future()
@@ -95,9 +95,8 @@ class Call(Generic[T]):
                 CrowdedOut(*_too_large("it keeps crowding out other work").args)
             )
 
-    def cancel(self, grace: float = GRACE) -> None:
-        """The executor is killed unless the call ends within `grace` seconds."""
-        self.grace = grace
+    def cancel(self) -> None:
+        """The executor is killed unless the call ends within its `GRACE`."""
         self.result.cancel()
 
     def _let_go(self, _: object) -> None:
@@ -404,11 +403,7 @@ class _Executor:
 
     def _abandon(self, call: Call[Any]) -> None:
         if call is self.call:
-            if call.grace > GRACE:
-                self.set_paused(call, False)
-            self._loop.call_later(
-                0.0 if self.is_paused else call.grace, self._kill_if_running, call
-            )
+            self._loop.call_later(0.0 if self.is_paused else GRACE, self._kill_if_running, call)
 
     def _kill_if_running(self, call: Call[Any]) -> None:
         if call is self.call:

@@ -120,7 +120,7 @@ class Runner:
         if timer := self._losers.pop(call, None):
             timer.cancel()
         if call.result.cancelled():  # for a while, the executor could still write files
-            asyncio.get_running_loop().call_later(call.grace + 3 * GRACE, self._finish, begun, call)
+            asyncio.get_running_loop().call_later(4 * GRACE, self._finish, begun, call)
         else:
             self._finish(begun, call)
 

@@ -364,6 +364,7 @@ async def main():
     began, cpu = time.monotonic(), time.process_time()
     await build_synopsis(workers, table, wanted, previous, **ends, copies=copies)
     seconds = time.monotonic() - began
+    await asyncio.gather(*replicating)
     cores = sum(min(each.kind.cpu, MOST_SPEED) for each in machines.values())
     print(f"{seconds:.0f} s, {spent.total() / seconds / cores:.0%} busy")
     print(f"{time.process_time() - cpu:.0f} s of CPU here, {dict(traffic)}")

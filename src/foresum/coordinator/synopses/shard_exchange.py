@@ -4,7 +4,6 @@ Each worker deals its chunks into parcels, whose parts are numbered so that each
 together. A writer then asks each dealer once. In a large pool that would be a million small calls,
 so dealers form teams, and each member first gathers a stretch of the parts from its whole team,
 into one parcel. Writers then ask one relay of each team, and n workers make about 2 n √n calls.
-A span with few writers makes few calls anyway, and has no relays.
 
 A relay is only a short cut: without it, writers ask its dealers. A relay still serves once one of
 its dealers is lost, so that loss holds up few writers. For those, the lost chunks are dealt again
@@ -158,7 +157,7 @@ class Exchange:
         whole.chunks = whole.chunks - whole.lacking
         self.span = replace(self.span, chunks=whole.chunks)
         self.rows, self._size = sum(each.parcels.rows for each in whole.dealt), _size(whole.dealt)
-        if min(len(self._stored), len(self._batches)) > self._most_direct:
+        if len(self._stored) > self._most_direct:
             self._teams = list(self._teams_of(whole.dealt))
         with phase(self._crew, self.span, f"relayed, as {self._size:,} bytes,"):
             await self._relay()

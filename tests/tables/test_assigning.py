@@ -61,6 +61,19 @@ async def test_a_worker_that_has_proved_slow_leaves_the_last_task_to_others(pool
     assert doers == ["b"] * 20 + ["a"]
 
 
+async def test_the_last_tasks_go_to_several_workers_that_have_proved_quick():
+    async def run(worker):
+        doers.append(worker.hello.name)
+        await asyncio.sleep(0.05)
+
+    pool = {str(n): Worker(Hello(str(n), "", UNTHROTTLED), None) for n in range(40)}
+    paces, doers = Paces(), []
+    for n, worker in enumerate(pool.values()):
+        paces.note(worker, seconds=1 + n / 10, usual=1.0)
+    await assign([RemoteTask(run) for _ in range(4)], lambda: pool, paces=paces)
+    assert sorted(doers[:4]) == ["0", "1", "2", "3"]
+
+
 async def test_tasks_stay_with_the_worker_that_is_best_for_them(pool, monkeypatch):
     monkeypatch.setattr(build_tasks, "STUCK_SECONDS", 60)
     assert (await play(pool, 40, best="b"))[1] == {"b": 40}

@@ -17,7 +17,7 @@ from collections.abc import Awaitable, Callable, Collection, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import islice
-from math import inf
+from math import ceil, inf
 from time import monotonic
 from typing import NamedTuple
 
@@ -51,6 +51,8 @@ DELAY_SECONDS = 20.0
 MOST_COPIES, MOST_REFUSALS, MOST_FAILURES, CANDIDATES = 3, 2, 8, 16
 FEW_CALLS = 8
 """So many must have ended before another is held against them."""
+TOP_SHARE = 0.1
+"""The last tasks are left to this share of the workers. The one best would do them all in turn."""
 LANE_CALLS = 2
 """A worker has so many of a lane's calls at once, so that one computes while another fetches."""
 ASIDE = 1 << 32
@@ -217,8 +219,11 @@ class _Batch(TaskSet):
         """The fastest choose first. Equals take turns, or one would get every lone task."""
         usable = self._pool.usable(now)
         free = [usable[n] for n in usable.keys() & self._awaited() if self._is_free(n, now)]
-        for machine in sorted(free, key=lambda machine: (-machine.speed, random.random())):
+        for machine in sorted(free, key=lambda each: (-self._pace(each.name), random.random())):
             self._offer(machine, now)
+
+    def _pace(self, name: str) -> float:
+        return self._paces.speed(self._lines[name].worker)
 
     def _awaited(self) -> Collection[str]:
         """Gives workers among which are all that could take a waiting task. At the end, few can."""
@@ -246,19 +251,15 @@ class _Batch(TaskSet):
                 return
 
     def _turns_elsewhere(self, split: int, name: str) -> float:
-        """When another worker might end a task that it leaves for last, in this one's turns.
-
-        Any worker's task goes by the classes' speeds, or the best worker would get all the last.
-        """
+        """When another worker might end a task that it leaves for last, in this one's turns."""
         if split in self._histories or not self._timely:
             return inf
-        worker = self._lines[name].worker
         if not (holders := self.holders(split)):
-            return speed(worker) * (len(self.waiting) / self._whole_speed + 1 / self._top_speed)
+            return self._pace(name) * (len(self.waiting) / self._whole_speed + 1 / self._top_speed)
         others = (other for other in holders if other != name and other in self._timely)
         left = self.waiting.intersection_cardinality
         ends = ((1 + left(self._only[other])) / self._timely[other] for other in others)
-        return self._paces.speed(worker) * min(ends, default=inf)
+        return self._pace(name) * min(ends, default=inf)
 
     def _usual(self, split: int) -> float:
         """The seconds that it should take at full speed, going by the tasks that are done."""
@@ -367,8 +368,9 @@ class _Batch(TaskSet):
                 self._pool.hear(name, Report([], 0.0, 0.0), now)
                 if not is_stuck and line.rest_until <= now:
                     self._timely[name] = self._paces.speed(line.worker)
-        speeds = [speed(self._lines[name].worker) for name in self._timely]
-        self._whole_speed, self._top_speed = sum(speeds), max(speeds, default=0.0)
+        speeds = sorted(self._timely.values(), reverse=True) or [0.0]
+        top = ceil(TOP_SHARE * len(speeds))
+        self._whole_speed, self._top_speed = sum(speeds), speeds[top - 1]
         for name in self._best.keys() - self._timely.keys():
             self._reserved -= self._best[name]
         self.schedule(now)

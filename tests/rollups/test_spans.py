@@ -76,6 +76,19 @@ def test_a_rollup_whose_keys_do_not_repeat_is_hardly_merged(rig):
     assert max(len(span) for span in spans_of(synopsis.packs)) < CHUNKS / 2
 
 
+def test_many_workers_merge_the_same_packs_in_fewer_steps(rig, monkeypatch):
+    def built(hands):
+        monkeypatch.setattr(local._Alone, "hands", hands)
+        rig.synopsis, before = None, len(steps)
+        synopsis = rig.store_rollups(rig.rollup("shop paid"), rig.rollup("micros price"))
+        return [(pack.id, pack.rows) for pack in merged(synopsis)], len(steps) - before
+
+    steps, merge = [], local._Alone.merge
+    monkeypatch.setattr(local._Alone, "merge", lambda *args: steps.append(1) or merge(*args))
+    (alone, more), (together, fewer) = built(1), built(1000)
+    assert sorted(together) == sorted(alone) and fewer < more
+
+
 def test_replaced_rollups_serve_until_the_new_ones_are_merged(tmp_path, monkeypatch):
     rig, shown = Rig(tmp_path, monkeypatch, 40, 300), []
     old = rig.store_rollups(rig.rollup("shop paid"))

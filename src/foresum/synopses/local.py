@@ -48,7 +48,7 @@ def build_here(
 
 
 class _Alone:
-    is_parallel = False
+    is_parallel, hands = False, 1
 
     def __init__(
         self, engine: Engine, source: ChunkSource, table: Table, store: PackStore, scratch: Path

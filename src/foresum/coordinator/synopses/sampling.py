@@ -153,6 +153,10 @@ class _Pool:
         self._ended.set_result(None)
         self._thread.shutdown(wait=False)
 
+    @property
+    def hands(self) -> int:
+        return len(self._workers.live)
+
     def first_wave(self, chunks: list[Chunk]) -> int:
         share = WAVE_SECONDS / self._seconds(chunks)
         least = max(1, WAVE_CHUNKS * len(self._workers.live), int(share * len(chunks)))

@@ -3,6 +3,7 @@
 Each level is merged from those below it, so no worker reads more than a few spans' rows for each
 that it writes. A rollup whose keys seldom repeat gains nothing by it. So one pack of each level is
 made first, and the rest only if that has shrunk to half. Once the gains end, so do the levels.
+If there is a worker for each pack, all are made at once, and the same ones are kept.
 
 A span is merged again when it has lost a chunk, or its cell has grown by half. A table that grows
 all day therefore merges each row only a few times. Its newest chunks wait until they are a
@@ -60,24 +61,29 @@ def merged_packs(
             wanted[name] = list(_orders(table, name, level, cells, made[name], most_rows))
             if wanted[name] and not current:
                 trials.append(wanted[name].pop(len(wanted[name]) // 2))
-        _merge(executor, trials, views, made)
+        rest = [order for orders in wanted.values() for order in orders]
+        is_few = len(trials) + len(rest) <= executor.hands
+        done = _merged(executor, trials + rest * is_few, views)
+        _keep(done[: len(trials)], made)
         paying = {name for name in climbing if _pays(made[name], level)}
-        _merge(executor, [order for name in sorted(paying) for order in wanted[name]], views, made)
+        parts = set(map(spans.merged_part, paying))
+        rest = [order for order in rest if order[0].part in parts]
+        done = done[len(trials) :] if is_few else _merged(executor, rest, views)
+        _keep([pack for pack in done if pack.part in parts], made)
         climbing -= gaining - paying
         gaining |= paying
         yield [p for packs in made.values() for p in packs if p.spans and p.layer == level]
 
 
-def _merge(
-    executor: BuildExecutor,
-    orders: list[Order],
-    views: Mapping[str, Rollup],
-    made: dict[str, list[Pack]],
-) -> None:
-    for name, packs in spans.packs_by_rollup(
-        executor.merge(orders, views) if orders else []
-    ).items():
-        made[name] += packs
+def _merged(
+    executor: BuildExecutor, orders: list[Order], views: Mapping[str, Rollup]
+) -> list[Pack]:
+    return executor.merge(orders, views) if orders else []
+
+
+def _keep(packs: list[Pack], made: dict[str, list[Pack]]) -> None:
+    for name, own in spans.packs_by_rollup(packs).items():
+        made[name] += own
 
 
 def _current(packs: list[Pack], cells: list[ChunkSet]) -> list[Pack]:

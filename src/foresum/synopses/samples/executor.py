@@ -71,6 +71,10 @@ class BuildExecutor(Protocol):
     is_parallel: bool
     """Whether two threads may build views and shards at once."""
 
+    @property
+    def hands(self) -> int:
+        """So many calls can be made at once."""
+
     def first_wave(self, chunks: list[Chunk]) -> int:
         """How many of these are worth reading before what there is gets published."""
 

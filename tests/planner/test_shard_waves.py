@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from foresum.estimate import Estimate, Ranking
 from foresum.estimate.pointers.outlook import Cost
 from foresum.estimate.shards import Forecast, Prospect
+from foresum.estimate.shards.digests import usual_bins
 from foresum.model.messages.tasks import ShardsCounted
 from foresum.model.snapshot import Answer, Run
 from foresum.model.synopses.shards import Facts, tabulate
@@ -89,6 +90,22 @@ def test_waves_go_to_the_fast_worker_and_no_shard_is_read_twice(monkeypatch):
     rig.answer("fast")
     rig.require_exact()
     assert sorted(rig.asked("fast") + rig.asked("cheap")) == list(range(128))
+
+
+@pytest.mark.parametrize(
+    ("groups", "is_crowded", "has_wave"),
+    [(10, False, True), (5000, False, False), (5000, True, True)],
+)
+def test_a_quantile_has_no_wave_if_its_bins_would_take_longer_than_all_the_shards(
+    monkeypatch, groups, is_crowded, has_wave
+):
+    rig = WaveRig(monkeypatch, needs=8)
+    median = Mock(aggregates=[Mock(function="quantile_cont")])
+    monkeypatch.setattr(shard_routes, "usual_bins", lambda *_: usual_bins(median, groups))
+    monkeypatch.setattr(shard_routes.ShardRoutes, "exact_seconds", lambda *_: 0.11)
+    monkeypatch.setattr(shard_routes.ShardRoutes, "is_quick", lambda *_: False)
+    (rig.crowded() if is_crowded else rig).start()
+    assert len(rig.asked("fast") + rig.asked("cheap")) == (8 if has_wave else 128)
 
 
 def test_a_wave_is_not_estimated_without_its_last_shard(monkeypatch):

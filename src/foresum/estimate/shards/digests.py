@@ -30,8 +30,8 @@ from foresum.synopses.shards import dealing
 MOST_GROUPS = 3_000
 FEW_GROUPS, OUTCLASSED = 200, 8
 """If a top N has more groups than the first, those so many times below its last are left out."""
-MOST_BINS = 30_000
-"""A quantile has bins in the largest groups, until there are so many."""
+MOST_BINS, USUAL_BINS = 30_000, 128
+"""A quantile has bins in the largest groups until there are so many, and so many in each."""
 
 
 def key_counts(plan: Plan, sharding: Sharding) -> list[int]:
@@ -89,6 +89,12 @@ def most_rows(plan: Plan) -> int:
     """Gives about how many groups a digest has at most, if their sizes follow Zipf's law."""
     ranked = max(OUTCLASSED * (plan.limit or 0), FEW_GROUPS)
     return min(ranked, MOST_GROUPS) if ranks_by_total(plan) else MOST_GROUPS
+
+
+def usual_bins(plan: Plan, groups: float) -> float:
+    """Gives about how many rows its quantiles add to the digest of so many groups."""
+    quantiles = sum(each.function in ("quantile_cont", "quantile_disc") for each in plan.aggregates)
+    return quantiles * min(USUAL_BINS * groups, MOST_BINS)
 
 
 def ranks_by_total(plan: Plan) -> bool:

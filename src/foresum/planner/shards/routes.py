@@ -21,7 +21,8 @@ from foresum.estimate.shards import (
     Prospect,
     Prospector,
 )
-from foresum.estimate.shards.digests import ranks_by_total
+from foresum.estimate.shards.digests import ranks_by_total, usual_bins
+from foresum.estimate.shards.estimator import LEAST_WORKERS
 from foresum.estimate.shards.prospects import (
     FEW_GROUPS,
     MANY_GROUPS,
@@ -75,6 +76,8 @@ SOME_WORKERS = 32
 """A pool of more is large, and its pace is judged from about so many."""
 TEXT_EFFORT = 10
 """Work on long texts may take so many times a plain scan of their files."""
+BIN_SECONDS = 2e-6
+"""To send a bin of a quantile's digest to the planner, and to estimate from it there."""
 QUICK = "the exact answer costs little more than an estimate"
 _LOOKED_UP, _LABELS = re.compile(r'(l\d+)\."c(\d+)"'), {"VARCHAR", "BOOLEAN", *INTEGERS}
 
@@ -122,10 +125,22 @@ class ShardRoutes:
             return Route(way, route.why, route.share or 1.0, prospect.groups)
         if route.way != "samples" and self.is_quick(now, delay):  # they cost far less than a wave
             return Route("exact", QUICK)
+        if route.way != "exact" and self._are_bins_slower(prospect, now):
+            route = route._replace(share=None) if route.way == "samples" else Route("exact", QUICK)
         if not self._is_worth_scouting(prospect, now):
             return route
         first = Route("samples", route.why) if route.way == "samples" else Route("exact")
         return first._replace(has_scouts=True)
+
+    def _are_bins_slower(self, prospect: Prospect, now: float) -> bool:
+        """Whether one process would take longer over a wave's digests than the pool over all rows.
+
+        In a crowd the pool's time is worth more.
+        """
+        if not (bins := usual_bins(self._context.plan, prospect.groups)) or self.may_stop:
+            return False
+        seconds = BIN_SECONDS * bins * min(len(self.holders(now)), LEAST_WORKERS)
+        return seconds > self.exact_seconds(now) and not self.is_contended(now)
 
     def _is_unpriced(self) -> bool:
         """Whether it works on long texts, which may cost as much from shards as from files."""

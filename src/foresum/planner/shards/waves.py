@@ -23,7 +23,7 @@ from foresum.estimate.shards import (
     can_estimate,
     significant,
 )
-from foresum.estimate.shards.digests import most_rows
+from foresum.estimate.shards.digests import most_rows, usual_bins
 from foresum.estimate.shards.estimator import NEW_BATCHES
 from foresum.estimate.shards.tally import FIRST_SHARE, FIRST_WAVE
 from foresum.model import costs
@@ -321,6 +321,7 @@ class ShardWaves:
         drawing = Drawing(shards, machines, self._chance, now, self._request.order == "random")
         drawing.give(self._first - self._asked)
         rows = min(most_rows(self._context.plan), self._route.groups)
+        rows += usual_bins(self._context.plan, rows)
         drawing.draw(count, self._asked | self._first, rows, self._routes.is_contended(now))
         taken = self._asked.union(*map(ChunkSet, (shares := drawing.shares).values()))
         self._missing, self._asked = taken - self._asked, taken

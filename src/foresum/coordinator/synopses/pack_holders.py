@@ -9,7 +9,7 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from typing import TypeVar
 
@@ -38,6 +38,8 @@ class Holdings:
 
     packs: list[Pack]
     generations: Sequence[Shards] = ()
+    agreed: dict[str, calls.Stock] = field(default_factory=dict, compare=False)
+    """The last stocks in which a sweep found just these."""
 
     @staticmethod
     def of(parts: "Collection[Synopsis | Holdings]") -> "Holdings":
@@ -121,9 +123,14 @@ async def sweep_packs(workers: Workers, wanted: Callable[[], Awaitable[Holdings]
     """
     stocks = known_stocks(workers)
     holdings = await wanted()
+    if stocks and stocks == holdings.agreed:
+        return set()
     removals, cold = await asyncio.to_thread(mismatches, stocks, holdings)
     await asyncio.gather(ask_all(workers, removals, type(None)), warm(workers, cold))
-    return await asyncio.to_thread(holdings.lost, stocks)
+    if not ((lost := await asyncio.to_thread(holdings.lost, stocks)) or removals or cold):
+        holdings.agreed.clear()
+        holdings.agreed.update(stocks)
+    return lost
 
 
 def mismatches(

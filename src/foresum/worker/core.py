@@ -14,13 +14,11 @@ from foresum.model.machine import MachineClass
 from foresum.model.messages.tasks import (
     Order,
     Reduced,
-    ShardRead,
 )
 from foresum.model.snapshot import Page
 from foresum.model.tuning import WorkerTuning
 from foresum.worker import costs, failures
 from foresum.worker.queueing.batching import next_slice, shared_read
-from foresum.worker.queueing.pace import Pace
 from foresum.worker.queueing.queue import Queue
 from foresum.worker.queueing.timeshare import BUILD_SHARE, Timeshare
 from foresum.worker.tasks import Tasks, requeue
@@ -45,7 +43,6 @@ class Core:
         self._queue = Queue(machine, tuning)
         self._time = Timeshare(machine, tuning, self._queue, self._out)
         self._tasks = Tasks(machine, tuning, self._queue, self._time, self._out)
-        self._pace = Pace()
         self._overrun: set[Chore] = set()
         """The urgent chores that have outrun their forecast."""
 
@@ -144,7 +141,7 @@ class Core:
         return self._queue.urgent_backlog()
 
     def pace(self) -> float:
-        return self._pace.at(self._queue.now)
+        return self._time.pace.at(self._queue.now)
 
     def read_meter(self, origin: int) -> dict[str, float]:
         return self._time.read_meter(origin)
@@ -246,9 +243,6 @@ class Core:
             self._out.append(Resolve(ended.chore, result))
         self._discard_strays(ended)
         products = dict(zip(ended.works, result.products, strict=False))
-        if any(w.is_urgent for w in works) and self._queue.users() >= self._tuning.crowd_users:
-            reads = (w for w in products if isinstance(w.task, ShardRead) and not w.is_early)
-            self._pace.note(sum(costs.expect(self._machine, w) for w in reads), seconds, now)
         for work in works:
             part = ended.share_of(work)
             work.cpu += result.cpu * part

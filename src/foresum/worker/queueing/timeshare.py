@@ -18,8 +18,11 @@ from math import inf
 from foresum.model.costs import machine_seconds
 from foresum.model.errors import Unavailable
 from foresum.model.machine import MachineClass
+from foresum.model.messages.tasks import ShardRead
 from foresum.model.tuning import WorkerTuning
+from foresum.worker.costs import expect
 from foresum.worker.queueing.first_samples import FirstSamples
+from foresum.worker.queueing.pace import Pace
 from foresum.worker.queueing.queue import Queue
 from foresum.worker.queueing.slowness import Slowness
 from foresum.worker.queueing.yielding import HEAVY_SECONDS
@@ -58,7 +61,7 @@ class Timeshare:
         self._machine, self._tuning, self._queue, self._out = machine, tuning, queue, out
         self._is_throttled = machine.cpu < 1 or machine.read_mb_s is not None
         self.first_samples = FirstSamples(tuning, queue)
-        self._slowness = Slowness()
+        self._slowness, self.pace = Slowness(), Pace()
         self.slices: dict[Slice, None] = {}
         """All that have begun, and are neither settled nor aborted."""
         self._current: Slice | None = None
@@ -239,10 +242,21 @@ class Timeshare:
         seconds = max(ended.paid, ended.owed) if self.is_paid(ended) else ended.paid
         if self.is_paid(ended) and not ended.chunks and any(w.is_urgent for w in ended.works):
             self._slowness.note(ended.predicted, seconds, self._queue.now)  # scans learn their own
+        if (
+            any(w.is_urgent for w in ended.works)
+            and self._queue.users() >= self._tuning.crowd_users
+        ):
+            self.pace.note(self._due_for_shards(ended), seconds, self._queue.now)
         self._meter(ended, seconds - ended.paid)
         self.first_samples.note_time(ended, seconds - ended.paid)
         self._charge(ended, seconds)
         return seconds
+
+    def _due_for_shards(self, ended: Slice) -> float:
+        """A wave's reads do not count, as their cost has not been measured."""
+        done = ended.works[: len(ended.result.products)] if ended.result else []
+        reads = (work for work in done if isinstance(work.task, ShardRead) and not work.is_early)
+        return sum(expect(self._machine, work) for work in reads) if self.is_paid(ended) else 0.0
 
     def read_meter(self, origin: int) -> dict[str, float]:
         """What each job of a link has cost since the last reading, whatever came of its tasks."""

@@ -45,3 +45,25 @@ for each deletion is one suspect.
   a version at its first call after the planner has let go of it, as after a purge. Tables that exceed the budget together are still sent again.
 - A leader that has just restarted deletes nothing for `kept_seconds`, and the others no longer do it meanwhile. One that restarts
   more often than that leaves expiry to the passes that find it down.
+
+## What a quiet front did in a large pool
+
+On [496 machines](../../measurements/the-full-run.md), each front took a quarter to a third of a core while two jobs came a second, and a whole core at times. Profiles of 130 machines showed
+that the upkeep went through all copies again when nothing had changed. Each figure is milliseconds of CPU for that part alone, in three runs on a busy machine, with 10,000 files,
+20,000 replicas and 496 workers. The 40,000 packs and 33,000 segments are a guess at that run's.
+
+| Work | How often | Before | After | By |
+| --- | --- | --- | --- | --- |
+| The files' repair made sets of all replicas' ids, and compared all labels with equal copies | Each second, on one front's loop | 22, 26, 14 | 0.8, 0.9, 1.8 | Keeping a stock that is as before |
+| The sweep of packs | Each 5 s, on every front | 165, 215, 141 | 78, 73, 117 | Sets by worker, kept with the synopsis |
+| | | | Not made | Skipping it while all stocks are as last found right |
+| An announced table's inventory | Each 30 s, on every front | 67, 94, 118 | 3.1, 3.9, 3.2 | Comparing the listings with the last that agreed |
+| All moves of shards and packs | Each 30 s, on one front | Not timed | Each 10 minutes | Going by the disks' contents, and not by their counts |
+| An add decoded and joined a reply for each large file | Once | 3,600 | 310 with eight files to a call, in one run | Four files of 64 MB to a call, so that jobs wait less behind one |
+
+Routine stocks, and the needs of short files, are also taken a few at a time.
+
+**The whole was not shown to be quicker.** I tried 12 real workers and 484 stand-ins, with 10,000 tiny files and 4,096 shards. That pool never came to rest, as the 12 had all the originals, and the repair
+was probably still shedding their surplus. Both versions took 31% of the repairing front, with replies up to 0.25 s late, and 8.5% of the others.
+So **a repair that is under way costs as much as before**: `reckon` and the sweep of strays go through every file in each round. It was called far slower than its peers there too.
+Its vitals are timed on a thread, which waits for Python's lock, so that may be why. I had expected the collector to matter, but it took over 0.1 s just once after the start, for 0.34 s.

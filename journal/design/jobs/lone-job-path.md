@@ -115,3 +115,21 @@ These are medians from a machine with a load of 80. The large answer has two mil
 
 The command's time is its imports. Loading them with the collector off took its CPU from 720 ms to 580. NumPy, Arrow and urllib3 are most of the rest. Postgres
 pays 11 ms to translate its SQL. It and JSON take 1.4 s of a gateway to spell the large answer, and that was left alone.
+
+## A crowd's first two seconds, on 130 machines
+
+Of 600 jobs at once, half had reached a coordinator after 0.4 to 0.55 s, and half were compiled after 1.0 to 1.3 s. The coordinators' machines were up to 84% busy, and no front over 65%.
+So the limit is their CPU in all, and lanes would not move it. In one profiled crowd the executors had 2,150 samples, and choosing the route 1,180 of those.
+
+| Found | Its size | Done |
+| --- | --- | --- |
+| A planner searched all chunks for unproved ones, for each job | 1 to 1.5 ms on 10,000 chunks | Now under 0.1 |
+| Each job added up the packs of every rollup | 60 of the executors' samples | Kept with the synopsis |
+| Arrow's `nbytes`, for each run | 46 of the planners' 3,080 | The buffers' sizes are read instead |
+| The load generator fetched the table's paths after each job, only to count them | Not timed | It counts by the manifest. **That changes the instrument,** and no user gains. |
+| Handshakes | Half of the client's 8 ms a job, and a quarter of the gateways' samples | Left. These machines' OpenSSL is set to prefer P-384: 3.4 and 2.8 ms at the two ends, against 0.8 and 0.3 with X25519. That is the host's choice. |
+| [The cache of plans](plans-by-their-parts.md) is spread over 24 executors | In a replay, 89 and 78% of two crowds missed it. An executor that has seen 600 jobs takes 8 ms a job, and one that has seen 30 takes 15. | Left |
+| The collector, in executors | Under 1% | Left |
+
+To send each text to a planner by the hash of its select list made that 72 and 58% in the replay, and saved 2.4 to 3.6 ms a job. But one planner then got 187 jobs and another 105, and lone jobs
+would no longer share one executor's caches. It was not built. **The lone job is as it was,** and none of these gains was timed in a crowd by itself.

@@ -258,6 +258,13 @@ class FailureDetector:
                 before, self.slow = self.slow, self.verdicts.slow
                 self.relieved = self.slow and self.slow & self.verdicts.ailing
                 for each in self.slow - before:
-                    log.warning("%s is far slower than the others, which take over its work", each)
+                    told = "%s is far slower than the others, which take over its work: %s"
+                    log.warning(told, each, self._symptoms(each))
                 for each in before - self.slow:
                     log.info("%s is given work again", each)
+
+    def _symptoms(self, name: str) -> str:
+        if not ((beat := self.verdicts.beats.get(name)) and beat.vitals):
+            return "calls to it are late"
+        late, sync, lag = (f"{1000 * seconds:.0f} ms" for seconds in (*beat.vitals, beat.lag))
+        return f"its threads wake {late} late, a write takes {sync}, and its loop lags by {lag}"

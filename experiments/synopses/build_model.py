@@ -298,7 +298,9 @@ class Machine:
     async def on_copy(self, call):
         if lost.intersection(holders := [min(names) for names in call.segments.values()]):
             return []
-        await self.fetch(holders, call.size)
+        for holder in holders:
+            await self.builds.give_way()
+            await self.fetch([holder], call.size / len(holders))
         self.disk.update(call.segments)
         return list(call.segments)
 

@@ -19,6 +19,7 @@ from foresum.synopses.shards.building import calls, choosing, dealer, spans, wri
 from foresum.synopses.shards.rollups import upkeep as sharded
 from foresum.synopses.shards.rollups.layout import columns_for
 from foresum.wire import WHILE_ALIVE
+from foresum.worker.builds.registry import Builds
 from tests.samples import test_pool
 from tests.samples.lab import SMALL
 from tests.sharding.rig import ROWS, VISITS, Rig, job, wanted
@@ -266,3 +267,24 @@ async def test_the_deep_sample_for_heavy_keys_is_fetched_or_done_without(pool, m
     monkeypatch.setattr("foresum.synopses.shards.building.upkeep.DEEP_SHARE", 1)
     shards = await pool.update([job("user_id", counts="user_id")])
     assert tries and shards.sharding.heavy
+
+
+async def test_a_builds_copies_give_way_and_a_repairs_do_not(pool, monkeypatch):
+    async def give_way(_):
+        yielding.add(asyncio.current_task())
+
+    async def note_copy():
+        copying.add(asyncio.current_task())
+
+    yielding, copying = set(), set()
+    monkeypatch.setattr(Builds, "give_way", give_way)
+    for host in pool.hosts.values():
+        host.before[calls.Copy] = note_copy
+    shards = await pool.update()
+    assert copying & yielding
+    yielding.clear()
+    id, (_, shard) = next(iter(shards.segments.items()))
+    holders = pack_holders.addresses(pool.workers, shards.holders[shard])
+    other = pool.workers.live[min(pool.hosts.keys() - holders.keys())]
+    assert await other.link.call(calls.Copy("repair", {id: holders}, 1), list[str], 60) == [id]
+    assert not yielding

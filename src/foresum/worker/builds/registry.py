@@ -54,7 +54,7 @@ class Builds:
         """By lineage, the build that is drawing a table's first samples."""
 
     def pressing(self, handle: Callable[..., Awaitable[T]]) -> Callable[..., Awaitable[T]]:
-        """Gives a handler whose calls go ahead of the writing of shards, as more steps follow."""
+        """Gives a handler whose calls go ahead of shards' writes and copies, as others wait."""
 
         async def serve(*args: object) -> T:
             self._pressing += 1

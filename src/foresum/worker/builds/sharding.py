@@ -149,8 +149,8 @@ class ShardBuilder:
         """Calls compute one after another, so that the older one ends first. A relay takes no
         turn, as it is short and other workers wait for it."""
         self.handlers: Handlers = {
-            calls.Choose: self._choose,
-            calls.ChooseRollups: self._choose_rollups,
+            calls.Choose: builds.pressing(self._choose),
+            calls.ChooseRollups: builds.pressing(self._choose_rollups),
             calls.Deal: builds.pressing(self._deal),
             calls.Relay: self._relay,
             calls.Write: self._write,
@@ -310,9 +310,16 @@ class ShardBuilder:
         return facts
 
     async def _copy(self, link: Link, call: calls.Copy) -> list[str]:
+        """Moving bytes leaves an executor a fifth of the core, so a build's own copies give way.
+
+        A repair's do not. It stages nothing, and so has nothing `kept`.
+        """
         written = self._builds.join(link, call.build, has_staging=False)
         writer.require_spare(self._host.folder, call.size)
-        for id, holders in call.segments.items():
+        step = max(1, CHORE_BYTES * len(call.segments) // (call.size + 1))
+        for number, (id, holders) in enumerate(call.segments.items()):
+            if call.build in self._builds.kept and not number % step:
+                await self._builds.give_way()
             with suppress(NotFound, Unavailable):
                 await self._obtain(call.build, written, {id: holders})
         return [id for id in call.segments if self._store.path(id).exists()]

@@ -68,7 +68,7 @@ def handlers(host: WorkerHost) -> Handlers:
         calls.ExpectSamples: builds.expect_samples,
         calls.TryOut: builder.try_out,
         calls.Draw: builder.draw,
-        calls.ChooseViews: builder.choose_views,
+        calls.ChooseViews: builds.pressing(builder.choose_views),
         calls.WritePack: builds.pressing(builder.write_pack),
         calls.MergePacks: builds.pressing(builder.merge_packs),
         calls.Adopt: builder.adopt,

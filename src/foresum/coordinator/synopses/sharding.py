@@ -112,7 +112,6 @@ class PoolShards:
         except Incomplete:
             return Stored(ChunkSet(), exchange.refused, {}, ())
         finally:
-            making.end()
             await exchange.release()
         if (rows := sum(each.rows + each.merged for each in facts.values())) != exchange.rows:
             raise Unavailable(f"{exchange.rows} rows were dealt to shards, but {rows} were stored")
@@ -142,8 +141,6 @@ class PoolShards:
                 return await making.run(write, go_on)
         except Incomplete:
             return None
-        finally:
-            making.end()
 
     def tally(self, shards: Shards) -> dict[int, Facts]:
         asks = {
@@ -167,7 +164,7 @@ class _Homes:
         self.holders = list(shards.holders or [()] * shards.sharding.count)
         self.placing, self.has_spans = asyncio.Lock(), bool(shards.spans)
         self.given, self.held = defaultdict[str, float](float), defaultdict[str, float](float)
-        """Each worker is to write so many rows of the spans under way, and to hold so many."""
+        """Each worker is to write so many rows, and to hold so many."""
 
 
 class _Making:
@@ -178,34 +175,37 @@ class _Making:
     ) -> None:
         self._crew, self._live, self._full = crew, crew.workers.live, full
         self._shards, self._id = shards, partial(shards.sharding.segment_id, span.name)
-        self._all = span.shards_of(shards.sharding)
+        self._all, self._is_totals = span.shards_of(shards.sharding), span.rollup is not None
         self._rows = span.rows / len(self._all) + 1
         self._homes, self.holders, self._lane = homes, homes.holders, lane_for(crew, span)
         self._batches: list[_Batch] = []
-        self._keepers: list[str] = []
-        """A holder for each copy that is planned."""
         self._copies = defaultdict[int, list[Worker]](list)
         self._facts: dict[int, Facts] = {}
 
     async def plan(self, only: list[int] | None, cost: float) -> list[_Batch]:
-        """Shares out the writing of these shards, or of all, so that holders end together."""
+        """Shares out the writing of these shards, or of all, so that holders end together.
+
+        Spans of totals are written one after another, so each goes to its own fastest holders.
+        """
         wanted, live = only or self._all, self._live
         await self._place(wanted)
-        homes, rows, writers = self._homes, self._rows, dict[int, str]()
+        rows, writers, held = self._rows, dict[int, str](), self._homes.held
+        given = defaultdict[str, float](float) if self._is_totals else self._homes.given
 
         def finish(name: str) -> float:
-            given = homes.given[name] + rows
-            end = max(given / speed(live[name]), cost * given + HOLDER_COST * homes.held[name])
+            own = given[name] + rows
+            if self._is_totals:
+                return own / speed(live[name])
+            end = max(own / speed(live[name]), cost * own + HOLDER_COST * held[name])
             return end * self._crew.paces.slowness(live[name])
 
-        self._keepers = [name for shard in wanted for name in self.holders[shard]]
-        for name in self._keepers:
-            homes.held[name] += rows
+        for name in (name for shard in wanted for name in self.holders[shard]):
+            held[name] += 0 if self._is_totals else rows
         for shard in wanted * 3:  # the later passes even out the first
-            homes.given[writers.get(shard, "")] -= rows
+            given[writers.get(shard, "")] -= rows
             able = filter(live.__contains__, self.holders[shard])
             writers[shard] = min(able, key=finish, default="")
-            homes.given[writers[shard]] += rows
+            given[writers[shard]] += rows
         own, step = defaultdict[str, list[int]](list), max(1, int(BATCH_ROWS / rows))
         for shard, name in writers.items():
             own[name].append(shard)
@@ -215,13 +215,6 @@ class _Making:
             for start in range(0, len(shards), step)
         ]
         return self._batches
-
-    def end(self) -> None:
-        """Its work no longer counts against any worker."""
-        for name in self._keepers:
-            self._homes.held[name] -= self._rows
-        for name, shards in self._batches:
-            self._homes.given[name] -= self._rows * len(shards)
 
     async def _place(self, wanted: list[int]) -> None:
         async with self._homes.placing:

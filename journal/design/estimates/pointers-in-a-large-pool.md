@@ -39,6 +39,8 @@ The loop runs DuckDB's functions only from tables of their results, which a floa
 
 The samples' patience now also starts afresh with each read, and not only with those for pointers.
 
+The same 40 questions then ran once more on 130 machines, with other changes too. Those three took 5.2, 2.1 and 5.2 s, all by pointers. p95 fell from 15 s to 5.4, and the cost to ready halved.
+
 ## Sums of a difference
 
 On [496 machines](../../measurements/the-full-run.md) four narrow sums of `bid_cpm * 1000 - price_micros` were not ready in 40 s. Their logs were not kept.

@@ -47,6 +47,9 @@ Only waves of up to an eighth of the shards pay it, and slices too. A later wave
 
 The suite `regulars` now has this shape. Before the change its daily users held 95.1% over 4,000 seeds, and those just too few for one wave 94.8%. At 1.1 they held 96.0 and 95.7%.
 
+**Count jobs, and not bounds.** On 130 machines a load later held only 1,279 of 1,512 bounds. One hourly series of users and wins, from 128 of 1,024 shards, had all 233 misses among its 1,440. With the real hash and Poisson rows,
+6,000 such draws held 97.5%, and 1.9% of them missed as many. Over two runs on that pool, the 580 early jobs held 97.6% on average, and the 49 hourly distinct counts 97.1%.
+
 ## Heavy keys are spread, and new ones are counted first
 
 To count the heavy keys first would read their rows in every job. The reference table's 1,000 largest have 5.6% of its rows, which is as much as

@@ -82,3 +82,5 @@ def test_a_limit_that_would_be_dropped_is_refused(pg, cleared):
     ):
         with pytest.raises(psycopg.DatabaseError):
             pg.execute(f"CREATE TABLE pg_short (x {kind})")
+    casts = "SELECT '101'::bit, CAST(NULL AS bit), '1 day'::interval day, array['a']::char[]"
+    assert pg.execute(casts).fetchone() == ("101", None, dt.timedelta(1), ["a"])

@@ -89,6 +89,7 @@ def translate(
     with pointing_into(sql):
         reading = Reading(engine, sql, params, columns, given, _TYPED, views, made)
         reading.is_tools, reading.is_view = is_tools, makes == "view"
+        reading.is_table = makes == "table"
         sides = bounds.take_out(reading, is_shown=not makes)
         check(query := reading.query, also)
         is_renamed = bool(sides) | names.uncover_tables(reading) | names.name_sought_items(reading)

@@ -190,7 +190,7 @@ def _cast(reading: Reading, node: Node) -> Node | None:
                 for part in walk(child)
             )
             return _recast(reading, node, f"{'DOUBLE' if is_read else _holding(values)}[]")
-        case "BIT", _ if re.search(r"\(|^bit$", reading.written(target)):
+        case "BIT", _ if "(" in reading.written(target):
             hint = "Write bin, or & with a mask."
             raise unsupported("Over Postgres, a cast to so many bits", place(target), hint)
         case "DECIMAL", []:

@@ -114,7 +114,7 @@ class Reading:
         """The types of the quoted texts that have been put in a lambda, which no plan shows."""
         self.is_tools = False
         """Whether a tool wrote it for the catalog, and so means it just as Postgres does."""
-        self.is_view = False
+        self.is_view = self.is_table = False
         """Whether it is a view's query, whose readers are not yet known."""
         self.asked_for: dict[tuple[int, int], list[Node]] = {}
         """By a query and a value, the conditions of its reader. Many paths lead to one."""

@@ -24,7 +24,11 @@ from foresum.sql.syntax.parse import Node, place, table_key, walk
 
 _TEXTS = "VARCHAR", "TEXT", "BPCHAR", "CHAR"
 _PADDED = re.compile(r"n?char(acter)?\b(?!\s+varying)|bpchar\s*\(")
-_LIMITED_ITEMS = re.compile(r"\b(n?char(acter)?|bit|timestamp\s*\(\s*[1245]\s*\))[\s\[\]]+\)?$")
+_UNHELD_LIMIT = re.compile(
+    r"cast\(null as (bit|interval\s+\w.*"
+    r"|(n?char(acter)?|bit|timestamp\s*\(\s*[1245]\s*\))\s*\[.*)\)"
+)
+"""A declared column whose type implies a limit that no INSERT would hold it to."""
 _LIKES = {"~~": "like", "~~*": "ilike", "!~~": "not_like", "!~~*": "not_ilike"}
 _INTERVAL_TEXT = r"""regexp_replace(regexp_replace(replace(CAST(_0 AS VARCHAR), ' month', ' mon'),
     '(-1 (year|mon|day))( |$)', '\1s\3', 'g'), '(-\d+ [a-z]+ )(\d)', '\1+\2', 'g')"""
@@ -161,9 +165,9 @@ def _cast(reading: Reading, node: Node) -> Node | None:
         if item["type_name"].upper() == "VARCHAR" and item["children"]:
             what = "Over Postgres, an array of texts of a stated length"
             raise unsupported(what, place(item), "Write text[].")
-    if target["type_name"].upper() == "LIST" and _LIMITED_ITEMS.search(reading.written(node)):
-        what = "Over Postgres, an array of items of a limited length"
-        raise unsupported(what, place(target), "Write text[], or timestamp[].")
+    if reading.is_table and _UNHELD_LIMIT.fullmatch(reading.written(node)):
+        hint = "Write text, boolean, interval or timestamp, or an array of those."
+        raise unsupported("Over Postgres, a column of this type", place(target), hint)
     if target["type_name"].upper() not in _TEXTS:
         return None
     length = _stated_length(reading, target)

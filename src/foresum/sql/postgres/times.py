@@ -260,9 +260,6 @@ def _cast(reading: Reading, node: Node) -> Node | None:
     if re.match(r"time(stamp)?(tz)?\s*\(\s*[1245]", reading.written(target := node["type_expr"])):
         hint = "Write 0, 3 or 6."
         raise unsupported("Over Postgres, a time with that many places", place(target), hint)
-    if re.match(r"interval\s+\w", reading.written(target)):
-        hint = "Write interval, and date_trunc to cut it."
-        raise unsupported("Over Postgres, an interval of stated fields", place(target), hint)
     if target["type_name"].upper() == "TIME" and reading.type_of(node["child"]) == _INSTANT:
         return node | {"child": reading.write("CAST(_0 AS TIMESTAMP)", node["child"])}
     return None

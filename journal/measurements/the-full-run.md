@@ -53,7 +53,7 @@ Half of the median now passes before the first task.
 
 ## What to mend, in order
 
-1. **Builds.** The first one read its spans over 255, 465 and 616 s, and relayed and wrote them one at a time. On 130 machines they overlapped. The rule that bounds the disk is the likely cause, and was not traced.
+1. **Builds.** The first one read its spans over 255, 465 and 616 s, and relayed and wrote them one at a time. On 130 machines they overlapped. The rule that bounds the disk was blamed, but the cause was [the busiest worker](../design/synopses/the-busiest-worker.md).
    Meanwhile 20,000 first replicas were copied. For three minutes a fast worker's tasks had 27% of its core, while messages and the kernel had 60%, and slow workers were nearly idle.
    In the trial, five of 13 fast workers also ran out of room, with 24 GB each, so this run kept the originals on another disk.
 2. **The work for the last 29 jobs,** and the fast workers, which take 2.4 to 2.9 times their due.

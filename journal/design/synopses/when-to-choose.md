@@ -34,7 +34,7 @@ The chunks' rollups take 730 ns a row on a busy machine, for fifteen. Grouping i
 
 A merge keeps the old segments until a sweep, and dealing keeps parcels too. With four spans at once, a review of the dense table peaked at 1.99 times its bytes. Dealing all its spans again would take 2.5.
 
-Each turn now takes only the spans that fit within twice the table, counting what the last turn replaced. I first filled each turn to the brim. The next must make at least one span, and so went over. A turn now leaves room for that one.
+Each turn now takes only the spans that fit within twice the table, counting what the last turn replaced. I first filled each turn to the brim. The next must make at least one span, and so went over. A turn now leaves room for that one, once its own parcels have gone.
 
 The rule does not count these:
 

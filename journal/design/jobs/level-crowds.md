@@ -91,3 +91,47 @@ Pings and their replies are half of the writes that remain.
 
 **A question for about 130 machines.** The gain rests on a guessed price for a write. With shared writes, how much of a real relay's core do its tasks get in a crowd's first seconds? That settles
 `busy_relay_cpu`, and shows whether fast relays still hold up the slowest jobs. The scripts of the run on 496 machines measure it.
+
+## Why the same workers were always last
+
+**Problem.** In [the full run](../../measurements/the-full-run.md), about fifteen workers of 496 held up most slow jobs, and they were the same in each crowd. Records from 130 machines showed why.
+
+| Seen on 130 machines, in a crowd's first 16 s | |
+| --- | --- |
+| The worker that held up most jobs | It spent 2.8 s on reads that others won, where the usual worker spent 0.4. |
+| Executors, under a profiler | Fast and standard workers used 7 to 16, and slow ones 4. Opening segments and preparing the loop took a fifth of their time. |
+| Standard and fast workers' disks | They read 2.4 to 3 GB, over twice what their tasks asked for. By regression a megabyte costs 1 ms, so that is a sixth of a core. |
+| A cheap worker with no task | Its kernel and network took 3.4% of its core at the start, and 6% once builds had linked it to its peers. |
+
+| Change | What it gained by itself |
+| --- | --- |
+| **A pace.** Each worker measures how much of its predicted reading of shards it gets done while four users wait, and remembers that for a quarter of an hour. In a crowd, planners and relays place all work by it. | Simulated p95 of 9.4 and 8.6 s, against 10.4 and 9.4 with `pace_trust` at 0. |
+| **Lost reads finish.** Two may go on for 2 s, and the columns that they decode are kept. One had 0.5 s, on a third of a core. Its executor was then killed, or else its reply was dropped, so the next read was cold and lost too. | Not timed alone. The simulation has no caches. |
+| **Idle links to peers are probed every 25 s,** and every 120 s by the end that was called. Both ends had probed every 5 s, and each link had a timer. | For 128 idle links on one machine: 99 packets and 43 wake-ups a second became 13 and 0.3. |
+
+The simulated figures are single runs of `ordering.py --workers 160 --planners 2 --sick 4`, for crowd 2 after crowd 3 and crowd 3 after crowd 1. Their noise is about 0.5 s.
+The pace replaced a *stamina* that each planner learned from moves. With two sick hosts, stamina alone gave 9.2 and 9.2 s, and an earlier form of the pace beside it 9.5 and 8.6. So the simulation hardly tells those two apart.
+The pace was chosen for what the real runs showed: three fast workers that did not relay took 17 s where the others took 11, crowd after crowd.
+
+| One crowd, played again on the same 130 machines | Median | p95 | Aborted work of a worker, s: mean, most | A standard worker's disk, MB/s | Idle kernel and network |
+| --- | --- | --- | --- | --- | --- |
+| 11417eda | 2.40 | 12.7 | 0.38, 2.7 | 153 | 6.0 to 6.4% |
+| eeb6e433, with these three | 1.85 | 10.8 | 0.21, 1.0 | 60 | 3.9 to 4.8% |
+| That, with no read-around | 2.11 | 13.2 | | 55 | |
+
+Each row is one run. The second also has other changes of that quarter of an hour. Its nodes had been restarted, which closed links, and its page caches had seen these very jobs. **So the gain cannot be put down to these changes alone,
+and the aim of 5 s is missed.** The five workers that held up most jobs still held up 32 to 50 of the slowest 120. Aborted slices were counted against the pace only after these runs.
+
+### What failed
+
+- **To trust a relay's pace above `busy_relay_cpu`.** Relays are quick late in a crowd and slow in its first seconds, so they were overloaded: 10.3 and 9.4 s, against 9.5 and 8.3. The pace may now only lower a relay's share.
+- **A pace of the reads of shards alone** gave 10.1 and 8.9 s. Counting the time that rollups and waves take from them gave 9.2 and 8.8.
+- **No read-around.** These disks read 8 MB around a page fault, which I took for the cause of the excess. With the planes asked for by name and faults kept to one page, 170 jobs on a cold cache read 2,980 MB against 2,870.
+  On 130 machines two crowds were slower, at 13.2 and 12.2 s against 10.8 and 11.8, and the disks were waited for three times as long. It is `experiments/patches/no_read_around.patch`.
+  The planes that a crowd uses are three quarters of a segment, and a plan that shifts with the queues comes to touch all three copies. A standard worker holds 2.5 GB, and has about 2 GB of cache.
+
+### What is left
+
+- A shard that is moved to a cold copy costs its whole planes, about ten times the bytes that its job needs. To fetch only the leaves that pass, or to keep plans to fewer copies, should save up to a sixth of the quick workers' cores.
+- A relay's messages and kernel still take about 40% of its core in a crowd. No message of a job was removed.
+- On the quiet pool of 496, workers waited for fetches for 9% of their time. Those machines can delay the first packet to a peer that has been silent for half a minute, and smaller pools do not. That is the likely cause, and was not traced.

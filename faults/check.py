@@ -10,7 +10,7 @@ from collections.abc import Iterator, Sequence
 from copy import copy
 from dataclasses import dataclass, field
 from functools import lru_cache
-from itertools import groupby
+from itertools import chain, groupby
 from math import inf
 from pathlib import PurePath
 from typing import Any
@@ -114,9 +114,7 @@ def _check(record: Record, events: Sequence[Event], contents: "_Contents") -> Ve
             held = changing[job.changing].audit(job, met)
         else:
             held = [*contents.audit(job), *_course(job, record, may_fail=False)]
-        if any(whole.get("rehomed") for whole in job.wholes(record)):
-            held.append(("stale", "it says that a move voided nothing, so no client was warned"))
-        of_job = [*_order(job), *_durability(job), *_finality(job), *held]
+        of_job = [*_order(job), *_durability(job), *_finality(job), *_unwarned(job, record), *held]
         met.update(_ways(job, record))
         findings += [(promise, f"job {job.id} ({job.query}): {text}") for promise, text in of_job]
     answers = (e for e in events if isinstance(e, Asked) and e.query == ANSWER)
@@ -228,6 +226,8 @@ def _ways(job: _Job, record: Record) -> Iterator[str]:
         yield "copied another job"
     if early:
         yield "had an early answer"
+    if any(whole.get("rehomed") for whole in wholes):
+        yield "moved, and kept its bounds"
     if any(whole["ready"] for whole in early):
         yield f"ready early: {QUERIES[job.query].kind}"
 
@@ -292,6 +292,35 @@ def _durability(job: _Job) -> Iterator[Finding]:
                 f"{call.op} {call.asked or ''} via {call.via} {when}, with {known} acknowledged: "
                 f"{call.error}: {call.message}",
             )
+
+
+def _unwarned(job: _Job, record: Record) -> Iterator[Finding]:
+    """No client is warned of the moves that a snapshot calls `rehomed`, so they may void nothing.
+
+    The snapshots on both sides must be of one version, which the audits hold to one edition.
+    """
+    earlier: list[dict[str, Any]] = []
+    for version, calls in sorted(job.versions.items()):
+        for whole in map(record.content, {call.whole for call in calls} - {""}):
+            if whole.get("rehomed"):
+                for fault in _voided(earlier, whole, record):
+                    yield "stale", f"version {version} says that a move voided nothing, but {fault}"
+            earlier.append(whole)
+
+
+def _voided(earlier: list[dict[str, Any]], later: dict[str, Any], record: Record) -> Iterator[str]:
+    since = later["moves"] - later["rehomed"]
+    if not any(whole["moves"] <= since for whole in earlier):
+        yield "no snapshot from before that move shows it"
+    after = record.content(later["chunks"])
+    for whole in (whole for whole in earlier if whole["moves"] >= since):
+        before = record.content(whole["chunks"])
+        if (whole["table_version"], whole["stale"]) != (later["table_version"], later["stale"]):
+            yield "its tables' version or staleness changed"
+        if sorted(chain(*before.values())) != sorted(chain(*after.values())):
+            yield "it lists other chunks"
+        if not set(before["scanned"]) <= set(after["scanned"]):
+            yield "it lacks chunks that were scanned"
 
 
 class _Contents:

@@ -17,7 +17,7 @@ from faults import beside
 from faults.__main__ import main
 from faults.auditing import unrecorded
 from faults.changes import OWN, SHARED
-from faults.check import _Changing, _Job, check
+from faults.check import _Changing, _Job, _unwarned, check
 from faults.oracle import Oracle
 from faults.queries import QUERIES
 from faults.record import (
@@ -264,6 +264,37 @@ def test_a_move_that_would_warn_no_client_is_caught(
         call.whole = record._keep(record.content(call.whole) | {"moves": 1, "rehomed": 1})
     record.path.write_bytes(msgspec.json.Encoder().encode_lines(events))
     assert list(check(record, oracle).broken) == ["stale"]
+
+
+@pytest.mark.parametrize(
+    ("moves", "rehomed", "change", "finding"),
+    [
+        (1, 1, {}, ""),
+        (2, 2, {}, ""),
+        (1, 1, {"table_version": "new"}, "version or staleness changed"),
+        (2, 2, {"table_version": "new"}, "version or staleness changed"),
+        (1, 1, {"stale": ["it is"]}, "version or staleness changed"),
+        (1, 1, {"chunks": {"scanned": ["a"], "sampled": []}}, "lists other chunks"),
+        (1, 1, {"chunks": {"scanned": ["b"], "sampled": ["a"]}}, "lacks chunks"),
+        (1, 2, {}, "no snapshot from before"),
+        (2, 1, {"table_version": "new"}, ""),  # the first of its two moves warns
+    ],
+)
+def test_a_move_that_warns_no_client_must_void_nothing(
+    tmp_path: Path, moves: int, rehomed: int, change: dict[str, object], finding: str
+) -> None:
+    (record := Record(tmp_path)).begin()
+    first = {"table_version": "old", "stale": [], "moves": 0, "rehomed": 0}
+    first["chunks"] = {"scanned": ["a"], "unread": ["b"]}
+    second = first | {"moves": moves, "rehomed": rehomed}
+    second |= {"chunks": {"scanned": ["a"], "sampled": ["b"]}} | change
+    request = {"query": "total", "error": 0.02, "reuse": False, "sql": QUERIES["total"].sql("t")}
+    submit, reads = Call("submit", "analyst", "python", 0.0, request=request), []
+    for version, whole in enumerate([first, second], 1):
+        name = record._keep(whole | {"chunks": record._keep(whole["chunks"])})
+        reads.append(Call("read", "analyst", "python", version, version=version, whole=name))
+    found = [text for _, text in _unwarned(_Job("job", submit, reads), record)]
+    assert len(found) == bool(finding) and all(finding in text for text in found)
 
 
 @pytest.mark.parametrize("table", [SHARED, OWN])

@@ -154,6 +154,28 @@ The simulation played 2,950 new schedules on b7ce4a2c: 1,200 plain, 1,200 with s
 
 That schedule broke under only three of six values of `PYTHONHASHSEED`. So with cells and shards, a seed alone does not fix a trace.
 
+## A move to new samples was taken for a fault
+
+`test_no_promise_breaks_under_seeded_faults` failed once on a loaded machine, at 860957bc: a job "says that a move voided nothing".
+
+**Cause.** Once holders were no part of a version, no move was `rehomed`, and the checker came to report every one that was (20a712a5).
+A day later, jobs began to move to their table's new samples (9a3d3c27). Such a move keeps the version and all that was counted, so it
+is `rehomed`, and rightly warns no client. The checker was not told. It shows only when a job has published and is still scanning as
+samples arrive: 1 of that run's 488 jobs.
+
+**The record shows that nothing was void.** The job's three snapshots name one version of a pinned table, and list the same 16 files.
+They had scanned 3, 8 and the same 8, and the third, after the move, had samples of the other 8. All three have DuckDB's subtotals on the
+first edition of the files. That edition's answer lies within all 96 bounds from before the move, and 47 of the 48 after it, at 95% each.
+The job then failed on a deleted file, by its name, as a pinned table's must.
+
+| Option | |
+| --- | --- |
+| Warn of such a move | It would call bounds void that hold. |
+| Accept every `rehomed` | A move to other rows could then go unwarned. |
+| **Test the claim** | Chosen. A snapshot from before the move must be on record. Every one that the claim covers must have the same versions, staleness and chunks, and no scanned chunk may be taken back. Snapshots of one version were already held to one edition. |
+
+The same record passes the new check. `test_a_move_that_warns_no_client_must_void_nothing` has each false claim.
+
 ## Not checked
 
 - Builds give way to jobs, so at most one of the builder's ended in each run of the release while faults were on. The others ended after the load.

@@ -166,7 +166,7 @@ class Manifest(Struct, frozen=True):
     shards: ShardList | None = None
     """Set if the answer rests on any shard."""
     rehomed: int = 0
-    """So many of the last `moves` changed only the chunks' holders, and voided nothing."""
+    """So many of the last `moves` changed only holders or samples, and voided nothing."""
 
     @property
     def chunks(self) -> ChunkStates:

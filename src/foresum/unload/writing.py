@@ -19,6 +19,8 @@ from foresum.unload.committing import using
 from foresum.unload.keys import as_text, folder_name
 
 FILE_BYTES = 128 << 20
+GROUP_BYTES = 32 << 20
+"""DuckDB holds a row group whole, and more than twice over, and by default counts only its rows."""
 MOST_PARTITIONS = 2000
 """Among the rows of one task."""
 STAGED = pa.schema({"name": "string", "partition": "string", "rows": "int64", "size": "int64"})
@@ -67,7 +69,7 @@ def _copy(rows: str, columns: Mapping[int, Column], path: Path, options: str) ->
     # DuckDB marks a column as required if it can prove that this task's rows have no null there.
     # All the files must have one schema, so it is shown a row of nulls that never comes.
     never = f"SELECT {', '.join(['NULL'] * len(columns))} WHERE random() < 0"
-    to = f"TO {literal(str(path))} (FORMAT parquet, {options})"
+    to = f"TO {literal(str(path))} (FORMAT parquet, ROW_GROUP_SIZE_BYTES {GROUP_BYTES}, {options})"
     return f"COPY (SELECT {select} FROM {rows} UNION ALL {never}) {to}"
 
 

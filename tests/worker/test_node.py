@@ -22,9 +22,19 @@ from foresum.model.job import Request
 from foresum.model.machine import CLASSES, UNTHROTTLED, Hello
 from foresum.model.messages.control import Planners, PutPage
 from foresum.model.messages.lookups import GetLookup, Located
-from foresum.model.messages.tasks import Assign, Forget, Gather, JobSpec, Reduce, Report, Scan
+from foresum.model.messages.tasks import (
+    Assign,
+    Failed,
+    Forget,
+    Gather,
+    JobSpec,
+    Reduce,
+    Report,
+    Scan,
+)
 from foresum.tables import survey_here
 from foresum.wire import listen
+from foresum.worker.memory import Neighbours
 from foresum.worker.node import Worker, serve_worker
 
 BY_COUNTRY = "SELECT country AS v0, sum(price_micros) AS v1 FROM events GROUP BY 1"
@@ -55,10 +65,10 @@ class Boss:
         member = Member("c", port=self.coordinator.sockets[0].getsockname()[1] - 1)
         self.config = Config((member,), limits=Limits(worker_memory_mb=256))
 
-    async def hire(self, *names, machine=UNTHROTTLED):
+    async def hire(self, *names, machine=UNTHROTTLED, serve=serve_worker):
         for name in names:
             self.processes[name] = multiprocessing.get_context("spawn").Process(
-                target=serve_worker, args=(self.config, name, self.folder / name, machine)
+                target=serve, args=(self.config, name, self.folder / name, machine)
             )
             self.processes[name].start()
         for _ in names:
@@ -192,6 +202,22 @@ async def test_a_query_that_exhausts_memory_fails_alone(boss):
     assert failure.kind == "query"
     assert "more memory than it may have" in failure.message
     assert boss.is_right(BY_COUNTRY, await boss.answer("w", BY_COUNTRY))
+
+
+def serve_in_a_crowd(*args):
+    Neighbours.count = lambda _: (100_000, 100_000)
+    serve_worker(*args)
+
+
+async def test_a_query_that_outgrows_a_small_share_borrows_memory(boss):
+    """It has 300 MB of text at once. DuckDB has 256 of the share, and 1,024 of the setting."""
+    boss.config = replace(boss.config, limits=Limits())
+    await boss.hire("w", serve=serve_in_a_crowd)
+    sql = "SELECT max(strlen(list_max([repeat(country, 75000 + latency_ms)]))) AS v0 FROM events"
+    boss.assign("w", sql, Scan(boss.table.chunks[:1], 100.0, 1000))
+    outcome = await boss.outcomes.get()
+    assert not isinstance(outcome, Failed), outcome
+    assert list(outcome.run.chunks) == [boss.table.chunks[0].id]
 
 
 async def test_a_draining_worker_stays_while_it_holds_runs(boss):

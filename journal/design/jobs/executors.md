@@ -58,3 +58,18 @@ client's call, and a deadline in 0.32 and 0.54 s, on a host at twice its cores' 
 Page tables add 2.5 MB. So 1,000 should take about 93 GB, where a worker without executors took 68 MB.
 A real run of 1,000 (`many_workers.py`, 2,000 tiny chunks, no synopses, 10 jobs) took 60 GB of PSS, and
 the whole machine peaked at 66 GB. Its answers were right.
+
+## A query that fitted or not by its worker's neighbours
+
+A `COPY` of 140 MB of long rows had always passed, and then ran out of memory on a busy machine, at "320.0 MiB".
+I first suspected the planner's executor, or a regression. But no setting gives 320: it is half of a task's part of a worker's
+share, when about 78 workers divide 125 GB. With that count fixed, or with the limit set by hand on an earlier commit too, it
+failed every time, with the same bytes. The machine had memory to spare. There were two causes, and to mend either passes that case.
+
+| Change | By itself |
+| --- | --- |
+| A written row group ends at 32 MB, and not only at 122,880 rows. DuckDB holds one whole, more than twice over. | 160 MB of rows of 1.6 kB are written in 256 MB, and were not. The `COPY` fits in 320 MB, but not in 256: 2,048 of its rows take 36 MB. A chunk of the ad log has the same 13 row groups and size. |
+| A task's third try, which only repeated its first, has all that `worker_memory_mb` allows. It is still ended if the machine is short. | The `COPY` passes among 78 workers, and a scan that needs over 256 MB passes with the least share. |
+
+To lend on the second try too would take the frugal try within the share from machines that really are small. So a task
+that needs both to be frugal and to have more than its share still fails.

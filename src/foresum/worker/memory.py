@@ -136,9 +136,9 @@ class Memory:
         self.share, self.task_mb = 0, most_task_mb
         """In bytes, for all that the worker adds to its size at rest; and for one task."""
 
-    @property
-    def engine_mb(self) -> int:
-        return int(self.task_mb * ENGINE_PART)
+    def engine_mb(self, may_borrow: bool) -> int:
+        """A task that borrows has all that the setting allows, while the reserve lasts."""
+        return int((self._most_task_mb if may_borrow else self.task_mb) * ENGINE_PART)
 
     async def run(self) -> None:
         try:

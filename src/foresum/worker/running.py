@@ -102,7 +102,8 @@ class Runner:
         return call.bytes_moved() if call else 0
 
     def _call(self, begun: Slice) -> Call[Any]:
-        start = partial(self._executors.start, _within, self._memory.engine_mb)
+        engine_mb = self._memory.engine_mb(any(work.may_borrow for work in begun.works))
+        start = partial(self._executors.start, _within, engine_mb)
         if chore := begun.chore:
             return start(chore.function, *chore.args)
         work, loan = begun.works[0], PackLoan()

@@ -140,6 +140,12 @@ class Work(Turn):
         return isinstance(self.task, Scan)
 
     @property
+    def may_borrow(self) -> bool:
+        """Whether it has failed even frugally. The worker's share of memory changes as its
+        neighbours come and go, so that is not what decides whether a query fits."""
+        return self.job.is_frugal and self.failures > 1
+
+    @property
     def keeps_more(self) -> bool:
         """Whether a scan may keep a larger run in memory than it may send."""
         return isinstance(self.task, Scan) and self.task.kept_rows > self.task.inline_rows

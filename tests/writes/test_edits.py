@@ -74,6 +74,13 @@ def test_a_lookup_that_outgrows_its_limit_becomes_files(db, rows):
     assert len(by_pyiceberg(db, "t")) == 30_000 + rows and db.table("t").info.readers == ("bob",)
 
 
+def test_a_shared_lookup_outgrows_its_limit_by_rows_of_no_table(db):
+    run(db, "CREATE TABLE t AS SELECT 1::BIGINT AS x")
+    db.grant("t", "bob")
+    run(db, "INSERT INTO t FROM range(300000)")
+    assert len(by_pyiceberg(db, "t")) == 300_001 and db.table("t").info.readers == ("bob",)
+
+
 def test_one_of_two_that_together_outgrow_a_lookup_is_to_be_sent_again(db, pg):
     pg.execute("CREATE TABLE t (x bigint)")
     pg.execute("BEGIN; " + (insert := "INSERT INTO t FROM range(100000)"))

@@ -91,6 +91,10 @@ class Pin(Struct, frozen=True):
     follows: bool = False
 
 
+BEFORE = "(the table before)"
+"""The name under which a job reads the lookup that its INSERT has made too large."""
+
+
 class Edit(Struct, frozen=True):
     """An INSERT or a DELETE, and its table as it found it."""
 

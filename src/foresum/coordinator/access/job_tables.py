@@ -18,7 +18,7 @@ from foresum.model.caching import digest_of
 from foresum.model.catalog.access import Guard
 from foresum.model.catalog.entry import is_name
 from foresum.model.errors import Error, QueryError
-from foresum.model.job import Job
+from foresum.model.job import BEFORE, Job
 from foresum.model.table import Table
 from foresum.sql.syntax.reads import tables_mentioned
 
@@ -38,7 +38,7 @@ def tables_of(job: Job) -> list[tuple[str, Guard]]:
     """
     tables = list(job.guards.items())
     if not tables:
-        tables = [(name, Guard()) for name in job.lookups]
+        tables = [(name, Guard()) for name in job.lookups if name != BEFORE]
         if job.table:
             tables.append((_names[job.table], Guard()) if job.table in _names else UNKNOWN)
     tables = [(name, _kept_for(job.user, guard)) for name, guard in tables]

@@ -21,7 +21,7 @@ from foresum.model.causes import TOO_LONG
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError, Stale, Unavailable
 from foresum.model.forecast import FindPruned
-from foresum.model.job import Edit, Job, Request
+from foresum.model.job import BEFORE, Edit, Job, Request
 from foresum.model.messages.api import Outline
 from foresum.model.sql import writing
 from foresum.model.sql.change import Change, quoted
@@ -29,9 +29,6 @@ from foresum.model.sql.nesting import types_in
 from foresum.sql.syntax.parse import table_key
 from foresum.tables import summaries
 from foresum.wire import WHILE_ALIVE
-
-BEFORE = "(the table before)"
-"""The name under which a job reads the lookup that its INSERT has made too large."""
 
 
 def require_editable(entry: Entry, types: Mapping[str, str]) -> None:

@@ -534,3 +534,9 @@ took turns on three seeds of traffic for each schema. All 900 answers of each ma
 
 The throttle's charge for bytes limits the gain. On one seed, that charge alone was 0.22 and 0.13 of 0.3.0's cost to be exact.
 On parcels, extremes and quantiles cost 1.3 times what they did. [The journal](what-misses-cost.md) breaks the cost down.
+
+## 0.4.0 on 168 million rows
+
+Each run had a new cluster of 32 workers, and other seeds than the manual's present figures, so the two cannot be compared. One drill-down at a time took 66, 56 and 54 ms, against ClickHouse's
+27, 29 and 22, and DuckDB's 99 in all. 600 at once were all exact in 6.0 to 10.7 s over ten rounds, with a p95 to ready of 4.8 to 7.2. That was 0.31 to 0.64 of ClickHouse's time.
+The first synopses took 22 to 23 s to build, and 91 to 96% of the files' bytes.

@@ -250,6 +250,8 @@ class Coordinator:
                 await self._adopt_ledger()
                 self._names.is_open.set()
                 parts.create_task(self.detector.run(lambda: bool(self.planners.answering)))
+                # This process outranks its planners, so its upkeep could starve their start.
+                await self.planners.all_attached.wait()
                 parts.create_task(self.catalog.run(self._pinned_synopses))
                 parts.create_task(self.retention.run())
                 parts.create_task(self._unloads.run(self._is_first_fit))
@@ -264,7 +266,6 @@ class Coordinator:
                 parts.create_task(self._archive.run(self._is_first_fit))
                 names = [member.name for member in self.config.coordinators]
                 parts.create_task(keep_expiring(self.mirror, self._dates, self.member.name, names))
-                await self.planners.all_attached.wait()
                 parts.create_task(self.ownership.run())
                 parts.create_task(self._admission.run())
                 parts.create_task(self.jobs.governor.run(self._is_first_fit, self.workers.spent))

@@ -3,18 +3,19 @@
 a7701d6a and 0c574e7f took turns on an idle machine of 32 cores, on three unseen seeds of traffic and a new table. Each had chosen its own synopses from other traffic.
 `benchmarks/load/throttled.py --check 30` played 600 jobs at once on ten throttled workers, each with 20 chunks of 600,000 rows. The main job's chunks are 2.5 times as large.
 
-No job failed, and the 90 exact answers of each that were checked matched DuckDB's. Bounds were not checked here.
+For each schema, the 90 exact answers of each version that were checked matched DuckDB's. Bounds were not checked here.
+**One of the new code's 3,600 jobs failed,** on the third seed of parcels, and none of 0.5.0's. The benchmark did not print its error.
 
-| Ads, in seconds | 0.5.0 | Now | Aim |
-| --- | --- | --- | --- |
-| p95 to ready | 8.7, 9.9, 9.2 | 8.6, 7.4, 8.5 | Half |
-| Median | 2.5, 2.7, 2.2 | 2.3, 2.3, **2.3** | A third |
-| Rollups' jobs, p95 | 4.9, 4.4, 4.2 | 4.9, 3.7, **4.4** | 2 |
-| The cheapest 570 jobs' cost, in pool seconds | 6.7, 7.5, 7.3 | **6.8**, 6.1, 6.4 | |
-| All exact | 20.2, 15.5, 20.4 | **25.7**, 12.7, 16.2 | |
-| A lone job, in ms | 78, 79, 49 | **86**, 77, **68** | No slower |
-| Both builds, once and side by side | 182 | **193** | |
+| Seconds | Ads, 0.5.0 | Now | Parcels, 0.5.0 | Now | Aim |
+| --- | --- | --- | --- | --- | --- |
+| p95 to ready | 8.7, 9.9, 9.2 | 8.6, 7.4, 8.5 | 10.1, 11.4, 11.5 | 8.3, 10.1, 10.3 | Half |
+| Median | 2.5, 2.7, 2.2 | 2.3, 2.3, **2.3** | 3.5, 2.7, 2.8 | **3.6, 3.2, 3.1** | A third |
+| Rollups' jobs, p95 | 4.9, 4.4, 4.2 | 4.9, 3.7, **4.4** | 4.9, 4.2, 4.3 | 4.4, **4.6, 4.7** | 2 |
+| The cheapest 570 jobs' cost, in pool seconds | 6.7, 7.5, 7.3 | **6.8**, 6.1, 6.4 | 7.5, 8.4, 8.1 | 6.1, 7.5, 7.7 | |
+| All exact | 20.2, 15.5, 20.4 | **25.7**, 12.7, 16.2 | 21.4, 23.1, 25.3 | 18.1, 19.5, 19.8 | |
+| A lone job, in ms | 78, 79, 49 | **86**, 77, **68** | 84, 82, 96 | **88**, 81, **101** | No slower |
+| Both builds, once and side by side | 182 | **193** | 177 | **198** | |
 
-**Every aim is missed.** The median p95 is 7% lower, which is no more than the old code's own range. A lone job was slower on two seeds; each figure is the geometric mean of only 30 jobs.
+**Every aim is missed,** and the bold figures are worse. p95 is lower on all six seeds, by 7% and 11% at the median. A lone job's figure is the geometric mean of only 30 jobs.
 
-So small a pool has no cells, gathers or [turns](../design/jobs/turns.md), where most of this release's work on crowds went. Its p95 is 1.2 to 1.3 times what the cheapest 570 jobs cost, so only cheaper jobs could halve it.
+So small a pool has no cells, gathers or [turns](../design/jobs/turns.md), where most of this release's work on crowds went. Its p95 is 1.2 to 1.4 times what the cheapest 570 jobs cost, so only cheaper jobs could halve it.

@@ -81,3 +81,67 @@ The faults found nothing. All of these came from reading new code, and then tryi
 | A `COPY`, `CREATE TABLE AS` or `INSERT` failed if its rows were a `UNION ALL` over a large table | 9e76df29 |
 | `INSERT INTO public.t` put its rows in a temporary table of that name | 4f93f7b3 |
 | `set_aside` passed over a file that had only replicas | 6b14bfd2 |
+
+## For 0.6.0: where no record had been
+
+A second reader, who also wrote none of the product, listed the promises that no recorded check had covered, and ran real processes against each.
+These runs were between 676b6151 and e901d3d4, on four cores of a busy machine.
+
+| Promise | What was done | Outcome |
+| --- | --- | --- |
+| A backup holds all that was acknowledged, in written tables too | Four writers inserted into and deleted from a lookup and an Iceberg table, through 42 faults and 28 backups. Six of those were restored out of order, read, written to and read again. | All 1,121 acknowledged writes were as due in the end, and each restore had those from before its backup. |
+| A purge of a written table leaves nothing | 13 purges among the same faults. With no faults, values also came by a former name, a rollback, a failed `INSERT`, a temporary table and an open transaction. | No folder had the value. |
+| Writes that race cannot pass a quota | Three clients made tables in a schema that allows two, through 57 faults | 19 refusals, and never three tables in 180 looks |
+| A budget and a group's line outlast a failover | The same runs, with `running_jobs` set. In one, a group spent its `daily_cost`. | It spent 1.01 times its budget, and all 35 later submits were refused. `system.usage` agreed with the jobs, and every job in line ended. |
+| A dbt run that is cut short leaves whole tables | Eight runs of an incremental project among those faults, of which three failed | Each of 18 looks found whole days, and all that a finished run had added. |
+| Early answers hold while files change and workers die | An announced table had `copies=3`, three zones and a synopsis store, once with cells. It met 69 announcements and 60 faults, with drains and wiped zones. Each snapshot was held to DuckDB over the files that it listed, at a confidence of 99.999%. | 704 jobs, and no miss in 20,684 bounds. 43 snapshots were ready from slices and 10 from pointers, and 109 jobs read sharded rollups. |
+| An upgraded cluster can use the new features at once | 0.5.0 was killed under load, and lost a worker's disk. While its tables were inspected again, it got zones, a store, a group, edits and an announced table. A purge, a drain and another lost disk followed. | Every answer was right. One `INSERT` was refused: see below. |
+| An edit leaves DuckDB's rows | 320 random statements on an Iceberg table of 17 types, with NaN, infinite dates and nulls | No difference |
+
+The first run with quotas and dbt had three findings, all of them mistakes in its own script. The first with purges did not check that the other rows stayed.
+
+Still not checked: the shares that groups' weights give across a failover, and written tables in S3 under a restore.
+
+| Fault | Found by | Mended |
+| --- | --- | --- |
+| One worker whose clock was a day wrong had a written table's old files deleted at once, so that a fresh backup could not restore it | Reading ae410ab8 | 04e90aae |
+| After a restore, a purge was clean beside the folder of a table that had been made again since the backup | The same | 04e90aae |
+| No public or granted lookup could outgrow `limits.lookup_mb` by an `INSERT` that read no table | The upgrade | 08164e84 |
+| A coordinator that was short of CPU took 105 s to start | Seed 7602, below | 9db1d598 |
+
+One leak is open. After a restore, a purge of a table does not name rows of it that a forgotten `INSERT` had left in another table's folder.
+
+### The harness, on the last code
+
+| Commit | Command | Seed | Faults | Checked | Outcome |
+| --- | --- | --- | --- | --- | --- |
+| 11d375c4 | `peak` | 7501 | 9 | 637 jobs | Clean |
+| | `phases` | 7502 | 18 | 63 answers | Clean |
+| a8f84708 | `run`, with cells, waves, joins and builds | 7601 | 31 | 447 jobs | Clean |
+| | `run`, with statements, grants, purges, `COPY`, lost originals and a restore | 7602 | 5 | 1,353 jobs | **Failed** |
+| | `edits` | 7606 | 14 | 1,117 writes | Clean |
+| 1b4188ee | `run`, with cells | 7701 | 11 | 337 jobs | Clean |
+| | `run`, with statements, grants, purges and `COPY` | 7702 | 12 | 680 jobs | Clean |
+| | `peak` | 7703 | 9 | 740 jobs | Clean |
+| 9db1d598, the release's code | `run`, as the one that failed | 7602 | 33 | 1,417 jobs | Clean |
+| | `run`, with cells, waves, joins and builds | 7801 | 26 | 391 jobs | Clean |
+| | `peak` | 7803 | 9 | 1,331 jobs | Clean |
+| | `phases` | 7804 | 18 | 63 answers | Clean |
+| | `answers` | 7805 | 7 | 168 answers | Clean |
+| | `edits`, with five of its 14 faults | 7806 | 5 | 399 writes | Clean |
+
+**The run that failed** shared four cores with two other clusters, so a node had about a sixth of a core. No answer was wrong and nothing was lost, but two limits of time were passed.
+
+- A restarted coordinator was still starting after 90 s. Its main process outranks its planners nine to one, and had taken up builds before they were attached. Its planner
+  was left with 0.9% of a core. Upkeep now waits for the planners.
+- The purger's last call had not ended in 180 s. The purge took 65 s. The harness's own search of the disks then took 310 s, and a backup 195 s.
+
+The runs on 9db1d598 had eleven cores. So the clean run of that seed does not show what the fix gains by itself.
+
+### Changed checks
+
+Each test that changed after 9926fe53 was read by someone who had not changed it, apart from the harness's new load for hosts. None is weaker. The checker's rule for
+[moves that warn no client](../design/durability/fault-checks-builds-and-slices.md#a-move-to-new-samples-was-taken-for-a-fault) was wrong, and its replacement is as strict.
+
+Of earlier changes, `tests/repair/test_shards.py` is as strict as before 1dfc9dac. Since e83c3d32, four files of `tests/repair` expect a doubt where they had expected a guess, and have fewer cases.
+No promise lost its check by that: `test_old_disks.py` and `test_records.py` have a disk apart, and `test_restored_records.py` has the warning of a replica that is set aside.

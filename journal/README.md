@@ -41,5 +41,5 @@ The [manual](../docs/README.md) describes the product as it is now.
 16. [Where a snapshot lives, and when it may be removed](design/durability/snapshot-storage.md)
 17. [A member that returns with an old or empty disk](design/durability/etcd-bad-disks.md)
 18. [Lost copies of a table's files are made again, as pieces](design/files/repair-of-files.md)
-19. [1,000 machines](measurements/thousand-machines.md), [where their time goes](measurements/where-the-time-goes.md), [sharded rollups and relays on 130](measurements/sharded-rollups-and-relays.md), and [the full run](measurements/the-full-run.md)
+19. [1,000 machines](measurements/thousand-machines.md), [where their time goes](measurements/where-the-time-goes.md), [sharded rollups and relays on 130](measurements/sharded-rollups-and-relays.md), [the full run](measurements/the-full-run.md), and [the second](measurements/the-second-full-run.md)
 20. [Measuring 0.4.0, and checking the upgrade](measurements/measuring-0.4.0.md); [lone jobs, and outages of S3](measurements/lone-jobs-and-s3-outages.md); [the checks of 0.6.0](measurements/checks-of-0.6.0.md)

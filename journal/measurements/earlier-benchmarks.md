@@ -540,3 +540,110 @@ On parcels, extremes and quantiles cost 1.3 times what they did. [The journal](w
 Each run had a new cluster of 32 workers, and other seeds than the manual's present figures, so the two cannot be compared. One drill-down at a time took 66, 56 and 54 ms, against ClickHouse's
 27, 29 and 22, and DuckDB's 99 in all. 600 at once were all exact in 6.0 to 10.7 s over ten rounds, with a p95 to ready of 4.8 to 7.2. That was 0.31 to 0.64 of ClickHouse's time.
 The first synopses took 22 to 23 s to build, and 91 to 96% of the files' bytes.
+
+## The rest of 0.4.0's figures
+
+### Many machines
+
+These ran with [the scale scripts](../../benchmarks/README.md#many-machines), over TLS. Each worker had a virtual machine with one core and
+4 GB, was throttled to one of the four standard classes, and kept its files on its own disk. The table had 20 chunks for
+each worker, in two copies. Three coordinators had eight cores each. The machines' traffic went through tunnels that used their own cores, and
+their speeds differed by up to a factor of two.
+
+#### 500 machines
+
+The aims were set for 1,000 machines and 20,000 chunks. **No pool of that size could be had, so none of them is shown at its
+full size.** This pool had 496 workers, 10,000 chunks, 15 billion rows and 646 GB. Thirteen of its machines failed by
+themselves in an hour and a quarter. Each coordinator had four planners, and `follows_traffic` was off, so that the
+synopses would be chosen again only on request.
+
+Each load ran once. The figures are from the code of a few commits before the release, and
+[the journal](thousand-machines.md) has the commits and the other runs. In all the runs, 421 exact answers to 197
+queries were checked against DuckDB's, and all matched. 96.3% of 19,215 bounds held at ready.
+
+| Load | Jobs | Seconds to ready: p50, p95 | Outcome |
+| --- | --- | --- | --- |
+| Two jobs a second | 240 | 0.22, 1.4 | All exact, the slowest in 15 s. |
+| 600 at once | 600 | **4.6, 29** | All exact within 52 s, though three machines failed meanwhile. |
+| 600 `plain` jobs at once | 600 | 2.5, 6.0 | All exact within 12 s. |
+| 12 a second, for a minute | 720 | 0.44, 19 | All exact within 80 s. |
+| 18 a second, for a minute | 1,080 | 0.38, 15 | One was not ready in 120 s. |
+| 24 a second, for a minute | 1,440 | 0.46, 21 | 10 were refused, and 69 more were not exact in 50 s. |
+
+The pool's capacity is about 11 to 15 jobs a second, depending on the mix. That is its throttled machine time divided by the mean
+cost of an exact answer, in the loads of up to 18 a second. No load of one minute took p95 past 29 s, but a longer one above that rate would build a
+queue. The jobs that read shards are about three in ten, and over 90% of the cost.
+
+The same limit sets the p95 of 600 at once, since making them all ready takes 20 s of the whole pool. Their median is set by
+submits, which take up to 3 s, and by reads of rollups that queue on the fast workers.
+
+| Other work | Figure | Aim |
+| --- | --- | --- |
+| A scan with no synopses, in eight runs | **3,000 to 4,600** chunks a second, about 2.7 times the rate on 100 machines | 8 times on 1,000, so 4 here |
+| The top 100 of about ten million groups from 32 chunks, exact | 2.4 and 1.3 s | 4 s |
+| A join of 600 million rows to 180 million, and a sessionization of 600 million, together | 28 and 29 s | Right |
+| Two drill-downs a second beside those two | p95 of 1.1 s, against 1.2 without them | No slower |
+| Adding the table; then its samples; then all its first synopses | 26 s; 58 s; 396 s | |
+| Choosing and building the synopses again, after 300 jobs | 249 s | |
+
+The scan has counted nine chunks in ten after 1.9 s, and then waits up to 1.1 s for the slowest cells. One group in 61 of the
+join and of the sessionization was checked.
+
+In the test of faults, 24 of 483 workers and one coordinator were cut off at the same moment, under two jobs a second. All
+300 jobs became exact. Their p95 was **3.3 s**, or 2.3 times the calm figure, and submits took up to 5 s during the repair. All
+425 shards had two copies again after 38 s, and all 1,024 files after 64 s.
+
+Those workers were chosen so that no file lost both its copies. A random 5% at once would take about one file in 400, so
+set [`copies`](../../docs/operations/disks.md) higher if you must survive that. An earlier test did lose four files and a shard. Then 35 of 240
+jobs were not exact in 45 s, since jobs that needed the shard read the files, and waited for the lost ones by name.
+
+### Joins and windows
+
+```sh
+tpchgen-cli parquet -s 10 --parts 32 --output-dir tpch
+python -m benchmarks.queries.suite tpch queries.sql --workers 16 --lookup-mb 1 --runs 1
+```
+
+The queries' texts are not in this repository. Put them in a file, each ending in a semicolon and a new line. The script adds
+each file or folder as a table, waits for its synopses, and compares names, types, rows and order with DuckDB's. Doubles must
+agree to seven digits.
+
+The first row below is 30 everyday queries, such as click rates, attribution, funnels and sessions. They read impressions,
+bids, clicks and conversions from a separate generator, with 192 files of each and 77 million impressions. Each run had its own
+seed of data. Both rows have 16 workers, and `lookup_mb` at 1, so that all but the tiniest tables count as large.
+
+| Time over DuckDB's, in three runs | Right | Geometric mean | The worst query | Aim |
+| --- | --- | --- | --- | --- |
+| Four linked logs | 30 of 30 | 1.35, 1.29, 1.47 | 3.2, 2.8, 3.0 | 1.5, and none over 4 |
+| TPC-H at scale 10 | 22 of 22 | 1.77, 1.78, 1.77 | 3.9, 4.6, 4.3 | 2 |
+
+Without queries 1 and 6, which join nothing, TPC-H takes 2.1 to 2.2 times. Workers on one machine read each other's pieces in
+place, so a pool of separate machines pays more for a shuffle. All 99 queries of TPC-DS at scale 1 gave DuckDB's answers in one
+untimed run.
+
+On one worker with `--memory-mb 512`, going from 16 to 160 million rows takes 10.6 to 11.6 times the CPU for a join, and 10.4 to
+10.6 times for sessions. The aim is 12. All of that worker's processes together peaked at 590 to 680 MB. The command is
+`python -m benchmarks.queries.exchange jobs --workers 1 --rows N`, run twice at the smaller size and once at the larger.
+
+#### Early answers over joins
+
+At ±2%, three of the 30 queries were ready in a third of their exact time in each run, and 87 of 89 bounds held at ready.
+A funnel was ready in 1.0 to 1.2 s, and exact in 3.2 to 3.9.
+
+At ±10%, 13, 12 and **11** were, on three other seeds. The aim is 12. Sessions and retention lie on the line, and their early answers delay their exact ones by 20 to 35%. There 1,629 of 1,672 bounds
+held, and the exact answers took 1.49 to 1.55 times DuckDB's time. The machine's other 16 cores had work during part of those runs.
+
+### Writing results
+
+```sh
+foresum generate logs --chunks 160 --rows 1500000
+python -m benchmarks.storage.unload logs scratch --workers 16
+```
+
+`COPY ... TO` writes 240 million rows as 8.7 GB of Parquet. Each output's count and sum of row hashes matched the source's.
+
+| Seconds, in three runs | |
+| --- | --- |
+| Foresum | 10.6, 11.3, 9.0 |
+| DuckDB | 11.3, 10.4, 9.4 |
+| Foresum, with two workers and the job's coordinator killed | 21.5, 23.1, 19.4 |

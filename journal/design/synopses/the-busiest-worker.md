@@ -37,6 +37,8 @@ If a new column has every span dealt again, the rule on disks did make them go s
 **On 130 real machines** the first change of each table took the first build from 363 s to 323, and its dealing from 272 to 189. Choosing again rose from 276 to 333, with that slow choice and with totals written by slow workers.
 The later changes answer those logs. `benchmarks/load/dense.py --fold 20 --workers 16` did not change: it chose again in 26 s, and then in 25 to 27. One of the three earlier runs passed its time limit.
 
+**On [496 machines](../../measurements/the-second-full-run.md),** with all of these, the first build took 304 s after its samples, and choosing again 421. That is one run, on other hosts than the first.
+
 ## What failed
 
 | Tried | Result |

@@ -138,6 +138,18 @@ One leak is open. After a restore, a purge of a table does not name rows of it t
 
 The runs on 9db1d598 had eleven cores. So the clean run of that seed does not show what the fix gains by itself.
 
+### Cutting the power
+
+`faults.hosts` ran on 9db1d598 with seed 7201, on five machines: three coordinators, one host with three workers and the folder of Iceberg tables, and a client.
+There were eight cuts of power: of one coordinator, three times of all of them, and four times of the workers' host. Each dropped what had not been synced. There was no `COPY`, and there were no cells.
+
+**Nothing that was acknowledged was lost, and no answer was wrong.** The record has 759 jobs, 1,435 snapshots, 823 writes of tables and 837 brief answers. Of the `INSERT`s and `DELETE`s, 181 were acknowledged, 38 of them
+in Iceberg, 63 were refused and 5 had an unknown outcome. 32 announcements and removals were acknowledged, of files whose originals were never synced and were deleted after 8 s.
+
+**The checker failed the record, for one finding.** `verify` refused one of 54 early snapshots, as its samples were "no longer stored". The other 53 matched. Packs are not synced, so a cut can take them,
+and the manual allows this refusal once lost samples are built again. The logs fit that: the job came about 45 s after the last cut, and its table was built again both just before and just after it. They do not
+name the pack. The checker excuses such a refusal only after a recorded fault that takes packs, and a record from hosts has no faults in it. It was left as it is, and the run was not repeated.
+
 ### Changed checks
 
 Each test that changed after 9926fe53 was read by someone who had not changed it, apart from the harness's new load for hosts. None is weaker. The checker's rule for

@@ -4,7 +4,9 @@ a7701d6a and 0c574e7f took turns on an idle machine of 32 cores, on three unseen
 `benchmarks/load/throttled.py --check 30` played 600 jobs at once on ten throttled workers, each with 20 chunks of 600,000 rows. The main job's chunks are 2.5 times as large.
 
 For each schema, the 90 exact answers of each version that were checked matched DuckDB's. Bounds were not checked here.
-**One of the new code's 3,600 jobs failed,** on the third seed of parcels, and none of 0.5.0's. The benchmark did not print its error.
+**One of the new code's 3,600 jobs failed,** on the third seed of parcels, and none of 0.5.0's. It did so again in five of six replays.
+A top N's second wave was sized from two trials that had rounded to the same number of shards, which gave 0 over 0. That is mended, and the query then ran 96 times on a smaller table where it had failed at once.
+The times below are from before that.
 
 | Seconds | Ads, 0.5.0 | Now | Parcels, 0.5.0 | Now | Aim |
 | --- | --- | --- | --- | --- | --- |

@@ -213,7 +213,7 @@ class ShardEstimator(Question):
         before = now
         for _ in range(MOST_TRIALS if shortfall == math.inf else 0):
             smaller = math.ceil(frame / (1 + odds(trial) / max(then * MARGIN, 0.1) ** 1.3))
-            if then * MARGIN**2 > 1 or smaller <= now:
+            if then * MARGIN**2 > 1 or not now < smaller < trial:
                 break
             if (found := self._shortfall_at(tally, sample, smaller, like)) > 1:
                 before, shortfall = smaller, found

@@ -117,8 +117,8 @@ def test_a_folder_takes_a_format_that_earlier_releases_refuse(tmp_path):
     (path := tmp_path / "identity.json").write_text('{"name": "a", "coordinators": 1, "format": 1}')
     inode = path.stat().st_ino
     with claim(tmp_path, "a", 1):
-        assert (json.loads(path.read_text())["format"], path.stat().st_ino) == (5, inode)
-    path.write_text('{"name": "a", "coordinators": 1, "format": 6}')
+        assert (json.loads(path.read_text())["format"], path.stat().st_ino) == (6, inode)
+    path.write_text('{"name": "a", "coordinators": 1, "format": 7}')
     with pytest.raises(foresum.Error, match="needs another Foresum"), claim(tmp_path, "a", 1):
         pass
 

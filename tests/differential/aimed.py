@@ -37,12 +37,17 @@ class Aimer(Asker):
             f"{column} {self.pick(f'BETWEEN {one} AND {other}', 'IS NULL', 'IS NOT NULL')}",
         )
 
-    def _rolled(self) -> str:
+    def _newest(self) -> str:
+        """As `_rolled`, of the latest hours, which have spans of their own."""
+        start = self.pick("04 09:41:07", "04 12:00", "04 13:00", "05")
+        return self._rolled(f"ts >= '2026-11-{start}'")
+
+    def _rolled(self, window: str = "") -> str:
         """All of a round's are by the same few columns, so that a rollup is chosen for them."""
         keys = self.rng.sample(self._keys_rolled, self.pick(0, 1, 2, 2))
         keys += self.pick([], [], ["ts::DATE"], ["date_trunc('hour', ts)"], [])
         bar = self.rng.randint(-8, 8) / self.pick(*[1] * 30, *[2] * 9, 10)
-        tests = [self._window(), f"bid {self.pick('>', '>=', '<')} {bar}"]
+        tests = [window or self._window(), f"bid {self.pick('>', '>=', '<')} {bar}"]
         tests += [self._condition(self.pick(*self._keys_rolled))]
         calls = self.rng.sample(self._sums_rolled, self.pick(1, 2, 3))
         calls[0] += self.pick("", "", "", f" FILTER ({tests.pop(1 + self.pick(0, 1))})")

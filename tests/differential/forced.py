@@ -1,8 +1,9 @@
 """The differential test of shortcuts that small tables miss: `python -m tests.differential.forced`.
 
 Each round forces one of `FORCED`, with queries that are aimed at it, and judges them as `sharded`
-does. Halfway through, a file goes and another comes. A round that never took its shortcut is a
-fault. The jobs' logs show some uses, and `forcing/sitecustomize.py` has the nodes note the others.
+does, on an `uneven` log unless told otherwise. Halfway through, a file goes and another comes. A
+round that never took its shortcut is a fault. The jobs' logs show some uses, and
+`forcing/sitecustomize.py` has the nodes note the others.
 """
 
 import os
@@ -28,6 +29,7 @@ from tests.differential.logs import write_file
 from tests.differential.sharded import ERRORS, judge
 
 LESSONS, GROUP_ROWS = 40, 250
+ROLLED = "rolled", "rolled", "rolled", "newest"
 SHARDS = RollupTuning(
     least_sharded_rows=0, least_shards=8, total_budget=1000, budget=0, follows_traffic=False
 )
@@ -47,7 +49,10 @@ class Forced(NamedTuple):
 
 FORCED = {
     "sharded-rollups": Forced(
-        "sharded rollups", ("rolled",), replace(SHARDS, sharded_budget=900, sharded_payback=0)
+        "sharded rollups", ROLLED, replace(SHARDS, sharded_budget=900, sharded_payback=0)
+    ),
+    "rollups": Forced(
+        "rollups", ROLLED, RollupTuning(budget=1000, most_count=32, most_ratio=1, row_work=0)
     ),
     "pointers": Forced(
         "pointers",
@@ -88,15 +93,17 @@ def _cluster(forced: Forced, has_cells: bool, uses: Path) -> foresum.LocalCluste
         )
 
 
-def _write(folder: Path, number: int, seed: int) -> None:
+def _write(folder: Path, number: int, seed: int, is_uneven: bool) -> None:
     """Pointers need many row groups, which DuckDB would not make so small."""
-    write_file(folder, number, seed, ["shown"])
+    write_file(folder, number, seed, ["shown"], is_uneven)
     rows = pq.read_table(folder / "shown" / f"{number}.parquet")
     pq.write_table(rows, draft := folder / "draft.parquet", row_group_size=GROUP_ROWS)
     draft.rename(folder / "served" / f"{number}.parquet")
 
 
-def run_round(name: str, seed: int, queries: int) -> tuple[Counter, list[str]]:
+def run_round(
+    name: str, seed: int, queries: int, is_uneven: bool = False
+) -> tuple[Counter, list[str]]:
     """Gives the counts of routes and uses, and the faults. Odd seeds have cells."""
     forced, counts, faults = FORCED[name], Counter(), []
     asker, duck = Aimer(seed, forced.kinds), duckdb.connect(config={"threads": 1})
@@ -116,16 +123,19 @@ def run_round(name: str, seed: int, queries: int) -> tuple[Counter, list[str]]:
         (served := folder / "served").mkdir()
         (uses := folder / "uses").touch()
         for number in range(forced.files):
-            _write(folder, number, seed)
+            _write(folder, number, seed, is_uneven)
         with _cluster(forced, seed % 2 == 1, uses) as cluster, foresum.connect(cluster.url) as db:
             table = db.add_table("shown", served, seed=seed).wait()
             check(lessons := min(LESSONS, queries // 3))
             table.wait()
             check(half := (queries - lessons) // 2)
-            _write(folder, forced.files, seed)
+            _write(folder, forced.files, seed, is_uneven)
             (served / f"{dice.randrange(forced.files)}.parquet").unlink()
             table.refresh()
-            check(queries - lessons - half)
+            check(unbuilt := (queries - lessons - half) // (1 + is_uneven))
+            if is_uneven:  # the new file is then a span of its own
+                table.wait()
+                check(queries - lessons - half - unbuilt)
         counts.update(uses.read_text().splitlines())
     return counts, faults + [f"{name}, seed {seed}: never used"] * (not counts[forced.use])
 
@@ -136,11 +146,14 @@ def run_round(name: str, seed: int, queries: int) -> tuple[Counter, list[str]]:
 @click.option("--round", "size", default=250, help="The queries on one table.")
 @click.option("--processes", default=1, help="Rounds at once. Each takes about two cores.")
 @click.option("--only", type=click.Choice(list(FORCED)), multiple=True, default=list(FORCED))
-def main(rounds: int, seed: int, size: int, processes: int, only: tuple[str, ...]) -> None:
+@click.option("--uneven/--even", default=True, help="Whether whole parts have one value.")
+def main(
+    rounds: int, seed: int, size: int, processes: int, only: tuple[str, ...], uneven: bool
+) -> None:
     seeds = [each for each in range(seed, seed + rounds) for _ in only]
     totals, has_failed = defaultdict(Counter), False
     with ProcessPoolExecutor(processes, get_context("spawn")) as pool:
-        results = pool.map(run_round, cycle(only), seeds, repeat(size))
+        results = pool.map(run_round, cycle(only), seeds, repeat(size), repeat(uneven))
         for name, (counts, faults) in zip(cycle(only), results):
             totals[name] += counts
             has_failed |= bool(faults)

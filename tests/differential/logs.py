@@ -10,6 +10,7 @@ from random import Random
 import duckdb
 
 from tests.differential.queries import Query
+from tests.differential.uneven import uneven
 
 KINDS = ("top", "top", "totals", "totals", "staged", "by_key", "by_key", "joined", "joined")
 KINDS += ("series", "frequent", "cohorts")
@@ -40,7 +41,9 @@ _MEASURES = ["count(*)", "sum(price)", "avg(bid)", "sum(bid)", "sum(cash)", "cou
 _MEASURES += ["min(ts)", "max(price)", "count(price)", "avg(delay) FILTER (won)"]
 
 
-def write_file(folder: Path, number: int, seed: int, tables: Iterable[str] = TABLES) -> None:
+def write_file(
+    folder: Path, number: int, seed: int, tables: Iterable[str] = TABLES, is_uneven: bool = False
+) -> None:
     """Writes one file of each table."""
     duck = duckdb.connect(config={"threads": 1})
     duck.execute(f"CREATE MACRO u(i, k) AS (1 + hash(hash(i, {seed}) // 2 + k) % 1e9::INT) / 1e9")
@@ -48,6 +51,7 @@ def write_file(folder: Path, number: int, seed: int, tables: Iterable[str] = TAB
     for name in tables:
         (folder / name).mkdir(exist_ok=True)
         rows = TABLES[name].format(first=number * ROWS, rows=ROWS)
+        rows = uneven(rows, duck.sql(rows).columns, number, seed) if is_uneven else rows
         duck.execute(f"COPY ({rows}) TO '{folder}/draft.parquet'")
         (folder / "draft.parquet").rename(folder / name / f"{number}.parquet")
 

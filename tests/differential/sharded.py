@@ -47,6 +47,7 @@ ROUTES = {
     "cells": "cells",
     "resumed": "resumed from",
     "sharded rollups": "from the sharded rollup",
+    "rollups": "chunks from the rollup",
 }
 """The words by which a job's log shows each."""
 
@@ -80,7 +81,10 @@ def judge(db, duck, query: Query, error: float, chance: float) -> tuple[list[str
     """Gives the routes that it took, and any complaint."""
     with duck.cursor() as cursor:
         cursor.execute(f"SET TimeZone = {literal(query.time_zone)}")
-        truth = cursor.sql(query.sql).to_arrow_table()
+        try:
+            truth = cursor.sql(query.sql).to_arrow_table()
+        except duckdb.OutOfRangeException:  # its variance of an infinity, where ours is NaN
+            return ["unjudged"], ""
     options = {"error": error, "confidence": CONFIDENCE, "time_zone": query.time_zone}
     verifies = chance < VERIFIED
     try:
@@ -103,7 +107,9 @@ def judge(db, duck, query: Query, error: float, chance: float) -> tuple[list[str
     return routes + ["verified"] * verifies, complaint
 
 
-def run_round(seed: int, queries: int, kinds: tuple[str, ...] = KINDS) -> tuple[Counter, list[str]]:
+def run_round(
+    seed: int, queries: int, kinds: tuple[str, ...] = KINDS, is_uneven: bool = False
+) -> tuple[Counter, list[str]]:
     """Gives how many queries took each route, and the faults. Odd seeds have cells."""
     asker, counts, faults = Asker(seed, kinds), Counter(), []
     dice, duck = asker.rng, duckdb.connect(config={"threads": 1})
@@ -126,12 +132,12 @@ def run_round(seed: int, queries: int, kinds: tuple[str, ...] = KINDS) -> tuple[
     ):
         folder = Path(name)
         for number in range(FILES):
-            write_file(folder, number, seed)
+            write_file(folder, number, seed, is_uneven=is_uneven)
         tables = [db.add_table(name, folder / name, seed=seed) for name in TABLES]
         for table in tables * 2:  # each learns from the other which ids they share
             table.wait()
         check(queries // 2)
-        write_file(folder, FILES, seed)
+        write_file(folder, FILES, seed, is_uneven=is_uneven)
         for table, name in zip(tables, TABLES, strict=True):
             (folder / name / f"{dice.randrange(FILES)}.parquet").unlink()
             table.refresh()
@@ -145,8 +151,11 @@ def run_round(seed: int, queries: int, kinds: tuple[str, ...] = KINDS) -> tuple[
 @click.option("--round", "size", default=250, help="The queries on one pair of logs.")
 @click.option("--processes", default=1, help="Rounds at once. Each takes about three cores.")
 @click.option("--kind", "kinds", type=click.Choice(sorted({*KINDS})), multiple=True, default=KINDS)
-def main(queries: int, seed: int, size: int, processes: int, kinds: tuple[str, ...]) -> None:
-    run, total = partial(run_round, queries=size, kinds=kinds), Counter()
+@click.option("--uneven/--even", default=True, help="Whether whole parts have one value.")
+def main(
+    queries: int, seed: int, size: int, processes: int, kinds: tuple[str, ...], uneven: bool
+) -> None:
+    run, total = partial(run_round, queries=size, kinds=kinds, is_uneven=uneven), Counter()
     with ProcessPoolExecutor(processes, get_context("spawn")) as pool:
         for counts, faults in pool.map(run, range(seed, seed + math.ceil(queries / size))):
             total += counts

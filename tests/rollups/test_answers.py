@@ -8,6 +8,10 @@ import random
 
 import pytest
 
+from foresum.scan.pieces import read_bundle
+from foresum.synopses.rollups import building
+from tests.rollups.rig import Rig
+
 ALL = set(range(12))
 KEYS = "shop colour paid discount"
 OUTPUTS = [
@@ -146,3 +150,14 @@ def test_a_lookup_joins_to_its_keys(rig, join):
     on = "ON shops.shop = t.shop AND ts::DATE > '2026-10-23'"
     sql = f"SELECT {key}, sum(micros), avg(score), count(*) FROM t {join} shops {on} GROUP BY 1"
     assert rig.check(sql) == ALL
+
+
+def test_small_files_are_rolled_up_together_though_the_kernel_declines(tmp_path, monkeypatch):
+    rig = Rig(tmp_path, monkeypatch, chunks=3, rows=200)
+    rollup, layout, chunks = rig.rollup("colour"), rig.table.layout, rig.table.chunks
+    names = building.columns_of(layout, rollup)
+    bundle = read_bundle(rig.engine, rig.source, layout, chunks, names)
+    monkeypatch.setattr(building.Kernel, "finish", lambda *_: [])
+    ((rows,),) = building.of_bundle(rig.engine, rig.source, layout, bundle, [rollup])
+    counts = rows.group_by("_chunk").aggregate([("_rows", "sum")])
+    assert counts["_rows_sum"].to_pylist() == [200] * 3

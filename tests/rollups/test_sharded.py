@@ -206,3 +206,16 @@ def test_a_binned_float_compares_as_it_did(kind):
             assert plain == binned, test
     for test in ['t."x" > 0.1', 't."x" * 3 > 6', 't."x" > t."y"', 't."x" / 2 > 0', 't."x" > 5000']:
         assert bins_of(read_expressions(engine, [test]), "x") is None
+
+
+@pytest.mark.parametrize("score", ["NULL", "0", "'-inf'", "'inf'", "'nan'"])
+def test_days_in_which_a_measure_has_one_value_keep_their_bits(rig, score):
+    others = COLUMNS.partition("if(paid,")[0]
+    filled = f"NULL::BIGINT AS micros, 0::DECIMAL(12, 2) AS price, {score}::DOUBLE AS score"
+    rig.store_sharded(rig.sharded("colour paid"))
+    for number in 13, 14, 15:
+        rig.write(number, others + filled, ROWS)
+    rig.keep()
+    calls = "count(micros), sum(micros), avg(price), sum(score), avg(score), count(score)"
+    for start in "2026-10-27 06:10", "2026-10-24":
+        assert rig.check_totals(f"SELECT paid, {calls} FROM t WHERE ts >= '{start}' GROUP BY 1")

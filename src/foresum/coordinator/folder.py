@@ -12,7 +12,7 @@ from msgspec import Struct
 from foresum.folders import Mark, refuse_foreign
 from foresum.model.errors import Error
 
-FORMAT = 5
+FORMAT = 6
 """Earlier releases refuse it. They would sweep away what they do not understand."""
 
 

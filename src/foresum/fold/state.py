@@ -13,10 +13,11 @@ Large state may also have doubles that are not yet added, since one row's limbs 
 room: `term{i}`, for a sum, and `root{i}`, for a sum and a sum of squares. Combining adds them.
 
 So a state has just the columns that its values need, and combining first brings them into line.
+Each may be absent by itself. Whatever reads a state, or leaves a column out, goes by `stand_in`.
 """
 
 import re
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Container, Iterable, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -43,11 +44,21 @@ _MOST_ARROW_BYTES = 96 << 20
 _ZERO_IF_EMPTY = pc.ScalarAggregateOptions(min_count=0)
 
 
+def stand_in(name: str) -> str | None:
+    """For a column that adds, the one that it equals when absent. None if it is then zero."""
+    return "_rows" if name[0] == "n" else None
+
+
+def stored_as(name: str, stored: Container[str]) -> str | None:
+    """Which of the `stored` columns has this one's values. None if they are all zero."""
+    return name if name in stored else stand_in(name)
+
+
 def integers(state: pa.Table, name: str) -> Integers:
     """A column that adds, whether or not it is stored."""
-    if name in state.column_names:
-        return np.asarray(limbs.array_of(state[name]), np.int64)
-    return integers(state, "_rows") if name[0] == "n" else np.zeros(len(state), np.int64)
+    if held := stored_as(name, state.column_names):
+        return np.asarray(limbs.array_of(state[held]), np.int64)
+    return np.zeros(len(state), np.int64)
 
 
 def read_limbs(state: pa.Table, stem: str) -> Limbs:
@@ -198,5 +209,5 @@ def _with_columns(state: pa.Table, names: list[str]) -> pa.Table:
     held = dict(zip(state.column_names, state.columns, strict=True))
     if absent := [name for name in names if name not in held]:
         zeros = pa.array(np.zeros(len(state), np.int8))
-        held |= {name: held["_rows"] if name[0] == "n" else zeros for name in absent}
+        held |= {name: held[own] if (own := stand_in(name)) else zeros for name in absent}
     return pa.table({name: held[name] for name in names})

@@ -91,7 +91,7 @@ def _value(totals: pa.Table, i: int, aggregate: Aggregate) -> pa.Array | pa.Chun
         rounded = limbs.of_floats(-np.nan_to_num(values), np.arange(len(values)), len(values))
         total = limbs.add([limbs.carry(total), rounded])
         values = np.where(np.isfinite(values), limbs.to_floats(total), 0.0)
-    if f"up{i}" in totals.column_names and not aggregate.term:
+    if not (aggregate.term or {f"up{i}", f"down{i}"}.isdisjoint(totals.column_names)):
         up, down = integers(totals, f"up{i}") > 0, integers(totals, f"down{i}") > 0
         is_nan = up | down if function in VARIANCES else up & down
         values = np.select([is_nan, up, down], [np.nan, np.inf, -np.inf], values)

@@ -13,7 +13,7 @@ from foresum.model.sql.parameters import Parameters
 from foresum.model.table import Layout
 from foresum.model.unload import Destination
 
-ANSWERS_EDITION = 7
+ANSWERS_EDITION = 8
 """Raised by a release that changes any query's answer, so that older results are not reused."""
 STAGE_MARK = ":"
 """A stage runs under its job's id, this and its number. No client's id may hold it."""

@@ -17,7 +17,7 @@ from foresum.model.errors import Error
 from foresum.model.machine import Tenancy
 
 MARK = "worker.json"
-FORMAT = 4
+FORMAT = 5
 """Earlier releases refuse it. They would delete the last copies of files that it may hold."""
 OWN = "packs", "staging", "spill", "held", "held.trash", "file-copies"
 MADE = {"staging": r"(ended-)?[0-9a-f]{32,}", "spill": r"\d+|sweep|early|express"}

@@ -10,13 +10,14 @@ from msgspec.structs import replace
 
 from foresum import fold, native, scan
 from foresum.engine import Engine, quote
-from foresum.fold.state import narrow, stack
+from foresum.fold.state import narrow, stack, stand_in
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
 from foresum.model.plan import Aggregate, Key, Plan
 from foresum.model.synopses.rollup import UNITS, WHOLE, Rollup
 from foresum.model.table import Chunk, Column, Layout
 from foresum.scan.decode import Unsupported
+from foresum.scan.fuse import scan_by_duckdb
 from foresum.scan.kernel import Kernel
 from foresum.scan.kernel.program import programs_of
 from foresum.scan.pieces import Bundle, Piece
@@ -120,8 +121,8 @@ def of_bundle(
     kernel = Kernel(engine, plans := _plans(with_owner, rollups, last), with_owner)
     raws = [raw for raw in kernel.finish([bundle.batch(kernel.texts)]) if raw is not None]
     if len(raws) < len(plans):
-        plans = _plans(layout, rollups, last)
-        raws = scan.scan_many(engine, plans, layout, list(bundle.chunks), source)
+        plans, chunks = _plans(layout, rollups, last), list(bundle.chunks)
+        raws = [scan_by_duckdb(engine, plan, layout, chunks, {}, source) for plan in plans]
     tables = _tables(engine, bundle.chunks, rollups, plans, raws, is_keyed=True)
     if any(rows is None for rows in tables):
         raise QueryError("these chunks' rollups are too large to make together")
@@ -217,7 +218,7 @@ def arrange(rollup: Rollup, parts: list[pa.Table]) -> tuple[dict[str, str], pa.T
     if np.any(np.diff(rows["_chunk"].to_numpy().astype(np.int64)) < 0):
         rows = rows.sort_by("_chunk")
     rows = narrow(rows, [*types, "_chunk"])
-    implied = [n for n in rows.column_names if n[0] == "n" and rows[n].equals(rows["_rows"])]
+    implied = [n for n in rows.column_names if (own := stand_in(n)) and rows[n].equals(rows[own])]
     rows = rows.drop_columns(implied)
     for name in (name for name, kind in types.items() if kind == "VARCHAR"):
         rows = rows.set_column(rows.column_names.index(name), name, _coded(rows[name]))

@@ -16,7 +16,7 @@ from foresum import fold, scan
 from foresum.engine import Engine, quote
 from foresum.fold import limbs
 from foresum.fold.limbs import Integers, Limbs
-from foresum.fold.state import limb_columns, read_limbs
+from foresum.fold.state import limb_columns, read_limbs, stored_as
 from foresum.model.codec import ChunkSet
 from foresum.model.messages.tasks import RollupRead
 from foresum.model.plan import Aggregate, Key, Plan
@@ -147,9 +147,8 @@ class Rewrite:
             asked = replace(aggregate, argument=_column(f"{function}{j}"), filter=only)
             self._extremes[f"{function}{i}"] = self._ask(asked)
             return
-        self._counts[f"n{i}"] = [self._total(f"n{j}" if f"n{j}" in self._stored else "_rows", only)]
-        if f"{SHORT}{j}" in self._stored:
-            self._counts[f"n{i}"].append(self._total(f"{SHORT}{j}", only))
+        counts = (stored_as(name, self._stored) for name in (f"n{j}", f"{SHORT}{j}"))
+        self._counts[f"n{i}"] = [self._total(name, only) for name in counts if name]
         if derivation.padding:
             self._counts[f"n{i}"].append(self._total("_rows", derivation.padding))
         for name in self._stored if function != "count" else ():

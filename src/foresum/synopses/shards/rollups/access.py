@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from foresum.fold.state import stand_in
 from foresum.model.codec import ChunkSet
 from foresum.model.costs import SEGMENT_CPU
 from foresum.model.messages.tasks import ShardedTotals, TotalledSpan
@@ -79,7 +80,8 @@ def take(
 ) -> tuple[ShardedTotals, Effort]:
     """Gives the read, and what it should take for each of the table's shards."""
     (source, derivations, spans, chunks), plan = offer, inquiry.plan
-    idle = set(spans[0].shed).intersection(*(span.shed for span in spans))
+    zeros = set(spans[0].shed).intersection(*(span.shed for span in spans))
+    idle = {name for name in zeros if not stand_in(name.removeprefix(STATE))}
     columns = tuple(each for each in source.columns if each.name not in idle)
     read = tuple(_totalled(span, chunks, inquiry.wanted) for span in spans)
     totals = ShardedTotals(source.name, source.rollup, derivations, columns, read)

@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 
 from foresum.fold import limbs
-from foresum.fold.state import integers, limb_columns, read_limbs, settled
+from foresum.fold.state import integers, limb_columns, read_limbs, settled, stand_in
 from foresum.model.codec import ChunkSet
 from foresum.model.synopses.rollup import Rollup
 from foresum.model.synopses.synopsis import Synopsis
@@ -75,7 +75,7 @@ def in_columns(rollup: Rollup, columns: Sequence[Column], state: pa.Table) -> pa
     for name in names.values():
         if name.startswith(("k", "min", "max")):
             made[name] = state[name]
-        elif name[0] == "n" or (name in state.column_names and not name.startswith("sum")):
+        elif stand_in(name) or (name in state.column_names and not name.startswith("sum")):
             made[name] = integers(state, name)
     kept = {own: made[name] for own, name in names.items() if name in made}
     return pa.table(kept | {"_chunk": state["_chunk"]})
